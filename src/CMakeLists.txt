@@ -1,0 +1,28 @@
+# Builds src/${name} as the library quorumfs_${name}. The other arguments are its dependencies.
+function(add_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
+  if(NOT sources)
+    add_library(quorumfs_${name} INTERFACE)
+    target_link_libraries(quorumfs_${name} INTERFACE ${ARGN})
+    return()
+  endif()
+  add_library(quorumfs_${name} STATIC ${sources})
+  target_include_directories(quorumfs_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(quorumfs_${name} PUBLIC ${ARGN})
+endfunction()
+
+add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map
+          absl::flat_hash_set absl::inlined_vector absl::strings Boost::headers fmt::fmt
+          spdlog::spdlog PkgConfig::xxhash)
+add_layer(io quorumfs_base OpenSSL::SSL PkgConfig::uring Threads::Threads)
+add_layer(protocol quorumfs_io)
+add_layer(btree quorumfs_io)
+add_layer(chunk quorumfs_protocol PkgConfig::lz4)
+add_layer(consensus quorumfs_protocol)
+add_layer(fs quorumfs_btree quorumfs_chunk quorumfs_consensus)
+add_layer(replication quorumfs_fs)
+add_layer(node quorumfs_replication)
+add_layer(client quorumfs_chunk tomlplusplus::tomlplusplus)
+add_layer(mount quorumfs_client PkgConfig::fuse3)
+add_layer(cli quorumfs_node quorumfs_mount CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_compile_definitions(quorumfs_base PUBLIC QUORUMFS_VERSION="${PROJECT_VERSION}")

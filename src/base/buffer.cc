@@ -1,0 +1,40 @@
+#include "base/buffer.h"
+
+#include <algorithm>
+#include <new>
+
+namespace quorumfs {
+
+Buffer Buffer::allocate(size_t size) {
+  return {std::make_shared_for_overwrite<char[]>(size), size};
+}
+
+Buffer Buffer::allocate_aligned(size_t size) {
+  static constexpr std::align_val_t kAlignment{kDiskBlockSize};
+  return {std::shared_ptr<char[]>(static_cast<char*>(operator new(size, kAlignment)),
+                                  [](char* data) { operator delete(data, kAlignment); }),
+          size};
+}
+
+Buffer Buffer::copy_from(std::string_view bytes) {
+  if (bytes.empty()) return {};
+  Buffer buffer = allocate(bytes.size());
+  bytes.copy(buffer.mutable_data(), bytes.size());
+  return buffer;
+}
+
+size_t get_total_size(const BufferChain& chain) {
+  size_t size = 0;
+  for (const Buffer& piece : chain) size += piece.size();
+  return size;
+}
+
+Buffer flatten_chain(const BufferChain& chain) {
+  if (chain.size() == 1) return chain.front();
+  Buffer buffer = Buffer::allocate(get_total_size(chain));
+  char* output = buffer.mutable_data();
+  for (const Buffer& piece : chain) output = std::copy_n(piece.data(), piece.size(), output);
+  return buffer;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/checksum.h"
+#include "base/units.h"
+#include "protocol/topology.h"
+
+namespace quorumfs::consensus {
+
+struct Member {
+  NodeDescriptor node;
+  uint64_t incarnation = 0;  // Rises each time the master rejoins with a disk that is not verified.
+  bool is_voter = true;      // False while a new master catches up.
+
+  bool operator==(const Member&) const = default;
+};
+
+struct Membership {
+  uint64_t epoch = 0;  // Rises with every change of the members or of an incarnation.
+  std::vector<Member> members;
+
+  bool operator==(const Membership&) const = default;
+};
+
+struct LogPosition {
+  Term term = 0;
+  Txid txid = 0;
+  Checksum hash = 0;  // Covers this entry and, through the chain, all before it.
+
+  bool operator==(const LogPosition&) const = default;
+};
+
+// One transaction.
+struct LogEntry {
+  LogPosition position;
+  WallTime timestamp;                    // From the sequencer's clock.
+  std::optional<Membership> membership;  // Set if it changes, and in the entry with txid 1.
+  std::vector<Buffer> commands;          // Opaque to this layer.
+};
+
+// What the state machine stores with its state, so that the log can be trimmed.
+struct AppliedState {
+  LogPosition position;
+  Membership membership;
+};
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/future.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace quorumfs {
+
+constexpr size_t kMaxFrameSize = 16 * kMiB;
+
+// The role that the cluster's certificate authority wrote into a certificate.
+enum class CredentialRole : uint8_t { master, read_node, admin, read_write, read_only };
+
+// The authenticated other end of a connection.
+struct PeerIdentity {
+  std::string name;
+  CredentialRole role = CredentialRole::read_only;
+  bool allows_root = false;  // If false, servers map uid 0 and gid 0 to nobody.
+  uint64_t serial_number = 0;
+};
+
+// Control connections do their socket I/O and TLS on the event loop, with no thread hand-off. Bulk
+// connections do both on I/O threads. Handlers run on the event loop in either case.
+enum class TrafficClass : uint8_t { control, bulk };
+
+// An ordered, reliable, mutually authenticated stream of frames. Destroying it closes it and stops
+// its handlers; a handler must not destroy its own connection.
+class Connection {
+ public:
+  struct Handlers {
+    absl::AnyInvocable<void(Buffer frame)> on_frame;
+    absl::AnyInvocable<void(Error reason)> on_close;  // Called at most once, and last.
+  };
+
+  virtual ~Connection() = default;
+
+  // Starts delivery. Handlers are called only by the event loop, never from inside another method.
+  virtual void start_receiving(Handlers handlers) = 0;
+
+  // Stops or resumes reading from the socket, which applies back-pressure to the peer. Frames that
+  // were already read may still be delivered.
+  virtual void set_receiving_paused(bool is_paused) = 0;
+
+  // Queues a frame of at most kMaxFrameSize bytes, or drops it if the connection has closed. The
+  // frames of one event loop iteration leave together. The caller bounds the queue.
+  virtual void send_frame(BufferChain frame) = 0;
+
+  // Returns the number of queued bytes that the kernel has not accepted yet.
+  virtual size_t get_queued_size() const = 0;
+
+  virtual const PeerIdentity& get_peer() const = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// Addresses have the form "host:port".
+class Network {
+ public:
+  using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  // Calls `on_accept` for each authenticated connection, which has the class that its client chose.
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                   AcceptHandler on_accept) = 0;
+
+  // Fails with `unreachable` within `timeout`, or with `unauthorized` if a certificate is refused.
+  virtual Future<Result<std::unique_ptr<Connection>>> connect(std::string address,
+                                                              TrafficClass traffic_class,
+                                                              Duration timeout) = 0;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,38 @@
+#include "io/runtime.h"
+
+namespace quorumfs {
+namespace {
+
+void drain_ready_queue() {
+  while (resume_ready_coroutine()) {
+  }
+}
+
+}  // namespace
+
+void TimedAwaiter::await_suspend(std::coroutine_handle<> coroutine) {
+  waiter_.coroutine = coroutine;
+  runtime_.timers_.insert(*this);
+  if (notifier_ != nullptr) notifier_->add_waiter(waiter_);
+}
+
+void Runtime::run_coroutines() {
+  drain_ready_queue();
+  const MonotonicTime now = get_time();
+  while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
+    TimedAwaiter& timer = *timers_.begin();
+    timer.unlink();
+    timer.waiter_.wake();
+  }
+  drain_ready_queue();
+  iteration_finished_.notify_all();
+  drain_ready_queue();
+}
+
+std::optional<MonotonicTime> Runtime::get_next_deadline() const {
+  if (iteration_finished_.has_waiters()) return MonotonicTime();
+  if (timers_.empty()) return std::nullopt;
+  return timers_.begin()->deadline_;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,77 @@
+// The requests behind the administrative commands.
+#pragma once
+
+#include <vector>
+
+#include "base/checksum.h"
+#include "protocol/message_type.h"
+#include "protocol/topology.h"
+
+namespace quorumfs {
+
+enum class NodeState : uint8_t { serving, catching_up, no_quorum, unreachable };
+
+// A counter (name ends in "_total") or a gauge, named by Prometheus conventions.
+struct Metric {
+  std::string name;
+  double value = 0;
+};
+
+struct NodeStatus {
+  NodeDescriptor node;
+  NodeState state = NodeState::unreachable;
+  std::string state_reason;  // In plain words, unless the node is serving.
+  bool is_sequencer = false;
+  Txid applied_txid = 0;
+  Digest root_digest;  // At applied_txid. A cache reports its upstream's digest at that txid.
+  bool data_complete = false;
+  std::vector<Metric> metrics;
+};
+
+struct GetStatusRequest {
+  static constexpr MessageType kType{20};
+  using Response = NodeStatus;
+};
+
+// Both return when the change is complete, and may be sent again to any master.
+struct AddMasterRequest {
+  static constexpr MessageType kType{21};
+  using Response = EmptyResponse;
+
+  NodeDescriptor node;
+};
+
+struct RemoveMasterRequest {
+  static constexpr MessageType kType{22};
+  using Response = EmptyResponse;
+
+  std::string name;
+};
+
+// States that the receiving master's disk was not restored from an older copy.
+struct TrustDiskRequest {
+  static constexpr MessageType kType{23};
+  using Response = EmptyResponse;
+};
+
+struct ScrubProgress {
+  uint64_t scrub_id = 0;
+  bool is_finished = false;
+  uint64_t page_count = 0;
+  uint64_t record_count = 0;
+  uint64_t chunk_count = 0;
+  uint64_t chunk_bytes = 0;
+  uint64_t repaired_count = 0;
+  std::vector<std::string> problems;  // What is still wrong; at most 100.
+};
+
+// Starts a scrub of the receiving node if `scrub_id` is zero, and otherwise reports on that scrub.
+// The node verifies its checksums, the namespace invariants, and its digest against the masters'.
+struct ScrubRequest {
+  static constexpr MessageType kType{24};
+  using Response = ScrubProgress;
+
+  uint64_t scrub_id = 0;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,85 @@
+// The requests that clients send to nodes.
+#pragma once
+
+#include "base/result.h"
+#include "protocol/message_type.h"
+#include "protocol/operations.h"
+#include "protocol/queries.h"
+#include "protocol/topology.h"
+
+namespace quorumfs {
+
+// Identifies a mutation, so that it runs once however many copies reach however many masters.
+struct RequestId {
+  SessionId session{};
+  uint64_t sequence = 0;  // Starts at 1.
+  // The lowest sequence whose result the client still awaits. Lower ones never run after this one.
+  uint64_t sequence_floor = 0;
+};
+
+// Masters only. These errors are not the operation's result, and the client may send it again:
+// - no_quorum, unavailable, overloaded: this copy was refused before it was forwarded;
+// - retry: this copy had no effect, for example because a lease is being recalled;
+// - timeout: this copy may have run, or may still run.
+struct MutateRequest {
+  static constexpr MessageType kType{1};
+  using Response = MutationResult;
+
+  RequestId id;
+  Caller caller;
+  Operation operation;
+  Buffer encoded_chunk;  // The data of a Write or Create, from chunk::encode_chunk.
+};
+
+struct QueryResponse {
+  Txid txid = 0;  // The transaction that `answer` shows, an error included.
+  Result<QueryAnswer> answer;
+};
+
+// Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot
+// reach `minimum_txid` soon. An error outside QueryResponse means that another node may do better.
+struct QueryRequest {
+  static constexpr MessageType kType{2};
+  using Response = QueryResponse;
+
+  Caller caller;
+  Query query;
+  Txid minimum_txid = 0;  // The highest txid that the client has seen.
+  // Zero selects the newest tree. Otherwise a snapshot's txid, or the txid of an incomplete
+  // DirectoryPage that this node recently returned with `retains_view`. Fails with
+  // txid_not_covered.
+  Txid view_txid = 0;
+  bool retains_view = false;
+};
+
+// Any node answers, from its peers if it has no good copy. Use a bulk connection.
+struct ReadChunkRequest {
+  static constexpr MessageType kType{3};
+  using Response = ChunkSlice;
+
+  ChunkRange range;
+};
+
+struct LeaseRecalls {
+  Txid txid = 0;
+  std::vector<InodeId> directories;  // The leases that the session must release, as of `txid`.
+};
+
+// Masters only. Returns once a lease of `session` was recalled after `after_txid`, or after
+// `timeout`. It only shortens a recall; safety rests on the lease term.
+struct WaitForRecallsRequest {
+  static constexpr MessageType kType{4};
+  using Response = LeaseRecalls;
+
+  SessionId session{};
+  Txid after_txid = 0;
+  Duration timeout{};
+};
+
+// Returns the current masters and the read nodes that the answering node knows.
+struct GetTopologyRequest {
+  static constexpr MessageType kType{5};
+  using Response = std::vector<NodeDescriptor>;
+};
+
+}  // namespace quorumfs

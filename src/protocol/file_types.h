@@ -1,0 +1,116 @@
+// The values and limits that operations and queries share.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <compare>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace quorumfs {
+
+constexpr size_t kMaxNameSize = 255;
+constexpr size_t kMaxPathSize = 4095;
+constexpr size_t kMaxXattrValueSize = 64 * kKiB;
+constexpr size_t kMaxGroupCount = 1024;
+constexpr size_t kMaxChunkSize = kMiB;  // Uncompressed. One mutation carries at most one chunk.
+constexpr uint64_t kMaxFileSize = INT64_MAX;
+constexpr uint32_t kNobodyId = 65534;
+
+// Reserved in every directory. Clients present the snapshots under it.
+constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
+
+// The POSIX identity on whose behalf a request runs.
+struct Caller {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  absl::InlinedVector<uint32_t, 4> groups;
+};
+
+// Names a file by a slash-separated `path` below `base`; an empty path names `base` itself.
+// Resolution checks search permission and does not follow symbolic links. It fails with
+// stale_inode if `base` no longer exists.
+struct Location {
+  InodeId base = kRootInode;
+  std::string path;
+};
+
+struct Attributes {
+  InodeId inode{};
+  uint32_t mode = 0;  // File type and permission bits, as in st_mode.
+  uint32_t link_count = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t size = 0;
+  uint64_t allocated_size = 0;  // Uncompressed bytes, without holes.
+  uint64_t device = 0;
+  WallTime access_time;
+  WallTime modify_time;
+  WallTime change_time;
+
+  bool operator==(const Attributes&) const = default;
+};
+
+// The name of an immutable chunk, equal on every node and never reused.
+struct ChunkId {
+  SegmentId segment{};
+  uint64_t offset = 0;
+
+  auto operator<=>(const ChunkId&) const = default;
+
+  template <typename Hasher>
+  friend Hasher AbslHashValue(Hasher hasher, const ChunkId& id) {
+    return Hasher::combine(std::move(hasher), id.segment, id.offset);
+  }
+};
+
+// All that is needed to fetch and verify a chunk.
+struct ChunkReference {
+  ChunkId id;
+  uint32_t stored_size = 0;   // Encoded bytes, header included.
+  uint32_t logical_size = 0;  // Decoded bytes.
+  Checksum checksum = 0;      // Of the header, which holds a checksum for each block.
+
+  bool operator==(const ChunkReference&) const = default;
+};
+
+// A range of the decoded bytes of a chunk.
+struct ChunkRange {
+  ChunkReference chunk;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+// The part of an encoded chunk from which one ChunkRange can be verified and decoded.
+struct ChunkSlice {
+  Buffer header;
+  Buffer blocks;  // The consecutive blocks that overlap the range.
+};
+
+enum class LockType : uint8_t { unlocked, shared, exclusive };
+
+// Locks of different families never conflict.
+enum class LockFamily : uint8_t { fcntl, flock };
+
+struct FileLock {
+  LockFamily family = LockFamily::fcntl;
+  LockType type = LockType::unlocked;
+  uint64_t owner = 0;  // Unique within a session.
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;  // Exclusive.
+  uint32_t pid = 0;
+};
+
+// What other sessions cannot change while a session holds a lease on a directory. Any number of
+// sessions may hold one. A session's own mutations do not recall its leases.
+enum class LeaseScope : uint8_t {
+  none,
+  binding,  // The directory's parent, name, mode, uid and gid.
+  entries,  // Also which inode each name in the directory refers to.
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,190 @@
+// The mutations of the filesystem. They are stored in the log, so fields and alternatives are
+// append-only. Each behaves like the system call of the same name unless its comment differs.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/file_types.h"
+
+namespace quorumfs::operation {
+
+// Creates a file of any type, given by `mode`. The request's data is a regular file's contents.
+struct Create {
+  Location location;
+  uint32_t mode = 0;  // The caller has applied the umask.
+  // If false and a regular file has the name, checks `access_mask` on it and returns it instead.
+  bool is_exclusive = true;
+  bool truncates = false;    // Replaces the contents of such an existing file.
+  uint32_t access_mask = 0;  // R_OK and W_OK.
+  std::string symlink_target;
+  uint64_t device = 0;
+  LeaseScope lease_scope = LeaseScope::none;  // Granted on a new directory.
+};
+
+struct Link {
+  Location source;
+  Location destination;
+};
+
+struct Unlink {
+  Location location;
+};
+
+struct RemoveDirectory {
+  Location location;
+};
+
+enum class RenameMode : uint8_t { replace, no_replace, exchange };
+
+struct Rename {
+  Location source;
+  Location destination;
+  RenameMode mode = RenameMode::replace;
+};
+
+// Selects the transaction's timestamp, like UTIME_NOW.
+struct CurrentTime {};
+using TimeUpdate = std::variant<CurrentTime, WallTime>;
+
+struct SetAttributes {
+  Location location;
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;
+  std::optional<TimeUpdate> access_time;
+  std::optional<TimeUpdate> modify_time;
+  bool is_open = false;  // Here and below: access was checked when the file was opened.
+};
+
+// Writes the request's data.
+struct Write {
+  Location location;
+  uint64_t offset = 0;
+  bool appends = false;  // Ignores `offset` and writes at the end of the file.
+  bool is_open = false;
+};
+
+// fallocate. No space is reserved, because every write allocates anew.
+struct Allocate {
+  Location location;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  bool keeps_size = false;
+  bool punches_hole = false;
+  bool is_open = false;
+};
+
+// Makes a range of `destination` share the chunks of `source`. Like copy_file_range, it may clone
+// fewer than `size` bytes, and clones none at the end of the source.
+struct CloneRange {
+  Location source;
+  Txid source_snapshot = 0;  // Zero selects the live tree.
+  uint64_t source_offset = 0;
+  Location destination;
+  uint64_t destination_offset = 0;
+  uint64_t size = 0;
+  bool is_open = false;
+};
+
+enum class XattrMode : uint8_t { create_or_replace, create, replace };
+
+struct SetXattr {
+  Location location;
+  std::string name;
+  std::string value;
+  XattrMode mode = XattrMode::create_or_replace;
+};
+
+struct RemoveXattr {
+  Location location;
+  std::string name;
+};
+
+// Fails with would_block on a conflict.
+struct SetLock {
+  InodeId inode{};
+  FileLock lock;
+};
+
+// Limits the recursive totals of a directory. Zero means no limit. Admin only.
+struct SetQuota {
+  Location location;
+  uint64_t max_bytes = 0;
+  uint64_t max_file_count = 0;
+};
+
+// Retains the tree as it is at the end of this transaction. Admin only, as is DeleteSnapshot.
+struct CreateSnapshot {
+  std::string name;
+};
+
+struct DeleteSnapshot {
+  std::string name;
+};
+
+// Sent without a session. A duplicate opens another session, which expires unused.
+struct OpenSession {
+  std::string client_name;
+};
+
+// The heartbeat. It extends the session and all its leases of the current lease epoch.
+struct RenewSession {
+  std::vector<InodeId> opened_inodes;
+  std::vector<InodeId> closed_inodes;
+  // Every open that is in flight or not yet reported sees a tree at or after this txid.
+  Txid open_watermark = 0;
+};
+
+struct CloseSession {};
+
+// Leases the directory at `location` and returns its attributes. The result's lease_scope is lower
+// than `scope` if the file is not a directory or a conflicting mutation is waiting.
+struct AcquireLease {
+  Location location;
+  LeaseScope scope = LeaseScope::binding;
+};
+
+struct ReleaseLeases {
+  std::vector<InodeId> directories;
+};
+
+}  // namespace quorumfs::operation
+
+namespace quorumfs {
+
+// A holder may rely on its leases for this long after it sent a RenewSession that succeeded with an
+// unchanged lease_epoch, or the OpenSession.
+constexpr Duration kLeaseTerm = 1s;
+
+using Operation =
+    std::variant<operation::Create, operation::Link, operation::Unlink, operation::RemoveDirectory,
+                 operation::Rename, operation::SetAttributes, operation::Write, operation::Allocate,
+                 operation::CloneRange, operation::SetXattr, operation::RemoveXattr,
+                 operation::SetLock, operation::SetQuota, operation::CreateSnapshot,
+                 operation::DeleteSnapshot, operation::OpenSession, operation::RenewSession,
+                 operation::CloseSession, operation::AcquireLease, operation::ReleaseLeases>;
+
+struct SessionGrant {
+  SessionId session{};
+  Duration timeout{};  // The session expires if it is not renewed for this long.
+};
+
+// Each operation sets the fields that apply to it.
+struct MutationResult {
+  Txid txid = 0;  // The transaction in which the operation ran.
+  // The file that was created, changed, moved or removed, after the operation.
+  std::optional<Attributes> attributes;
+  bool was_created = false;                   // Create.
+  uint64_t offset = 0;                        // Write: where the data went.
+  uint64_t size = 0;                          // Write and CloneRange: the byte count.
+  InodeId replaced_inode{};                   // Rename: the previous destination.
+  LeaseScope lease_scope = LeaseScope::none;  // Create and AcquireLease: what was granted.
+  // With a lease or a session. It rises when all leases of the session are revoked by expiry.
+  uint64_t lease_epoch = 0;
+  std::optional<SessionGrant> session;  // OpenSession.
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,161 @@
+// The reads of the filesystem. Each is answered from one whole transaction.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/file_types.h"
+
+namespace quorumfs {
+
+struct DirectoryEntry {
+  std::string name;
+  // Resumes a listing after this entry. In [16, 2^63), stable and valid on every node.
+  uint64_t offset = 0;
+  InodeId inode{};
+  uint32_t file_type = 0;  // The S_IFMT bits.
+  std::optional<Attributes> attributes;
+};
+
+struct DirectoryPage {
+  InodeId directory{};
+  InodeId parent{};
+  std::vector<DirectoryEntry> entries;  // Without "." and "..".
+  bool is_last = false;
+};
+
+// Bytes of a file: `inline_data`, or `range` if that is empty.
+struct FileExtent {
+  uint64_t file_offset = 0;
+  Buffer inline_data;
+  ChunkRange range;
+  std::optional<ChunkSlice> slice;  // Attached by the server to save a round trip.
+};
+
+struct FileContents {
+  Attributes attributes;
+  std::vector<FileExtent> extents;  // Sorted and clipped to the request. Gaps are holes.
+  // The extents describe the file up to here: the end of the request or of the file, or less if
+  // there are too many extents for one response.
+  uint64_t end_offset = 0;
+};
+
+struct SnapshotInfo {
+  std::string name;
+  Txid txid = 0;
+  WallTime create_time;
+};
+
+struct VolumeUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t live_bytes = 0;
+  uint64_t snapshot_bytes = 0;     // Held only by snapshots.
+  uint64_t reclaimable_bytes = 0;  // Waiting to be freed.
+  uint64_t inode_count = 0;
+};
+
+// Totals of everything below a directory.
+struct DirectoryTotals {
+  uint64_t byte_count = 0;
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
+  Txid last_change_txid = 0;
+  uint64_t max_bytes = 0;
+  uint64_t max_file_count = 0;
+};
+
+namespace query {
+
+// stat, lookup, access and the permission check of open.
+struct GetAttributes {
+  using Answer = Attributes;
+  Location location;
+  uint32_t access_mask = 0;  // R_OK, W_OK and X_OK.
+};
+
+struct ListDirectory {
+  using Answer = DirectoryPage;
+  Location location;
+  uint64_t after_offset = 0;
+  uint32_t max_entry_count = 1024;   // The server caps it at 4,096.
+  bool includes_attributes = false;  // Honored only with search permission.
+  bool is_open = false;
+};
+
+struct ReadFile {
+  using Answer = FileContents;
+  Location location;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  // The server attaches slices for the extents that lie within this many bytes after `offset`. It
+  // caps the value at 256 KiB.
+  uint32_t max_attached_size = 0;
+  bool is_open = false;
+};
+
+struct ReadSymlink {
+  using Answer = std::string;
+  Location location;
+};
+
+// SEEK_DATA or SEEK_HOLE.
+struct SeekExtent {
+  using Answer = uint64_t;
+  Location location;
+  uint64_t offset = 0;
+  bool seeks_hole = false;
+};
+
+struct GetXattr {
+  using Answer = std::string;
+  Location location;
+  std::string name;
+};
+
+struct ListXattrs {
+  using Answer = std::vector<std::string>;
+  Location location;
+};
+
+// Returns the stored name that equals `name` apart from letter case, without a directory scan.
+struct FindRealName {
+  using Answer = std::string;
+  Location directory;
+  std::string name;
+};
+
+// Returns a lock that conflicts with `lock`, or one of type `unlocked`.
+struct TestLock {
+  using Answer = FileLock;
+  InodeId inode{};
+  SessionId session{};
+  FileLock lock;
+};
+
+// Sorted by txid.
+struct ListSnapshots {
+  using Answer = std::vector<SnapshotInfo>;
+};
+
+struct GetVolumeUsage {
+  using Answer = VolumeUsage;
+};
+
+struct GetDirectoryTotals {
+  using Answer = DirectoryTotals;
+  Location location;
+};
+
+}  // namespace query
+
+using Query = std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile,
+                           query::ReadSymlink, query::SeekExtent, query::GetXattr,
+                           query::ListXattrs, query::FindRealName, query::TestLock,
+                           query::ListSnapshots, query::GetVolumeUsage, query::GetDirectoryTotals>;
+
+using QueryAnswer = std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
+                                 std::vector<std::string>, FileLock, std::vector<SnapshotInfo>,
+                                 VolumeUsage, DirectoryTotals>;
+
+}  // namespace quorumfs

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/task_scope.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/rpc_frame.h"
+#include "protocol/topology.h"
+
+namespace quorumfs {
+
+// The client side of the connection to one node. It connects on first use, reconnects on later use
+// with back-off, and accepts only a certificate with the node's name and role. It never resends a
+// request. Destroying it fails the calls in progress with `disconnected`.
+//
+// A request is an aggregate with `static constexpr MessageType kType` and, unless it is one-way,
+// `using Response`.
+class RpcChannel {
+ public:
+  // No frame is queued while this many bytes are waiting to be sent.
+  static constexpr size_t kMaxQueuedSize = 64 * kMiB;
+
+  RpcChannel(Runtime& runtime, Network& network, NodeDescriptor node, TrafficClass traffic_class);
+  ~RpcChannel();
+
+  // Returns the handler's result, or fails with:
+  // - unreachable, unauthorized or version_mismatch if the request was never sent;
+  // - disconnected or timeout if it may have run.
+  // Waits for a connection attempt in progress, and fails at once during the back-off after one.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(const Request& request, Duration timeout) {
+    const uint64_t call_id = next_call_id_++;
+    return decode_response<Result<typename Request::Response>>(
+        exchange_frames(call_id, encode_frame({Request::kType, call_id}, request), timeout));
+  }
+
+  // Sends a one-way message. Returns false if it was dropped, because the channel is not connected
+  // yet or its queue is full. Messages arrive in order, but a reconnection may leave a gap.
+  template <typename Message>
+  bool send(const Message& message) {
+    return send_frame(encode_frame({Message::kType, 0}, message));
+  }
+
+  // Like send, for a message that was encoded once for several channels.
+  bool send_frame(BufferChain frame);
+
+  // Starts to connect, unless the channel is connected, connecting or backing off.
+  void start_connecting();
+
+  // Closes the connection, which discards its queue and fails the calls in progress. For a peer
+  // that has long been silent: after a partition a new connection recovers sooner than TCP's
+  // retransmission back-off.
+  void reset_connection();
+
+  bool is_connected() const { return state_ == State::connected; }
+  size_t get_queued_size() const { return is_connected() ? connection_->get_queued_size() : 0; }
+  const NodeDescriptor& get_node() const { return node_; }
+
+ private:
+  enum class State : uint8_t { disconnected, connecting, connected };
+  struct PendingCall;
+
+  template <typename Response>
+  static Task<Response> decode_response(Task<Result<Buffer>> exchange) {
+    const Buffer body = QFS_CO_TRY(co_await exchange);
+    Decoder decoder(body);
+    auto response = decoder.read_value<Response>();
+    QFS_CO_TRY(decoder.check_complete());
+    co_return response;
+  }
+
+  Task<Result<Buffer>> exchange_frames(uint64_t call_id, BufferChain frame, Duration timeout);
+  void send_call(PendingCall& call);
+  Task<> run_connection();
+  void handle_frame(Buffer frame);
+  void close_connection(const Error& reason);
+
+  Runtime& runtime_;
+  Network& network_;
+  const NodeDescriptor node_;
+  const TrafficClass traffic_class_;
+  State state_ = State::disconnected;
+  Notifier state_changed_;
+  std::unique_ptr<Connection> connection_;
+  Error connect_error_;
+  Duration backoff_{};
+  MonotonicTime next_connect_time_;
+  uint64_t next_call_id_ = 1;
+  absl::btree_map<uint64_t, PendingCall*> pending_calls_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

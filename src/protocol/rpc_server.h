@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <initializer_list>
+
+#include "base/ids.h"
+#include "base/task_scope.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/rpc_frame.h"
+
+namespace quorumfs {
+
+class RoleSet {
+ public:
+  constexpr RoleSet(std::initializer_list<CredentialRole> roles) {
+    for (const CredentialRole role : roles) bits_ |= 1U << to_underlying(role);
+  }
+  constexpr bool contains(CredentialRole role) const {
+    return ((bits_ >> to_underlying(role)) & 1) != 0;
+  }
+
+ private:
+  uint32_t bits_ = 0;
+};
+
+constexpr RoleSet kMasterRoles{CredentialRole::master};
+constexpr RoleSet kNodeRoles{CredentialRole::master, CredentialRole::read_node};
+constexpr RoleSet kAdminRoles{CredentialRole::admin};
+constexpr RoleSet kNodeAndAdminRoles{CredentialRole::master, CredentialRole::read_node,
+                                     CredentialRole::admin};
+constexpr RoleSet kAllRoles{CredentialRole::master, CredentialRole::read_node,
+                            CredentialRole::admin, CredentialRole::read_write,
+                            CredentialRole::read_only};
+
+// Dispatches the requests of all connections to handlers, after checking the peer's role. A
+// malformed frame closes its connection. A connection with too many requests in progress or too
+// many unsent response bytes is not read until it has drained.
+class RpcServer {
+ public:
+  RpcServer(Runtime& runtime, Network& network);
+  ~RpcServer();
+
+  // Registers `Task<Result<Request::Response>> handler(const PeerIdentity&, Request)`. Handlers
+  // start in arrival order and run concurrently, to completion even if their connection closes.
+  // The PeerIdentity outlives the task.
+  template <typename Request, typename Handler>
+  void add_request_handler(RoleSet roles, Handler handler) {
+    add_route(
+        Request::kType, roles,
+        [this, handler = std::move(handler)](ServerConnection& connection, uint64_t call_id,
+                                             Decoder& decoder) -> Status {
+          const size_t size = decoder.get_remaining_size();
+          auto request = decoder.read_value<Request>();
+          QFS_TRY(decoder.check_complete());
+          tasks_.spawn(run_handler(connection, call_id, size,
+                                   handler(begin_call(connection, size), std::move(request))));
+          return {};
+        });
+  }
+
+  // Registers `void handler(const PeerIdentity&, Message)` for a one-way message. It runs as soon
+  // as the frame is read.
+  template <typename Message, typename Handler>
+  void add_message_handler(RoleSet roles, Handler handler) {
+    add_route(Message::kType, roles,
+              [handler = std::move(handler)](ServerConnection& connection, uint64_t,
+                                             Decoder& decoder) -> Status {
+                auto message = decoder.read_value<Message>();
+                QFS_TRY(decoder.check_complete());
+                handler(get_peer(connection), std::move(message));
+                return {};
+              });
+  }
+
+  // A request that has no handler yet fails with `unavailable`.
+  Status listen(const std::string& address);
+
+  // Closes all connections and cancels all handlers. Call it before destroying what they use.
+  void stop();
+
+ private:
+  struct ServerConnection;
+  using Dispatcher = std::function<Status(ServerConnection&, uint64_t call_id, Decoder&)>;
+  struct Route {
+    RoleSet roles;
+    Dispatcher dispatch;
+  };
+
+  template <typename Response>
+  Task<> run_handler(ServerConnection& connection, uint64_t call_id, size_t request_size,
+                     Task<Response> task) {
+    const Response response = co_await task;
+    finish_call(connection, call_id, request_size, encode_frame({.call_id = call_id}, response));
+  }
+
+  static const PeerIdentity& get_peer(const ServerConnection& connection);
+  static const PeerIdentity& begin_call(ServerConnection& connection, size_t request_size);
+  static void finish_call(ServerConnection& connection, uint64_t call_id, size_t request_size,
+                          BufferChain response);
+  void add_route(MessageType type, RoleSet roles, Dispatcher dispatch);
+  Task<> serve_connection(std::unique_ptr<Connection> transport);
+  Status dispatch_frame(ServerConnection& connection, const Buffer& frame);
+
+  Runtime& runtime_;
+  Network& network_;
+  // Routes keep their address, because a running handler refers to its captures.
+  absl::flat_hash_map<MessageType, std::unique_ptr<Route>> routes_;
+  std::unique_ptr<Listener> listener_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs
