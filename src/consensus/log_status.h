@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "consensus/log_entry.h"
+
+namespace quorumfs::consensus {
+
+// What a master knows about whether its disk holds all that it has voted for and acknowledged.
+enum class DiskState : uint8_t {
+  verified,    // It does.
+  unverified,  // The machine rebooted, so the disk may be an older copy.
+  stale,       // The disk is empty, older or damaged. The master counts for nothing.
+};
+
+enum class Availability : uint8_t {
+  serving,
+  electing,     // A majority is reachable and a takeover is in progress.
+  no_quorum,    // No majority that can commit is reachable.
+  catching_up,  // This master must not answer yet. Others may.
+};
+
+struct PeerStatus {
+  NodeDescriptor node;
+  bool is_reachable = false;  // In both directions.
+  DiskState disk_state = DiskState::stale;
+  Txid durable_txid = 0;
+  Txid applied_txid = 0;
+  Duration round_trip_time{};
+  Duration disk_latency{};
+};
+
+struct LogStatus {
+  Availability availability = Availability::catching_up;
+  std::string reason;  // In plain words, unless the master is serving.
+  DiskState disk_state = DiskState::stale;
+  NodeId sequencer{};  // Zero if unknown.
+  Term term = 0;
+  Txid commit_txid = 0;
+  Txid durable_txid = 0;
+  Duration disk_latency{};
+  uint64_t takeover_count = 0;  // Changes of sequencer seen since this master started.
+  Membership membership;
+  std::vector<PeerStatus> peers;
+};
+
+}  // namespace quorumfs::consensus

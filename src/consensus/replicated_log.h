@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+
+#include "consensus/log_status.h"
+#include "consensus/state_machine.h"
+#include "io/disk.h"
+#include "protocol/rpc_server.h"
+
+namespace quorumfs::consensus {
+
+constexpr size_t kMaxCommandSize = 256 * kKiB;
+constexpr uint64_t kMinLogSize = 2 * kMiB;
+
+// Everything in it outlives the log, and `server` is stopped before the log is destroyed.
+struct LogEnvironment {
+  Runtime& runtime;
+  Network& network;
+  RpcServer& server;
+  Disk& disk;
+  RuntimeCounter& runtime_counter;
+  StateMachine& state_machine;
+};
+
+struct LogOptions {
+  NodeDescriptor self;
+  // The configured masters, including `self`. The replicated membership overrides them.
+  std::vector<NodeDescriptor> seeds;
+  // If true, an empty disk starts a new cluster of `seeds`. Otherwise an empty disk is stale.
+  bool bootstraps = false;
+  uint64_t log_size = 256 * kMiB;  // An existing log keeps its size.
+};
+
+// One master's part in ordering and committing commands. It applies each committed entry to the
+// state machine, in order. Destroying it is equivalent to a process crash.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  // Forwards `command` to the sequencer at the end of this event loop iteration. Success does not
+  // mean that it commits: see get_loss_notifier. Fails, having sent nothing, with:
+  // - no_quorum if this master cannot reach a majority;
+  // - retry during a takeover, whose end the loss notifier reports;
+  // - unavailable while this master is catching up;
+  // - overloaded if too many bytes are queued; invalid_argument above kMaxCommandSize.
+  virtual Status propose(Buffer command) = 0;
+
+  // Notified, after get_loss_count has risen, when proposed commands may have been lost or the
+  // availability has changed. The caller then proposes its pending commands again. A command that
+  // is proposed twice may be applied twice.
+  virtual Notifier& get_loss_notifier() = 0;
+  virtual uint64_t get_loss_count() const = 0;
+
+  // Returns once the state machine has applied every entry that any master had applied before this
+  // call. Waits through a takeover. Fails with no_quorum, unavailable or timeout.
+  virtual Task<Status> wait_for_read_barrier(MonotonicTime deadline) = 0;
+
+  // Reports that the state up to `txid` and the data embedded in its entries are durable.
+  virtual void report_checkpoint(Txid txid) = 0;
+
+  // Returns once the log needs a checkpoint of the current applied state to release space.
+  virtual Task<> wait_until_checkpoint_needed() = 0;
+
+  // Reports that the local state is damaged. The master stops serving until resync_state succeeds.
+  virtual void request_resync() = 0;
+
+  // Both work on any serving master, are idempotent, and return once the change is complete. After
+  // `timeout` the change may still complete. A new member votes once it holds the tree and the
+  // data. A removal is complete when a majority of the remaining members holds every earlier chunk.
+  virtual Task<Status> add_member(NodeDescriptor node, MonotonicTime deadline) = 0;
+  virtual Task<Status> remove_member(std::string name, MonotonicTime deadline) = 0;
+
+  // Makes an unverified disk verified, durably. Fails with invalid_argument if it is stale.
+  virtual Task<Status> trust_disk() = 0;
+
+  // The newest membership in the log, which may not be committed yet.
+  virtual const Membership& get_membership() const = 0;
+  virtual Availability get_availability() const = 0;
+  virtual bool is_sequencer() const = 0;
+  virtual LogStatus get_status() const = 0;
+};
+
+// Recovers the log and registers its message handlers. The state machine must be open at its last
+// checkpoint, which may lie before the log's start or after its end.
+Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment environment,
+                                                                 LogOptions options);
+
+}  // namespace quorumfs::consensus
