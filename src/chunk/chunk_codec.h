@@ -1,0 +1,57 @@
+// The encoding of file data, specified in docs/formats/chunk.md: a header with a checksum for each
+// block, then the blocks, each compressed or not. Clients encode and decode, so the checksums hold
+// end to end. Every function is thread-safe and fails with `corruption` on malformed input.
+#pragma once
+
+#include "base/result.h"
+#include "protocol/file_types.h"
+
+namespace quorumfs::chunk {
+
+// The unit of compression and verification, in decoded bytes.
+constexpr size_t kBlockSize = 64 * kKiB;
+constexpr size_t kMaxHeaderSize = 180;
+constexpr size_t kMaxEncodedSize = kMaxHeaderSize + kMaxChunkSize;
+constexpr uint64_t kMaxChunkOffset = 1024 * kGiB;  // In a segment.
+
+// Encodes at most kMaxChunkSize bytes. The encoding of no bytes is an empty Buffer.
+Buffer encode_chunk(std::string_view bytes);
+
+// Both return the sizes and the checksum of `encoded`, with a zero ID. describe_chunk reads only
+// the header. validate_chunk also verifies and decompresses each block, so decoding cannot fail.
+Result<ChunkReference> describe_chunk(std::string_view encoded);
+Result<ChunkReference> validate_chunk(std::string_view encoded);
+
+// Checks that `encoded` is an intact copy of `chunk`.
+Status verify_chunk(std::string_view encoded, const ChunkReference& chunk);
+
+// Verifies and decodes a whole chunk. Shares the memory of `encoded` if no block is compressed.
+Result<Buffer> decode_chunk(const Buffer& encoded);
+
+// Fails with invalid_argument if `range` is empty, exceeds its chunk, or the chunk exceeds a limit.
+Status check_range(const ChunkRange& range);
+
+// The location of a ChunkSlice in an encoded chunk. The header starts at offset 0.
+struct SliceBounds {
+  uint32_t header_size = 0;
+  uint32_t blocks_offset = 0;
+  uint32_t blocks_size = 0;
+};
+
+// Verifies the header with which `prefix` starts against `range.chunk`, and locates `range`.
+Result<SliceBounds> locate_slice(std::string_view prefix, const ChunkRange& range);
+
+// Returns the slice for `range`, without a copy. Verifies the header, but not the blocks.
+Result<ChunkSlice> slice_chunk(const Buffer& encoded, const ChunkRange& range);
+
+// Checks that `slice` is the intact slice for `range`.
+Status verify_slice(const ChunkSlice& slice, const ChunkRange& range);
+
+// Verifies `slice` and returns the `range.size` bytes of `range`. Shares the memory of the slice if
+// none of its blocks is compressed.
+Result<Buffer> decode_slice(const ChunkSlice& slice, const ChunkRange& range);
+
+// Returns "segment=... offset=...", for messages.
+std::string format_chunk_id(ChunkId id);
+
+}  // namespace quorumfs::chunk
