@@ -1,0 +1,18 @@
+"""Runs QuorumFS clusters and mounts as real processes for the system tests."""
+
+from harness.cluster import Cluster, ClusterFactory, NodeStatus
+from harness.command import BINARY, REPOSITORY_ROOT, run_command, run_quorumfs
+from harness.mount import Mount
+from harness.polling import wait_until
+
+__all__ = [
+    "BINARY",
+    "REPOSITORY_ROOT",
+    "Cluster",
+    "ClusterFactory",
+    "Mount",
+    "NodeStatus",
+    "run_command",
+    "run_quorumfs",
+    "wait_until",
+]

@@ -1,0 +1,49 @@
+"""Runs commands and inspects processes."""
+
+import os
+import subprocess
+from pathlib import Path
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[3]
+BINARY = Path(os.environ.get("QUORUMFS_BINARY", REPOSITORY_ROOT / "build/bin/quorumfs"))
+
+Argument = str | int | Path
+CommandResult = subprocess.CompletedProcess[str]
+
+
+def run_command(
+    *arguments: Argument,
+    check: bool = True,
+    timeout: float = 300,
+    cwd: Path | None = None,
+    env: dict[str, str] | None = None,
+) -> CommandResult:
+    """Captures the output. With `check`, a non-zero exit status fails the test and shows it."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(
+        command,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        errors="backslashreplace",
+        timeout=timeout,
+        cwd=cwd,
+        env=env,
+    )
+    if check and result.returncode != 0:
+        raise AssertionError(
+            f"{command} exited with status {result.returncode}\n{result.stdout}{result.stderr}"
+        )
+    return result
+
+
+def run_quorumfs(*arguments: Argument, check: bool = True) -> CommandResult:
+    return run_command(BINARY, *arguments, check=check)
+
+
+def has_exited(pid: int) -> bool:
+    """True once every thread of the process has ended, so that its files are closed."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
