@@ -1,0 +1,130 @@
+// The asynchronous client library.
+#pragma once
+
+#include <memory>
+
+#include "client/client_options.h"
+#include "client/file_handle.h"
+#include "client/query_answer.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "protocol/client_messages.h"
+
+namespace quorumfs::client {
+
+// Keeps the pages of one directory listing on one transaction. Use one for each open directory.
+struct ListingView {
+  Txid snapshot_txid = 0;  // Zero selects the live tree.
+  Txid retained_txid = 0;  // Maintained by the client.
+};
+
+// One session with the cluster. It belongs to the thread of its Runtime and must outlive its tasks.
+// Any number of calls may run at once. They fail over between nodes by themselves, and after
+// ClientOptions::timeout they fail with:
+// - no_quorum (EROFS) if a mutation did not run and never will;
+// - timeout (EIO) if a mutation may have run, or a query got no answer.
+//
+// Destroying a Task cancels the call; a cancelled mutation may or may not run. If the session
+// expires, its handles and the mutations in progress fail with session_expired, and later calls use
+// a new session. A `view_txid` is zero for the live tree, or the txid of a snapshot.
+class Client {
+ public:
+  // Does no I/O. Fails with invalid_argument if `options` has no master or names an unknown node.
+  static Result<std::unique_ptr<Client>> create(Runtime& runtime, Network& network,
+                                                ClientOptions options);
+
+  // Without close_session, this is equivalent to a crash: the session is left to expire.
+  ~Client();
+
+  // Waits until a node answers and, on a strict client, the session is open. Optional: every call
+  // connects on demand.
+  Task<Status> connect();
+
+  // Releases the session's locks, leases and open files. Gives up after at most a second.
+  Task<> close_session();
+
+  bool is_lagging() const;
+  bool is_writable() const;
+
+  // Returns the highest txid that a call has shown. No later call shows a lower one.
+  Txid get_observed_txid() const;
+
+  // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
+  // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.
+  Task<Result<MutationResult>> mutate(Caller caller, Operation operation, Buffer data = {});
+
+  // Like mutate, for an operation through a descriptor, which must fail if `file` was fenced.
+  Task<Result<MutationResult>> mutate_file(FileHandle& file, Operation operation, Buffer data = {});
+
+  template <typename TypedQuery>
+  Task<Result<typename TypedQuery::Answer>> query(Caller caller, TypedQuery typed_query,
+                                                  Txid view_txid = 0) {
+    return extract_answer<typename TypedQuery::Answer>(send_query(
+        {.caller = std::move(caller), .query = std::move(typed_query), .view_txid = view_txid}));
+  }
+
+  // The untyped form of query, which also returns the txid. It raises `request.minimum_txid`.
+  Task<Result<QueryResponse>> send_query(QueryRequest request);
+
+  // Resolves one name, with no round trip if leases cover it. For a directory, only `inode`,
+  // `mode`, `uid` and `gid` are certain to be current.
+  Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
+                                  Txid view_txid = 0);
+
+  // Returns one page. A listing starts at `after_offset` zero and stays on that page's transaction
+  // while the node retains it. Otherwise it continues on the newest, where each entry that was
+  // neither added nor removed still appears exactly once.
+  Task<Result<DirectoryPage>> read_directory(Caller caller, query::ListDirectory page_query,
+                                             ListingView& view);
+
+  // Returns all entries, always from one transaction.
+  Task<Result<std::vector<DirectoryEntry>>> list_directory(Caller caller, Location location,
+                                                           bool includes_attributes = false,
+                                                           Txid view_txid = 0);
+
+  // Checks `access_mask` (R_OK, W_OK, X_OK) with one query and no transaction.
+  Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
+                                                      uint32_t access_mask, Txid view_txid = 0);
+
+  // Runs `create` and opens the resulting file.
+  Task<Result<std::unique_ptr<FileHandle>>> create_file(Caller caller, operation::Create create);
+
+  // Both return verified bytes, fewer than `size` only at the end of the file. The first reads
+  // ahead. The second needs no open, and takes one round trip for up to 256 KiB.
+  Task<Result<BufferChain>> read_file(FileHandle& file, uint64_t offset, uint64_t size);
+  Task<Result<BufferChain>> read_file(Caller caller, Location location, uint64_t offset,
+                                      uint64_t size, Txid view_txid = 0);
+
+  // Both return once all of `data` is durable, and may have written parts of it if they fail. Each
+  // piece of kMaxChunkSize bytes is atomic. append_file returns the offset of the first piece.
+  Task<Status> write_file(FileHandle& file, uint64_t offset, Buffer data);
+  Task<Result<uint64_t>> append_file(FileHandle& file, Buffer data);
+
+  // Acquires, changes or releases a lock. On a conflict it fails with would_block or, if `waits`,
+  // waits without a time limit. A cancelled call leaves no new lock behind.
+  Task<Status> set_lock(FileHandle& file, FileLock lock, bool waits);
+
+  // Returns a lock that conflicts with `lock`, or one of type `unlocked`.
+  Task<Result<FileLock>> test_lock(FileHandle& file, FileLock lock);
+
+  // Releases all locks of `owner` on the file, as close(2) must. Sends nothing if there are none.
+  Task<Status> release_locks(FileHandle& file, LockFamily family, uint64_t owner);
+
+ private:
+  struct Components;
+
+  explicit Client(std::unique_ptr<Components> components);
+
+  template <typename Answer>
+  static Task<Result<Answer>> extract_answer(Task<Result<QueryResponse>> exchange) {
+    co_return take_answer<Answer>(co_await exchange);
+  }
+
+  Task<Status> check_fencing(const FileHandle& file);
+  Task<Status> write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
+                            uint64_t& next_index);
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace quorumfs::client

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "protocol/topology.h"
+
+namespace quorumfs::client {
+
+struct ClientOptions {
+  // The nodes known from the configuration. The client learns of later changes from them.
+  std::vector<NodeDescriptor> nodes;
+  // The name of the node to use while it answers. Empty selects a master at random. A slave or
+  // cache makes the client lagging.
+  std::string preferred_node;
+  // Lets a lagging client change files, through the masters. A strict client always can.
+  bool is_writable = false;
+  // The name of a slave or cache from which a strict client fetches chunks, or empty.
+  std::string chunk_node;
+  std::string client_name = "client";  // Shown to administrators.
+  Duration timeout = 10s;              // For one request, over all its attempts.
+  uint64_t memory_limit = 256 * kMiB;  // For cached chunks and file data in flight.
+  // Leases serve only Client::lookup, so a client that does not call it should turn them off.
+  bool uses_leases = true;
+};
+
+}  // namespace quorumfs::client

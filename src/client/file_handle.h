@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/file_types.h"
+
+namespace quorumfs::client {
+
+class Session;
+
+// The recent reads of one descriptor, from which read-ahead is sized.
+struct ReadPattern {
+  uint64_t next_offset = 0;
+  uint64_t sequential_size = 0;  // Bytes requested since the last seek.
+};
+
+// An open file. It stays usable after its last name is removed, and fails with session_expired once
+// the client was fenced. Destroying it closes it, with no request. It must outlive the calls that
+// use it.
+class FileHandle {
+ public:
+  FileHandle(const FileHandle&) = delete;
+  FileHandle& operator=(const FileHandle&) = delete;
+  ~FileHandle();
+
+  InodeId get_inode() const { return attributes_.inode; }
+  Location get_location() const { return {.base = attributes_.inode}; }
+  const Attributes& get_attributes_at_open() const { return attributes_; }
+  Txid get_view_txid() const { return view_txid_; }
+  bool was_created() const { return was_created_; }
+
+ private:
+  friend class Client;
+
+  FileHandle(std::shared_ptr<Session> session, Caller caller, const Attributes& attributes);
+
+  const std::shared_ptr<Session> session_;  // Null in a snapshot.
+  const Caller caller_;
+  const Attributes attributes_;
+  Txid view_txid_ = 0;
+  bool was_created_ = false;
+  // False in a snapshot, and for a lagging reader without locks, which must work without a quorum.
+  bool requires_session_ = true;
+  ReadPattern read_pattern_;
+};
+
+}  // namespace quorumfs::client
