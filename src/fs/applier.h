@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "consensus/log_entry.h"
+#include "fs/applied_entry.h"
+#include "fs/command.h"
+#include "io/runtime.h"
+
+namespace quorumfs::btree {
+class Tree;
+}
+
+namespace quorumfs::fs {
+
+// Computes the effect of committed log entries. The outcome depends only on the entry and on the
+// records of the tree, so it is equal on every master. At most one call may run at a time, and the
+// tree must not change meanwhile.
+class Applier {
+ public:
+  Applier(Runtime& runtime, btree::Tree& tree);
+  ~Applier();
+
+  // Returns the state that the last applied entry stored; all zero in an empty tree. Call it again
+  // after a resync, because it also drops the decoded records that this object caches.
+  Task<Result<consensus::AppliedState>> load_applied_state();
+
+  // Runs `entry`, whose txid follows the tree's, without changing the tree: the caller then applies
+  // the returned changes to it. An error means that the tree cannot be read, or `version_mismatch`
+  // that the volume needs a newer build.
+  Task<Result<AppliedEntry>> apply_entry(const consensus::LogEntry& entry);
+};
+
+}  // namespace quorumfs::fs

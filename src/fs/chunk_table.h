@@ -1,0 +1,48 @@
+// The records that list all file data that a full copy must hold, snapshots included. A chunk is
+// free once its record is gone. Call the reads through btree::run_read.
+#pragma once
+
+#include "btree/record_source.h"
+#include "protocol/file_types.h"
+
+namespace quorumfs::fs {
+
+// Segment IDs from this one up name embedded chunks. Apply fills them in order, without gaps, and
+// seals each before it exceeds kEmbeddedSegmentSize. Masters name their own segments below it.
+constexpr SegmentId kFirstEmbeddedSegment{uint64_t{1} << 63};
+constexpr uint64_t kEmbeddedSegmentSize = 64 * kMiB;
+
+struct ChunkRecord {
+  ChunkReference chunk;
+  uint64_t reference_count = 0;  // Extents of the live tree.
+  Txid birth_txid = 0;
+  Txid death_txid = 0;  // Zero while there is a reference.
+};
+
+// Exists from a segment's first chunk or its sealing, and is never removed. It is rewritten by each
+// transaction that adds or frees one of its chunks.
+struct SegmentRecord {
+  SegmentId id{};
+  bool is_sealed = false;  // All bytes outside the listed chunks are garbage.
+  uint64_t chunk_count = 0;
+  uint64_t stored_bytes = 0;  // Of the listed chunks.
+};
+
+// Chunk keys sort like their IDs, and so do segment keys.
+btree::KeyRange get_chunk_key_range();
+btree::KeyRange get_segment_key_range();
+std::string encode_chunk_key(ChunkId id);
+Result<ChunkId> decode_chunk_key(std::string_view key);
+Result<ChunkRecord> decode_chunk_record(std::string_view key, std::string_view value);
+Result<SegmentRecord> decode_segment_record(std::string_view value);
+
+Result<std::optional<ChunkRecord>> find_chunk(btree::RecordSource& source, ChunkId id);
+Result<std::optional<SegmentRecord>> find_segment(btree::RecordSource& source, SegmentId id);
+
+// Each returns the first `max_count` records whose ID is at least `first`.
+Result<std::vector<ChunkRecord>> list_chunks(btree::RecordSource& source, ChunkId first,
+                                             size_t max_count);
+Result<std::vector<SegmentRecord>> list_segments(btree::RecordSource& source, SegmentId first,
+                                                 size_t max_count);
+
+}  // namespace quorumfs::fs

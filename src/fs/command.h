@@ -1,0 +1,81 @@
+// What the log holds, encoded with base/codec.h. Fields and alternatives are append-only.
+#pragma once
+
+#include <variant>
+
+#include "io/network.h"
+#include "protocol/client_messages.h"
+
+namespace quorumfs::fs {
+
+// The newest rules that this build can apply. A volume starts at version 1.
+constexpr uint32_t kMaxSemanticsVersion = 1;
+
+constexpr Duration kSessionTimeout = 15s;
+
+// A chunk that a majority of the members of `membership_epoch` holds durably.
+struct StoredChunk {
+  ChunkReference chunk;
+  uint64_t membership_epoch = 0;
+};
+
+// The data of a Create or Write. A Buffer is empty or has passed chunk::validate_chunk.
+using MutationData = std::variant<Buffer, StoredChunk>;
+
+struct ClientMutation {
+  RequestId id;
+  Caller caller;
+  uint64_t owner = 0;  // From compute_owner. A session serves only the owner that opened it.
+  Operation operation;
+  MutationData data;
+};
+
+// Makes every later reference to a new chunk of `segment` fail with `retry`. Idempotent.
+struct SealSegment {
+  SegmentId segment{};
+};
+
+// Each has no effect if the session's number has changed.
+struct ExpireLeases {
+  SessionId session{};
+  uint64_t lease_renewal_number = 0;
+};
+
+struct ExpireSession {
+  SessionId session{};
+  uint64_t renewal_number = 0;
+};
+
+// Zero, the initial value, means no limit.
+struct SetCapacity {
+  uint64_t capacity_bytes = 0;
+};
+
+// Does a bounded part of the deferred work, and reclaims orphans up to `orphan_watermark`.
+struct RunFollowUp {
+  Txid orphan_watermark = 0;
+};
+
+// Propose it only when every master supports `version`.
+struct RaiseSemanticsVersion {
+  uint32_t version = 0;
+};
+
+using CommandBody = std::variant<ClientMutation, SealSegment, ExpireLeases, ExpireSession,
+                                 SetCapacity, RunFollowUp, RaiseSemanticsVersion>;
+
+struct Command {
+  uint64_t tag = 0;  // Returned with the result, so that the proposer can recognize it.
+  CommandBody body;
+};
+
+uint64_t compute_owner(std::string_view credential_name);
+
+// Checks the limits of an untrusted mutation. One that passes encodes to less than 96 KiB, data
+// excluded, and to less than 16 KiB if it has data.
+Status validate_mutation(const Caller& caller, const Operation& operation, bool has_data);
+
+// Fails with `unauthorized` unless `role` may send `operation`.
+Status authorize_operation(CredentialRole role, const Operation& operation);
+
+}  // namespace quorumfs::fs

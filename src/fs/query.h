@@ -1,0 +1,23 @@
+// Reads of the filesystem. They are synchronous and have no side effects: call them through
+// btree::run_read.
+#pragma once
+
+#include "btree/record_source.h"
+#include "protocol/queries.h"
+
+namespace quorumfs::fs {
+
+constexpr uint32_t kMaxDirectoryPageSize = 4096;  // Entries in a DirectoryPage.
+constexpr uint32_t kMaxExtentCount = 512;         // Extents in a FileContents.
+
+// `caller` and `query` may be untrusted. Attaches no chunk slices.
+Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller,
+                              const Query& query);
+
+// The keys that queries read. Only TestLock reads others, so it needs a full copy of the tree.
+btree::KeyRange get_query_key_range();
+
+// Returns up to 4,096 of the directories whose leases `session` must release.
+Result<std::vector<InodeId>> read_lease_recalls(btree::RecordSource& source, SessionId session);
+
+}  // namespace quorumfs::fs
