@@ -94,6 +94,9 @@ class Encoder {
   Buffer take_buffer() { return flatten_chain(take_chain()); }
   std::string take_string();
 
+  // The same without a copy, for values without Buffer fields. Valid until the next write.
+  std::string_view take_pending_bytes();
+
  private:
   static_assert(std::endian::native == std::endian::little);
   static constexpr size_t kMaxVarintSize = 10;
@@ -104,7 +107,6 @@ class Encoder {
   }
   void grow_storage(size_t additional_size);
   void write_buffer(const Buffer& buffer);
-  std::string_view take_pending_bytes();
 
   BufferChain chain_;
   char inline_storage_[512];

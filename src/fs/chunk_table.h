@@ -7,9 +7,9 @@
 
 namespace quorumfs::fs {
 
-// Segment IDs from this one up name embedded chunks. Apply fills them in order, without gaps, and
-// seals each before it exceeds kEmbeddedSegmentSize. Masters name their own segments below it.
-constexpr SegmentId kFirstEmbeddedSegment{uint64_t{1} << 63};
+// Apply fills embedded segments in ascending order, without gaps, and seals each before it exceeds
+// kEmbeddedSegmentSize. The segments that masters name have the top bit set.
+constexpr bool is_embedded_segment(SegmentId id) { return to_underlying(id) >> 63 == 0; }
 constexpr uint64_t kEmbeddedSegmentSize = 64 * kMiB;
 
 struct ChunkRecord {

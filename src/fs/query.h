@@ -3,6 +3,7 @@
 #pragma once
 
 #include "btree/record_source.h"
+#include "consensus/log_entry.h"
 #include "protocol/queries.h"
 
 namespace quorumfs::fs {
@@ -16,6 +17,9 @@ Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller,
 
 // The keys that queries read. Only TestLock reads others, so it needs a full copy of the tree.
 btree::KeyRange get_query_key_range();
+
+// All zero in an empty tree. Its keys lie in the query key range.
+Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source);
 
 // Returns up to 4,096 of the directories whose leases `session` must release.
 Result<std::vector<InodeId>> read_lease_recalls(btree::RecordSource& source, SessionId session);
