@@ -1,0 +1,154 @@
+#include "protocol/rpc_channel.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kConnectTimeout = 3s;
+constexpr Duration kMinBackoff = 10ms;
+constexpr Duration kMaxBackoff = 300ms;
+
+Status check_peer_identity(const NodeDescriptor& node, const PeerIdentity& peer) {
+  const CredentialRole expected_role =
+      node.role == NodeRole::master ? CredentialRole::master : CredentialRole::read_node;
+  if (peer.name == node.name && peer.role == expected_role) return {};
+  return make_error(ErrorCode::unauthorized,
+                    "certificate has another name or role: certificate_name={}", peer.name);
+}
+
+}  // namespace
+
+struct RpcChannel::PendingCall {
+  BufferChain unsent_frame;
+  std::optional<Result<Buffer>> response;
+  Notifier completed;
+};
+
+RpcChannel::RpcChannel(Runtime& runtime, Network& network, NodeDescriptor node,
+                       TrafficClass traffic_class)
+    : runtime_(runtime), network_(network), node_(std::move(node)), traffic_class_(traffic_class) {}
+
+RpcChannel::~RpcChannel() {
+  close_connection(make_error(ErrorCode::disconnected, "channel closed"));
+}
+
+bool RpcChannel::send_frame(BufferChain frame) {
+  start_connecting();
+  if (!is_connected() || get_queued_size() >= kMaxQueuedSize) return false;
+  connection_->send_frame(std::move(frame));
+  return true;
+}
+
+void RpcChannel::start_connecting() {
+  if (state_ != State::disconnected || runtime_.get_time() < next_connect_time_) return;
+  state_ = State::connecting;
+  tasks_.cancel_all();
+  connection_.reset();
+  tasks_.spawn(run_connection());
+}
+
+void RpcChannel::reset_connection() {
+  if (!is_connected()) return;
+  close_connection(make_error(ErrorCode::disconnected, "connection reset after no response"));
+  next_connect_time_ = {};
+}
+
+Task<Result<Buffer>> RpcChannel::exchange_frames(uint64_t call_id, BufferChain frame,
+                                                 Duration timeout) {
+  if (const size_t size = get_total_size(frame); size > kMaxFrameSize) {
+    co_return make_error(ErrorCode::value_too_large, "request too large: size={} max_size={}", size,
+                         kMaxFrameSize);
+  }
+  start_connecting();
+  if (state_ == State::disconnected) co_return connect_error_;
+  if (get_queued_size() >= kMaxQueuedSize) {
+    co_return make_error(ErrorCode::unreachable, "send queue is full: node={}", node_.name);
+  }
+
+  PendingCall call{.unsent_frame = std::move(frame)};
+  pending_calls_.emplace_hint(pending_calls_.end(), call_id, &call);
+  // A completed call is already erased, and its channel may no longer exist.
+  const absl::Cleanup erase_call = [&] {
+    if (!call.response) pending_calls_.erase(call_id);
+  };
+  if (is_connected()) send_call(call);
+
+  co_await runtime_.wait_for(call.completed, timeout);
+  if (call.response) co_return std::move(*call.response);
+  co_return make_error(call.unsent_frame.empty() ? ErrorCode::timeout : ErrorCode::unreachable,
+                       "no response from {} at {}: timeout_ms={:.0f}", node_.name, node_.address,
+                       to_milliseconds(timeout));
+}
+
+void RpcChannel::send_call(PendingCall& call) {
+  connection_->send_frame(std::exchange(call.unsent_frame, {}));
+}
+
+Task<> RpcChannel::run_connection() {
+  auto connection = co_await network_.connect(node_.address, traffic_class_, kConnectTimeout);
+  const Status status =
+      connection ? check_peer_identity(node_, (*connection)->get_peer()) : connection.error();
+  if (!status) co_return close_connection(status.error());
+
+  connection_ = std::move(*connection);
+  state_ = State::connected;
+  connection_->start_receiving({
+      .on_frame =
+          [this, is_first = true](Buffer frame) mutable {
+            if (!is_connected()) return;
+            if (!std::exchange(is_first, false)) return handle_frame(std::move(frame));
+            if (const Status versions = check_peer_versions(frame); !versions) {
+              return close_connection(versions.error());
+            }
+            backoff_ = {};
+          },
+      .on_close = [this](const Error& reason) { close_connection(reason); },
+  });
+  connection_->send_frame({encode_to_buffer(kWireVersions)});
+  for (const auto& [call_id, call] : pending_calls_) send_call(*call);
+
+  // A handler must not destroy its own connection, so this task does.
+  while (is_connected()) co_await state_changed_.wait();
+  connection_.reset();
+}
+
+void RpcChannel::handle_frame(Buffer frame) {
+  Decoder decoder(frame);
+  const auto header = decoder.read_value<FrameHeader>();
+  const auto iterator = pending_calls_.find(header.call_id);
+  if (iterator == pending_calls_.end()) return;
+  const size_t body_size = decoder.get_remaining_size();
+  iterator->second->response = frame.slice(frame.size() - body_size, body_size);
+  iterator->second->completed.notify_all();
+  pending_calls_.erase(iterator);
+}
+
+void RpcChannel::close_connection(const Error& reason) {
+  if (state_ == State::disconnected) return;
+  const bool is_refusal =
+      reason.code == ErrorCode::unauthorized || reason.code == ErrorCode::version_mismatch;
+  connect_error_ =
+      make_error(is_refusal ? reason.code : ErrorCode::unreachable,
+                 "connection to {} at {} failed: {}", node_.name, node_.address, reason);
+
+  // A server with no common version runs no request. Otherwise a sent request may have run.
+  Error call_error = connect_error_;
+  if (is_connected() && reason.code != ErrorCode::version_mismatch) {
+    call_error.code = ErrorCode::disconnected;
+  }
+  for (const auto& [call_id, call] : std::exchange(pending_calls_, {})) {
+    call->response = Result<Buffer>(call_error);
+    call->completed.notify_all();
+  }
+
+  backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+  next_connect_time_ =
+      runtime_.get_time() + runtime_.get_random().draw_duration(backoff_ / 2, backoff_);
+  state_ = State::disconnected;
+  state_changed_.notify_all();
+}
+
+}  // namespace quorumfs

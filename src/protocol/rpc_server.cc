@@ -1,0 +1,145 @@
+#include "protocol/rpc_server.h"
+
+#include "base/log.h"
+
+namespace quorumfs {
+namespace {
+
+// Limits of one connection.
+constexpr size_t kMaxCallCount = 4096;
+constexpr size_t kMaxRequestBytes = 64 * kMiB;
+constexpr size_t kMaxUnsentBytes = 64 * kMiB;
+
+constexpr Duration kDrainPollInterval = 1ms;
+
+}  // namespace
+
+struct RpcServer::ServerConnection {
+  bool is_over_limit() const {
+    return call_count >= kMaxCallCount || request_bytes >= kMaxRequestBytes ||
+           transport->get_queued_size() >= kMaxUnsentBytes;
+  }
+
+  void send_error(uint64_t call_id, Error error) const {
+    if (call_id == 0) return;
+    transport->send_frame(encode_frame({.call_id = call_id}, Status(std::move(error))));
+  }
+
+  void mark_closed() {
+    is_closed = true;
+    state_changed.notify_all();
+  }
+
+  PeerIdentity peer;
+  std::unique_ptr<Connection> transport;
+  bool has_versions = false;
+  bool is_closed = false;
+  size_t call_count = 0;
+  size_t request_bytes = 0;
+  Notifier state_changed;
+};
+
+RpcServer::RpcServer(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {}
+
+RpcServer::~RpcServer() = default;
+
+Status RpcServer::listen(const std::string& address) {
+  listener_ = QFS_TRY(network_.listen(address, [this](std::unique_ptr<Connection> transport) {
+    tasks_.spawn(serve_connection(std::move(transport)));
+  }));
+  return {};
+}
+
+void RpcServer::stop() {
+  listener_.reset();
+  tasks_.cancel_all();
+}
+
+const PeerIdentity& RpcServer::get_peer(const ServerConnection& connection) {
+  return connection.peer;
+}
+
+const PeerIdentity& RpcServer::begin_call(ServerConnection& connection, size_t request_size) {
+  ++connection.call_count;
+  connection.request_bytes += request_size;
+  return connection.peer;
+}
+
+void RpcServer::finish_call(ServerConnection& connection, uint64_t call_id, size_t request_size,
+                            BufferChain response) {
+  --connection.call_count;
+  connection.request_bytes -= request_size;
+  if (connection.is_closed) return connection.state_changed.notify_all();
+  if (const size_t size = get_total_size(response); size > kMaxFrameSize) {
+    return connection.send_error(
+        call_id, make_error(ErrorCode::value_too_large, "response too large: size={} max_size={}",
+                            size, kMaxFrameSize));
+  }
+  if (call_id != 0) connection.transport->send_frame(std::move(response));
+}
+
+void RpcServer::add_route(MessageType type, RoleSet roles, Dispatcher dispatch) {
+  const bool is_new =
+      routes_.emplace(type, std::make_unique<Route>(roles, std::move(dispatch))).second;
+  QFS_ASSERT(is_new, "duplicate handler: message_type={}", type);
+}
+
+Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
+  ServerConnection connection{.peer = transport->get_peer(), .transport = std::move(transport)};
+  connection.transport->start_receiving({
+      .on_frame =
+          [this, &connection](const Buffer& frame) {
+            if (connection.is_closed) return;
+            if (const Status status = dispatch_frame(connection, frame); !status) {
+              QFS_LOG(warning, "closing connection: peer={}: {}", connection.peer.name,
+                      status.error());
+              connection.mark_closed();
+            } else if (connection.is_over_limit()) {
+              connection.state_changed.notify_all();
+            }
+          },
+      .on_close = [&connection](const Error&) { connection.mark_closed(); },
+  });
+  connection.transport->send_frame({encode_to_buffer(kWireVersions)});
+
+  while (!connection.is_closed) {
+    const bool is_paused = connection.is_over_limit();
+    connection.transport->set_receiving_paused(is_paused);
+    if (is_paused) {
+      co_await runtime_.sleep_for(kDrainPollInterval);
+    } else {
+      co_await connection.state_changed.wait();
+    }
+  }
+  connection.transport.reset();
+  while (connection.call_count > 0) co_await connection.state_changed.wait();
+}
+
+Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& frame) {
+  if (!std::exchange(connection.has_versions, true)) return check_peer_versions(frame);
+
+  Decoder decoder(frame);
+  const auto header = decoder.read_value<FrameHeader>();
+  if (decoder.has_failed()) return decoder.check_complete();
+
+  const auto route = routes_.find(header.type);
+  if (route == routes_.end()) {
+    connection.send_error(
+        header.call_id,
+        make_error(ErrorCode::unavailable, "this node does not serve the request: message_type={}",
+                   header.type));
+    return {};
+  }
+  if (!route->second->roles.contains(connection.peer.role)) {
+    connection.send_error(
+        header.call_id,
+        make_error(
+            ErrorCode::unauthorized,
+            "the credential's role does not allow the request: credential={} message_type={}",
+            connection.peer.name, header.type));
+    return {};
+  }
+  return route->second->dispatch(connection, header.call_id, decoder);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "io/network.h"
+
+namespace quorumfs {
+
+class SimulatedMachine;
+
+// The sockets of one machine. Like TCP, a connection never loses or reorders a frame silently.
+class SimulatedNetwork : public Network {
+ public:
+  explicit SimulatedNetwork(SimulatedMachine& machine) : machine_(machine) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptHandler on_accept) override;
+  Future<Result<std::unique_ptr<Connection>>> connect(std::string address,
+                                                      TrafficClass traffic_class,
+                                                      Duration timeout) override;
+
+  // Breaks every connection of this machine and drops the frames in flight in both directions.
+  void reset_connections();
+
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+  uint64_t get_sent_frame_count() const { return sent_frame_count_; }
+
+ private:
+  friend class SimulatedMachine;
+  friend class Simulation;
+  class Socket;
+  class SocketConnection;
+  struct SocketListener;
+  using ConnectFuture = Future<Result<std::unique_ptr<Connection>>>;
+
+  void attempt_connection(const std::string& address, MonotonicTime deadline,
+                          const ConnectFuture& future);
+  std::shared_ptr<Socket> create_socket(SimulatedMachine& remote_machine);
+  std::vector<std::shared_ptr<Socket>> list_sockets();
+
+  void resume_deliveries();
+  void close_all_sockets();
+
+  // Drops the connections without telling the peers, which get a reset when they next send.
+  void forget_connections();
+
+  SimulatedMachine& machine_;
+  // An entry outlives its listener, so that the address still routes to this machine.
+  std::map<std::string, std::weak_ptr<AcceptHandler>> listeners_;
+  std::vector<std::weak_ptr<Socket>> sockets_;
+  uint64_t sent_bytes_ = 0;
+  uint64_t sent_frame_count_ = 0;
+};
+
+}  // namespace quorumfs
