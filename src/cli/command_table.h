@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace CLI {
+class App;
+}
+
+namespace quorumfs::cli {
+
+// Runs the command that `arguments` select and returns the exit status. The first argument is the
+// program's path.
+int run_command_line(std::vector<std::string> arguments);
+
+// The command groups. Each is defined in the file of its name.
+
+}  // namespace quorumfs::cli
