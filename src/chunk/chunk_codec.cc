@@ -136,8 +136,8 @@ Result<Buffer> decode_blocks(BlockSpan blocks, const Buffer& stored) {
 
 // Stores `block` at `output`, which has room for all of it, and returns the stored size. LZ4 takes
 // ever larger steps while it finds no match, so an attempt on incompressible data is cheap.
-size_t store_block(std::string_view block, char* output) {
-  if (block.size() >= kMinCompressibleSize) {
+size_t store_block(std::string_view block, bool may_compress, char* output) {
+  if (may_compress && block.size() >= kMinCompressibleSize) {
     const size_t size_limit = block.size() - block.size() / kMinSavingDivisor;
     const int size = LZ4_compress_default(block.data(), output, block.size(), size_limit);
     if (size > 0) return size;
@@ -145,9 +145,7 @@ size_t store_block(std::string_view block, char* output) {
   return block.copy(output, block.size());
 }
 
-}  // namespace
-
-Buffer encode_chunk(std::string_view bytes) {
+Buffer encode_blocks(std::string_view bytes, bool may_compress) {
   QFS_ASSERT(bytes.size() <= kMaxChunkSize, "size={}", bytes.size());
   if (bytes.empty()) return {};
   Encoder encoder;
@@ -158,7 +156,7 @@ Buffer encode_chunk(std::string_view bytes) {
   size_t end = kMaxHeaderSize;
   for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
     const std::string_view block = bytes.substr(offset, kBlockSize);
-    const size_t stored_size = store_block(block, buffer.mutable_data() + end);
+    const size_t stored_size = store_block(block, may_compress, buffer.mutable_data() + end);
     const Checksum checksum = compute_checksum(buffer.view().substr(end, stored_size));
     encoder.write_varint(block.size() - stored_size);
     encoder.write_bytes({reinterpret_cast<const char*>(&checksum), sizeof checksum});
@@ -168,6 +166,14 @@ Buffer encode_chunk(std::string_view bytes) {
   const size_t begin = kMaxHeaderSize - header.size();
   header.copy(buffer.mutable_data() + begin, header.size());
   return buffer.slice(begin, end - begin);
+}
+
+}  // namespace
+
+Buffer encode_chunk(std::string_view bytes) { return encode_blocks(bytes, /*may_compress=*/true); }
+
+Buffer encode_uncompressed_chunk(std::string_view bytes) {
+  return encode_blocks(bytes, /*may_compress=*/false);
 }
 
 Result<ChunkReference> describe_chunk(std::string_view encoded) {

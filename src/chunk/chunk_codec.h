@@ -17,6 +17,9 @@ constexpr uint64_t kMaxChunkOffset = 1024 * kGiB;  // In a segment.
 // Encodes at most kMaxChunkSize bytes. The encoding of no bytes is an empty Buffer.
 Buffer encode_chunk(std::string_view bytes);
 
+// Like encode_chunk, but the result does not depend on the version of the compression library.
+Buffer encode_uncompressed_chunk(std::string_view bytes);
+
 // Both return the sizes and the checksum of `encoded`, with a zero ID. describe_chunk reads only
 // the header. validate_chunk also verifies and decompresses each block, so decoding cannot fail.
 Result<ChunkReference> describe_chunk(std::string_view encoded);
