@@ -1,0 +1,147 @@
+#include "chunk/chunk_store.h"
+
+#include <algorithm>
+
+#include "chunk/chunk_codec.h"
+
+namespace quorumfs::chunk {
+namespace {
+
+struct Extent {
+  ChunkId begin;
+  Buffer data;
+};
+
+// No encoded chunk starts with a zero byte.
+bool is_hole(const Buffer& prefix) { return prefix.view().starts_with('\0'); }
+
+Status check_location(const ChunkReference& chunk) {
+  if (!is_aligned_segment(chunk.id.segment) ||
+      (chunk.id.offset % kDiskBlockSize == 0 && get_next_id(chunk).offset <= kAlignedSegmentSize)) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument, "invalid chunk location: {} stored_size={}",
+                    format_chunk_id(chunk.id), chunk.stored_size);
+}
+
+Extent concatenate_chunks(std::span<const EncodedChunk> chunks) {
+  const ChunkId begin = chunks.front().chunk.id;
+  Buffer data = Buffer::allocate_aligned(get_next_id(chunks.back().chunk).offset - begin.offset);
+  char* output = data.mutable_data();
+  for (const auto& [chunk, encoded] : chunks) {
+    output = std::copy_n(encoded.data(), encoded.size(), output);
+    output = std::fill_n(output, get_next_id(chunk).offset - chunk.id.offset - encoded.size(), 0);
+  }
+  return {begin, std::move(data)};
+}
+
+Result<std::vector<Extent>> build_extents(std::span<const EncodedChunk> chunks) {
+  std::vector<Extent> extents;
+  for (size_t begin = 0, end = 1; end <= chunks.size(); ++end) {
+    const auto& [chunk, encoded] = chunks[end - 1];
+    QFS_TRY(verify_chunk(encoded.view(), chunk));
+    QFS_TRY(check_location(chunk));
+    if (end < chunks.size() && chunks[end].chunk.id == get_next_id(chunk)) continue;
+    extents.push_back(concatenate_chunks(chunks.subspan(begin, end - begin)));
+    begin = end;
+  }
+  return extents;
+}
+
+Result<Buffer> verify_copy(Result<Buffer> copy, const ChunkReference& chunk) {
+  if (!copy) return copy;
+  if (is_hole(*copy)) return ErrorCode::not_found;
+  QFS_TRY(verify_chunk(copy->view(), chunk));
+  return copy;
+}
+
+}  // namespace
+
+Task<Status> ChunkStore::write_chunks(std::vector<EncodedChunk> chunks) {
+  size_t size = 0;
+  for (const EncodedChunk& chunk : chunks) size += chunk.encoded.size();
+  const auto extents = QFS_CO_TRY(co_await process_bytes(
+      runtime_, size, [input = std::move(chunks)] { return build_extents(input); }));
+  for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
+    const SegmentId segment = extent->begin.segment;
+    co_await files_.write_range(extent->begin, extent->data);
+    if (extent + 1 == extents.end() || extent[1].begin.segment != segment) {
+      co_await files_.sync_segment(segment);
+    }
+  }
+  co_return {};
+}
+
+Task<> ChunkStore::sync_buffered_chunks() {
+  co_await buffer_.wait_until_written();
+  co_await files_.sync_written_segments();
+}
+
+Task<Result<Buffer>> ChunkStore::read_chunk(ChunkReference chunk) {
+  co_return std::move((co_await read_chunks({&chunk, 1})).front());
+}
+
+Task<Result<ChunkSlice>> ChunkStore::read_slice(ChunkRange range) {
+  const ChunkReference& chunk = range.chunk;
+  if (const auto encoded = buffer_.find_chunk(chunk)) co_return slice_chunk(*encoded, range);
+  const Buffer prefix = QFS_CO_TRY(
+      co_await files_.read_range(chunk.id, std::min<size_t>(kMaxHeaderSize, chunk.stored_size)));
+  if (is_hole(prefix)) co_return ErrorCode::not_found;
+  const SliceBounds bounds = QFS_CO_TRY(locate_slice(prefix.view(), range));
+  ChunkSlice slice{.header = prefix.slice(0, bounds.header_size)};
+  slice.blocks = QFS_CO_TRY(co_await files_.read_range(
+      {chunk.id.segment, chunk.id.offset + bounds.blocks_offset}, bounds.blocks_size));
+  QFS_CO_TRY(co_await process_bytes(runtime_, bounds.blocks_size,
+                                    [slice, range] { return verify_slice(slice, range); }));
+  co_return slice;
+}
+
+Task<std::vector<Result<Buffer>>> ChunkStore::read_chunks(std::span<const ChunkReference> chunks) {
+  std::vector<Result<Buffer>> copies(chunks.size());
+  size_t size = 0;
+  for (size_t begin = 0, end = 1; end <= chunks.size(); ++end) {
+    size += chunks[end - 1].stored_size;
+    if (end < chunks.size() && chunks[end].id == get_next_id(chunks[end - 1])) continue;
+    co_await read_adjacent_chunks(chunks.subspan(begin, end - begin),
+                                  std::span(copies).subspan(begin, end - begin));
+    begin = end;
+  }
+  co_return co_await process_bytes(
+      runtime_, size,
+      [results = std::move(copies),
+       expected = std::vector(chunks.begin(), chunks.end())]() mutable {
+        for (size_t index = 0; index < results.size(); ++index) {
+          results[index] = verify_copy(std::move(results[index]), expected[index]);
+        }
+        return std::move(results);
+      });
+}
+
+Task<> ChunkStore::read_adjacent_chunks(std::span<const ChunkReference> chunks,
+                                        std::span<Result<Buffer>> copies) {
+  const ChunkId begin = chunks.front().id;
+  const uint32_t size = chunks.back().id.offset + chunks.back().stored_size - begin.offset;
+  Result<Buffer> data = ErrorCode::not_found;
+  if (auto buffered = buffer_.find_chunk({.id = begin, .stored_size = size})) {
+    data = std::move(*buffered);
+  } else if (std::ranges::none_of(chunks, [&](const auto& chunk) {
+               return buffer_.find_chunk(chunk).has_value();
+             })) {
+    data = co_await files_.read_range(begin, size);
+  }
+  if (data) {
+    for (size_t index = 0; index < chunks.size(); ++index) {
+      copies[index] =
+          data->slice(chunks[index].id.offset - begin.offset, chunks[index].stored_size);
+    }
+  } else if (chunks.size() == 1) {
+    copies.front() = std::move(data);
+  } else {
+    // A part is buffered, unreadable or beyond the end of the file. The rest may be good.
+    const size_t middle = chunks.size() / 2;
+    co_await read_adjacent_chunks(chunks.first(middle), copies.first(middle));
+    co_await read_adjacent_chunks(chunks.subspan(middle), copies.subspan(middle));
+  }
+}
+
+}  // namespace quorumfs::chunk

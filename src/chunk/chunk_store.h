@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+
+#include "chunk/chunk_source.h"
+#include "chunk/write_behind_buffer.h"
+
+namespace quorumfs::chunk {
+
+// Encoded chunks in segment files. There is no index: a ChunkReference locates and verifies its
+// chunk. A write covers only the bytes of its own chunks, so tearing it cannot damage another one.
+class ChunkStore : public ChunkSource {
+ public:
+  ChunkStore(Runtime& runtime, Disk& disk, std::string directory)
+      : runtime_(runtime), files_(runtime, disk, std::move(directory)), buffer_(runtime, files_) {}
+
+  // Call it first.
+  Task<Status> open_store() { return files_.load_segment_ids(); }
+
+  // Verifies `chunks`, which are sorted by ID, and returns once they are durable. Fails, having
+  // written nothing, if one is damaged or its ID is invalid. Waits while the disk is full.
+  Task<Status> write_chunks(std::vector<EncodedChunk> chunks);
+
+  // Takes small chunks, which are readable at once and durable after sync_buffered_chunks.
+  WriteBehindBuffer& get_buffer() { return buffer_; }
+  Task<> sync_buffered_chunks();
+
+  Task<Result<Buffer>> read_chunk(ChunkReference chunk) override;
+  Task<Result<ChunkSlice>> read_slice(ChunkRange range) override;
+
+  // Like read_chunk for each of `chunks`, with one disk read for adjacent ones.
+  Task<std::vector<Result<Buffer>>> read_chunks(std::span<const ChunkReference> chunks);
+
+  SegmentFiles& get_files() { return files_; }
+
+ private:
+  Task<> read_adjacent_chunks(std::span<const ChunkReference> chunks,
+                              std::span<Result<Buffer>> copies);
+
+  Runtime& runtime_;
+  SegmentFiles files_;
+  WriteBehindBuffer buffer_;
+};
+
+}  // namespace quorumfs::chunk

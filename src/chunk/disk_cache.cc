@@ -1,0 +1,157 @@
+#include "chunk/disk_cache.h"
+
+#include "base/log.h"
+#include "chunk/state_file.h"
+
+namespace quorumfs::chunk {
+namespace {
+
+constexpr uint64_t kMaxSegmentSize = 64 * kMiB;
+constexpr uint64_t kMinSegmentCount = 16;
+
+// Charging each chunk at least this much bounds the memory of the index to about 1% of the
+// capacity.
+constexpr uint64_t kMinChargedSize = 8 * kKiB;
+
+constexpr Duration kSaveDelay = 1s;
+
+std::string get_index_path(SegmentId id) {
+  return fmt::format("chunk_cache/{:016x}.index", to_underlying(id));
+}
+
+SegmentId get_successor(SegmentId id) { return SegmentId{to_underlying(id) + 1}; }
+
+}  // namespace
+
+DiskCache::DiskCache(Runtime& runtime, Disk& disk, uint64_t capacity)
+    : runtime_(runtime),
+      disk_(disk),
+      capacity_(capacity),
+      segment_size_(std::min(capacity / kMinSegmentCount, kMaxSegmentSize)),
+      store_(runtime, disk, "chunk_cache") {}
+
+Task<Status> DiskCache::open_cache() {
+  QFS_CO_TRY(co_await store_.open_store());
+  const auto ids = store_.get_files().get_segment_ids();
+  for (const SegmentId id : ids) {
+    if (is_aligned_segment(id)) continue;
+    if (!co_await load_segment(id)) co_await remove_files(id);
+    current_segment_ = get_successor(id);
+  }
+  tasks_.spawn(maintain_segments());
+  co_return {};
+}
+
+void DiskCache::insert_chunk(const ChunkReference& chunk, const Buffer& encoded) {
+  if (store_.get_buffer().is_full() || size_ >= capacity_) return;
+  const ChunkId local_id = add_entry(current_segment_, {chunk.id, chunk.stored_size});
+  store_.get_buffer().append_chunk(local_id, encoded.view());
+  if (segments_.at(current_segment_).charged_size >= segment_size_) {
+    current_segment_ = get_successor(current_segment_);
+  }
+  if (!save_time_) save_time_ = runtime_.get_time() + kSaveDelay;
+  chunk_inserted_.notify_all();
+}
+
+Task<Result<Buffer>> DiskCache::read_chunk(ChunkReference chunk) {
+  const ChunkReference local_chunk = QFS_CO_TRY(locate_chunk(chunk));
+  Buffer encoded = QFS_CO_TRY(co_await store_.read_chunk(local_chunk));
+  if (is_near_eviction(local_chunk.id.segment)) insert_chunk(chunk, encoded);
+  co_return encoded;
+}
+
+Task<Result<ChunkSlice>> DiskCache::read_slice(ChunkRange range) {
+  range.chunk = QFS_CO_TRY(locate_chunk(range.chunk));
+  co_return co_await store_.read_slice(range);
+}
+
+Task<Status> DiskCache::load_segment(SegmentId id) {
+  const auto entries =
+      QFS_CO_TRY(co_await decode_state_file<std::vector<IndexEntry>>(disk_, get_index_path(id)));
+  for (const IndexEntry& entry : entries) add_entry(id, entry);
+  segments_[id].saved_entry_count = entries.size();
+  co_return {};
+}
+
+ChunkId DiskCache::add_entry(SegmentId id, IndexEntry entry) {
+  Segment& segment = segments_[id];
+  const ChunkId local_id{id, segment.file_size};
+  const uint64_t charged_size = std::max<uint64_t>(entry.stored_size, kMinChargedSize);
+  segment.entries.push_back(entry);
+  segment.file_size += entry.stored_size;
+  segment.charged_size += charged_size;
+  size_ += charged_size;
+  local_ids_[entry.id] = local_id;
+  return local_id;
+}
+
+Result<ChunkReference> DiskCache::locate_chunk(ChunkReference chunk) const {
+  const auto position = local_ids_.find(chunk.id);
+  if (position == local_ids_.end()) return ErrorCode::not_found;
+  chunk.id = position->second;
+  return chunk;
+}
+
+bool DiskCache::is_near_eviction(SegmentId id) const {
+  const uint64_t newer_segment_count = to_underlying(current_segment_) - to_underlying(id);
+  return size_ > capacity_ / 4 * 3 && newer_segment_count > segments_.size() * 3 / 4;
+}
+
+Task<> DiskCache::maintain_segments() {
+  while (true) {
+    // Evicting early leaves room for the insertions that arrive meanwhile.
+    if (size_ + 2 * segment_size_ > capacity_) {
+      co_await evict_oldest_segment();
+    } else if (!save_time_) {
+      co_await chunk_inserted_.wait();
+    } else if (runtime_.get_time() < *save_time_) {
+      co_await runtime_.wait_until(chunk_inserted_, *save_time_);
+    } else {
+      save_time_.reset();
+      co_await save_indexes();
+    }
+  }
+}
+
+Task<> DiskCache::evict_oldest_segment() {
+  const auto node = segments_.extract(segments_.begin());
+  const SegmentId id = node.key();
+  if (id == current_segment_) current_segment_ = get_successor(id);
+  for (const IndexEntry& entry : node.mapped().entries) {
+    const auto position = local_ids_.find(entry.id);
+    if (position != local_ids_.end() && position->second.segment == id) local_ids_.erase(position);
+  }
+  // A buffered write would create the file again.
+  if (node.mapped().saved_entry_count < node.mapped().entries.size()) {
+    co_await store_.sync_buffered_chunks();
+  }
+  co_await remove_files(id);
+  size_ -= node.mapped().charged_size;
+}
+
+Task<> DiskCache::remove_files(SegmentId id) {
+  for (const Status& status : {co_await disk_.remove_file(get_index_path(id)),
+                               co_await store_.get_files().remove_segment(id)}) {
+    if (status || status.has_error(ErrorCode::not_found)) continue;
+    QFS_LOG(warning, "cannot remove cache segment: segment={} error={}", id, status.error());
+  }
+}
+
+// Reads verify each chunk, so an index may safely become durable before its segment does.
+Task<> DiskCache::save_indexes() {
+  std::vector<SegmentId> ids;
+  for (const auto& [id, segment] : segments_) {
+    if (segment.saved_entry_count < segment.entries.size()) ids.push_back(id);
+  }
+  for (const SegmentId id : ids) {
+    Segment& segment = segments_.at(id);
+    segment.saved_entry_count = segment.entries.size();
+    const Status status =
+        co_await write_state_file(disk_, get_index_path(id), encode_to_buffer(segment.entries));
+    if (!status)
+      QFS_LOG(warning, "cannot save cache index: segment={} error={}", id, status.error());
+  }
+  co_await store_.sync_buffered_chunks();
+}
+
+}  // namespace quorumfs::chunk

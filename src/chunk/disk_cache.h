@@ -1,0 +1,61 @@
+#pragma once
+
+#include "chunk/chunk_store.h"
+
+namespace quorumfs::chunk {
+
+// The chunks of a cache node. They are appended to local segments, each with an index file, and the
+// oldest segment is evicted whole. A chunk that is read shortly before its eviction is appended
+// again. A crash loses about the last second of insertions.
+class DiskCache : public ChunkSource {
+ public:
+  DiskCache(Runtime& runtime, Disk& disk, uint64_t capacity);
+
+  // Call it first.
+  Task<Status> open_cache();
+
+  // `encoded` has been verified against `chunk`. Does nothing if the disk is not keeping up.
+  void insert_chunk(const ChunkReference& chunk, const Buffer& encoded);
+
+  Task<Result<Buffer>> read_chunk(ChunkReference chunk) override;
+  Task<Result<ChunkSlice>> read_slice(ChunkRange range) override;
+
+  uint64_t get_size() const { return size_; }
+
+ private:
+  struct IndexEntry {
+    ChunkId id;
+    uint32_t stored_size = 0;
+  };
+
+  struct Segment {
+    std::vector<IndexEntry> entries;  // In the order of the file.
+    size_t saved_entry_count = 0;
+    uint64_t file_size = 0;
+    uint64_t charged_size = 0;
+  };
+
+  Task<Status> load_segment(SegmentId id);
+  ChunkId add_entry(SegmentId id, IndexEntry entry);
+  Result<ChunkReference> locate_chunk(ChunkReference chunk) const;
+  bool is_near_eviction(SegmentId id) const;
+  Task<> maintain_segments();
+  Task<> evict_oldest_segment();
+  Task<> remove_files(SegmentId id);
+  Task<> save_indexes();
+
+  Runtime& runtime_;
+  Disk& disk_;
+  const uint64_t capacity_;
+  const uint64_t segment_size_;
+  ChunkStore store_;
+  absl::btree_map<SegmentId, Segment> segments_;
+  absl::btree_map<ChunkId, ChunkId> local_ids_;
+  SegmentId current_segment_{1};
+  uint64_t size_ = 0;
+  std::optional<MonotonicTime> save_time_;  // Set while there are unsaved entries.
+  Notifier chunk_inserted_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::chunk

@@ -1,0 +1,32 @@
+// A segment is a sparse file in which each chunk lies at the offset of its ID. There are two kinds:
+// - aligned: each chunk starts a disk block, and I/O is direct. For large chunks.
+// - packed: chunks are contiguous, and I/O is buffered. For small chunks.
+#pragma once
+
+#include "protocol/file_types.h"
+
+namespace quorumfs::chunk {
+
+constexpr uint64_t kAlignedSegmentBit = uint64_t{1} << 63;
+constexpr uint64_t kAlignedSegmentSize = 256 * kMiB;
+
+constexpr bool is_aligned_segment(SegmentId id) {
+  return (to_underlying(id) & kAlignedSegmentBit) != 0;
+}
+
+constexpr uint64_t get_alignment(SegmentId id) {
+  return is_aligned_segment(id) ? kDiskBlockSize : 1;
+}
+
+// Returns the lowest ID that the chunk after `chunk` can have.
+constexpr ChunkId get_next_id(const ChunkReference& chunk) {
+  return {chunk.id.segment,
+          align_up(chunk.id.offset + chunk.stored_size, get_alignment(chunk.id.segment))};
+}
+
+struct EncodedChunk {
+  ChunkReference chunk;
+  Buffer encoded;
+};
+
+}  // namespace quorumfs::chunk
