@@ -120,9 +120,14 @@ class Client {
     co_return take_answer<Answer>(co_await exchange);
   }
 
-  Task<Status> check_fencing(const FileHandle& file);
+  Task<Result<DirectoryPage>> read_retained_page(const Caller& caller,
+                                                 const query::ListDirectory& page_query,
+                                                 ListingView& view);
+  Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
+                                                           query::GetAttributes check);
+  Task<Status> wait_until_lockable(FileHandle& file, const FileLock& lock);
   Task<Status> write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
-                            uint64_t& next_index);
+                            uint64_t& started_size);
 
   std::unique_ptr<Components> components_;
 };

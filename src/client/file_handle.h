@@ -12,6 +12,7 @@ class Session;
 struct ReadPattern {
   uint64_t next_offset = 0;
   uint64_t sequential_size = 0;  // Bytes requested since the last seek.
+  uint64_t prefetch_end = 0;     // Read-ahead has been started up to this offset.
 };
 
 // An open file. It stays usable after its last name is removed, and fails with session_expired once

@@ -14,4 +14,11 @@ Result<Answer> take_answer(Result<QueryResponse>&& response) {
                     response->answer->index());
 }
 
+// Returns the attributes in `result`, for an operation that always reports them.
+inline Result<Attributes> get_result_attributes(const Result<MutationResult>& result) {
+  if (!result) return result.error();
+  if (result->attributes) return *result->attributes;
+  return make_error(ErrorCode::corruption, "result has no attributes: txid={}", result->txid);
+}
+
 }  // namespace quorumfs::client

@@ -1,0 +1,152 @@
+// The calls of Client that need no file handle.
+#include "client/client.h"
+
+#include <sys/stat.h>
+
+#include "client/client_components.h"
+#include "client/routed_call.h"
+
+namespace quorumfs::client {
+namespace {
+
+constexpr Duration kCloseTimeout = 1s;
+constexpr uint32_t kListingPageSize = 4096;
+constexpr size_t kMaxListingRestartCount = 8;
+
+Status check_options(const ClientOptions& options) {
+  if (std::ranges::count(options.nodes, NodeRole::master, &NodeDescriptor::role) == 0) {
+    return make_error(ErrorCode::invalid_argument, "the configuration lists no master");
+  }
+  for (const std::string& name : {options.preferred_node, options.chunk_node}) {
+    if (!name.empty() && find_node(options, name) == nullptr) {
+      return make_error(ErrorCode::invalid_argument, "the configuration lists no node named '{}'",
+                        name);
+    }
+  }
+  return {};
+}
+
+Task<> close_and_notify(std::shared_ptr<Session> session, Notifier& closed) {
+  co_await session->close();
+  closed.notify_all();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::create(Runtime& runtime, Network& network,
+                                               ClientOptions options) {
+  QFS_TRY(check_options(options));
+  return std::unique_ptr<Client>(
+      new Client(std::make_unique<Components>(runtime, network, std::move(options))));
+}
+
+Client::Client(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+
+Client::~Client() = default;
+
+Task<Status> Client::connect() {
+  QFS_CO_TRY(co_await call_cluster(components_->router, GetTopologyRequest{},
+                                   {.destination = Destination::reader}));
+  if (is_lagging()) co_return {};
+  const auto session = co_await components_->confirm_session();
+  if (!session && !session.has_error(ErrorCode::read_only)) co_return session.error();
+  co_return {};
+}
+
+Task<> Client::close_session() {
+  if (!components_->session) co_return;
+  Notifier closed;
+  TaskScope scope;
+  scope.spawn(close_and_notify(components_->session, closed));
+  co_await components_->runtime.wait_for(closed, kCloseTimeout);
+}
+
+bool Client::is_lagging() const { return components_->router.is_lagging(); }
+
+bool Client::is_writable() const { return components_->check_writable().has_value(); }
+
+Txid Client::get_observed_txid() const { return components_->queries.get_observed_txid(); }
+
+Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, Buffer data) {
+  return components_->run_mutation(
+      nullptr, {.caller = std::move(caller), .operation = std::move(operation)}, std::move(data));
+}
+
+Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
+  return components_->queries.send_query(std::move(request));
+}
+
+Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::string name,
+                                        Txid view_txid) {
+  const bool uses_leases = components_->options.uses_leases && view_txid == 0;
+  if (uses_leases) {
+    components_->get_session();
+    // A lease that is newer than a lagging view would show the future, and the next read the past.
+    const Txid minimum_txid = is_lagging() ? get_observed_txid() : UINT64_MAX;
+    if (auto answer = components_->leases->lookup(caller, parent, name, minimum_txid)) {
+      co_return std::move(*answer);
+    }
+  }
+  const Location location{parent, std::move(name)};
+  auto attributes = co_await query(caller, query::GetAttributes{location}, view_txid);
+  if (uses_leases && attributes && S_ISDIR(attributes->mode)) {
+    components_->leases->record_remote_lookup(caller, location, attributes->inode);
+  }
+  co_return attributes;
+}
+
+Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDirectory page_query,
+                                                   ListingView& view) {
+  if (page_query.after_offset == 0) view.retained_txid = 0;
+  const bool is_retained = view.retained_txid != 0;
+  auto page = co_await read_retained_page(caller, page_query, view);
+  if (is_retained && page.has_error(ErrorCode::txid_not_covered)) {
+    view.retained_txid = 0;
+    page = co_await read_retained_page(caller, page_query, view);
+  }
+  co_return page;
+}
+
+Task<Result<DirectoryPage>> Client::read_retained_page(const Caller& caller,
+                                                       const query::ListDirectory& page_query,
+                                                       ListingView& view) {
+  const bool is_live = view.snapshot_txid == 0;
+  auto response =
+      co_await send_query({.caller = caller,
+                           .query = page_query,
+                           .view_txid = is_live ? view.retained_txid : view.snapshot_txid,
+                           .retains_view = is_live});
+  const Txid txid = response ? response->txid : 0;
+  auto page = take_answer<DirectoryPage>(std::move(response));
+  if (page && is_live) view.retained_txid = page->is_last ? 0 : txid;
+  co_return page;
+}
+
+Task<Result<std::vector<DirectoryEntry>>> Client::list_directory(Caller caller, Location location,
+                                                                 bool includes_attributes,
+                                                                 Txid view_txid) {
+  query::ListDirectory page_query{.location = std::move(location),
+                                  .max_entry_count = kListingPageSize,
+                                  .includes_attributes = includes_attributes};
+  ListingView view{.snapshot_txid = view_txid};
+  std::vector<DirectoryEntry> entries;
+  for (size_t restart_count = 0;;) {
+    page_query.after_offset = entries.empty() ? 0 : entries.back().offset;
+    auto page = co_await read_retained_page(caller, page_query, view);
+    if (page.has_error(ErrorCode::txid_not_covered) && view.retained_txid != 0 &&
+        ++restart_count <= kMaxListingRestartCount) {
+      view.retained_txid = 0;
+      entries.clear();
+      continue;
+    }
+    if (!page) co_return page.error();
+    if (entries.empty()) {
+      entries = std::move(page->entries);
+    } else {
+      std::ranges::move(page->entries, std::back_inserter(entries));
+    }
+    if (page->is_last) co_return entries;
+  }
+}
+
+}  // namespace quorumfs::client

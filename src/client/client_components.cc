@@ -1,0 +1,94 @@
+#include "client/client_components.h"
+
+#include <sys/stat.h>
+
+#include "chunk/chunk_codec.h"
+
+namespace quorumfs::client {
+namespace {
+
+// Up to this size, encoding takes less time than the hand-off to another thread.
+constexpr size_t kMaxInlineEncodeSize = 128 * kKiB;
+
+Task<> run_session(std::shared_ptr<Session> session) { co_await session->run_heartbeats(); }
+
+bool reveals_namespace(ErrorCode code) {
+  return code == ErrorCode::already_exists || code == ErrorCode::not_found ||
+         code == ErrorCode::not_empty || code == ErrorCode::stale_inode ||
+         code == ErrorCode::is_directory || code == ErrorCode::not_directory;
+}
+
+}  // namespace
+
+Client::Components::Components(Runtime& client_runtime, Network& network,
+                               ClientOptions client_options)
+    : runtime(client_runtime),
+      options(std::move(client_options)),
+      router(runtime, network, options),
+      queries(router),
+      reader(router, queries, options),
+      write_memory(std::min(options.memory_limit / 4, RpcChannel::kMaxQueuedSize)),
+      locks(router, queries) {}
+
+const std::shared_ptr<Session>& Client::Components::get_session() {
+  if (session && !session->has_ended()) return session;
+  leases.reset();
+  session = std::make_shared<Session>(router, options);
+  if (options.uses_leases) leases = std::make_unique<LeaseManager>(router, *session);
+  heartbeats.spawn(run_session(session));
+  return session;
+}
+
+Task<Result<std::shared_ptr<Session>>> Client::Components::confirm_session() {
+  while (!get_session()->is_confirmed()) {
+    const std::shared_ptr<Session> candidate = session;
+    const Status status = co_await candidate->wait_until_confirmed();
+    if (!status && !candidate->has_ended()) co_return status.error();
+  }
+  co_return session;
+}
+
+Task<Result<MutationResult>> Client::Components::run_mutation(std::shared_ptr<Session> owner,
+                                                              MutateRequest request, Buffer data) {
+  QFS_CO_TRY(check_writable());
+  if (data.size() > kMaxChunkSize) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "too much data for one mutation: size={} limit={}", data.size(),
+                         kMaxChunkSize);
+  }
+  std::optional<Semaphore::Permit> permit;
+  if (data.size() > kMaxInlineEncodeSize) {
+    permit.emplace(co_await write_memory.acquire(data.size()));
+    request.encoded_chunk = co_await runtime.offload(
+        [bytes = std::move(data)] { return chunk::encode_chunk(bytes.view()); });
+  } else {
+    request.encoded_chunk = chunk::encode_chunk(data.view());
+  }
+
+  if (!owner) {
+    owner = QFS_CO_TRY(co_await confirm_session());
+  } else if (!owner->is_confirmed()) {
+    QFS_CO_TRY(co_await owner->wait_until_confirmed());
+  }
+  auto* create = std::get_if<operation::Create>(&request.operation);
+  if (create != nullptr && S_ISDIR(create->mode) && leases && owner == session) {
+    create->lease_scope = leases->prepare_new_directory(create->location);
+  }
+  auto result = co_await owner->submit(std::move(request));
+  if (result) {
+    queries.observe_txid(result->txid);
+  } else if (router.is_lagging() && reveals_namespace(result.error().code)) {
+    // An error carries no txid. After EEXIST, for example, the caller must be able to see the file.
+    std::ignore =
+        co_await queries.send_query({.query = query::GetAttributes{}}, Destination::master);
+  }
+  co_return result;
+}
+
+Status Client::Components::check_writable() const {
+  if (!router.is_lagging() || options.is_writable) return {};
+  return make_error(ErrorCode::read_only, "the client is read-only: preferred_node={}",
+                    options.preferred_node);
+}
+
+}  // namespace quorumfs::client

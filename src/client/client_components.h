@@ -1,0 +1,39 @@
+// The private state of Client, shared by the files that implement it.
+#pragma once
+
+#include "client/client.h"
+#include "client/file_reader.h"
+#include "client/lease_manager.h"
+#include "client/lock_manager.h"
+
+namespace quorumfs::client {
+
+struct Client::Components {
+  Components(Runtime& client_runtime, Network& network, ClientOptions client_options);
+
+  // Returns the current session, which may still be opening. Replaces one that has ended.
+  const std::shared_ptr<Session>& get_session();
+
+  // Returns a confirmed session. A mutation is never moved to another session once it was sent, so
+  // a client that was paused must learn the fate of its session before it sends any.
+  Task<Result<std::shared_ptr<Session>>> confirm_session();
+
+  // Runs a mutation in `owner`, or in the current session if that is null.
+  Task<Result<MutationResult>> run_mutation(std::shared_ptr<Session> owner, MutateRequest request,
+                                            Buffer data);
+
+  Status check_writable() const;
+
+  Runtime& runtime;
+  const ClientOptions options;
+  Router router;
+  QuerySender queries;
+  FileReader reader;
+  Semaphore write_memory;
+  LockManager locks;
+  std::shared_ptr<Session> session;
+  std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
+  TaskScope heartbeats;
+};
+
+}  // namespace quorumfs::client

@@ -1,0 +1,194 @@
+// The calls of Client that open files, and read, write and lock them.
+#include <unistd.h>
+
+#include "client/client_components.h"
+
+namespace quorumfs::client {
+namespace {
+
+constexpr size_t kMaxConcurrentPieceCount = 16;
+constexpr Duration kMinLockPollInterval = 1ms;
+constexpr Duration kMaxLockPollInterval = 100ms;
+
+Buffer get_piece(const Buffer& data, uint64_t offset) {
+  return data.slice(offset, std::min(kMaxChunkSize, data.size() - offset));
+}
+
+// A read is never refused with EROFS, and needs no session if the credential cannot have one.
+Status convert_session_error_for_read(Error error) {
+  if (error.code == ErrorCode::read_only) return {};
+  if (error.code == ErrorCode::no_quorum) error.code = ErrorCode::timeout;
+  return error;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Location location,
+                                                            uint32_t access_mask, Txid view_txid) {
+  const bool writes = (access_mask & W_OK) != 0;
+  if (writes && view_txid != 0) co_return ErrorCode::read_only;
+  if (writes) QFS_CO_TRY(components_->check_writable());
+  query::GetAttributes check{std::move(location), access_mask};
+  if (writes || (view_txid == 0 && !is_lagging())) {
+    co_return co_await open_at_master(caller, std::move(check));
+  }
+  const Attributes attributes = QFS_CO_TRY(co_await query(caller, std::move(check), view_txid));
+  std::unique_ptr<FileHandle> file(new FileHandle(
+      view_txid == 0 ? components_->get_session() : nullptr, std::move(caller), attributes));
+  file->view_txid_ = view_txid;
+  file->requires_session_ = false;
+  co_return file;
+}
+
+Task<Result<std::unique_ptr<FileHandle>>> Client::open_at_master(const Caller& caller,
+                                                                 query::GetAttributes check) {
+  const auto confirmed = co_await components_->confirm_session();
+  if (!confirmed) {
+    if ((check.access_mask & W_OK) != 0) co_return confirmed.error();
+    QFS_CO_TRY(convert_session_error_for_read(confirmed.error()));
+  }
+  const std::shared_ptr<Session> session = components_->get_session();
+  const auto get_attributes = [&](query::GetAttributes request) {
+    return extract_answer<Attributes>(components_->queries.send_query(
+        {.caller = caller, .query = std::move(request)}, Destination::master));
+  };
+
+  const OpenSet::PendingOpen pending_open(session->get_open_set());
+  const Attributes attributes = QFS_CO_TRY(co_await get_attributes(std::move(check)));
+  std::unique_ptr<FileHandle> file(new FileHandle(session, caller, attributes));
+  if (attributes.link_count == 0) {
+    // The watermark may already be past the unlink, so only the open set can keep the file.
+    const Status report = co_await session->report_open_set();
+    if (!report) QFS_CO_TRY(convert_session_error_for_read(report.error()));
+    QFS_CO_TRY(co_await get_attributes({file->get_location()}));
+  }
+  co_return file;
+}
+
+Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
+                                                              operation::Create create) {
+  QFS_CO_TRY(components_->check_writable());
+  const std::shared_ptr<Session> session = QFS_CO_TRY(co_await components_->confirm_session());
+  const OpenSet::PendingOpen pending_open(session->get_open_set());
+  const auto result = co_await components_->run_mutation(
+      session, {.caller = caller, .operation = std::move(create)}, {});
+  const Attributes attributes = QFS_CO_TRY(get_result_attributes(result));
+  std::unique_ptr<FileHandle> file(new FileHandle(session, std::move(caller), attributes));
+  file->was_created_ = result->was_created;
+  co_return file;
+}
+
+Task<Result<BufferChain>> Client::read_file(FileHandle& file, uint64_t offset, uint64_t size) {
+  auto bytes = co_await components_->reader.read_file(
+      file.caller_,
+      {.location = file.get_location(), .offset = offset, .size = size, .is_open = true},
+      file.view_txid_, &file.read_pattern_);
+  // The check comes last: it proves that the session's locks were still held during the read.
+  if (file.requires_session_ && !file.session_->is_confirmed() &&
+      !bytes.has_error(ErrorCode::timeout)) {
+    const Status status = co_await file.session_->wait_until_confirmed();
+    if (!status) QFS_CO_TRY(convert_session_error_for_read(status.error()));
+  }
+  co_return bytes;
+}
+
+Task<Result<BufferChain>> Client::read_file(Caller caller, Location location, uint64_t offset,
+                                            uint64_t size, Txid view_txid) {
+  return components_->reader.read_file(
+      std::move(caller), {.location = std::move(location), .offset = offset, .size = size},
+      view_txid, nullptr);
+}
+
+Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation operation,
+                                                 Buffer data) {
+  if (!file.session_) co_return ErrorCode::read_only;
+  co_return co_await components_->run_mutation(
+      file.session_, {.caller = file.caller_, .operation = std::move(operation)}, std::move(data));
+}
+
+Task<Status> Client::write_file(FileHandle& file, uint64_t offset, Buffer data) {
+  if (offset > kMaxFileSize - data.size()) co_return ErrorCode::file_too_large;
+  uint64_t started_size = 0;
+  const size_t piece_count = align_up(data.size(), kMaxChunkSize) / kMaxChunkSize;
+  if (piece_count <= 1) co_return co_await write_pieces(file, offset, data, started_size);
+  std::vector<Task<Status>> writers;
+  while (writers.size() < std::min(piece_count, kMaxConcurrentPieceCount)) {
+    writers.push_back(write_pieces(file, offset, data, started_size));
+  }
+  co_return co_await run_concurrently(std::move(writers));
+}
+
+Task<Status> Client::write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
+                                  uint64_t& started_size) {
+  while (started_size < data.size()) {
+    Buffer piece = get_piece(data, started_size);
+    operation::Write write{
+        .location = file.get_location(), .offset = offset + started_size, .is_open = true};
+    started_size += piece.size();
+    const auto result = co_await mutate_file(file, std::move(write), std::move(piece));
+    if (!result) {
+      started_size = data.size();  // Stops the other writers.
+      co_return result.error();
+    }
+  }
+  co_return {};
+}
+
+Task<Result<uint64_t>> Client::append_file(FileHandle& file, Buffer data) {
+  const operation::Write append{.location = file.get_location(), .appends = true, .is_open = true};
+  const MutationResult first = QFS_CO_TRY(co_await mutate_file(file, append, get_piece(data, 0)));
+  for (uint64_t offset = kMaxChunkSize; offset < data.size(); offset += kMaxChunkSize) {
+    QFS_CO_TRY(co_await mutate_file(file, append, get_piece(data, offset)));
+  }
+  co_return first.offset;
+}
+
+Task<Status> Client::set_lock(FileHandle& file, FileLock lock, bool waits) {
+  // Nothing can change a snapshot, so a lock on it has nothing to exclude.
+  if (!file.session_) co_return {};
+  LockManager& locks = components_->locks;
+  if (lock.type == LockType::unlocked) {
+    if (!locks.has_locks(*file.session_, file.get_inode(), lock)) co_return {};
+    co_return co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
+  }
+
+  Status status = co_await file.session_->wait_until_confirmed();
+  if (status.has_error(ErrorCode::read_only)) status.error().code = ErrorCode::no_locks;
+  QFS_CO_TRY(status);
+  file.requires_session_ = true;
+  while (true) {
+    status = co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
+    if (!waits || !status.has_error(ErrorCode::would_block)) co_return status;
+    // As in flock(2), a conversion gives up the old lock, or two upgrades would deadlock.
+    if (lock.family == LockFamily::flock) {
+      QFS_CO_TRY(co_await release_locks(file, lock.family, lock.owner));
+    }
+    QFS_CO_TRY(co_await wait_until_lockable(file, lock));
+  }
+}
+
+// Polls with queries, so that waiting costs no transactions.
+Task<Status> Client::wait_until_lockable(FileHandle& file, const FileLock& lock) {
+  Runtime& runtime = components_->runtime;
+  for (Duration interval = kMinLockPollInterval; !file.session_->has_ended();
+       interval = std::min(interval * 5 / 4, kMaxLockPollInterval)) {
+    co_await runtime.sleep_for(runtime.get_random().draw_duration(interval / 2, interval));
+    const FileLock conflict = QFS_CO_TRY(co_await test_lock(file, lock));
+    if (conflict.type == LockType::unlocked) break;
+  }
+  co_return {};
+}
+
+Task<Result<FileLock>> Client::test_lock(FileHandle& file, FileLock lock) {
+  if (!file.session_) co_return FileLock{.family = lock.family};
+  co_return take_answer<FileLock>(co_await components_->queries.send_query(
+      {.caller = file.caller_,
+       .query = query::TestLock{file.get_inode(), file.session_->get_id(), lock}},
+      Destination::master));
+}
+
+Task<Status> Client::release_locks(FileHandle& file, LockFamily family, uint64_t owner) {
+  return set_lock(file, {.family = family, .owner = owner}, false);
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,157 @@
+#include "client/file_reader.h"
+
+#include <cstring>
+
+#include "chunk/chunk_codec.h"
+#include "client/query_answer.h"
+
+namespace quorumfs::client {
+namespace {
+
+constexpr uint32_t kMaxAttachedSize = 256 * kKiB;
+constexpr uint64_t kMinReadAheadSize = 256 * kKiB;
+constexpr uint64_t kMaxReadAheadSize = 32 * kMiB;
+constexpr size_t kMaxPrefetchCount = 256;
+// The kernel may deliver the pieces of one large read out of order.
+constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
+// How often a read starts again because the file was overwritten and a chunk freed.
+constexpr size_t kMaxRestartCount = 16;
+
+uint64_t get_size(const FileExtent& extent) {
+  return extent.inline_data.empty() ? extent.range.size : extent.inline_data.size();
+}
+
+// Returns the part of the extent's range that lies before the file offset `end`.
+ChunkRange clip_range(const FileExtent& extent, uint64_t end) {
+  ChunkRange range = extent.range;
+  range.size = std::min(get_size(extent), end - extent.file_offset);
+  return range;
+}
+
+Status check_extents(const FileContents& contents, uint64_t offset) {
+  bool is_valid = contents.end_offset > offset && contents.end_offset <= kMaxFileSize;
+  for (const FileExtent& extent : contents.extents) {
+    if (extent.inline_data.empty()) QFS_TRY(chunk::check_range(extent.range));
+    is_valid &= extent.file_offset >= offset && extent.file_offset < contents.end_offset;
+    offset = extent.file_offset + get_size(extent);
+  }
+  if (is_valid) return {};
+  return make_error(ErrorCode::corruption, "malformed extent list: inode={} end_offset={}",
+                    contents.attributes.inode, contents.end_offset);
+}
+
+// Turns verified slices into inline data. A damaged slice is left to be fetched.
+void decode_attached_slices(FileContents& contents) {
+  for (FileExtent& extent : contents.extents) {
+    if (!extent.slice || !extent.inline_data.empty()) continue;
+    if (auto bytes = chunk::decode_slice(*extent.slice, extent.range)) {
+      extent.inline_data = std::move(*bytes);
+    }
+  }
+}
+
+}  // namespace
+
+FileReader::FileReader(Router& router, QuerySender& queries, const ClientOptions& options)
+    : queries_(queries),
+      max_attached_size_(options.chunk_node.empty() ? kMaxAttachedSize : chunk::kBlockSize),
+      chunks_(router, options.memory_limit / 2) {}
+
+Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile read, Txid view_txid,
+                                                ReadPattern* pattern) {
+  read.offset = std::min(read.offset, kMaxFileSize);
+  const uint64_t end = read.offset + std::min(read.size, kMaxFileSize - read.offset);
+  const uint64_t query_end = pattern != nullptr ? plan_read_ahead(*pattern, read.offset, end) : end;
+  const bool is_sequential = pattern != nullptr && pattern->prefetch_end > 0;
+  read.max_attached_size = is_sequential ? 0 : max_attached_size_;
+
+  BufferChain chain;
+  std::optional<Attributes> failed_version;
+  for (size_t restart_count = 0;;) {
+    read.size = query_end - read.offset;
+    FileContents contents = QFS_CO_TRY(take_answer<FileContents>(
+        co_await queries_.send_query({.caller = caller, .query = read, .view_txid = view_txid})));
+    const uint64_t file_end = std::min(end, contents.attributes.size);
+    if (read.offset >= file_end) co_return chain;
+    QFS_CO_TRY(check_extents(contents, read.offset));
+    decode_attached_slices(contents);
+
+    const uint64_t part_end = std::min(file_end, contents.end_offset);
+    auto part = co_await read_extents(contents, read.offset, part_end, is_sequential);
+    if (!part) {
+      if (part.has_error(ErrorCode::timeout) || failed_version == contents.attributes ||
+          ++restart_count > kMaxRestartCount) {
+        co_return make_error(ErrorCode::io_error, "cannot read inode={} offset={}: {}",
+                             contents.attributes.inode, read.offset, part.error());
+      }
+      failed_version = contents.attributes;
+      continue;
+    }
+    std::ranges::move(*part, std::back_inserter(chain));
+    if (part_end == file_end) co_return chain;
+    // The name may refer to another file by the time of the next query.
+    read.location = {.base = contents.attributes.inode};
+    read.offset = part_end;
+  }
+}
+
+uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const {
+  const bool is_sequential =
+      (pattern.sequential_size > 0 && offset == pattern.next_offset) ||
+      (offset < pattern.prefetch_end && offset + kMaxReorderDistance >= pattern.next_offset);
+  if (!is_sequential) pattern = {};
+  pattern.next_offset = std::max(pattern.next_offset, end);
+  pattern.sequential_size += std::min(end - offset, kMaxReadAheadSize);
+  if (!is_sequential) return end;
+
+  const uint64_t window = std::min({std::max(4 * pattern.sequential_size, kMinReadAheadSize),
+                                    kMaxReadAheadSize, chunks_.get_capacity() / 4});
+  // The window moves in steps, so that most queries return only the extents that are read.
+  if (pattern.prefetch_end >= end + window * 7 / 8) return end;
+  pattern.prefetch_end = std::min(end + window, kMaxFileSize);
+  return pattern.prefetch_end;
+}
+
+Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents, uint64_t offset,
+                                                   uint64_t end, bool is_sequential) {
+  absl::InlinedVector<std::shared_ptr<ChunkCache::Entry>, 2> entries;
+  size_t prefetch_count = 0;
+  for (const FileExtent& extent : contents.extents) {
+    if (!extent.inline_data.empty()) continue;
+    if (extent.file_offset < end) {
+      entries.push_back(chunks_.request_range(clip_range(extent, end), is_sequential));
+    } else if (chunks_.may_prefetch() && prefetch_count < kMaxPrefetchCount) {
+      if (!chunks_.request_range(extent.range, true)->bytes) ++prefetch_count;
+    }
+  }
+
+  BufferChain chain;
+  size_t entry_index = 0;
+  for (const FileExtent& extent : contents.extents) {
+    if (extent.file_offset >= end) break;
+    append_zeros(chain, extent.file_offset - offset);
+    const ChunkRange range = clip_range(extent, end);
+    if (extent.inline_data.empty()) {
+      Buffer bytes = QFS_CO_TRY(co_await ChunkCache::read_range(*entries[entry_index++], range));
+      chain.push_back(std::move(bytes));
+    } else {
+      chain.push_back(extent.inline_data.slice(0, range.size));
+    }
+    offset = extent.file_offset + range.size;
+  }
+  append_zeros(chain, end - offset);
+  co_return chain;
+}
+
+void FileReader::append_zeros(BufferChain& chain, uint64_t size) {
+  if (size > 0 && zeros_.empty()) {
+    zeros_ = Buffer::allocate(kMaxChunkSize);
+    std::memset(zeros_.mutable_data(), 0, zeros_.size());
+  }
+  while (size > 0) {
+    chain.push_back(zeros_.slice(0, std::min(size, zeros_.size())));
+    size -= chain.back().size();
+  }
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "client/chunk_cache.h"
+#include "client/file_handle.h"
+#include "client/query_sender.h"
+
+namespace quorumfs::client {
+
+// Reads file contents. Each read queries the extents anew, which makes it as consistent as any
+// query; only the immutable chunks to which they refer are cached and read ahead.
+class FileReader {
+ public:
+  FileReader(Router& router, QuerySender& queries, const ClientOptions& options);
+
+  // Reads the range in `read`. `pattern` is the descriptor's, or null for no read-ahead.
+  Task<Result<BufferChain>> read_file(Caller caller, query::ReadFile read, Txid view_txid,
+                                      ReadPattern* pattern);
+
+ private:
+  // Records a read, and returns the offset up to which extents should be queried.
+  uint64_t plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const;
+
+  // Returns the bytes in [offset, end), and prefetches the extents after them.
+  Task<Result<BufferChain>> read_extents(const FileContents& contents, uint64_t offset,
+                                         uint64_t end, bool is_sequential);
+  void append_zeros(BufferChain& chain, uint64_t size);
+
+  QuerySender& queries_;
+  const uint32_t max_attached_size_;
+  ChunkCache chunks_;
+  Buffer zeros_;
+};
+
+}  // namespace quorumfs::client

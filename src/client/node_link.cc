@@ -1,0 +1,77 @@
+#include "client/node_link.h"
+
+#include <algorithm>
+
+namespace quorumfs::client {
+namespace {
+
+constexpr size_t kMaxBulkChannelCount = 4;
+constexpr size_t kBusyChannelCallCount = 2;
+// Also the time that a node gets to catch up after it was silent.
+constexpr Duration kDemotionDuration = 1s;
+constexpr Duration kSilentProbeInterval = 50ms;
+constexpr size_t kMaxLostHedgeCount = 3;
+constexpr Duration kLostHedgeWindow = 1s;
+
+}  // namespace
+
+NodeLink::NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node)
+    : runtime_(runtime),
+      network_(network),
+      control_(runtime, network, node, TrafficClass::control) {}
+
+NodeLink::Channel& NodeLink::select_bulk_channel() {
+  const auto best = std::ranges::min_element(bulk_channels_, {}, &Channel::call_count);
+  if (best != bulk_channels_.end() &&
+      (best->call_count < kBusyChannelCallCount || bulk_channels_.size() == kMaxBulkChannelCount)) {
+    return *best;
+  }
+  return bulk_channels_.emplace_back(runtime_, network_, get_node(), TrafficClass::bulk);
+}
+
+size_t NodeLink::get_bulk_call_count() const {
+  size_t call_count = 0;
+  for (const Channel& channel : bulk_channels_) call_count += channel.call_count;
+  return call_count;
+}
+
+void NodeLink::reset_connections() {
+  control_.rpc.reset_connection();
+  for (Channel& channel : bulk_channels_) channel.rpc.reset_connection();
+}
+
+void NodeLink::record_response(MonotonicTime now) {
+  if (std::exchange(is_silent_, false)) demotion_end_time_ = now + kDemotionDuration;
+  response_time_ = now;
+}
+
+bool NodeLink::record_lost_hedge(MonotonicTime now) {
+  if (now >= lost_hedge_reset_time_) {
+    lost_hedge_count_ = 0;
+    lost_hedge_reset_time_ = now + kLostHedgeWindow;
+  }
+  return ++lost_hedge_count_ == kMaxLostHedgeCount;
+}
+
+void NodeLink::demote(MonotonicTime now) {
+  ++demotion_count_;
+  demotion_end_time_ = now + kDemotionDuration;
+}
+
+void NodeLink::mark_silent(MonotonicTime now, Error reason) {
+  demote(now);
+  is_silent_ = true;
+  silence_reason_ = std::move(reason);
+}
+
+bool NodeLink::begin_probe(MonotonicTime now) {
+  if (now < next_probe_time_) return false;
+  next_probe_time_ = MonotonicTime::max();
+  return true;
+}
+
+void NodeLink::end_probe(MonotonicTime now) {
+  next_probe_time_ = is_silent_ ? now + kSilentProbeInterval : now;
+}
+
+}  // namespace quorumfs::client

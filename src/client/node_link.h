@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+
+#include "protocol/rpc_channel.h"
+
+namespace quorumfs::client {
+
+// The connections to one node, and what this client has observed of the node's health.
+class NodeLink {
+ public:
+  struct Channel {
+    Channel(Runtime& runtime, Network& network, const NodeDescriptor& node,
+            TrafficClass traffic_class)
+        : rpc(runtime, network, node, traffic_class) {}
+
+    RpcChannel rpc;
+    size_t call_count = 0;  // In progress; maintained by the callers.
+  };
+
+  NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node);
+
+  const NodeDescriptor& get_node() const { return control_.rpc.get_node(); }
+  bool is_master() const { return get_node().role == NodeRole::master; }
+
+  Channel& get_control_channel() { return control_; }
+
+  // Returns the least loaded bulk channel. It adds channels under load, because TLS limits each
+  // connection to the throughput of one core.
+  Channel& select_bulk_channel();
+  size_t get_bulk_call_count() const;
+
+  void reset_connections();
+
+  void record_response(MonotonicTime now);
+
+  // Records that a later copy of a request finished first on another node. Returns true if that has
+  // happened often enough to demote this node.
+  bool record_lost_hedge(MonotonicTime now);
+
+  // For a while, a demoted node gets only the requests that no other node can take.
+  void demote(MonotonicTime now);
+  bool is_demoted(MonotonicTime now) const { return now < demotion_end_time_; }
+  uint64_t get_demotion_count() const { return demotion_count_; }
+
+  // A silent node gets only probes, until it responds.
+  void mark_silent(MonotonicTime now, Error reason);
+  bool is_silent() const { return is_silent_; }
+  const Error& get_silence_reason() const { return silence_reason_; }
+  MonotonicTime get_response_time() const { return response_time_; }
+
+  // Returns false if a probe is in progress or it is too early for the next.
+  bool begin_probe(MonotonicTime now);
+  void end_probe(MonotonicTime now);
+
+ private:
+  Runtime& runtime_;
+  Network& network_;
+  Channel control_;
+  std::list<Channel> bulk_channels_;
+
+  bool is_silent_ = false;
+  Error silence_reason_;
+  uint64_t demotion_count_ = 0;
+  MonotonicTime demotion_end_time_;
+  MonotonicTime response_time_;
+  MonotonicTime next_probe_time_;
+  size_t lost_hedge_count_ = 0;
+  MonotonicTime lost_hedge_reset_time_;
+};
+
+}  // namespace quorumfs::client

@@ -1,0 +1,14 @@
+#include "client/query_sender.h"
+
+#include "client/routed_call.h"
+
+namespace quorumfs::client {
+
+Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination) {
+  request.minimum_txid = std::max({request.minimum_txid, request.view_txid, observed_txid_});
+  auto response = co_await call_cluster(router_, request, {.destination = destination});
+  if (response) observe_txid(response->txid);
+  co_return response;
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,219 @@
+#include "client/routed_call.h"
+
+namespace quorumfs::client {
+namespace {
+
+// A node with a copy in flight is probed once it has sent nothing for this long.
+constexpr Duration kProbeDelay = 5ms;
+constexpr size_t kMaxViableCopyCount = 3;
+constexpr size_t kMaxRejectionCount = 3;
+// Beyond this many large writes on one master, the next master takes some.
+constexpr size_t kBusyMasterWriteCount = 4;
+constexpr Duration kMinRetryDelay = 500us;
+constexpr Duration kMinOverloadDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+// After the timeout, a copy in flight gets this long to be refused, which makes the outcome known.
+constexpr Duration kTimeoutGrace = 200ms;
+
+enum class FailureKind : uint8_t {
+  result,     // The outcome of the request itself.
+  transport,  // The connection failed.
+  node,       // This node cannot serve at present.
+  back_off,   // No node would do better at present.
+  rejection,  // Permanent on this node, and probably on the others.
+};
+
+FailureKind classify_failure(ErrorCode code, bool is_mutation) {
+  switch (code) {
+    case ErrorCode::unreachable:
+    case ErrorCode::disconnected:
+      return FailureKind::transport;
+    case ErrorCode::timeout:
+    case ErrorCode::no_quorum:
+    case ErrorCode::unavailable:
+      return FailureKind::node;
+    case ErrorCode::retry:
+    case ErrorCode::overloaded:
+      return FailureKind::back_off;
+    case ErrorCode::unauthorized:
+    case ErrorCode::version_mismatch:
+      return FailureKind::rejection;
+    default:
+      return is_mutation ? FailureKind::result : FailureKind::rejection;
+  }
+}
+
+}  // namespace
+
+RoutedCall::RoutedCall(Router& router, Route route)
+    : router_(router), route_(route), timer_(router.get_runtime()) {
+  router.add_observer(observer_);
+}
+
+NodeLink* RoutedCall::plan_copy() {
+  const Duration elapsed = timer_.update_elapsed();
+  const MonotonicTime now = timer_.get_update_time();
+  wake_time_ = now + std::max(kProbeDelay, elapsed / 2);
+  if (route_.has_timeout && elapsed >= router_.get_timeout()) {
+    if (elapsed >= router_.get_timeout() + kTimeoutGrace ||
+        std::ranges::none_of(copies_, &Copy::is_in_flight)) {
+      finish_without_result(false);
+    }
+    return nullptr;
+  }
+  router_.refresh_links(now);
+  NodeLink* link =
+      std::ranges::any_of(copies_, &Copy::is_viable) ? plan_hedge(now) : plan_failover(now);
+  if (link != nullptr) copies_.push_back({link, now, link->get_demotion_count()});
+  if (next_send_time_ > now) wake_time_ = std::min(wake_time_, next_send_time_);
+  return link;
+}
+
+NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
+  HedgePolicy& policy = router_.get_hedge_policy();
+  size_t viable_count = 0;
+  for (const Copy& copy : copies_) {
+    if (!copy.is_viable()) continue;
+    ++viable_count;
+    if (now - std::max(copy.send_time, copy.link->get_response_time()) >= kProbeDelay) {
+      router_.start_probe(*copy.link, now);
+    }
+  }
+  const MonotonicTime hedge_time =
+      std::max(next_send_time_, copies_.back().send_time + policy.get_delay(route_.request_class));
+  if (now < hedge_time) {
+    wake_time_ = std::min(wake_time_, hedge_time);
+    return nullptr;
+  }
+  NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now) : nullptr;
+  return link != nullptr && policy.take_token(now) ? link : nullptr;
+}
+
+NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
+  if (now < next_send_time_) return nullptr;
+  const bool is_rejected = rejection_count_ > 0 && !has_transient_failure_;
+  if (!is_rejected || rejection_count_ < kMaxRejectionCount) {
+    if (NodeLink* link = select_link(now)) return link;
+  }
+  if (is_rejected || rejection_count_ >= kMaxRejectionCount) {
+    finish_without_result(true);
+    return nullptr;
+  }
+  copies_.erase(std::ranges::remove(copies_, false, &Copy::is_in_flight).begin(), copies_.end());
+  rejection_count_ = 0;
+  has_transient_failure_ = false;
+  delay_next_copy(now, kMinRetryDelay);
+  return nullptr;
+}
+
+NodeLink* RoutedCall::select_link(MonotonicTime now) {
+  const std::vector<NodeLink*>& links = router_.get_links(route_.destination);
+  NodeLink* least_busy = nullptr;
+  NodeLink* first_demoted = nullptr;
+  for (size_t index = 0; index < links.size(); ++index) {
+    NodeLink* link = links[(route_.first_rank + index) % links.size()];
+    if (link->is_silent()) router_.start_probe(*link, now);
+    if (link->is_silent() || find_copy(*link) != nullptr) continue;
+    if (link->is_demoted(now)) {
+      if (first_demoted == nullptr) first_demoted = link;
+      continue;
+    }
+    if (route_.request_class != RequestClass::bulk_write) return link;
+    const size_t call_count = link->get_bulk_call_count();
+    if (call_count < kBusyMasterWriteCount) return link;
+    if (least_busy == nullptr || call_count < least_busy->get_bulk_call_count()) least_busy = link;
+  }
+  return least_busy != nullptr ? least_busy : first_demoted;
+}
+
+NodeLink::Channel& RoutedCall::select_channel(NodeLink& link) const {
+  const bool is_bulk = route_.request_class == RequestClass::bulk_read ||
+                       route_.request_class == RequestClass::bulk_write;
+  return is_bulk ? link.select_bulk_channel() : link.get_control_channel();
+}
+
+void RoutedCall::record_success(NodeLink& link) {
+  const MonotonicTime now = router_.get_runtime().get_time();
+  const Duration latency = now - find_copy(link)->send_time;
+  router_.record_response(link, now, latency);
+  router_.get_hedge_policy().record_latency(route_.request_class, latency);
+  for (const Copy& copy : copies_) {
+    // After a takeover all copies finish together, which says nothing about their nodes.
+    const bool is_much_slower = copy.is_viable() && now - copy.send_time > 3 * latency;
+    if (is_much_slower && copy.link->record_lost_hedge(now)) router_.demote_node(*copy.link);
+  }
+  is_finished_ = true;
+  observer_.notifier.notify_all();
+}
+
+void RoutedCall::record_failure(NodeLink& link, Error error) {
+  const FailureKind kind = classify_failure(error.code, is_mutation());
+  if (kind == FailureKind::result) {
+    error_ = std::move(error);
+    return record_success(link);
+  }
+  const MonotonicTime now = router_.get_runtime().get_time();
+  Copy* copy = find_copy(link);
+  copy->is_in_flight = false;
+  may_have_run_ |= error.code == ErrorCode::timeout || error.code == ErrorCode::disconnected;
+  has_transient_failure_ |= kind == FailureKind::node || kind == FailureKind::back_off;
+  if (kind == FailureKind::transport) router_.mark_silent(link, error);
+  if (kind == FailureKind::node) router_.demote_node(link);
+  if (kind == FailureKind::back_off) {
+    delay_next_copy(now, error.code == ErrorCode::overloaded ? kMinOverloadDelay : kMinRetryDelay);
+    // A short wait, as for a lease recall, does not justify connecting to more nodes.
+    if (timer_.get_elapsed() < kProbeDelay) copies_.erase(copy);
+  }
+  if (kind == FailureKind::rejection || rejection_count_ == 0) {
+    error_ = std::move(error);
+    error_link_ = &link;
+  }
+  if (kind == FailureKind::rejection) ++rejection_count_;
+  observer_.notifier.notify_all();
+}
+
+RoutedCall::Copy* RoutedCall::find_copy(const NodeLink& link) {
+  const auto copy = std::ranges::find(copies_, &link, &Copy::link);
+  return copy == copies_.end() ? nullptr : &*copy;
+}
+
+// The delay is a fraction of the time already spent, so it adds little to the latency.
+void RoutedCall::delay_next_copy(MonotonicTime now, Duration minimum_delay) {
+  const Duration elapsed = timer_.get_elapsed();
+  const Duration delay =
+      std::clamp(std::min(elapsed, 10ms + elapsed / 8), minimum_delay, kMaxRetryDelay);
+  next_send_time_ = now + router_.get_runtime().get_random().draw_duration(delay / 2, delay);
+}
+
+void RoutedCall::finish_without_result(bool is_rejected) {
+  is_finished_ = true;
+  may_have_run_ |= std::ranges::any_of(copies_, &Copy::is_in_flight);
+  if (is_rejected && !(is_mutation() && may_have_run_)) return;
+
+  if (error_link_ == nullptr) {
+    error_link_ = copies_.empty() ? router_.get_links(route_.destination)[0] : copies_[0].link;
+    error_ = error_link_->is_silent() ? error_link_->get_silence_reason()
+                                      : Error{ErrorCode::timeout, "no response"};
+  }
+  const std::string details =
+      fmt::format("waited={:.1f}s node={} error=\"{}\"", to_seconds(timer_.get_elapsed()),
+                  error_link_->get_node().name, error_);
+  if (!is_mutation()) {
+    error_ = make_error(ErrorCode::timeout, "no node can serve the read: {}", details);
+  } else if (may_have_run_) {
+    error_ =
+        make_error(ErrorCode::timeout,
+                   "no master confirmed the change, so it may or may not take effect: {}", details);
+  } else {
+    error_ = make_error(ErrorCode::no_quorum,
+                        "no master with a quorum accepted the change, so nothing was changed: {}",
+                        details);
+  }
+}
+
+bool RoutedCall::is_mutation() const {
+  return route_.request_class == RequestClass::mutation ||
+         route_.request_class == RequestClass::bulk_write;
+}
+
+}  // namespace quorumfs::client

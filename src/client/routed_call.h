@@ -1,0 +1,108 @@
+// Sends one request to the cluster, as copies to several nodes if necessary.
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include "client/router.h"
+#include "client/wait_timer.h"
+
+namespace quorumfs::client {
+
+struct Route {
+  Destination destination = Destination::master;
+  RequestClass request_class = RequestClass::query;
+  size_t first_rank = 0;    // Starts further down the ranking, to get another node's answer.
+  bool has_timeout = true;  // If false, the call continues until its outcome is known.
+};
+
+// Decides when and where the copies of one request go. A new copy is sent:
+// - at once if the nodes of all earlier ones refused it or were demoted (failover);
+// - within the budget of HedgePolicy if the earlier ones are merely slow;
+// - after a back-off if a node asked for that, or every node has refused it.
+class RoutedCall {
+ public:
+  // Bounds how long a node that answers probes can hold a copy without answering it.
+  static constexpr Duration kCopyTimeout = 10s;
+
+  RoutedCall(Router& router, Route route);
+
+  // Returns the node that must get a copy now, or null. It may finish the call instead.
+  NodeLink* plan_copy();
+
+  // Waits until plan_copy has something new to consider.
+  TimedAwaiter wait_for_event() { return timer_.wait_until(observer_.notifier, wake_time_); }
+
+  NodeLink::Channel& select_channel(NodeLink& link) const;
+  void record_success(NodeLink& link);
+  void record_failure(NodeLink& link, Error error);
+
+  bool is_finished() const { return is_finished_; }
+  Error take_error() { return std::move(error_); }
+
+ private:
+  struct Copy {
+    // True if the copy is expected to be answered.
+    bool is_viable() const { return is_in_flight && link->get_demotion_count() == demotion_count; }
+
+    NodeLink* link = nullptr;
+    MonotonicTime send_time;
+    uint64_t demotion_count = 0;  // Of the link, at send_time.
+    bool is_in_flight = true;
+  };
+
+  NodeLink* plan_hedge(MonotonicTime now);
+  NodeLink* plan_failover(MonotonicTime now);
+  NodeLink* select_link(MonotonicTime now);
+  Copy* find_copy(const NodeLink& link);
+  void delay_next_copy(MonotonicTime now, Duration minimum_delay);
+  void finish_without_result(bool is_rejected);
+  bool is_mutation() const;
+
+  Router& router_;
+  const Route route_;
+  Router::Observer observer_;
+  WaitTimer timer_;
+  MonotonicTime wake_time_;
+  MonotonicTime next_send_time_;
+
+  // The current round, in which each node gets at most one copy.
+  absl::InlinedVector<Copy, 2> copies_;
+  size_t rejection_count_ = 0;
+  bool has_transient_failure_ = false;
+
+  bool is_finished_ = false;
+  bool may_have_run_ = false;
+  Error error_;
+  const NodeLink* error_link_ = nullptr;
+};
+
+template <typename Request>
+Task<> send_copy(RoutedCall& call, NodeLink& link, const Request& request,
+                 std::optional<typename Request::Response>& response) {
+  NodeLink::Channel& channel = call.select_channel(link);
+  ++channel.call_count;
+  const absl::Cleanup end_call = [&] { --channel.call_count; };
+  auto result = co_await channel.rpc.call(request, RoutedCall::kCopyTimeout);
+  if (call.is_finished()) co_return;
+  if (!result) co_return call.record_failure(link, std::move(result.error()));
+  response = std::move(*result);
+  call.record_success(link);
+}
+
+// Returns the first response to `request`, which must be safe to send more than once. After the
+// client's timeout it fails with no_quorum if a mutation had no effect, and otherwise with timeout.
+template <typename Request>
+Task<Result<typename Request::Response>> call_cluster(Router& router, const Request& request,
+                                                      Route route) {
+  RoutedCall call(router, route);
+  std::optional<typename Request::Response> response;
+  TaskScope copies;
+  while (!call.is_finished()) {
+    if (NodeLink* link = call.plan_copy()) copies.spawn(send_copy(call, *link, request, response));
+    if (!call.is_finished()) co_await call.wait_for_event();
+  }
+  if (!response) co_return call.take_error();
+  co_return std::move(*response);
+}
+
+}  // namespace quorumfs::client

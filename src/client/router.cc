@@ -1,0 +1,161 @@
+#include "client/router.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "protocol/client_messages.h"
+
+namespace quorumfs::client {
+namespace {
+
+constexpr size_t kMaxLinkCount = 1024;
+constexpr size_t kConnectedLinkCount = 2;
+// A lagging client tries this many read nodes before the masters, and the others after them.
+constexpr size_t kPreferredReadNodeCount = 4;
+constexpr Duration kRefreshInterval = 10s;
+constexpr Duration kMinSilenceTimeout = 15ms;
+constexpr Duration kHandshakeAllowance = 25ms;
+// A slower probe measures a pause of the node, and not the network or the load.
+constexpr Duration kMaxProbeSample = 250ms;
+constexpr Duration kConnectionResetTimeout = 3s;
+
+}  // namespace
+
+const NodeDescriptor* find_node(const ClientOptions& options, std::string_view name) {
+  const auto node = std::ranges::find(options.nodes, name, &NodeDescriptor::name);
+  return node == options.nodes.end() ? nullptr : &*node;
+}
+
+Router::Router(Runtime& runtime, Network& network, const ClientOptions& options)
+    : runtime_(runtime), network_(network), timeout_(options.timeout) {
+  for (const NodeDescriptor& node : options.nodes) links_.emplace_back(runtime, network, node);
+  const NodeDescriptor* preferred = find_node(options, options.preferred_node);
+  is_lagging_ = preferred != nullptr && preferred->role != NodeRole::master;
+
+  auto& [masters, readers, chunk_holders] = rankings_;
+  masters = rank_links(true, preferred);
+  if (is_lagging_) readers = rank_links(false, preferred);
+  readers.insert(readers.begin() + std::min(readers.size(), kPreferredReadNodeCount),
+                 masters.begin(), masters.end());
+  chunk_holders = readers;
+  for (NodeLink& link : links_) {
+    if (link.get_node().name != options.chunk_node) continue;
+    std::erase(chunk_holders, &link);
+    chunk_holders.insert(chunk_holders.begin(), &link);
+  }
+}
+
+// The order is random, so that the clients of a failed node spread over all others.
+std::vector<NodeLink*> Router::rank_links(bool selects_masters, const NodeDescriptor* preferred) {
+  std::vector<NodeLink*> ranking;
+  for (NodeLink& link : links_) {
+    if (link.is_master() != selects_masters) continue;
+    ranking.insert(ranking.begin() + runtime_.get_random().draw_index(ranking.size() + 1), &link);
+  }
+  const auto move_match_to = [&](size_t index, auto matches) {
+    if (index >= ranking.size()) return;
+    const auto match = std::find_if(ranking.begin() + index, ranking.end(),
+                                    [&](NodeLink* link) { return matches(link->get_node()); });
+    if (match != ranking.end()) std::swap(ranking[index], *match);
+  };
+  move_match_to(0, [&](const auto& node) { return preferred != nullptr && node == *preferred; });
+  move_match_to(1, [&](const auto& node) { return node.rack != ranking[0]->get_node().rack; });
+  return ranking;
+}
+
+// No node is dropped, because `nodes` may come from a node that is behind. One that was removed
+// from the cluster stays silent.
+void Router::merge_topology(const std::vector<NodeDescriptor>& nodes) {
+  for (const NodeDescriptor& node : nodes) {
+    if (node.role != NodeRole::master && !is_lagging_) continue;
+    const bool is_known = std::ranges::any_of(links_, [&](const NodeLink& link) {
+      const NodeDescriptor& known = link.get_node();
+      return known.name == node.name && (known.id == node.id || known.address == node.address);
+    });
+    if (is_known || links_.size() >= kMaxLinkCount) continue;
+    NodeLink& link = links_.emplace_back(runtime_, network_, node);
+    auto& [masters, readers, chunk_holders] = rankings_;
+    if (link.is_master()) masters.push_back(&link);
+    readers.push_back(&link);
+    chunk_holders.push_back(&link);
+  }
+}
+
+void Router::refresh_links(MonotonicTime now) {
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ =
+      now + runtime_.get_random().draw_duration(kRefreshInterval / 2, kRefreshInterval);
+  size_t connected_count = 0;
+  for (NodeLink* link : get_links(Destination::reader)) {
+    if (link->is_silent()) continue;
+    start_probe(*link, now);
+    if (++connected_count == kConnectedLinkCount) break;
+  }
+}
+
+void Router::start_probe(NodeLink& link, MonotonicTime now) {
+  if (link.begin_probe(now)) tasks_.spawn(probe_node(link));
+}
+
+Task<> Router::probe_node(NodeLink& link) {
+  const MonotonicTime probe_time = runtime_.get_time();
+  TaskScope detector;
+  detector.spawn(detect_silence(link, probe_time));
+  const auto nodes =
+      co_await link.get_control_channel().rpc.call(GetTopologyRequest{}, kConnectionResetTimeout);
+  const MonotonicTime now = runtime_.get_time();
+  if (nodes.has_error(ErrorCode::timeout)) {
+    if (link.is_silent()) link.reset_connections();
+  } else if (nodes.has_error(ErrorCode::unreachable) || nodes.has_error(ErrorCode::disconnected)) {
+    mark_silent(link, nodes.error());
+  } else {
+    const Duration latency = now - probe_time;
+    if (latency < kMaxProbeSample) probe_latency_ += (latency - probe_latency_) / 4;
+    record_response(link, now, latency);
+    if (nodes) merge_topology(*nodes);
+  }
+  link.end_probe(now);
+}
+
+Task<> Router::detect_silence(NodeLink& link, MonotonicTime probe_time) {
+  Duration timeout = kMinSilenceTimeout + 3 * probe_latency_;
+  if (!link.get_control_channel().rpc.is_connected()) timeout += kHandshakeAllowance;
+  co_await runtime_.sleep_for(timeout);
+  // If this process was the one that stalled, the response is waiting in the socket.
+  co_await runtime_.sleep_for(1ms);
+  if (link.is_silent() || link.get_response_time() >= probe_time) co_return;
+  mark_silent(link, make_error(ErrorCode::timeout, "no response to a probe within {:.0f} ms",
+                               to_milliseconds(timeout)));
+}
+
+void Router::record_response(NodeLink& link, MonotonicTime now, Duration latency) {
+  // Probes are rare, but no request is faster than one, so any response can lower the average.
+  if (latency < probe_latency_) probe_latency_ -= (probe_latency_ - latency) / 4;
+  if (link.is_silent()) {
+    QFS_LOG(info, "node responds again: node={}", link.get_node().name);
+    notify_observers();
+  }
+  link.record_response(now);
+}
+
+void Router::demote_node(NodeLink& link) {
+  const MonotonicTime now = runtime_.get_time();
+  if (link.is_demoted(now)) return;
+  link.demote(now);
+  notify_observers();
+}
+
+void Router::mark_silent(NodeLink& link, Error reason) {
+  if (!link.is_silent()) {
+    QFS_LOG(info, "failing over: node={} reason=\"{}\"", link.get_node().name, reason);
+    next_refresh_time_ = {};  // The standby takes over, so check it and connect to the next node.
+    notify_observers();
+  }
+  link.mark_silent(runtime_.get_time(), std::move(reason));
+}
+
+void Router::notify_observers() {
+  for (Observer& observer : observers_) observer.notifier.notify_all();
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <list>
+
+#include "client/client_options.h"
+#include "client/hedge_policy.h"
+#include "client/node_link.h"
+
+namespace quorumfs::client {
+
+enum class Destination : uint8_t {
+  master,
+  reader,        // The masters, or any node if the client is lagging.
+  chunk_holder,  // ClientOptions::chunk_node, then the readers.
+};
+
+// Knows the nodes, ranks them and tracks their health. RoutedCall sends the requests.
+//
+// A slow response does not tell a stopped node from a busy cluster, so the router sends a probe
+// that needs neither disk nor quorum, and only a node that misses it is silent. All probes start
+// from requests: an idle router does nothing.
+class Router {
+ public:
+  // Notified when a node is demoted, becomes silent or responds again.
+  struct Observer : AutoUnlinkHook {
+    Notifier notifier;
+  };
+
+  Router(Runtime& runtime, Network& network, const ClientOptions& options);
+
+  Runtime& get_runtime() const { return runtime_; }
+  HedgePolicy& get_hedge_policy() { return hedge_policy_; }
+  Duration get_timeout() const { return timeout_; }
+  bool is_lagging() const { return is_lagging_; }
+
+  // Returns the nodes in order of preference, whatever their health. The second is in another rack
+  // than the first, if possible.
+  const std::vector<NodeLink*>& get_links(Destination destination) const {
+    return rankings_[to_underlying(destination)];
+  }
+
+  void add_observer(Observer& observer) { observers_.push_back(observer); }
+
+  // Periodically probes the best two nodes. That refreshes the topology and keeps a standby
+  // connection open.
+  void refresh_links(MonotonicTime now);
+
+  void start_probe(NodeLink& link, MonotonicTime now);
+  void record_response(NodeLink& link, MonotonicTime now, Duration latency);
+  void demote_node(NodeLink& link);
+  void mark_silent(NodeLink& link, Error reason);
+
+ private:
+  std::vector<NodeLink*> rank_links(bool selects_masters, const NodeDescriptor* preferred);
+  void merge_topology(const std::vector<NodeDescriptor>& nodes);
+  Task<> probe_node(NodeLink& link);
+  Task<> detect_silence(NodeLink& link, MonotonicTime probe_time);
+  void notify_observers();
+
+  Runtime& runtime_;
+  Network& network_;
+  const Duration timeout_;
+  bool is_lagging_ = false;
+  std::list<NodeLink> links_;  // Never erased, because calls in progress point to them.
+  std::array<std::vector<NodeLink*>, 3> rankings_;  // By Destination.
+  HedgePolicy hedge_policy_;
+  Duration probe_latency_{};  // A moving average.
+  MonotonicTime next_refresh_time_;
+  AutoUnlinkList<Observer> observers_;
+  TaskScope tasks_;
+};
+
+// Returns the node of `options` that has `name`, or null.
+const NodeDescriptor* find_node(const ClientOptions& options, std::string_view name);
+
+}  // namespace quorumfs::client
