@@ -13,7 +13,9 @@ namespace quorumfs::consensus {
 struct Member {
   NodeDescriptor node;
   uint64_t incarnation = 0;  // Rises each time the master rejoins with a disk that is not verified.
-  bool is_voter = true;      // False while a new master catches up.
+  bool is_voter = true;      // False while a new master catches up, and while one leaves.
+  bool is_leaving = false;   // It remains a source of chunks until the voters hold them.
+  uint64_t run_id = 0;       // Identifies the process that requested `incarnation`.
 
   bool operator==(const Member&) const = default;
 };

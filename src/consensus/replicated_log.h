@@ -2,15 +2,13 @@
 
 #include <memory>
 
+#include "consensus/log_limits.h"
 #include "consensus/log_status.h"
 #include "consensus/state_machine.h"
 #include "io/disk.h"
 #include "protocol/rpc_server.h"
 
 namespace quorumfs::consensus {
-
-constexpr size_t kMaxCommandSize = 256 * kKiB;
-constexpr uint64_t kMinLogSize = 2 * kMiB;
 
 // Everything in it outlives the log, and `server` is stopped before the log is destroyed.
 struct LogEnvironment {
@@ -73,7 +71,8 @@ class ReplicatedLog {
   // Makes an unverified disk verified, durably. Fails with invalid_argument if it is stale.
   virtual Task<Status> trust_disk() = 0;
 
-  // The newest membership in the log, which may not be committed yet.
+  // The newest membership in the log, which may not be committed yet. It has no members while it is
+  // unknown: on an empty disk and during a resync.
   virtual const Membership& get_membership() const = 0;
   virtual Availability get_availability() const = 0;
   virtual bool is_sequencer() const = 0;

@@ -1,0 +1,132 @@
+#include "consensus/availability.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+constexpr Txid kMaxApplyLag = 10'000;
+constexpr Duration kCutOffDuration = 500ms;
+
+}  // namespace
+
+bool AvailabilityTracker::update_availability() {
+  const auto previous = std::tuple(verdict_.availability, term_, sequencer_);
+  track_sequencer();
+  verdict_ = compute_verdict();
+  return previous != std::tuple(verdict_.availability, term_, sequencer_);
+}
+
+void AvailabilityTracker::track_sequencer() {
+  term_ = state_.get_term();
+  sequencer_ = state_.get_responsive_sequencer();
+  if (sequencer_ == NodeId{}) return;
+  sequencer_time_ = state_.now;
+  if (!initial_target_txid_ && state_.has_committed_in_term()) {
+    initial_target_txid_ = get_known_commit_txid();
+  }
+}
+
+Txid AvailabilityTracker::get_known_commit_txid() const {
+  const Peer* sequencer = state_.find_peer(sequencer_);
+  return std::max(state_.log.get_commit_txid(),
+                  sequencer == nullptr ? 0 : sequencer->report.commit.txid);
+}
+
+AvailabilityTracker::Verdict AvailabilityTracker::compute_verdict() const {
+  if (const auto reason = find_quorum_problem()) return {Availability::no_quorum, *reason};
+  if (const auto reason = find_local_problem()) return {Availability::catching_up, *reason};
+  if (sequencer_ == NodeId{}) return {Availability::electing, "a takeover is in progress"};
+  return {Availability::serving, {}};
+}
+
+std::optional<std::string_view> AvailabilityTracker::find_quorum_problem() const {
+  const Membership& membership = state_.log.get_membership();
+  if (membership.members.empty() || state_.can_reach_quorum(membership)) return std::nullopt;
+
+  // Returns whether there would be a quorum if all disks up to `worst_state` were verified.
+  const auto has_majority = [&](DiskState worst_state) {
+    return has_quorum(membership, [&](NodeId id) {
+      const Peer* peer = state_.find_peer(id);
+      const bool is_counted = id == state_.self.id
+                                  ? state_.hard_state.disk_state <= worst_state
+                                  : peer != nullptr && peer->detector.is_reachable() &&
+                                        peer->report.disk_state <= worst_state;
+      return is_counted ? DiskState::verified : kNotCounted;
+    });
+  };
+  if (has_majority(DiskState::unverified)) {
+    return "too many masters have rebooted to rule out a restored disk; start the other masters, "
+           "or run `quorumfs node trust-disk` for each master whose disk was not restored";
+  }
+  if (has_majority(DiskState::stale)) {
+    return "too many of the reachable masters have an empty, older or damaged disk";
+  }
+  return "it cannot reach a majority of the masters";
+}
+
+std::optional<std::string_view> AvailabilityTracker::find_local_problem() const {
+  const Peer* sequencer = state_.find_peer(sequencer_);
+  if (sequencer != nullptr && !sequencer->lists_self_as_member) {
+    return "it is not a member of the cluster";
+  }
+  if (state_.is_state_damaged) return "its tree is damaged and is being copied from other masters";
+  if (state_.has_log_gap()) return "it is copying the changes that the log no longer holds";
+  if (state_.hard_state.disk_state == DiskState::stale) {
+    return "its disk is empty, older or damaged, and it has not caught up with a quorum yet";
+  }
+  if (state_.hard_state.disk_state == DiskState::unverified) {
+    return "its machine rebooted, and it has not caught up with a quorum yet";
+  }
+  if (!is_voter(state_.log.get_membership(), state_.self.id)) {
+    return "it is joining or leaving the cluster";
+  }
+  if (is_cut_off_from_sequencer()) return "it cannot reach the sequencer";
+  if (!initial_target_txid_) return "it has not seen a commit since it started";
+  if (state_.applied.txid < *initial_target_txid_ ||
+      state_.applied.txid + kMaxApplyLag < get_known_commit_txid()) {
+    return "it is applying the transactions that it missed";
+  }
+  if (state_.is_backlog_high()) return "its disk or its tree is too far behind the log";
+  return std::nullopt;
+}
+
+// No takeover follows if other masters still reach the sequencer, so clients should use those.
+bool AvailabilityTracker::is_cut_off_from_sequencer() const {
+  if (state_.now - sequencer_time_ < kCutOffDuration) return false;
+  return std::ranges::any_of(state_.peers, [](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.detector.is_responsive() && peer.report.sequencer != NodeId{};
+  });
+}
+
+Error AvailabilityTracker::make_refusal() const {
+  ErrorCode code = ErrorCode::unavailable;
+  if (verdict_.availability == Availability::no_quorum) code = ErrorCode::no_quorum;
+  if (verdict_.availability == Availability::electing) code = ErrorCode::retry;
+  return make_error(code, "{} is not serving: {}", state_.self.name, verdict_.reason);
+}
+
+LogStatus AvailabilityTracker::make_status() const {
+  LogStatus status{.availability = verdict_.availability,
+                   .reason = std::string(verdict_.reason),
+                   .disk_state = state_.hard_state.disk_state,
+                   .sequencer = sequencer_,
+                   .term = term_,
+                   .commit_txid = state_.log.get_commit_txid(),
+                   .durable_txid = state_.log.get_durable_txid(),
+                   .disk_latency = state_.get_current_disk_latency(),
+                   .membership = state_.log.get_membership()};
+  for (const auto& [id, peer] : state_.peers) {
+    if (!status.membership.members.empty() && find_member(status.membership, id) == nullptr)
+      continue;
+    status.peers.push_back({.node = peer.node,
+                            .is_reachable = peer.detector.is_reachable(),
+                            .disk_state = peer.report.disk_state,
+                            .durable_txid = peer.report.durable_txid,
+                            .applied_txid = peer.report.applied_txid,
+                            .round_trip_time = peer.detector.get_round_trip_time(),
+                            .disk_latency = peer.report.disk_latency});
+  }
+  return status;
+}
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,105 @@
+#include "consensus/command_queue.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+constexpr size_t kMaxQueuedSize = 32 * kMiB;
+constexpr size_t kMaxQueuedCount = 256 * 1024;
+constexpr Duration kRejectionBackoff = 50ms;
+
+// Each entry costs messages and disk writes on all masters. Beyond kEagerEntryCount uncommitted
+// entries, commands therefore wait for a commit, unless they fill an entry or commits are so slow
+// that one entry per kSlowEntryInterval is cheap.
+constexpr size_t kEagerEntryCount = 2;
+constexpr Duration kSlowEntryInterval = 1ms;
+constexpr size_t kMaxUncommittedCount = 128;
+
+}  // namespace
+
+Status CommandQueue::add_command(NodeId proposer, Buffer command) {
+  if (command.size() > kMaxCommandSize) {
+    return make_error(ErrorCode::invalid_argument, "command is too large: size={} limit={}",
+                      command.size(), kMaxCommandSize);
+  }
+  if (queued_size_ >= kMaxQueuedSize || commands_.size() >= kMaxQueuedCount) {
+    return make_error(ErrorCode::overloaded, "command queue is full: size={} command_count={}",
+                      queued_size_, commands_.size());
+  }
+  queued_size_ += command.size();
+  commands_.push_back({proposer, std::move(command)});
+  return {};
+}
+
+void CommandQueue::handle_proposal(Peer& peer, Proposal proposal) {
+  for (Buffer& command : proposal.commands) {
+    if (!state_.is_sequencer() || !add_command(peer.node.id, std::move(command))) {
+      return state_.send_message(peer, ProposalRejection{});
+    }
+  }
+}
+
+void CommandQueue::handle_rejection() {
+  if (!loss_report_time_) loss_report_time_ = state_.now + kRejectionBackoff;
+}
+
+void CommandQueue::report_loss() {
+  // A sequencer's queue holds commands of peers, which learn of a loss only if it resigns.
+  if (!state_.is_sequencer()) {
+    commands_.clear();
+    queued_size_ = 0;
+  }
+  forward_time_.reset();
+  loss_report_time_.reset();
+  ++loss_count_;
+}
+
+void CommandQueue::run_step() {
+  if (loss_report_time_ && state_.now >= *loss_report_time_) report_loss();
+  if (loss_report_time_) state_.schedule_step(*loss_report_time_);
+
+  while (state_.is_sequencer() && !commands_.empty() && can_create_entry()) {
+    state_.create_entry(std::nullopt, take_batch());
+    entry_time_ = state_.now;
+  }
+  Peer* sequencer = state_.find_peer(state_.sequencer);
+  while (sequencer != nullptr && !commands_.empty()) {
+    if (!forward_time_) forward_time_ = state_.now;
+    if (state_.transport.get_queued_size(state_.sequencer) >= state_.limits.batch_size) break;
+    state_.send_message(*sequencer, Proposal{take_batch()});
+  }
+}
+
+bool CommandQueue::can_create_entry() {
+  const MemoryLog& log = state_.log;
+  const size_t uncommitted_count = log.get_last().txid - log.get_commit_txid();
+  if (uncommitted_count >= kMaxUncommittedCount || state_.is_backlog_full() ||
+      log.get_size_after(log.get_commit_txid()) >= state_.limits.uncommitted_size) {
+    return false;
+  }
+  if (uncommitted_count < kEagerEntryCount || commands_.size() >= kMaxEntryCommandCount ||
+      queued_size_ >= state_.limits.batch_size || state_.now >= entry_time_ + kSlowEntryInterval) {
+    return true;
+  }
+  state_.schedule_step(entry_time_ + kSlowEntryInterval);
+  return false;
+}
+
+std::vector<Buffer> CommandQueue::take_batch() {
+  std::vector<Buffer> batch;
+  batch.reserve(std::min(commands_.size(), kMaxEntryCommandCount));
+  size_t size = 0;
+  while (!commands_.empty() && batch.size() < kMaxEntryCommandCount) {
+    QueuedCommand& command = commands_.front();
+    if (!batch.empty() && size + command.bytes.size() > state_.limits.batch_size) break;
+    if (Peer* proposer = state_.find_peer(command.proposer)) {
+      proposer->progress.proposed_txid = state_.log.get_last().txid + 1;
+    }
+    size += command.bytes.size();
+    batch.push_back(std::move(command.bytes));
+    commands_.pop_front();
+  }
+  queued_size_ -= size;
+  return batch;
+}
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,20 @@
+// Acknowledges durable entries and counts the acknowledgements.
+//
+// They go to the sequencer and to the masters whose commands are in the entries. Those masters
+// count for themselves, and so learn of a commit one message delay earlier.
+#pragma once
+
+#include "consensus/replica_state.h"
+
+namespace quorumfs::consensus {
+
+// Requires an acknowledgement of the current term.
+void handle_acknowledgement(ReplicaState& state, Peer& peer,
+                            const Acknowledgement& acknowledgement);
+
+// Commits up to the last entry of the current term that a quorum holds durably.
+void count_acknowledgements(ReplicaState& state);
+
+void send_acknowledgements(ReplicaState& state);
+
+}  // namespace quorumfs::consensus

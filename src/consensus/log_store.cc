@@ -1,0 +1,176 @@
+#include "consensus/log_store.h"
+
+#include "base/log.h"
+#include "consensus/log_limits.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+constexpr uint64_t kMaxReadSize = 4 * kMiB;
+constexpr uint64_t kMaxSequenceGap = uint64_t{1} << 32;
+
+}  // namespace
+
+Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, bool bootstraps) {
+  if (log_size < kMinLogSize) {
+    co_return make_error(ErrorCode::invalid_argument, "log is too small: log_size={} minimum={}",
+                         log_size, kMinLogSize);
+  }
+  file_ = QFS_CO_TRY(co_await LogFile::open(runtime_, disk));
+  RecoveredLog recovered;
+  const bool has_superblock = QFS_CO_TRY(co_await read_superblock());
+  if (!has_superblock) {
+    const bool is_new_cluster = bootstraps && file_->get_allocated_size() == 0;
+    superblock_ = {
+        .write_sequence = runtime_.get_random().draw_index(kMaxSequenceGap),
+        .ring_size = align_down(log_size, kDiskBlockSize),
+        .salt = runtime_.get_random()(),
+        .is_bootstrapped = is_new_cluster,
+        .hard_state = {.disk_state = is_new_cluster ? DiskState::verified : DiskState::stale}};
+  }
+  file_->set_ring_size(superblock_.ring_size);
+  write_sequence_ = superblock_.write_sequence;
+  end_ = superblock_.start;
+  recovered.hard_state = superblock_.hard_state;
+  recovered.log_size = superblock_.ring_size;
+  recovered.is_bootstrapped = superblock_.is_bootstrapped;
+  if (has_superblock) {
+    const bool is_intact = co_await replay_batches(recovered.log);
+    recovered.disk_version = {recovered.hard_state.incarnation, write_sequence_};
+    const DiskState disk_state = co_await judge_disk(is_intact);
+    recovered.hard_state.disk_state = std::max(recovered.hard_state.disk_state, disk_state);
+  }
+  co_await write_superblock(recovered.hard_state, 0);
+  file_->start_preallocation();
+  co_return recovered;
+}
+
+// Returns false if no slot is intact.
+Task<Result<bool>> LogStore::read_superblock() {
+  bool is_found = false;
+  for (size_t index = 0; index < LogFile::kSlotCount; ++index) {
+    const Buffer block = co_await file_->read_slot(index);
+    const Result<Superblock> superblock = decode_superblock(block.view());
+    if (superblock.has_error(ErrorCode::version_mismatch)) co_return superblock.error();
+    if (!superblock || superblock->write_sequence < superblock_.write_sequence) continue;
+    superblock_ = *superblock;
+    slot_index_ = index;
+    is_found = true;
+  }
+  co_return is_found;
+}
+
+// Reads the chain of intact batches. Returns false if they or the superblock refer to a missing
+// write.
+Task<bool> LogStore::replay_batches(MemoryLog& log) {
+  bool is_superblock_newest = true;
+  Buffer blocks;
+  while (has_space()) {
+    if (blocks.size() < get_max_batch_size()) {
+      blocks =
+          co_await file_->read_ring(end_.offset, std::min(kMaxReadSize, superblock_.ring_size / 2));
+    }
+    const auto header = decode_batch_header(blocks.view(), superblock_.salt);
+    if (!header || header->cursor != end_ || !replay_batch(*header, blocks, log)) break;
+    if (header->superblock_sequence > superblock_.write_sequence) is_superblock_newest = false;
+    const size_t size = get_batch_size(header->payload_size);
+    blocks = blocks.slice(size, blocks.size() - size);
+  }
+  log.mark_durable(log.get_last());
+  co_return is_superblock_newest&& end_.offset >= superblock_.end_offset;
+}
+
+Status LogStore::replay_batch(const BatchHeader& header, const Buffer& blocks, MemoryLog& log) {
+  const EntryBatch batch = QFS_TRY(decode_batch(header, blocks));
+  if (!log.contains(batch.previous)) log.reset(batch.previous);
+  QFS_TRY(log.merge_batch(batch));
+  record_batch(header, batch);
+  return {};
+}
+
+Task<uint64_t> LogStore::find_highest_sequence() {
+  uint64_t sequence = write_sequence_;
+  const uint64_t size = std::min(file_->get_allocated_size(), superblock_.ring_size);
+  for (uint64_t offset = 0; offset < size; offset += kMaxReadSize) {
+    const Buffer blocks = co_await file_->read_ring(offset, std::min(kMaxReadSize, size - offset));
+    for (std::string_view rest = blocks.view(); !rest.empty(); rest.remove_prefix(kDiskBlockSize)) {
+      const auto header = decode_batch_header(rest, superblock_.salt);
+      if (header) sequence = std::max(sequence, header->write_sequence);
+    }
+  }
+  co_return sequence;
+}
+
+Task<DiskState> LogStore::judge_disk(bool is_intact) {
+  const std::optional<uint64_t> counter = counter_.load();
+  const uint64_t recovered_sequence = write_sequence_;
+  // The process may have ended between a write and the update of the counter.
+  if (is_intact && (counter == recovered_sequence || counter == recovered_sequence - 1)) {
+    co_return DiskState::verified;
+  }
+  const uint64_t highest_sequence = co_await find_highest_sequence();
+  // After a random gap, no other copy of this disk matches the counter.
+  write_sequence_ = highest_sequence + runtime_.get_random().draw_index(kMaxSequenceGap);
+  // One more write is a torn tail. A write after that one proves that it had completed.
+  if (is_intact && !counter && highest_sequence <= recovered_sequence + 1) {
+    co_return DiskState::unverified;
+  }
+  QFS_LOG(warning,
+          "the log is damaged or an older copy: write_sequence={} highest_sequence={} "
+          "runtime_counter={} end_offset={}",
+          recovered_sequence, highest_sequence, counter.value_or(0), end_.offset);
+  co_return DiskState::stale;
+}
+
+Task<> LogStore::write_batch(const EntryBatch& batch) {
+  const Buffer blocks = encode_batch({.write_sequence = write_sequence_ + 1,
+                                      .superblock_sequence = superblock_.write_sequence,
+                                      .cursor = end_},
+                                     batch, superblock_.salt);
+  QFS_ASSERT(has_space() && blocks.size() <= get_max_batch_size(), "size={} used_size={}",
+             blocks.size(), get_used_size());
+  co_await file_->write_ring(end_.offset, blocks);
+  record_batch(*decode_batch_header(blocks.view(), superblock_.salt), batch);
+  counter_.store(write_sequence_);
+}
+
+void LogStore::record_batch(const BatchHeader& header, const EntryBatch& batch) {
+  while (!start_points_.empty() && start_points_.back().previous_txid >= batch.previous.txid) {
+    start_points_.pop_back();
+  }
+  if (header.cursor != superblock_.start)
+    start_points_.push_back({header.cursor, batch.previous.txid});
+  commit_txid_ = std::max(commit_txid_, batch.commit_txid);
+  write_sequence_ = std::max(write_sequence_, header.write_sequence);
+  end_ = get_cursor_after(header);
+}
+
+Task<> LogStore::write_superblock(HardState hard_state, Txid checkpoint_txid) {
+  while (can_release_space(checkpoint_txid)) {
+    superblock_.start = start_points_.front().cursor;
+    start_points_.pop_front();
+  }
+  superblock_.write_sequence = ++write_sequence_;
+  superblock_.hard_state = hard_state;
+  superblock_.end_offset = end_.offset;
+  slot_index_ = (slot_index_ + 1) % LogFile::kSlotCount;
+  co_await file_->write_slot(slot_index_, encode_superblock(superblock_));
+  counter_.store(write_sequence_);
+}
+
+bool LogStore::can_release_space(Txid checkpoint_txid) const {
+  // The checkpoint may be ahead of the disk, whose last entries may then never have committed.
+  return !start_points_.empty() &&
+         start_points_.front().previous_txid <= std::min(checkpoint_txid, commit_txid_);
+}
+
+bool LogStore::has_space() const {
+  return get_used_size() + get_max_batch_size() <= superblock_.ring_size;
+}
+
+uint64_t LogStore::get_max_batch_size() const {
+  // The additional block covers the encoding around the commands of a full entry.
+  return get_batch_size(LogLimits(superblock_.ring_size).batch_size + kDiskBlockSize);
+}
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,61 @@
+// Stores the entries and the hard state, and judges at start whether the disk can be trusted.
+//
+// Writes run one at a time and carry consecutive sequence numbers, so only the newest can be torn.
+// The runtime counter follows the sequence, which exposes an older copy of the disk and damage to
+// the newest acknowledged write.
+#pragma once
+
+#include "consensus/log_file.h"
+#include "consensus/log_format.h"
+#include "consensus/recovered_log.h"
+
+namespace quorumfs::consensus {
+
+class LogStore {
+ public:
+  LogStore(Runtime& runtime, RuntimeCounter& counter) : runtime_(runtime), counter_(counter) {}
+
+  // Reads or creates the log, and persists its disk state. `log_size` and `bootstraps` apply only
+  // to an empty disk. Call it once, before any other method.
+  Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps);
+
+  // Replaces the entries after batch.previous, or all entries if the log lacks that position.
+  // Requires has_space() and a batch within LogLimits::batch_size.
+  Task<> write_batch(const EntryBatch& batch);
+
+  // Writes `hard_state`, and releases the space of the entries up to `checkpoint_txid`.
+  Task<> write_superblock(HardState hard_state, Txid checkpoint_txid);
+
+  bool has_space() const;
+  bool is_half_full() const { return get_used_size() >= superblock_.ring_size / 2; }
+  bool can_release_space(Txid checkpoint_txid) const;
+  uint64_t get_write_sequence() const { return write_sequence_; }
+
+ private:
+  // A batch from which recovery can start.
+  struct StartPoint {
+    RingCursor cursor;
+    Txid previous_txid = 0;
+  };
+
+  Task<Result<bool>> read_superblock();
+  Task<bool> replay_batches(MemoryLog& log);
+  Status replay_batch(const BatchHeader& header, const Buffer& blocks, MemoryLog& log);
+  Task<uint64_t> find_highest_sequence();
+  Task<DiskState> judge_disk(bool is_intact);
+  void record_batch(const BatchHeader& header, const EntryBatch& batch);
+  uint64_t get_used_size() const { return end_.offset - superblock_.start.offset; }
+  uint64_t get_max_batch_size() const;
+
+  Runtime& runtime_;
+  RuntimeCounter& counter_;
+  std::unique_ptr<LogFile> file_;
+  Superblock superblock_;
+  size_t slot_index_ = 0;  // Of superblock_.
+  uint64_t write_sequence_ = 0;
+  RingCursor end_;
+  std::deque<StartPoint> start_points_;  // After superblock_.start, ascending.
+  Txid commit_txid_ = 0;                 // The highest in any batch.
+};
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,134 @@
+// The messages between masters. All are one-way, and any may be lost when a connection closes.
+#pragma once
+
+#include <variant>
+
+#include "consensus/hard_state.h"
+#include "consensus/memory_log.h"
+#include "protocol/message_type.h"
+
+namespace quorumfs::consensus {
+
+// What each master tells all others about itself.
+struct PeerReport {
+  uint64_t run_id = 0;
+  NodeId sequencer{};  // Zero if it has no responsive sequencer, which is its pre-vote.
+  DiskState disk_state = DiskState::stale;
+  bool is_healthy = false;
+  LogPosition last;
+  LogPosition commit;
+  Txid durable_txid = 0;
+  Txid applied_txid = 0;
+  uint64_t data_epoch = 0;
+  DiskVersion disk_version;
+  Duration disk_latency{};
+};
+
+struct Heartbeat {
+  NodeDescriptor sender;
+  PeerReport report;
+  std::optional<Duration> probe_time;  // On the sender's clock. Requests a heartbeat in reply.
+  std::optional<Duration> echo_time;   // The probe_time that this heartbeat replies to.
+  bool is_stalled = false;             // Asks the receiver to probe its peers now.
+  bool is_receiver_member = false;
+  DiskVersion receiver_disk_version;  // The highest that earlier runs of the receiver reported.
+};
+
+struct VoteRequest {
+  uint64_t campaign_id = 0;
+  LogPosition last;
+};
+
+struct Vote {
+  uint64_t campaign_id = 0;
+  DiskState disk_state = DiskState::stale;
+};
+
+// Commands for the sequencer.
+struct Proposal {
+  std::vector<Buffer> commands;
+};
+
+// The sequencer's queue was full.
+struct ProposalRejection {};
+
+// Entries from the sequencer. Without entries, it requests an Acknowledgement.
+struct Append {
+  uint64_t stream_id = 0;  // Rises with each rewind, to identify outdated rejections.
+  EntryBatch batch;
+  bool is_log_start = false;      // The sender has no earlier entries.
+  std::vector<NodeId> proposers;  // They receive the acknowledgements too.
+};
+
+// An Append did not connect to the receiver's log.
+struct AppendRejection {
+  uint64_t stream_id = 0;
+  LogSummary log;
+};
+
+struct Acknowledgement {
+  Txid durable_txid = 0;  // Up to here the sender's disk holds the log of this term's sequencer.
+  DiskState disk_state = DiskState::stale;
+  Txid commit_txid = 0;
+};
+
+// Requests the entries that the sender needs before it can win an election.
+struct FetchRequest {
+  LogSummary log;
+};
+
+struct FetchResponse {
+  EntryBatch batch;
+  bool is_log_start = false;
+  LogPosition last;
+};
+
+struct BarrierRequest {
+  uint64_t run_id = 0;
+  uint64_t round = 0;
+};
+
+struct BarrierResponse {
+  BarrierRequest request;
+  LogPosition durable;
+  DiskState disk_state = DiskState::stale;
+};
+
+struct AddMember {
+  NodeDescriptor node;
+};
+
+struct RemoveMember {
+  std::string name;
+};
+
+struct RenewIncarnation {
+  uint64_t run_id = 0;
+};
+
+using MembershipChange = std::variant<AddMember, RemoveMember, RenewIncarnation>;
+
+// Repeated until the sequencer responds, which it does once the change is complete or refused.
+struct ChangeRequest {
+  uint64_t change_id = 0;
+  MembershipChange change;
+};
+
+struct ChangeResponse {
+  uint64_t change_id = 0;
+  Status status;
+};
+
+using Message = std::variant<Heartbeat, VoteRequest, Vote, Proposal, ProposalRejection, Append,
+                             AppendRejection, Acknowledgement, FetchRequest, FetchResponse,
+                             BarrierRequest, BarrierResponse, ChangeRequest, ChangeResponse>;
+
+struct Envelope {
+  static constexpr MessageType kType{40};
+
+  NodeId sender{};
+  Term term = 0;
+  Message message;
+};
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,152 @@
+#include "consensus/peer_monitor.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+constexpr size_t kMaxPeerCount = 2 * kMaxMemberCount;
+constexpr Duration kIdleProbeInterval = 250ms;
+constexpr Duration kFastProbeInterval = 10ms;
+constexpr Duration kFastProbeDuration = 25ms;
+constexpr Duration kStallDuration = 5ms;
+constexpr Duration kTimeoutCheckInterval = 5ms;
+constexpr Duration kReconnectInterval = 3s;
+constexpr Duration kContactLifetime = 10s;
+
+// Returns whether peers act on the difference between two reports, so that it must not wait.
+bool is_urgent_change(const PeerReport& before, const PeerReport& after) {
+  return before.sequencer != after.sequencer || before.disk_state != after.disk_state ||
+         before.is_healthy != after.is_healthy || before.data_epoch != after.data_epoch ||
+         (after.sequencer == NodeId{} && before.last != after.last);
+}
+
+}  // namespace
+
+void PeerMonitor::add_contact(const NodeDescriptor& node) {
+  if (node.id == NodeId{} || node.id == state_.self.id || state_.peers.contains(node.id)) return;
+  if (state_.peers.size() < kMaxPeerCount) replace_peer(node);
+}
+
+void PeerMonitor::add_members() {
+  for (const Member& member : state_.log.get_membership().members) {
+    if (member.node.id == state_.self.id) continue;
+    const Peer* peer = state_.find_peer(member.node.id);
+    if (peer == nullptr || peer->node != member.node) replace_peer(member.node);
+  }
+}
+
+void PeerMonitor::replace_peer(const NodeDescriptor& node) {
+  state_.transport.close_connection(node.id);
+  Peer& peer = state_.peers[node.id] = {.node = node, .connection_check_time = state_.now};
+  peer.detector.record_message(state_.now);
+}
+
+void PeerMonitor::update_peers() {
+  const uint64_t version = state_.log.get_membership_version();
+  if (std::exchange(membership_version_, version) != version) add_members();
+  for (auto iterator = state_.peers.begin(); iterator != state_.peers.end();) {
+    Peer& peer = iterator->second;
+    if (is_expired(peer)) {
+      state_.transport.close_connection(peer.node.id);
+      iterator = state_.peers.erase(iterator);
+    } else {
+      check_connection(peer);
+      ++iterator;
+    }
+  }
+}
+
+bool PeerMonitor::is_expired(const Peer& peer) const {
+  // Without a sequencer, the membership may be outdated and a contact the only way to learn that.
+  return state_.now - peer.detector.get_last_message_time() >= kContactLifetime &&
+         state_.get_responsive_sequencer() != NodeId{} &&
+         is_voter(state_.log.get_membership(), state_.self.id) &&
+         find_member(state_.log.get_membership(), peer.node.id) == nullptr;
+}
+
+void PeerMonitor::check_connection(Peer& peer) {
+  peer.detector.check_timeouts(state_.now);
+  if (!peer.detector.is_reachable()) {
+    if (state_.now - peer.connection_check_time < kReconnectInterval) return;
+    // After a partition, a new connection recovers sooner than TCP's retransmission back-off.
+    state_.transport.close_connection(peer.node.id);
+  }
+  peer.connection_check_time = state_.now;
+}
+
+void PeerMonitor::handle_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
+  if (heartbeat.report.run_id != peer.report.run_id) {
+    peer.earlier_disk_version = std::max(peer.earlier_disk_version, peer.report.disk_version);
+    peer.progress = {};
+  }
+  peer.report = heartbeat.report;
+  peer.lists_self_as_member = heartbeat.is_receiver_member;
+  if (heartbeat.echo_time) {
+    peer.detector.record_reply(MonotonicTime(*heartbeat.echo_time), state_.now);
+  }
+  if (heartbeat.is_stalled) fast_probe_end_time_ = state_.now + kFastProbeDuration;
+  if (heartbeat.probe_time) send_heartbeat(peer, false, heartbeat.probe_time);
+}
+
+void PeerMonitor::send_heartbeats(std::optional<MonotonicTime> wait_time) {
+  is_stalled_ = wait_time && state_.now - *wait_time >= kStallDuration;
+  if (is_stalled_) fast_probe_end_time_ = state_.now + kFastProbeDuration;
+  if (wait_time) state_.schedule_step((is_stalled_ ? state_.now : *wait_time) + kStallDuration);
+
+  const PeerReport report = make_report();
+  const bool has_changed = is_urgent_change(std::exchange(broadcast_report_, report), report);
+  for (auto& [id, peer] : state_.peers) {
+    const bool is_probe = state_.now >= get_next_probe_time(peer);
+    if (is_probe || has_changed) send_heartbeat(peer, is_probe, std::nullopt);
+    state_.schedule_step(get_next_probe_time(peer));
+    if (peer.detector.is_reachable() && peer.detector.is_awaiting_reply()) {
+      state_.schedule_step(state_.now + kTimeoutCheckInterval);
+    }
+  }
+}
+
+MonotonicTime PeerMonitor::get_next_probe_time(const Peer& peer) const {
+  const FailureDetector& detector = peer.detector;
+  if (!detector.is_responsive()) {
+    // Backs off exponentially, and starts again with any message from the peer.
+    const Duration silence = peer.probe_time - detector.get_last_message_time();
+    if (silence < kIdleProbeInterval)
+      return peer.probe_time + std::max(silence, kFastProbeInterval);
+  } else if (state_.now < fast_probe_end_time_ && !detector.is_awaiting_reply()) {
+    return peer.probe_time + kFastProbeInterval;
+  }
+  // Aligned, so that one wake-up probes all peers.
+  return peer.probe_time - peer.probe_time.time_since_epoch() % kIdleProbeInterval +
+         kIdleProbeInterval;
+}
+
+PeerReport PeerMonitor::make_report() const {
+  return {.run_id = state_.run_id,
+          .sequencer = state_.get_responsive_sequencer(),
+          .disk_state = state_.hard_state.disk_state,
+          .is_healthy = state_.is_healthy(),
+          .last = state_.log.get_last(),
+          .commit = state_.log.get_position(state_.log.get_commit_txid()),
+          .durable_txid = state_.log.get_durable_txid(),
+          .applied_txid = state_.applied.txid,
+          .data_epoch = state_.data_epoch,
+          .disk_version = {state_.durable_hard_state.incarnation, state_.write_sequence},
+          .disk_latency = state_.get_current_disk_latency()};
+}
+
+void PeerMonitor::send_heartbeat(Peer& peer, bool is_probe, std::optional<Duration> echo_time) {
+  Heartbeat heartbeat{
+      .sender = state_.self,
+      .report = make_report(),
+      .echo_time = echo_time,
+      .is_stalled = is_stalled_,
+      .is_receiver_member = find_member(state_.log.get_membership(), peer.node.id) != nullptr,
+      .receiver_disk_version = peer.earlier_disk_version};
+  if (is_probe) {
+    heartbeat.probe_time = state_.now.time_since_epoch();
+    peer.probe_time = state_.now;
+    peer.detector.record_probe(state_.now);
+  }
+  state_.send_message(peer, std::move(heartbeat));
+}
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,40 @@
+#include "consensus/quorum.h"
+
+#include <algorithm>
+
+namespace quorumfs::consensus {
+
+const Member* find_member(const Membership& membership, NodeId id) {
+  for (const Member& member : membership.members) {
+    if (member.node.id == id) return &member;
+  }
+  return nullptr;
+}
+
+bool is_voter(const Membership& membership, NodeId id) {
+  const Member* member = find_member(membership, id);
+  return member != nullptr && member->is_voter;
+}
+
+size_t count_voters(const Membership& membership) {
+  return std::ranges::count_if(membership.members, &Member::is_voter);
+}
+
+bool has_quorum(const Membership& membership, absl::FunctionRef<DiskState(NodeId)> get_disk_state) {
+  size_t voter_count = 0;
+  size_t verified_count = 0;
+  size_t unverified_count = 0;
+  for (const Member& member : membership.members) {
+    if (!member.is_voter) continue;
+    const DiskState disk_state = get_disk_state(member.node.id);
+    ++voter_count;
+    if (disk_state == DiskState::verified) ++verified_count;
+    if (disk_state == DiskState::unverified) ++unverified_count;
+  }
+  if (voter_count == 0) return false;
+  const size_t majority = voter_count / 2 + 1;
+  const size_t possibly_restored_count = std::min(unverified_count, voter_count - majority);
+  return verified_count + unverified_count >= majority + possibly_restored_count;
+}
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,220 @@
+#include "consensus/replica.h"
+
+#include "consensus/commit.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+// A step that is later than this shows that the process was not running.
+constexpr Duration kMinLocalPause = 5ms;
+constexpr Duration kMaxStepInterval = 1s;
+
+template <typename... Handlers>
+struct Overloads : Handlers... {
+  using Handlers::operator()...;
+};
+
+Membership make_first_membership(std::vector<NodeDescriptor> seeds) {
+  std::ranges::sort(seeds, {}, &NodeDescriptor::id);
+  Membership membership{.epoch = 1};
+  for (NodeDescriptor& node : seeds) membership.members.push_back({.node = std::move(node)});
+  return membership;
+}
+
+}  // namespace
+
+Replica::Replica(NodeDescriptor self, const std::vector<NodeDescriptor>& seeds,
+                 RecoveredLog recovered, const AppliedState& applied, Transport& transport,
+                 Random random, MonotonicTime now)
+    : state_{.self = std::move(self),
+             .limits = LogLimits(recovered.log_size),
+             .transport = transport,
+             .random = random,
+             .now = now,
+             .hard_state = recovered.hard_state,
+             .write_sequence = recovered.disk_version.write_sequence,
+             .log = std::move(recovered.log),
+             .applied = applied.position},
+      recovery_(state_, membership_manager_, recovered.disk_version) {
+  if (recovered.is_bootstrapped && applied.position.txid == 0) {
+    report_resync({.membership = make_first_membership(seeds)});
+  } else {
+    report_resync(applied);
+  }
+  state_.observe_term(state_.log.get_last().term);
+  state_.has_voted = true;
+  for (const NodeDescriptor& node : seeds) peer_monitor_.add_contact(node);
+}
+
+void Replica::set_time(MonotonicTime now) {
+  const Duration delay = now - std::max(state_.now, state_.next_step_time);
+  if (delay >= kMinLocalPause) {
+    for (auto& [id, peer] : state_.peers) peer.detector.record_local_pause(delay);
+  }
+  state_.now = now;
+}
+
+void Replica::run_step(WallTime wall_time) {
+  state_.wall_time = wall_time;
+  state_.next_step_time = state_.now + kMaxStepInterval;
+  peer_monitor_.update_peers();
+  count_acknowledgements(state_);
+  recovery_.run_step();
+  election_.run_step();
+  if (availability_.update_availability()) command_queue_.report_loss();
+  membership_manager_.run_step();
+  command_queue_.run_step();
+  replication_.send_entries();
+  send_acknowledgements(state_);
+  if (availability_.can_read()) {
+    read_barrier_.run_step();
+  } else {
+    read_barrier_.restart_rounds();
+  }
+  peer_monitor_.send_heartbeats(update_wait_time());
+  state_.log.evict_entries(state_.get_evictable_txid(), state_.limits.retained_size);
+  if (!has_unwritten_hard_state() && !has_unwritten_entries()) {
+    state_.write_wait_time.reset();
+  } else if (!state_.write_wait_time) {
+    state_.write_wait_time = state_.now;
+  }
+}
+
+// Returns since when this master has waited for other masters without progress.
+std::optional<MonotonicTime> Replica::update_wait_time() {
+  const Txid commit_txid = state_.log.get_commit_txid();
+  const bool is_waiting = commit_txid < state_.log.get_last().txid ||
+                          availability_.get_availability() == Availability::electing;
+  const Txid awaited_txid = is_waiting ? commit_txid + 1 : 0;
+  if (std::exchange(awaited_txid_, awaited_txid) != awaited_txid) commit_wait_time_ = state_.now;
+  if (!availability_.can_read()) return std::nullopt;
+
+  constexpr MonotonicTime kNever = MonotonicTime::max();
+  const MonotonicTime wait_time = std::min({is_waiting ? commit_wait_time_ : kNever,
+                                            command_queue_.get_wait_time().value_or(kNever),
+                                            read_barrier_.get_wait_time().value_or(kNever)});
+  return wait_time == kNever ? std::nullopt : std::optional(wait_time);
+}
+
+void Replica::handle_envelope(std::string_view certificate_name, Envelope envelope) {
+  const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
+  if (heartbeat != nullptr && heartbeat->sender.name == certificate_name) {
+    peer_monitor_.add_contact(heartbeat->sender);
+  }
+  Peer* peer = state_.find_peer(envelope.sender);
+  if (peer == nullptr || peer->node.name != certificate_name) return;
+  peer->detector.record_message(state_.now);
+  state_.observe_term(envelope.term);
+  handle_any_term_message(*peer, envelope.message);
+  if (envelope.term == state_.get_term()) handle_current_term_message(*peer, envelope.message);
+}
+
+void Replica::handle_any_term_message(Peer& peer, Message& message) {
+  const Overloads handlers{
+      [&](Heartbeat& heartbeat) {
+        peer_monitor_.handle_heartbeat(peer, heartbeat);
+        recovery_.check_disk_version(peer, heartbeat.receiver_disk_version);
+        // A peer may need this master's state at that position before anything more can commit.
+        const LogPosition& commit = heartbeat.report.commit;
+        if (state_.log.contains(commit)) state_.log.advance_commit(commit.txid);
+      },
+      [&](BarrierRequest& request) { read_barrier_.handle_request(peer, request); },
+      [&](BarrierResponse& response) { read_barrier_.handle_response(peer.node.id, response); },
+      [&](ChangeResponse& response) { membership_manager_.handle_response(response); },
+      [](auto&) {}};
+  std::visit(handlers, message);
+}
+
+void Replica::handle_current_term_message(Peer& peer, Message& message) {
+  const Overloads handlers{
+      [&](Heartbeat&) { election_.handle_report(peer); },
+      [&](VoteRequest& request) { election_.handle_vote_request(peer, request); },
+      [&](Vote& vote) { election_.handle_vote(peer, vote); },
+      [&](Proposal& proposal) { command_queue_.handle_proposal(peer, std::move(proposal)); },
+      [&](ProposalRejection&) { command_queue_.handle_rejection(); },
+      [&](Append& append) {
+        replication_.handle_append(peer, append);
+        if (std::ranges::count(append.proposers, state_.self.id) > 0) {
+          command_queue_.confirm_forwarding();
+        }
+      },
+      [&](AppendRejection& rejection) { replication_.handle_rejection(peer, rejection); },
+      [&](Acknowledgement& received) { handle_acknowledgement(state_, peer, received); },
+      [&](FetchRequest& request) { replication_.handle_fetch_request(peer, request); },
+      [&](FetchResponse& response) { replication_.handle_fetch_response(peer, response); },
+      [&](ChangeRequest& request) { membership_manager_.handle_request(peer, request); },
+      [](auto&) {}};
+  std::visit(handlers, message);
+}
+
+Status Replica::propose(Buffer command) {
+  if (availability_.get_availability() != Availability::serving)
+    return availability_.make_refusal();
+  return command_queue_.add_command(state_.self.id, std::move(command));
+}
+
+// Entries after a gap stay in memory. Writing them would discard the earlier entries on disk, and
+// acknowledging them would count a copy that cannot be applied if the other masters are lost.
+bool Replica::has_unwritten_entries() const {
+  return !state_.has_log_gap() && !state_.log.is_durable(state_.log.get_last().txid);
+}
+
+EntryBatch Replica::get_unwritten_batch() const {
+  return state_.log.read_batch(state_.log.get_durable_txid(), state_.limits.batch_size);
+}
+
+void Replica::report_hard_state_written(const HardState& hard_state, uint64_t write_sequence) {
+  state_.durable_hard_state = hard_state;
+  finish_write(write_sequence);
+}
+
+void Replica::report_batch_written(const LogPosition& last, uint64_t write_sequence) {
+  state_.log.mark_durable(last);
+  finish_write(write_sequence);
+}
+
+void Replica::finish_write(uint64_t write_sequence) {
+  state_.write_sequence = write_sequence;
+  if (const auto wait_time = std::exchange(state_.write_wait_time, std::nullopt)) {
+    state_.disk_latency += (state_.now - *wait_time - state_.disk_latency) / 8;
+  }
+}
+
+EntryPointer Replica::get_next_committed_entry() const {
+  if (state_.needs_resync() || state_.applied.txid >= state_.log.get_commit_txid()) return nullptr;
+  return state_.log.get_entry(state_.applied.txid + 1);
+}
+
+void Replica::report_applied(const AppliedState& applied) {
+  state_.applied = applied.position;
+  recovery_.observe_applied_state(applied);
+}
+
+void Replica::report_resync(const AppliedState& applied) {
+  state_.is_state_damaged = false;
+  state_.observe_term(applied.position.term);
+  report_applied(applied);
+  if (!state_.has_log_gap()) state_.log.install_state(applied);
+}
+
+std::vector<NodeDescriptor> Replica::find_resync_sources(Txid minimum_txid) const {
+  std::vector<NodeDescriptor> sources;
+  for (const auto& [id, peer] : state_.peers) {
+    if (peer.detector.is_reachable() && peer.report.applied_txid >= minimum_txid) {
+      sources.push_back(peer.node);
+    }
+  }
+  std::ranges::sort(sources, {}, [this](const NodeDescriptor& node) {
+    const bool is_healthy = state_.find_peer(node.id)->report.is_healthy;
+    return std::tuple(!is_healthy, node.id == state_.sequencer, node.id);
+  });
+  return sources;
+}
+
+LogStatus Replica::get_status() const {
+  LogStatus status = availability_.make_status();
+  status.takeover_count = election_.get_takeover_count();
+  return status;
+}
+
+}  // namespace quorumfs::consensus

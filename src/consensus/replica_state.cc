@@ -1,0 +1,73 @@
+#include "consensus/replica_state.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+constexpr Duration kSlowWriteDuration = 500ms;
+
+}  // namespace
+
+void ReplicaState::observe_term(Term term) {
+  if (term <= hard_state.term) return;
+  hard_state.term = term;
+  sequencer = {};
+  has_voted = false;
+  matched_txid = 0;
+  for (auto& [id, peer] : peers) peer.progress = {};
+}
+
+NodeId ReplicaState::get_responsive_sequencer() const {
+  const Peer* peer = find_peer(sequencer);
+  return is_sequencer() || (peer != nullptr && peer->detector.is_responsive()) ? sequencer
+                                                                               : NodeId{};
+}
+
+Peer* ReplicaState::find_peer(NodeId id) {
+  return const_cast<Peer*>(std::as_const(*this).find_peer(id));
+}
+
+const Peer* ReplicaState::find_peer(NodeId id) const {
+  const auto peer = peers.find(id);
+  return peer == peers.end() ? nullptr : &peer->second;
+}
+
+bool ReplicaState::has_quorum_with(const Membership& membership, bool includes_self,
+                                   absl::FunctionRef<bool(const Peer&)> predicate) const {
+  return has_quorum(membership, [&](NodeId id) {
+    if (id == self.id) return includes_self ? hard_state.disk_state : kNotCounted;
+    const Peer* peer = find_peer(id);
+    return peer != nullptr && predicate(*peer) ? peer->report.disk_state : kNotCounted;
+  });
+}
+
+bool ReplicaState::can_reach_quorum(const Membership& membership) const {
+  return has_quorum_with(membership, true,
+                         [](const Peer& peer) { return peer.detector.is_reachable(); });
+}
+
+Txid ReplicaState::get_evictable_txid() const {
+  // During a resync the log is a spool. If it overflows, another, shorter resync follows.
+  return has_log_gap() ? log.get_commit_txid() : std::min(applied.txid, log.get_durable_txid());
+}
+
+bool ReplicaState::is_healthy() const {
+  const bool is_disk_slow = write_wait_time && now - *write_wait_time >= kSlowWriteDuration;
+  return hard_state.disk_state == DiskState::verified && !is_disk_slow && !needs_resync() &&
+         !is_backlog_high();
+}
+
+void ReplicaState::send_message(Peer& peer, Message message) {
+  if (transport.send_envelope(peer.node, {self.id, get_term(), std::move(message)})) return;
+  if (peer.detector.is_reachable()) schedule_step(now);
+  peer.detector.record_disconnection();
+}
+
+void ReplicaState::create_entry(std::optional<Membership> membership,
+                                std::vector<Buffer> commands) {
+  QFS_ASSERT(is_sequencer());
+  log.append_entry(encode_entry(log.get_last(), get_term(), wall_time, std::move(membership),
+                                std::move(commands)));
+  matched_txid = log.get_last().txid;
+}
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <map>
+
+#include "base/random.h"
+#include "consensus/failure_detector.h"
+#include "consensus/log_limits.h"
+#include "consensus/memory_log.h"
+#include "consensus/quorum.h"
+#include "consensus/transport.h"
+
+namespace quorumfs::consensus {
+
+// The replication between this master and one peer in the current term.
+struct PeerProgress {
+  Acknowledgement received;
+  Acknowledgement sent;
+  Txid proposed_txid = 0;  // The last entry that holds a command from the peer.
+
+  // Used by the sequencer only.
+  std::optional<Txid> sent_txid;  // Unset until the first Append.
+  uint64_t stream_id = 0;
+  MonotonicTime append_time;
+};
+
+struct Peer {
+  NodeDescriptor node;
+  FailureDetector detector;
+  PeerReport report;
+  PeerProgress progress;
+  bool lists_self_as_member = true;  // Whether the peer's membership includes this master.
+  DiskVersion earlier_disk_version;  // The highest that its earlier runs reported.
+  MonotonicTime probe_time;
+  MonotonicTime connection_check_time;  // When it was last reachable, or its connection replaced.
+};
+
+// The state that the parts of the protocol core share.
+struct ReplicaState {
+  Term get_term() const { return hard_state.term; }
+  bool is_term_durable() const { return durable_hard_state.term == hard_state.term; }
+  bool is_sequencer() const { return sequencer == self.id; }
+
+  bool has_committed_in_term() const {
+    return log.get_position(log.get_commit_txid()).term == get_term();
+  }
+
+  // Enters `term` if it is newer, with no sequencer and no vote.
+  void observe_term(Term term);
+
+  // Returns the sequencer if it is this master or a responsive peer, and otherwise zero.
+  NodeId get_responsive_sequencer() const;
+
+  // Both return nullptr for an unknown `id` and for this master.
+  Peer* find_peer(NodeId id);
+  const Peer* find_peer(NodeId id) const;
+
+  // Returns whether this master and the peers that satisfy `predicate` form a quorum.
+  bool has_quorum_with(absl::FunctionRef<bool(const Peer&)> predicate) const {
+    return has_quorum_with(log.get_membership(), true, predicate);
+  }
+  bool has_quorum_with(const Membership& membership, bool includes_self,
+                       absl::FunctionRef<bool(const Peer&)> predicate) const;
+  bool can_reach_quorum(const Membership& membership) const;
+
+  // True if the entries between the applied state and the log's base are missing.
+  bool has_log_gap() const { return applied.txid < log.get_base().txid; }
+  bool needs_resync() const { return is_state_damaged || has_log_gap(); }
+
+  // Returns the size of the entries that cannot be evicted from memory.
+  uint64_t get_backlog_size() const { return log.get_size_after(get_evictable_txid()); }
+  bool is_backlog_high() const { return get_backlog_size() >= limits.backlog_size / 4 * 3; }
+  bool is_backlog_full() const { return get_backlog_size() >= limits.backlog_size; }
+  Txid get_evictable_txid() const;
+
+  // Unlike disk_latency, this shows a write that has stalled.
+  Duration get_current_disk_latency() const {
+    return std::max(disk_latency, now - write_wait_time.value_or(now));
+  }
+
+  // An unhealthy master is the sequencer only if no healthy one can be.
+  bool is_healthy() const;
+
+  void send_message(Peer& peer, Message message);
+
+  // Appends an entry of the current term. Requires is_sequencer().
+  void create_entry(std::optional<Membership> membership, std::vector<Buffer> commands);
+
+  // Makes the next step run no later than `time`.
+  void schedule_step(MonotonicTime time) { next_step_time = std::min(next_step_time, time); }
+
+  const NodeDescriptor self;
+  const LogLimits limits;
+  Transport& transport;
+  Random random;
+  const uint64_t run_id = random();  // Differs with each start of the process.
+
+  MonotonicTime now;
+  WallTime wall_time;
+  MonotonicTime next_step_time = now;
+
+  HardState hard_state;
+  HardState durable_hard_state = hard_state;
+  uint64_t write_sequence = 0;
+  std::optional<MonotonicTime> write_wait_time;  // Since when a write has been due.
+  Duration disk_latency{};                       // Smoothed over the completed writes.
+
+  MemoryLog log;
+  LogPosition applied;
+  bool is_state_damaged = false;
+  // This master holds every chunk from before the membership with this epoch.
+  uint64_t data_epoch = 0;
+
+  // Of the current term.
+  NodeId sequencer{};
+  bool has_voted = true;
+  Txid matched_txid = 0;  // The log equals the sequencer's up to here.
+
+  // The other members, and any other master that is configured or sends heartbeats.
+  std::map<NodeId, Peer> peers;
+};
+
+}  // namespace quorumfs::consensus

@@ -1,0 +1,275 @@
+// Connects the protocol core to the clock, the network, the log store and the state machine. Each
+// of them has its own task, so none waits for another.
+#include "consensus/replicated_log.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+
+#include "base/log.h"
+#include "consensus/log_store.h"
+#include "consensus/replica.h"
+#include "consensus/rpc_transport.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+constexpr Duration kMaxApplyDuration = 500us;
+constexpr Duration kResyncRetryInterval = 100ms;
+constexpr size_t kRoundNotifierCount = 64;
+
+class LogDriver final : public ReplicatedLog {
+ public:
+  LogDriver(const LogEnvironment& environment, const LogOptions& options,
+            std::unique_ptr<LogStore> store, RecoveredLog recovered)
+      : runtime_(environment.runtime),
+        state_machine_(environment.state_machine),
+        store_(std::move(store)),
+        transport_(runtime_, environment.network),
+        replica_(options.self, options.seeds, std::move(recovered),
+                 state_machine_.get_applied_state(), transport_, Random(runtime_.get_random()()),
+                 runtime_.get_time()) {
+    environment.server.add_message_handler<Envelope>(
+        kMasterRoles, [this](const PeerIdentity& peer, Envelope envelope) {
+          replica_.set_time(runtime_.get_time());
+          replica_.handle_envelope(peer.name, std::move(envelope));
+          request_step();
+        });
+    tasks_.spawn(run_steps());
+    tasks_.spawn(run_writes());
+    tasks_.spawn(run_state_machine());
+    tasks_.spawn(track_data_epoch());
+  }
+
+  Status propose(Buffer command) override {
+    request_step();
+    return replica_.propose(std::move(command));
+  }
+
+  Notifier& get_loss_notifier() override { return loss_notifier_; }
+  uint64_t get_loss_count() const override { return replica_.get_loss_count(); }
+
+  Task<Status> wait_for_read_barrier(MonotonicTime deadline) override {
+    const AvailabilityTracker& tracker = replica_.get_availability_tracker();
+    ReadBarrier& barrier = replica_.get_read_barrier();
+    const uint64_t round = barrier.request_round();
+    request_step();
+    while (tracker.can_read()) {
+      if (barrier.get_completed_round() >= round) co_return {};
+      if (!co_await runtime_.wait_until(round_notifiers_[round % kRoundNotifierCount], deadline)) {
+        co_return make_error(ErrorCode::timeout, "read barrier timed out: applied_txid={} term={}",
+                             state_.applied.txid, state_.get_term());
+      }
+    }
+    co_return tracker.make_refusal();
+  }
+
+  void report_checkpoint(Txid txid) override {
+    checkpoint_txid_ = txid;
+    write_needed_.notify_all();
+  }
+
+  Task<> wait_until_checkpoint_needed() override {
+    while (!is_checkpoint_needed()) co_await checkpoint_needed_.wait();
+  }
+
+  void request_resync() override {
+    replica_.report_damage();
+    run_step();  // No further request may be served.
+    request_step();
+  }
+
+  Task<Status> add_member(NodeDescriptor node, MonotonicTime deadline) override {
+    return change_membership(AddMember{std::move(node)}, deadline);
+  }
+
+  Task<Status> remove_member(std::string name, MonotonicTime deadline) override {
+    return change_membership(RemoveMember{std::move(name)}, deadline);
+  }
+
+  Task<Status> trust_disk() override {
+    QFS_CO_TRY(replica_.trust_disk());
+    request_step();
+    while (state_.durable_hard_state.disk_state != DiskState::verified) {
+      co_await step_finished_.wait();
+    }
+    co_return {};
+  }
+
+  const Membership& get_membership() const override { return state_.log.get_membership(); }
+  Availability get_availability() const override {
+    return replica_.get_availability_tracker().get_availability();
+  }
+  bool is_sequencer() const override { return state_.is_sequencer(); }
+  LogStatus get_status() const override { return replica_.get_status(); }
+
+ private:
+  void request_step() { step_needed_.notify_all(); }
+
+  Task<> run_steps() {
+    while (true) {
+      run_step();
+      co_await runtime_.wait_until(step_needed_, state_.next_step_time);
+      // One step serves all the events of this event loop iteration.
+      co_await runtime_.yield();
+    }
+  }
+
+  void run_step() {
+    const uint64_t loss_count = get_loss_count();
+    const uint64_t completed_round = replica_.get_read_barrier().get_completed_round();
+    replica_.set_time(runtime_.get_time());
+    replica_.run_step(runtime_.get_wall_time());
+
+    uint64_t round_count = replica_.get_read_barrier().get_completed_round() - completed_round;
+    if (get_loss_count() != loss_count) {
+      loss_notifier_.notify_all();
+      round_count = kRoundNotifierCount;
+    }
+    for (uint64_t index = 1; index <= std::min(round_count, kRoundNotifierCount); ++index) {
+      round_notifiers_[(completed_round + index) % kRoundNotifierCount].notify_all();
+    }
+    if (state_.write_wait_time) write_needed_.notify_all();
+    if (state_.needs_resync() || state_.applied.txid < state_.log.get_commit_txid()) {
+      apply_needed_.notify_all();
+    }
+    if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
+    step_finished_.notify_all();
+  }
+
+  bool is_checkpoint_needed() const {
+    return store_->is_half_full() && !store_->can_release_space(checkpoint_txid_) &&
+           store_->can_release_space(state_.applied.txid) && !state_.needs_resync();
+  }
+
+  // Each write takes all the entries that arrived during the previous one.
+  Task<> run_writes() {
+    while (true) {
+      if (replica_.has_unwritten_hard_state() || store_->can_release_space(checkpoint_txid_)) {
+        const HardState hard_state = state_.hard_state;
+        co_await store_->write_superblock(hard_state, checkpoint_txid_);
+        replica_.set_time(runtime_.get_time());
+        replica_.report_hard_state_written(hard_state, store_->get_write_sequence());
+      } else if (replica_.has_unwritten_entries() && store_->has_space()) {
+        const EntryBatch batch = replica_.get_unwritten_batch();
+        const LogPosition last =
+            state_.log.get_position(batch.previous.txid + batch.entries.size());
+        co_await store_->write_batch(batch);
+        replica_.set_time(runtime_.get_time());
+        replica_.report_batch_written(last, store_->get_write_sequence());
+      } else {
+        co_await write_needed_.wait();
+        continue;
+      }
+      request_step();
+    }
+  }
+
+  Task<> run_state_machine() {
+    while (true) {
+      if (state_.needs_resync()) {
+        co_await resync_state();
+      } else if (replica_.get_next_committed_entry() != nullptr) {
+        co_await apply_entries();
+      } else {
+        co_await apply_needed_.wait();
+      }
+    }
+  }
+
+  Task<> apply_entries() {
+    const MonotonicTime end_time = runtime_.get_time() + kMaxApplyDuration;
+    while (const EntryPointer entry = replica_.get_next_committed_entry()) {
+      if (const Status status = co_await state_machine_.apply_entry(*entry); !status) {
+        QFS_LOG(error, "cannot apply txid={}: {}", entry->position.txid, status.error());
+        request_resync();
+        co_return;
+      }
+      replica_.report_applied(state_machine_.get_applied_state());
+      if (entry->membership) epoch_changed_.notify_all();
+      request_step();
+      if (runtime_.get_time() >= end_time) {
+        co_await runtime_.yield();
+        co_return;
+      }
+    }
+  }
+
+  Task<> resync_state() {
+    const Txid minimum_txid = std::max(state_.log.get_base().txid, state_.applied.txid);
+    std::vector<NodeDescriptor> sources = replica_.find_resync_sources(minimum_txid);
+    if (!sources.empty()) {
+      const Status status = co_await state_machine_.resync_state(std::move(sources), minimum_txid);
+      if (status) {
+        replica_.report_resync(state_machine_.get_applied_state());
+        epoch_changed_.notify_all();
+        request_step();
+        co_return;
+      }
+      QFS_LOG(warning, "resync failed: minimum_txid={}: {}", minimum_txid, status.error());
+    }
+    co_await runtime_.sleep_for(kResyncRetryInterval);
+  }
+
+  Task<> track_data_epoch() {
+    while (true) {
+      const AppliedState& applied = state_machine_.get_applied_state();
+      const uint64_t epoch = applied.membership.epoch;
+      if (epoch <= state_.data_epoch) {
+        co_await epoch_changed_.wait();
+        continue;
+      }
+      co_await state_machine_.wait_for_data(applied.position.txid);
+      replica_.report_data_epoch(epoch);
+      request_step();
+    }
+  }
+
+  Task<Status> change_membership(MembershipChange change, MonotonicTime deadline) {
+    const AvailabilityTracker& tracker = replica_.get_availability_tracker();
+    if (tracker.get_availability() == Availability::no_quorum) co_return tracker.make_refusal();
+    MembershipManager& manager = replica_.get_membership_manager();
+    const uint64_t change_id = manager.start_change(std::move(change));
+    const absl::Cleanup forget_change = [&] { manager.forget_change(change_id); };
+    request_step();
+    while (!manager.get_result(change_id)) {
+      if (!co_await runtime_.wait_until(step_finished_, deadline)) {
+        co_return make_error(ErrorCode::timeout,
+                             "the membership change is not complete yet: epoch={} voter_count={}",
+                             get_membership().epoch, count_voters(get_membership()));
+      }
+    }
+    co_return *manager.get_result(change_id);
+  }
+
+  Runtime& runtime_;
+  StateMachine& state_machine_;
+  const std::unique_ptr<LogStore> store_;
+  RpcTransport transport_;
+  Replica replica_;
+  const ReplicaState& state_ = replica_.get_state();
+  Txid checkpoint_txid_ = 0;
+  Notifier step_needed_;
+  Notifier step_finished_;
+  Notifier write_needed_;
+  Notifier apply_needed_;
+  Notifier checkpoint_needed_;
+  Notifier epoch_changed_;
+  Notifier loss_notifier_;
+  // Indexed by barrier round, so that a completed round wakes only its own readers.
+  std::array<Notifier, kRoundNotifierCount> round_notifiers_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment environment,
+                                                                 LogOptions options) {
+  auto store = std::make_unique<LogStore>(environment.runtime, environment.runtime_counter);
+  RecoveredLog recovered = QFS_CO_TRY(
+      co_await store->recover_log(environment.disk, options.log_size, options.bootstraps));
+  co_return std::make_unique<LogDriver>(environment, options, std::move(store),
+                                        std::move(recovered));
+}
+
+}  // namespace quorumfs::consensus

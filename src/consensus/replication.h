@@ -1,0 +1,31 @@
+#pragma once
+
+#include "consensus/replica_state.h"
+
+namespace quorumfs::consensus {
+
+// Copies entries between masters: the sequencer streams its log to every member, and a master that
+// wants to take over fetches from a peer. The stream is limited by the connection's queue and not
+// by acknowledgements, so a member whose disk has stalled keeps receiving and applying.
+class Replication {
+ public:
+  explicit Replication(ReplicaState& state) : state_(state) {}
+
+  // The messages of the current term.
+  void handle_append(Peer& peer, const Append& append);
+  void handle_rejection(Peer& peer, const AppendRejection& rejection);
+  void handle_fetch_request(Peer& peer, const FetchRequest& request);
+  void handle_fetch_response(const Peer& peer, const FetchResponse& response);
+
+  // Sends each member the entries that it lacks, if this master is the sequencer.
+  void send_entries();
+
+ private:
+  void stream_to_peer(Peer& peer);
+  void send_append(Peer& peer, Txid previous_txid);
+  bool accept_batch(const Peer& peer, const EntryBatch& batch, bool is_log_start);
+
+  ReplicaState& state_;
+};
+
+}  // namespace quorumfs::consensus
