@@ -47,8 +47,8 @@ LeaseCache::PendingChange::PendingChange(LeaseCache& cache, const MutateRequest&
     if (update->mode || update->uid || update->gid) change_binding(update->location);
   } else if (const auto* release = std::get_if<operation::ReleaseLeases>(change)) {
     for (const InodeId directory : release->directories) {
-      change_binding({.base = directory});
-      cache_.leases_.erase(directory);
+      hold_slot(cache_.get_slot(directory, {}));
+      if (auto lease = cache_.leases_.extract(directory)) cache_.distrust_lease(lease.mapped());
     }
   }
   start_version_ = cache_.version_;

@@ -1,0 +1,123 @@
+#include "client/scripted_cluster.h"
+
+namespace quorumfs::client {
+namespace {
+
+using operation::RenewSession;
+using operation::SetLock;
+using SessionTest = ScriptedCluster;
+
+TEST_F(SessionTest, ReportsOnlyTheFilesThatStayOpen) {
+  start_client();
+  open_file("file-short");
+  auto file = open_file("file-long");
+  simulation.run_for(4s);
+  file.reset();
+  simulation.run_for(3s);
+  const auto heartbeats = list_operations<RenewSession>();
+  ASSERT_EQ(mutations.size(), 2);
+  EXPECT_EQ(heartbeats[0].opened_inodes, std::vector{get_inode("file-long")});
+  EXPECT_EQ(heartbeats[1].closed_inodes, std::vector{get_inode("file-long")});
+  EXPECT_GT(heartbeats[1].open_watermark, heartbeats[0].open_watermark);
+}
+
+TEST_F(SessionTest, AnOpenInFlightHoldsTheWatermark) {
+  options.timeout = 20s;
+  start_client();
+  const Txid open_txid = txid;
+  query_delay = 9500ms;
+  const auto file = open_file();
+  ASSERT_EQ(list_operations<RenewSession>().size(), 3);
+  EXPECT_LE(list_operations<RenewSession>().back().open_watermark, open_txid);
+}
+
+TEST_F(SessionTest, ReportsAnUnlinkedFileBeforeItsOpenReturns) {
+  start_client();
+  link_count = 0;
+  const auto file = open_file();
+  EXPECT_EQ(list_operations<RenewSession>().at(0).opened_inodes, std::vector{file->get_inode()});
+}
+
+TEST_F(SessionTest, TheFloorPassesOnlyFinishedOrCancelledMutations) {
+  start_client();
+  for (Node& node : nodes) node.delay = 1s;
+  auto call = std::make_optional<BackgroundCall<Result<MutationResult>>>(unlink_file());
+  simulation.run_for(1ms);
+  nodes[0].delay = 0s;
+  ASSERT_TRUE(run_task(unlink_file()));
+  EXPECT_EQ(mutations.back().id.sequence_floor, 1);
+  call.reset();
+  ASSERT_TRUE(run_task(unlink_file()));
+  EXPECT_EQ(mutations.back().id.sequence_floor, 3);
+}
+
+TEST_F(SessionTest, ExpiryFencesHandlesButNotNewWork) {
+  start_client();
+  const auto file = open_file();
+  client_machine.set_paused(true);
+  simulation.run_for(20s);
+  expired_session_count = session_count;
+  client_machine.set_paused(false);
+  EXPECT_TRUE(run_task(unlink_file()));
+  EXPECT_TRUE(run_task(client->write_file(*file, 0, Buffer::copy_from("text")))
+                  .has_error(ErrorCode::session_expired));
+  EXPECT_TRUE(run_task(client->read_file(*file, 0, 1)).has_error(ErrorCode::session_expired));
+  EXPECT_TRUE(list_operations<operation::Write>().empty());
+}
+
+TEST_F(SessionTest, ASentMutationIsNotRepeatedInANewSession) {
+  start_client();
+  expired_session_count = session_count;
+  EXPECT_TRUE(run_task(unlink_file()).has_error(ErrorCode::session_expired));
+  EXPECT_TRUE(list_operations<operation::Unlink>().empty());
+}
+
+TEST_F(SessionTest, ClosingGivesUpWithoutAQuorum) {
+  start_client();
+  for (Node& node : nodes) node.refusal = ErrorCode::no_quorum;
+  const MonotonicTime start_time = simulation.get_time();
+  run_task(client->close_session());
+  EXPECT_LT(simulation.get_time() - start_time, 1100ms);
+}
+
+TEST_F(SessionTest, ABlockingLockOutlastsTheTimeout) {
+  start_client();
+  const auto file = open_file();
+  has_lock_conflict = true;
+  simulation.schedule_event(3 * options.timeout, [&] { has_lock_conflict = false; });
+  EXPECT_TRUE(run_task(client->set_lock(*file, {.type = LockType::exclusive}, true)));
+  EXPECT_EQ(list_operations<SetLock>().size(), 2);
+}
+
+TEST_F(SessionTest, ReleasesLocksOnlyIfTheOwnerHasAny) {
+  start_client();
+  const auto file = open_file();
+  ASSERT_TRUE(run_task(client->set_lock(*file, {.type = LockType::shared, .owner = 1}, false)));
+  for (const uint64_t owner : {2, 1, 1}) {
+    ASSERT_TRUE(run_task(client->release_locks(*file, LockFamily::fcntl, owner)));
+  }
+  EXPECT_EQ(list_operations<SetLock>().size(), 2);
+}
+
+TEST_F(SessionTest, ACancelledLockRestoresThePreviousOnes) {
+  start_client();
+  const auto file = open_file();
+  ASSERT_TRUE(run_task(client->set_lock(*file, {.type = LockType::shared, .end = 10}, false)));
+  nodes[0].delay = 3ms;
+  {
+    const BackgroundCall call(
+        client->set_lock(*file, {.type = LockType::exclusive, .begin = 5, .end = 20}, false));
+    simulation.run_for(1ms);
+  }
+  simulation.run_for(100ms);
+  const auto steps = list_operations<SetLock>();
+  ASSERT_EQ(steps.size(), 4);
+  const auto describe_lock = [](const FileLock& lock) {
+    return std::tuple(lock.type, lock.begin, lock.end);
+  };
+  EXPECT_EQ(describe_lock(steps[2].lock), std::tuple(LockType::unlocked, 10U, 20U));
+  EXPECT_EQ(describe_lock(steps[3].lock), std::tuple(LockType::shared, 5U, 10U));
+}
+
+}  // namespace
+}  // namespace quorumfs::client
