@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "protocol/admin_messages.h"
+#include "protocol/rpc_server.h"
+#include "replication/feed_messages.h"
+
+namespace quorumfs::replication {
+
+// How long a request waits for a node that is behind.
+constexpr Duration kMaxTxidWait = 500ms;
+
+// One applied transaction.
+struct FeedEntry {
+  btree::OwnedChangeSet changes;
+  Digest root_digest;  // After the transaction.
+  std::vector<fs::EmbeddedChunk> embedded_chunks;
+  Buffer encoded_changes;  // Optional: the first follower that needs it encodes it for all.
+};
+
+// Fails with `corruption` unless `transaction` holds a valid ChangeSet for `expected_txid`.
+Result<FeedEntry> decode_transaction(FeedTransaction transaction, Txid expected_txid);
+
+// The newest transactions of a node, in memory, for followers to poll. It keeps no state for a
+// follower and never waits for one: a follower that falls out of it catches up by diff.
+class ChangeFeed {
+ public:
+  // Holds about `capacity` bytes. `get_route` of a master returns an empty path.
+  ChangeFeed(Runtime& runtime, RpcServer& server, uint64_t capacity,
+             std::function<FeedRoute()> get_route);
+
+  // Drops all entries and continues after `txid`. Call it at start and after each resync.
+  void reset_position(Txid txid, Digest root_digest);
+
+  // Appends the transaction after get_txid(). Copies and encodes nothing.
+  void publish_entry(FeedEntry entry);
+
+  Txid get_txid() const { return txid_; }
+  Digest get_root_digest() const { return root_digest_; }
+
+  // Returns null unless the feed holds `txid`. Valid until the caller next suspends.
+  const btree::ChangeSet* find_changes(Txid txid) const;
+
+  // Waits until get_txid() reaches `txid`. Fails with `unavailable` after `timeout`.
+  Task<Status> wait_for_txid(Txid txid, Duration timeout = kMaxTxidWait);
+
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  struct Slot {
+    FeedEntry entry;
+    uint64_t size = 0;
+  };
+
+  Txid get_base_txid() const { return txid_ - slots_.size(); }
+  FeedPosition get_position() const { return {txid_, root_digest_, get_route_()}; }
+  Task<Result<FeedBatch>> handle_poll(PollFeedRequest request);
+  FeedTransaction encode_transaction(Slot& slot, bool includes_chunks);
+
+  Runtime& runtime_;
+  const uint64_t capacity_;
+  const std::function<FeedRoute()> get_route_;
+  Txid txid_ = 0;
+  Digest root_digest_;
+  std::deque<Slot> slots_;  // The transactions in (get_base_txid(), txid_].
+  uint64_t size_ = 0;
+  uint64_t sent_bytes_ = 0;
+  Notifier txid_changed_;
+};
+
+}  // namespace quorumfs::replication

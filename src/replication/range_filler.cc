@@ -1,0 +1,162 @@
+#include "replication/range_filler.h"
+
+#include <algorithm>
+
+namespace quorumfs::replication {
+namespace {
+
+using State = RangeCache::State;
+
+constexpr size_t kMaxConcurrentFills = 128;
+constexpr size_t kMaxFillsPerRound = 32;
+constexpr size_t kRevalidationTaskCount = 8;
+// A fill is discarded only after a gap in the feed or an eviction.
+constexpr int kMaxLoadAttempts = 8;
+constexpr Duration kRetryInterval = 500ms;
+
+}  // namespace
+
+RangeFiller::RangeFiller(Runtime& runtime, RpcServer& server, RangeCache& cache, ChangeFeed& feed,
+                         Upstream& upstream)
+    : runtime_(runtime),
+      cache_(cache),
+      feed_(feed),
+      upstream_(upstream),
+      fill_slots_(kMaxConcurrentFills) {
+  server.add_request_handler<FillRequest>(
+      kNodeRoles,
+      [this](const PeerIdentity&, FillRequest request) { return handle_fill(std::move(request)); });
+}
+
+Task<Status> RangeFiller::load_range(std::string key) {
+  RangeCache::Pin pin;
+  cache_.add_pin(pin);
+  for (int attempt = 0; attempt < kMaxLoadAttempts; ++attempt) {
+    const auto [state, range] = cache_.find_range(key);
+    if (state == State::readable) co_return {};
+    if (state == State::pending) {
+      QFS_CO_TRY(co_await feed_.wait_for_txid(range->change_txid));
+      continue;
+    }
+    const auto [position, is_new] = fills_.try_emplace(key);
+    if (is_new) position->second = std::make_shared<Fill>();
+    const std::shared_ptr<Fill> fill = position->second;
+    if (is_new) fill_tasks_.spawn(run_fill(key, fill));
+    while (!fill->status.has_value()) co_await fill->finished.wait();
+    QFS_CO_TRY(*fill->status);
+  }
+  co_return make_error(ErrorCode::unavailable, "filled range did not stay valid: attempt_count={}",
+                       kMaxLoadAttempts);
+}
+
+Task<Status> RangeFiller::load_ranges(std::vector<std::string> keys) {
+  std::ranges::sort(keys);
+  // Each round loads evenly spaced keys, whose ranges usually cover many of the others.
+  for (size_t count = 2; !keys.empty(); count = std::min(count * 4, kMaxFillsPerRound)) {
+    const size_t stride = (keys.size() + count - 1) / count;
+    std::vector<Task<Status>> loads;
+    std::vector<std::string> other_keys;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (index % stride == 0) {
+        loads.push_back(load_range(std::move(keys[index])));
+      } else {
+        other_keys.push_back(std::move(keys[index]));
+      }
+    }
+    QFS_CO_TRY(co_await run_concurrently(std::move(loads)));
+    keys = std::move(other_keys);
+    std::erase_if(keys, [this](const std::string& key) {
+      return cache_.find_range(key).state == State::readable;
+    });
+  }
+  co_return {};
+}
+
+void RangeFiller::start_revalidation() {
+  revalidation_tasks_.cancel_all();
+  revalidation_cursor_.clear();
+  for (size_t index = 0; index < kRevalidationTaskCount; ++index) {
+    revalidation_tasks_.spawn(revalidate_ranges());
+  }
+}
+
+void RangeFiller::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.push_back({"cache_ranges", static_cast<double>(cache_.get_range_count())});
+  metrics.push_back({"cache_record_bytes", static_cast<double>(cache_.get_size())});
+  metrics.push_back({"cache_fetched_ranges_total", static_cast<double>(fetched_count_)});
+  metrics.push_back({"cache_revalidated_ranges_total", static_cast<double>(revalidated_count_)});
+}
+
+std::optional<StaleRange> RangeFiller::find_stale_range(std::string_view key) {
+  const auto [state, range] = cache_.find_range(key);
+  if (state != State::stale || range->txid > cache_.get_txid()) return std::nullopt;
+  return StaleRange{range->keys, range->txid};
+}
+
+Task<> RangeFiller::run_fill(std::string key, std::shared_ptr<Fill> fill) {
+  fill->status = co_await fetch_range(key);
+  fill->finished.notify_all();
+  fills_.erase(key);
+}
+
+Task<Status> RangeFiller::fetch_range(std::string key) {
+  const Semaphore::Permit permit = co_await fill_slots_.acquire();
+  if (cache_.find_range(key).state == State::readable) co_return {};
+  const FillRequest request{key, cache_.get_txid(), find_stale_range(key)};
+  FillResponse response = QFS_CO_TRY(co_await upstream_.call(request));
+  co_return install_range(request, std::move(response));
+}
+
+Status RangeFiller::install_range(const FillRequest& request, FillResponse response) {
+  const State state = cache_.find_range(request.key).state;
+  if (state == State::readable || state == State::pending) return {};
+
+  RecordRange range;
+  if (response.range.has_value()) {
+    range = std::move(*response.range);
+    QFS_TRY(validate_range(range));
+    if (!range.keys.contains(request.key)) {
+      return make_error(ErrorCode::corruption, "fill lacks the requested key: txid={}", range.txid);
+    }
+    if (state == State::stale) cache_.take_range(request.key);
+    ++fetched_count_;
+  } else {
+    if (state != State::stale || find_stale_range(request.key) != request.stale_range) return {};
+    range = cache_.take_range(request.key);
+    range.txid = std::max(range.txid, response.txid);
+    ++revalidated_count_;
+  }
+
+  while (range.txid < cache_.get_txid()) {
+    const btree::ChangeSet* changes = feed_.find_changes(range.txid + 1);
+    if (changes == nullptr) return {};
+    advance_range(range, *changes);
+  }
+  cache_.insert_range(std::move(range), request.key);
+  return {};
+}
+
+Task<> RangeFiller::revalidate_ranges() {
+  while (const auto next_key = cache_.find_next_range(revalidation_cursor_)) {
+    const std::string key(*next_key);
+    revalidation_cursor_ = key + '\0';
+    while (cache_.find_range(key).state == State::stale) {
+      if (!co_await load_range(key)) co_await runtime_.sleep_for(kRetryInterval);
+    }
+    co_await runtime_.yield();
+  }
+}
+
+Task<Result<FillResponse>> RangeFiller::handle_fill(FillRequest request) {
+  QFS_CO_TRY(co_await feed_.wait_for_txid(request.minimum_txid));
+  QFS_CO_TRY(co_await load_range(request.key));
+  const RecordRange& range = *cache_.find_range(request.key).range;
+  const std::optional<StaleRange>& stale = request.stale_range;
+  if (stale.has_value() && range.change_txid <= stale->txid &&
+      contains_range(range.keys, stale->keys)) {
+    co_return FillResponse{cache_.get_txid()};
+  }
+  co_return FillResponse{cache_.get_txid(), cache_.copy_range(request.key)};
+}
+
+}  // namespace quorumfs::replication

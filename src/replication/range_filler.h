@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/semaphore.h"
+#include "replication/change_feed.h"
+#include "replication/fill_messages.h"
+#include "replication/range_cache.h"
+#include "replication/upstream.h"
+
+namespace quorumfs::replication {
+
+// Loads the absent and stale ranges of a RangeCache from upstream, and serves the fills of child
+// caches. A fill that arrives behind the cache is advanced through `feed`, and one that arrives
+// ahead waits for the cache, so a range that changes in every transaction still needs only one.
+//
+// `feed` must hold the transactions that `cache` has applied.
+class RangeFiller {
+ public:
+  RangeFiller(Runtime& runtime, RpcServer& server, RangeCache& cache, ChangeFeed& feed,
+              Upstream& upstream);
+
+  // Makes the range around `key` readable. Calls for one key share one request.
+  Task<Status> load_range(std::string key);
+
+  // Like load_range for many keys, with few requests for keys that turn out to share a range.
+  Task<Status> load_ranges(std::vector<std::string> keys);
+
+  // Revalidates all stale ranges in the background.
+  void start_revalidation();
+
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  struct Fill {
+    std::optional<Status> status;
+    Notifier finished;
+  };
+
+  std::optional<StaleRange> find_stale_range(std::string_view key);
+  Task<> run_fill(std::string key, std::shared_ptr<Fill> fill);
+  Task<Status> fetch_range(std::string key);
+  Status install_range(const FillRequest& request, FillResponse response);
+  Task<> revalidate_ranges();
+  Task<Result<FillResponse>> handle_fill(FillRequest request);
+
+  Runtime& runtime_;
+  RangeCache& cache_;
+  ChangeFeed& feed_;
+  Upstream& upstream_;
+  absl::flat_hash_map<std::string, std::shared_ptr<Fill>> fills_;  // Those in progress, by key.
+  Semaphore fill_slots_;
+  std::string revalidation_cursor_;
+  uint64_t fetched_count_ = 0;
+  uint64_t revalidated_count_ = 0;
+  TaskScope fill_tasks_;
+  TaskScope revalidation_tasks_;
+};
+
+}  // namespace quorumfs::replication

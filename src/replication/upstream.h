@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/admin_messages.h"
+#include "protocol/rpc_channel.h"
+#include "replication/feed_messages.h"
+
+namespace quorumfs::replication {
+
+// A read node's connection to the node that it follows. It selects the best candidate that answers,
+// has a live route, keeps up with the others and does not follow this node. It selects again when a
+// poll fails, and periodically, so that it returns to a better candidate.
+class Upstream {
+ public:
+  // Calls `on_change` after each change of get_node().
+  Upstream(Runtime& runtime, Network& network, NodeId self, std::function<void()> on_change);
+
+  // `nodes` are ordered best first.
+  void set_candidates(const std::vector<NodeDescriptor>& nodes);
+
+  // Waits for an upstream node and for the pacing interval, then polls once. The batch may be
+  // empty. Any error but txid_not_covered starts a new selection.
+  Task<Result<FeedBatch>> poll_feed(Txid after_txid, bool includes_chunks);
+
+  // Sends the idempotent `request` upstream, and again if the upstream node changes meanwhile.
+  // Fails with `unavailable` if no node answers within kCallTimeout.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(const Request& request) {
+    const MonotonicTime deadline = runtime_.get_time() + kCallTimeout;
+    Error error{ErrorCode::unreachable, "no candidate answers"};
+    while (selected_ != nullptr && runtime_.get_time() < deadline) {
+      const std::shared_ptr<Candidate> candidate = selected_;
+      auto response =
+          co_await candidate->request_channel.call(request, deadline - runtime_.get_time());
+      if (response.has_value() || !is_transient(response.error())) co_return response;
+      error = std::move(response.error());
+      if (candidate == selected_) co_await runtime_.wait_for(selection_finished_, kRetryInterval);
+    }
+    co_return make_error(ErrorCode::unavailable, "upstream request failed: {}", error);
+  }
+
+  // Returns null while no candidate answers.
+  const NodeDescriptor* get_node() const;
+
+  // Returns the selected node, then those that answered the last probe, then the others.
+  std::vector<NodeDescriptor> list_nodes() const;
+
+  // The route of this node.
+  const FeedRoute& get_route() const { return route_; }
+
+  // The highest txid that a node with a live route has reported, if any has answered.
+  std::optional<Txid> get_highest_txid() const { return highest_txid_; }
+
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  static constexpr Duration kCallTimeout = 2s;
+  static constexpr Duration kRetryInterval = 50ms;
+  static constexpr Duration kMinResponseTimeout = 100ms;
+
+  struct Candidate {
+    Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node);
+
+    RpcChannel feed_channel;
+    RpcChannel request_channel;
+    bool is_probing = false;
+    std::optional<FeedPosition> position;  // Set if it answered the latest probe or poll.
+  };
+
+  static bool is_transient(const Error& error);
+  bool is_acyclic(const FeedPosition& position) const;
+  bool is_healthy(const FeedPosition& position) const;
+  Task<> run_selection();
+  Task<> probe_candidates();
+  Task<> probe_candidate(std::shared_ptr<Candidate> candidate);
+  std::shared_ptr<Candidate> find_best_candidate() const;
+  void select_candidate(std::shared_ptr<Candidate> candidate);
+  void record_position(const FeedPosition& position);
+  void adopt_route(FeedRoute route);
+  void request_selection();
+
+  Runtime& runtime_;
+  Network& network_;
+  const NodeId self_;
+  const std::function<void()> on_change_;
+  std::vector<std::shared_ptr<Candidate>> candidates_;
+  std::shared_ptr<Candidate> selected_;
+  FeedRoute route_;
+  std::optional<Txid> highest_txid_;
+  Txid required_txid_ = 0;  // A candidate below it lags the others by a probe interval or more.
+  bool needs_selection_ = true;
+  Duration response_timeout_ = kMinResponseTimeout;
+  MonotonicTime next_poll_time_;
+  uint64_t change_count_ = 0;
+  Notifier state_changed_;
+  Notifier selection_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::replication
