@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 
 #include <memory>
@@ -23,6 +24,7 @@ struct PeerIdentity {
   CredentialRole role = CredentialRole::read_only;
   bool allows_root = false;  // If false, servers map uid 0 and gid 0 to nobody.
   uint64_t serial_number = 0;
+  std::string host;  // The remote IP address, for display only.
 };
 
 // Control connections do their socket I/O and TLS on the event loop, with no thread hand-off. Bulk
@@ -78,6 +80,17 @@ class Network {
   virtual Future<Result<std::unique_ptr<Connection>>> connect(std::string address,
                                                               TrafficClass traffic_class,
                                                               Duration timeout) = 0;
+
+  // The RPC layer accepts no request or response from a revoked peer, even on an open connection.
+  void revoke_credential(uint64_t serial_number) { revoked_serial_numbers_.insert(serial_number); }
+  Status check_not_revoked(const PeerIdentity& peer) const {
+    if (!revoked_serial_numbers_.contains(peer.serial_number)) return {};
+    return make_error(ErrorCode::unauthorized, "the credential was revoked: credential={}",
+                      peer.name);
+  }
+
+ private:
+  absl::flat_hash_set<uint64_t> revoked_serial_numbers_;
 };
 
 }  // namespace quorumfs

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "io/network.h"
 #include "protocol/message_type.h"
 #include "protocol/topology.h"
 
@@ -72,6 +73,22 @@ struct ScrubRequest {
   using Response = ScrubProgress;
 
   uint64_t scrub_id = 0;
+};
+
+// The traffic of one credential on one host, since it last had no connection to the node.
+struct PeerActivity {
+  std::string credential;
+  std::string host;
+  CredentialRole role = CredentialRole::read_only;
+  uint64_t connection_count = 0;
+  uint64_t request_count = 0;
+  uint64_t request_bytes = 0;
+  uint64_t response_bytes = 0;
+};
+
+struct GetPeerActivityRequest {
+  static constexpr MessageType kType{30};
+  using Response = std::vector<PeerActivity>;
 };
 
 }  // namespace quorumfs

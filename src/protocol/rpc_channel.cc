@@ -122,6 +122,9 @@ void RpcChannel::handle_frame(Buffer frame) {
   if (iterator == pending_calls_.end()) return;
   const size_t body_size = decoder.get_remaining_size();
   iterator->second->response = frame.slice(frame.size() - body_size, body_size);
+  if (Status status = network_.check_not_revoked(connection_->get_peer()); !status) {
+    iterator->second->response = Error{ErrorCode::disconnected, std::move(status.error().message)};
+  }
   iterator->second->completed.notify_all();
   pending_calls_.erase(iterator);
 }

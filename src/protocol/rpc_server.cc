@@ -32,6 +32,7 @@ struct RpcServer::ServerConnection {
 
   PeerIdentity peer;
   std::unique_ptr<Connection> transport;
+  PeerActivity& activity;
   bool has_versions = false;
   bool is_closed = false;
   size_t call_count = 0;
@@ -39,7 +40,11 @@ struct RpcServer::ServerConnection {
   Notifier state_changed;
 };
 
-RpcServer::RpcServer(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {}
+RpcServer::RpcServer(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {
+  add_request_handler<GetPeerActivityRequest>(
+      kAdminRoles,
+      [this](const PeerIdentity&, GetPeerActivityRequest) { return list_peer_activity(); });
+}
 
 RpcServer::~RpcServer() = default;
 
@@ -53,6 +58,7 @@ Status RpcServer::listen(const std::string& address) {
 void RpcServer::stop() {
   listener_.reset();
   tasks_.cancel_all();
+  peer_activity_.clear();
 }
 
 const PeerIdentity& RpcServer::get_peer(const ServerConnection& connection) {
@@ -70,7 +76,9 @@ void RpcServer::finish_call(ServerConnection& connection, uint64_t call_id, size
   --connection.call_count;
   connection.request_bytes -= request_size;
   if (connection.is_closed) return connection.state_changed.notify_all();
-  if (const size_t size = get_total_size(response); size > kMaxFrameSize) {
+  const size_t size = get_total_size(response);
+  connection.activity.response_bytes += size;
+  if (size > kMaxFrameSize) {
     return connection.send_error(
         call_id, make_error(ErrorCode::value_too_large, "response too large: size={} max_size={}",
                             size, kMaxFrameSize));
@@ -85,7 +93,12 @@ void RpcServer::add_route(MessageType type, RoleSet roles, Dispatcher dispatch) 
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
-  ServerConnection connection{.peer = transport->get_peer(), .transport = std::move(transport)};
+  const PeerIdentity peer = transport->get_peer();
+  const auto activity =
+      peer_activity_.try_emplace({peer.name, peer.host}, peer.name, peer.host, peer.role).first;
+  ServerConnection connection{
+      .peer = peer, .transport = std::move(transport), .activity = activity->second};
+  ++connection.activity.connection_count;
   connection.transport->start_receiving({
       .on_frame =
           [this, &connection](const Buffer& frame) {
@@ -113,6 +126,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
   }
   connection.transport.reset();
   while (connection.call_count > 0) co_await connection.state_changed.wait();
+  if (--connection.activity.connection_count == 0) peer_activity_.erase(activity);
 }
 
 Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& frame) {
@@ -121,6 +135,13 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
   Decoder decoder(frame);
   const auto header = decoder.read_value<FrameHeader>();
   if (decoder.has_failed()) return decoder.check_complete();
+
+  ++connection.activity.request_count;
+  connection.activity.request_bytes += frame.size();
+  if (Status status = network_.check_not_revoked(connection.peer); !status) {
+    connection.send_error(header.call_id, std::move(status.error()));
+    return {};
+  }
 
   const auto route = routes_.find(header.type);
   if (route == routes_.end()) {
@@ -140,6 +161,13 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
     return {};
   }
   return route->second->dispatch(connection, header.call_id, decoder);
+}
+
+Task<Result<std::vector<PeerActivity>>> RpcServer::list_peer_activity() const {
+  std::vector<PeerActivity> peers;
+  peers.reserve(peer_activity_.size());
+  for (const auto& [key, activity] : peer_activity_) peers.push_back(activity);
+  co_return peers;
 }
 
 }  // namespace quorumfs

@@ -4,11 +4,13 @@
 
 #include <functional>
 #include <initializer_list>
+#include <map>
 
 #include "base/ids.h"
 #include "base/task_scope.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "protocol/admin_messages.h"
 #include "protocol/rpc_frame.h"
 
 namespace quorumfs {
@@ -103,11 +105,14 @@ class RpcServer {
   void add_route(MessageType type, RoleSet roles, Dispatcher dispatch);
   Task<> serve_connection(std::unique_ptr<Connection> transport);
   Status dispatch_frame(ServerConnection& connection, const Buffer& frame);
+  Task<Result<std::vector<PeerActivity>>> list_peer_activity() const;
 
   Runtime& runtime_;
   Network& network_;
   // Routes keep their address, because a running handler refers to its captures.
   absl::flat_hash_map<MessageType, std::unique_ptr<Route>> routes_;
+  // By credential and host, for the peers that have a connection.
+  std::map<std::pair<std::string, std::string>, PeerActivity> peer_activity_;
   std::unique_ptr<Listener> listener_;
   TaskScope tasks_;
 };
