@@ -31,6 +31,7 @@ struct NodeOptions {
   std::vector<std::string> upstreams;
 
   uint64_t page_cache_size = kGiB;
+  uint64_t feed_size = 128 * kMiB;  // The memory for recent transactions that followers poll.
   uint64_t log_size = 256 * kMiB;   // Masters.
   uint64_t capacity = 0;            // Masters: the volume's size. Zero derives it from the disks.
   uint64_t cache_size = 10 * kGiB;  // Caches: the limit of records and chunks on disk.

@@ -26,8 +26,8 @@ Upstream::Candidate::Candidate(Runtime& runtime, Network& network, const NodeDes
     : feed_channel(runtime, network, node, TrafficClass::bulk),
       request_channel(runtime, network, node, TrafficClass::control) {}
 
-Upstream::Upstream(Runtime& runtime, Network& network, NodeId self, std::function<void()> on_change)
-    : runtime_(runtime), network_(network), self_(self), on_change_(std::move(on_change)) {
+Upstream::Upstream(Runtime& runtime, Network& network, NodeId self)
+    : runtime_(runtime), network_(network), self_(self) {
   adopt_route({});
   tasks_.spawn(run_selection());
 }
@@ -42,6 +42,14 @@ void Upstream::set_candidates(const std::vector<NodeDescriptor>& nodes) {
                               ? *existing
                               : std::make_shared<Candidate>(runtime_, network_, node));
   }
+}
+
+Task<Txid> Upstream::wait_for_live_node() {
+  while (!highest_txid_.has_value() || selected_ == nullptr) {
+    request_selection();
+    co_await selection_finished_.wait();
+  }
+  co_return *highest_txid_;
 }
 
 Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunks) {
@@ -190,7 +198,6 @@ void Upstream::select_candidate(std::shared_ptr<Candidate> candidate) {
   ++change_count_;
   QFS_LOG(info, "changed upstream: node={} is_live={}",
           selected_ == nullptr ? "none" : get_node()->name, route_.is_live);
-  on_change_();
 }
 
 void Upstream::record_position(const FeedPosition& position) {

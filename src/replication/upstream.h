@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "protocol/admin_messages.h"
 #include "protocol/rpc_channel.h"
 #include "replication/feed_messages.h"
@@ -13,11 +11,13 @@ namespace quorumfs::replication {
 // poll fails, and periodically, so that it returns to a better candidate.
 class Upstream {
  public:
-  // Calls `on_change` after each change of get_node().
-  Upstream(Runtime& runtime, Network& network, NodeId self, std::function<void()> on_change);
+  Upstream(Runtime& runtime, Network& network, NodeId self);
 
   // `nodes` are ordered best first.
   void set_candidates(const std::vector<NodeDescriptor>& nodes);
+
+  // Waits until a node with a live route has answered. Returns get_highest_txid().
+  Task<Txid> wait_for_live_node();
 
   // Waits for an upstream node and for the pacing interval, then polls once. The batch may be
   // empty. Any error but txid_not_covered starts a new selection.
@@ -83,7 +83,6 @@ class Upstream {
   Runtime& runtime_;
   Network& network_;
   const NodeId self_;
-  const std::function<void()> on_change_;
   std::vector<std::shared_ptr<Candidate>> candidates_;
   std::shared_ptr<Candidate> selected_;
   FeedRoute route_;

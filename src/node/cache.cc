@@ -1,0 +1,110 @@
+#include "node/cache.h"
+
+#include "base/log.h"
+#include "node/cache_query_executor.h"
+#include "node/query_service.h"
+#include "node/read_node.h"
+#include "replication/range_file.h"
+
+namespace quorumfs::node {
+namespace {
+
+// Each save rewrites all ranges, so a large cache saves less often.
+constexpr uint64_t kSavedBytesPerSecond = 4 * kMiB;
+
+// Records live in memory, and twice on disk while they are saved.
+uint64_t get_record_capacity(const NodeOptions& options) {
+  return std::min(options.page_cache_size, options.cache_size / 16);
+}
+
+class Cache final : public ReadNode {
+ public:
+  Cache(Environment environment, NodeOptions options)
+      : ReadNode(environment, std::move(options)),
+        ranges_(get_record_capacity(get_options())),
+        filler_(environment.runtime, get_server(), ranges_, get_feed(), get_upstream()),
+        executor_(ranges_, filler_, get_upstream()) {}
+  ~Cache() override { stop_serving(); }
+
+  Task<Status> open_and_serve();
+  NodeStatus get_status() override;
+
+ private:
+  Task<Status> apply_entry(replication::FeedEntry entry) override;
+  Task<Status> catch_up() override;
+  Task<> save_ranges_periodically();
+
+  replication::RangeCache ranges_;
+  replication::RangeFiller filler_;
+  CacheQueryExecutor executor_;
+  std::unique_ptr<replication::ChunkService> chunks_;
+  std::optional<QueryService> queries_;
+  TaskScope tasks_;
+};
+
+Task<Status> Cache::open_and_serve() {
+  const Status status = co_await load_saved_ranges(get_environment().data_disk, ranges_);
+  if (!status) QFS_LOG(warning, "dropped saved ranges: {}", status.error());
+  chunks_ = QFS_CO_TRY(co_await replication::open_cache_chunks(
+      get_chunk_environment(), get_chunk_options(),
+      get_options().cache_size - 2 * get_record_capacity(get_options())));
+  queries_.emplace(get_environment().runtime, get_server(), executor_, *chunks_,
+                   [this](const QueryRequest& request) { return wait_until_readable(request); });
+  tasks_.spawn(save_ranges_periodically());
+  co_return start_serving();
+}
+
+NodeStatus Cache::get_status() {
+  NodeStatus status = ReadNode::get_status();
+  status.data_complete = true;  // A cache is not required to hold any chunk.
+  filler_.append_metrics(status.metrics);
+  chunks_->append_metrics(status.metrics);
+  queries_->append_metrics(status.metrics);
+  return status;
+}
+
+Task<Status> Cache::apply_entry(replication::FeedEntry entry) {
+  ranges_.apply_changes(entry.changes.change_set);
+  get_feed().publish_entry(std::move(entry));
+  co_return {};
+}
+
+Task<Status> Cache::catch_up() {
+  const replication::FeedPosition position =
+      QFS_CO_TRY(co_await get_upstream().call(replication::GetFeedPositionRequest()));
+  if (position.txid < ranges_.get_txid()) {
+    co_return make_error(ErrorCode::unavailable, "upstream is behind: upstream_txid={} txid={}",
+                         position.txid, ranges_.get_txid());
+  }
+  ranges_.skip_to_txid(position.txid);
+  get_feed().reset_position(position.txid, position.root_digest);
+  filler_.start_revalidation();
+  co_return {};
+}
+
+Task<> Cache::save_ranges_periodically() {
+  uint64_t saved_version = ranges_.get_version();
+  while (true) {
+    co_await get_environment().runtime.sleep_for(
+        std::max<Duration>(get_options().checkpoint_interval,
+                           std::chrono::seconds(ranges_.get_size() / kSavedBytesPerSecond)));
+    const uint64_t version = ranges_.get_version();
+    if (version == saved_version) continue;
+    // The next save writes a new file, so no error is fatal.
+    if (const Status status = co_await save_ranges(get_environment().data_disk, ranges_)) {
+      saved_version = version;
+    } else {
+      QFS_LOG(warning, "cannot save the cached ranges: {}", status.error());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_cache(Environment environment, NodeOptions options) {
+  auto cache = std::make_unique<Cache>(environment, std::move(options));
+  QFS_CO_TRY(co_await cache->open_and_serve());
+  co_return std::move(cache);
+}
+
+}  // namespace quorumfs::node

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "fs/query.h"
+#include "protocol/client_messages.h"
+
+namespace quorumfs::node {
+
+// Answers queries from a node's records.
+class QueryExecutor {
+ public:
+  virtual ~QueryExecutor() = default;
+
+  // Answers from the view that `request` selects, without chunk slices.
+  virtual Task<Result<QueryResponse>> run_query(const QueryRequest& request) = 0;
+};
+
+// Answers `request` from `source`. Fails if `source` cannot be read.
+inline Task<Result<QueryResponse>> read_answer(btree::RecordSource& source,
+                                               const QueryRequest& request) {
+  return btree::run_read(source, [&source, &request]() -> Result<QueryResponse> {
+    return QueryResponse{source.get_txid(), fs::run_query(source, request.caller, request.query)};
+  });
+}
+
+// True if the client will ask for the next page of a listing at the txid of `response`.
+inline bool needs_retained_view(const QueryRequest& request,
+                                const Result<QueryResponse>& response) {
+  if (!request.retains_view || !response.has_value() || !response->answer.has_value()) return false;
+  const auto* page = std::get_if<DirectoryPage>(&*response->answer);
+  return page != nullptr && !page->is_last;
+}
+
+}  // namespace quorumfs::node

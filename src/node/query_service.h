@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+
+#include "node/query_executor.h"
+#include "replication/chunk_service.h"
+
+namespace quorumfs::node {
+
+// Serves QueryRequest on a master, a slave or a cache.
+class QueryService {
+ public:
+  // Awaited before each query: a master's read barrier, or a read node's wait for minimum_txid.
+  using WaitUntilReadable = std::function<Task<Status>(const QueryRequest&)>;
+
+  QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
+               replication::ChunkService& chunks, WaitUntilReadable wait_until_readable);
+
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request);
+  Task<> attach_slices(const query::ReadFile& read, FileContents& contents);
+  Task<Status> attach_slice(FileExtent& extent);
+
+  Runtime& runtime_;
+  QueryExecutor& executor_;
+  replication::ChunkService& chunks_;
+  const WaitUntilReadable wait_until_readable_;
+  uint64_t query_count_ = 0;
+  Duration total_latency_{};
+};
+
+}  // namespace quorumfs::node

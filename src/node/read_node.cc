@@ -1,0 +1,173 @@
+#include "node/read_node.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "replication/upstream_ranking.h"
+
+namespace quorumfs::node {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kTopologyInterval = 5s;
+constexpr size_t kChangesPerYield = 512;
+
+bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
+
+Task<Status> refuse_query() { co_return Error{ErrorCode::unavailable, "node is catching up"}; }
+
+}  // namespace
+
+ReadNode::ReadNode(Environment environment, NodeOptions options)
+    : environment_(environment),
+      options_(std::move(options)),
+      topology_(options_.nodes),
+      server_(environment.runtime, environment.network),
+      upstream_(environment.runtime, environment.network, options_.self.id),
+      feed_(environment.runtime, server_, options_.feed_size, [this] { return get_route(); }) {
+  update_candidates();
+}
+
+NodeStatus ReadNode::get_status() {
+  NodeStatus status{.node = options_.self,
+                    .state = NodeState::serving,
+                    .applied_txid = feed_.get_txid(),
+                    .root_digest = feed_.get_root_digest()};
+  if (!upstream_.get_route().is_live) {
+    status.state = NodeState::no_quorum;
+    status.state_reason = "no upstream node reaches a quorum of the masters";
+  } else if (!is_readable()) {
+    status.state = NodeState::catching_up;
+    status.state_reason = fmt::format("catching up from {}", upstream_.get_node()->name);
+  }
+  const Txid highest_txid = std::max(upstream_.get_highest_txid().value_or(0), feed_.get_txid());
+  status.metrics.push_back(
+      {"lag_transactions", static_cast<double>(highest_txid - feed_.get_txid())});
+  upstream_.append_metrics(status.metrics);
+  feed_.append_metrics(status.metrics);
+  return status;
+}
+
+Status ReadNode::start_serving() {
+  server_.add_request_handler<GetStatusRequest>(
+      kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
+        co_return get_status();
+      });
+  server_.add_request_handler<GetTopologyRequest>(
+      kAllRoles,
+      [this](const PeerIdentity&, GetTopologyRequest) -> Task<Result<std::vector<NodeDescriptor>>> {
+        co_return topology_;
+      });
+  tasks_.spawn(follow_upstream());
+  tasks_.spawn(refresh_topology());
+  return server_.listen(options_.listen_address);
+}
+
+void ReadNode::stop_serving() {
+  server_.stop();
+  tasks_.cancel_all();
+}
+
+void ReadNode::request_repair() { ++requested_repair_count_; }
+
+Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
+  if (!is_readable()) return refuse_query();
+  return feed_.wait_for_txid(std::max(request.minimum_txid, request.view_txid));
+}
+
+replication::ChunkEnvironment ReadNode::get_chunk_environment() {
+  return {environment_.runtime, environment_.network, server_, environment_.data_disk};
+}
+
+replication::ChunkOptions ReadNode::get_chunk_options() {
+  return {.self = options_.self.id, .get_sources = [this] { return upstream_.list_nodes(); }};
+}
+
+bool ReadNode::is_readable() const {
+  return first_readable_txid_.has_value() && feed_.get_txid() >= *first_readable_txid_ &&
+         finished_repair_count_ == requested_repair_count_;
+}
+
+replication::FeedRoute ReadNode::get_route() const {
+  replication::FeedRoute route = upstream_.get_route();
+  route.is_live = route.is_live && is_readable();
+  return route;
+}
+
+Task<> ReadNode::follow_upstream() {
+  const Txid start_txid = co_await upstream_.wait_for_live_node();
+  while (true) {
+    co_await run_catch_up();
+    // The tree has no root directory before the first transaction.
+    first_readable_txid_ = std::max<Txid>(start_txid, 1);
+    if (const Status status = co_await follow_feed(); !status) {
+      QFS_LOG(info, "cannot follow the feed: {}", status.error());
+    }
+  }
+}
+
+Task<> ReadNode::run_catch_up() {
+  while (true) {
+    const uint64_t repair_count = requested_repair_count_;
+    const Status status = co_await catch_up();
+    if (status.has_value()) {
+      finished_repair_count_ = repair_count;
+      co_return;
+    }
+    QFS_LOG(debug, "cannot catch up: {}", status.error());
+    co_await environment_.runtime.sleep_for(kRetryInterval);
+  }
+}
+
+Task<Status> ReadNode::follow_feed() {
+  const bool includes_chunks = options_.self.role == NodeRole::slave;
+  while (finished_repair_count_ == requested_repair_count_) {
+    auto batch = co_await upstream_.poll_feed(feed_.get_txid(), includes_chunks);
+    if (batch.has_error(ErrorCode::txid_not_covered)) co_return batch.error();
+    if (batch.has_value()) QFS_CO_TRY(co_await apply_batch(batch.take_value()));
+  }
+  co_return {};
+}
+
+Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
+  size_t change_count = 0;
+  for (replication::FeedTransaction& transaction : batch.transactions) {
+    replication::FeedEntry entry =
+        QFS_CO_TRY(replication::decode_transaction(std::move(transaction), feed_.get_txid() + 1));
+    change_count += entry.changes.change_set.changes.size();
+    QFS_CO_TRY(co_await apply_entry(std::move(entry)));
+    if (change_count >= kChangesPerYield) {
+      change_count = 0;
+      co_await environment_.runtime.yield();
+    }
+  }
+  const replication::FeedPosition& position = batch.position;
+  if (position.route.is_live && position.txid == feed_.get_txid() &&
+      position.root_digest != feed_.get_root_digest()) {
+    request_repair();
+    QFS_LOG(error, "root digest differs from upstream: txid={} digest={} upstream_digest={}",
+            position.txid, to_string(feed_.get_root_digest()), to_string(position.root_digest));
+  }
+  co_return {};
+}
+
+// Replaces the configured masters with the replicated membership.
+Task<> ReadNode::refresh_topology() {
+  while (true) {
+    co_await environment_.runtime.sleep_for(kTopologyInterval);
+    if (!upstream_.get_route().is_live) continue;
+    auto nodes = co_await upstream_.call(GetTopologyRequest());
+    if (!nodes.has_value() || std::ranges::none_of(*nodes, is_master)) continue;
+    std::erase_if(*nodes, std::not_fn(is_master));
+    std::ranges::remove_copy_if(options_.nodes, std::back_inserter(*nodes), is_master);
+    topology_ = nodes.take_value();
+    update_candidates();
+  }
+}
+
+void ReadNode::update_candidates() {
+  upstream_.set_candidates(
+      replication::rank_upstreams(options_.self, topology_, options_.upstreams));
+}
+
+}  // namespace quorumfs::node

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "node/node.h"
+#include "protocol/client_messages.h"
+#include "replication/change_feed.h"
+#include "replication/chunk_service.h"
+#include "replication/upstream.h"
+
+namespace quorumfs::node {
+
+// What slaves and caches share: following the feed of an upstream node, relaying it, and deciding
+// when the node may answer. After a start it answers only once it has reached a txid that a live
+// node reported since then, so an old disk is never visible.
+class ReadNode : public Node {
+ public:
+  NodeStatus get_status() override;
+
+ protected:
+  ReadNode(Environment environment, NodeOptions options);
+
+  // Applies the transaction that follows the feed's txid and publishes it, without suspending in
+  // between. An error leads to catch_up.
+  virtual Task<Status> apply_entry(replication::FeedEntry entry) = 0;
+
+  // Moves to a recent txid, never a lower one, without the feed, and resets the feed's position. It
+  // is called at start and after a gap or damage, and again after an error.
+  virtual Task<Status> catch_up() = 0;
+
+  // Listens and starts to follow.
+  Status start_serving();
+
+  // Cancels all handlers and the follower. The destructor of a subclass must call it.
+  void stop_serving();
+
+  // Refuses queries until the next catch_up has finished.
+  void request_repair();
+
+  Task<Status> wait_until_readable(const QueryRequest& request);
+  replication::ChunkEnvironment get_chunk_environment();
+  replication::ChunkOptions get_chunk_options();
+
+  const Environment& get_environment() const { return environment_; }
+  const NodeOptions& get_options() const { return options_; }
+  const std::vector<NodeDescriptor>& get_topology() const { return topology_; }
+  RpcServer& get_server() { return server_; }
+  replication::Upstream& get_upstream() { return upstream_; }
+  replication::ChangeFeed& get_feed() { return feed_; }
+
+ private:
+  bool is_readable() const;
+  replication::FeedRoute get_route() const;
+  Task<> follow_upstream();
+  Task<> run_catch_up();
+  Task<Status> follow_feed();
+  Task<Status> apply_batch(replication::FeedBatch batch);
+  Task<> refresh_topology();
+  void update_candidates();
+
+  const Environment environment_;
+  const NodeOptions options_;
+  std::vector<NodeDescriptor> topology_;
+  RpcServer server_;
+  replication::Upstream upstream_;
+  replication::ChangeFeed feed_;
+  std::optional<Txid> first_readable_txid_;
+  uint64_t requested_repair_count_ = 0;
+  uint64_t finished_repair_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::node
