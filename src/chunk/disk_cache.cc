@@ -15,9 +15,10 @@ constexpr uint64_t kMinChargedSize = 8 * kKiB;
 
 constexpr Duration kSaveDelay = 1s;
 
-std::string get_index_path(SegmentId id) {
-  return fmt::format("chunk_cache/{:016x}.index", to_underlying(id));
-}
+constexpr const char* kSegmentDirectory = "chunk_cache/segments";
+constexpr const char* kIndexDirectory = "chunk_cache/indexes";
+
+std::string get_index_path(SegmentId id) { return get_segment_path(kIndexDirectory, id); }
 
 SegmentId get_successor(SegmentId id) { return SegmentId{to_underlying(id) + 1}; }
 
@@ -28,16 +29,19 @@ DiskCache::DiskCache(Runtime& runtime, Disk& disk, uint64_t capacity)
       disk_(disk),
       capacity_(capacity),
       segment_size_(std::min(capacity / kMinSegmentCount, kMaxSegmentSize)),
-      store_(runtime, disk, "chunk_cache") {}
+      store_(runtime, disk, kSegmentDirectory) {}
 
 Task<Status> DiskCache::open_cache() {
   QFS_CO_TRY(co_await store_.open_store());
-  const auto ids = store_.get_files().get_segment_ids();
+  // A power loss can undo the removal of either file of a segment.
+  auto ids = QFS_CO_TRY(co_await list_segment_ids(disk_, kIndexDirectory));
+  ids.merge(absl::btree_set<SegmentId>(store_.get_files().get_segment_ids()));
   for (const SegmentId id : ids) {
     if (is_aligned_segment(id)) continue;
     if (!co_await load_segment(id)) co_await remove_files(id);
     current_segment_ = get_successor(id);
   }
+  while (needs_eviction()) co_await evict_oldest_segment();
   tasks_.spawn(maintain_segments());
   co_return {};
 }
@@ -69,7 +73,13 @@ Task<Status> DiskCache::load_segment(SegmentId id) {
   const auto entries =
       QFS_CO_TRY(co_await decode_state_file<std::vector<IndexEntry>>(disk_, get_index_path(id)));
   for (const IndexEntry& entry : entries) add_entry(id, entry);
-  segments_[id].saved_entry_count = entries.size();
+  Segment& segment = segments_[id];
+  segment.saved_entry_count = entries.size();
+  if (segment.charged_size < segment_size_) {
+    // Releases what was appended after the index was saved. Eviction does so too if this fails.
+    std::ignore =
+        co_await store_.get_files().punch_hole({id, segment.file_size}, 2 * kMaxSegmentSize);
+  }
   co_return {};
 }
 
@@ -92,6 +102,9 @@ Result<ChunkReference> DiskCache::locate_chunk(ChunkReference chunk) const {
   return chunk;
 }
 
+// Evicting early leaves space for the insertions that arrive meanwhile.
+bool DiskCache::needs_eviction() const { return size_ + 2 * segment_size_ > capacity_; }
+
 bool DiskCache::is_near_eviction(SegmentId id) const {
   const uint64_t newer_segment_count = to_underlying(current_segment_) - to_underlying(id);
   return size_ > capacity_ / 4 * 3 && newer_segment_count > segments_.size() * 3 / 4;
@@ -99,8 +112,7 @@ bool DiskCache::is_near_eviction(SegmentId id) const {
 
 Task<> DiskCache::maintain_segments() {
   while (true) {
-    // Evicting early leaves room for the insertions that arrive meanwhile.
-    if (size_ + 2 * segment_size_ > capacity_) {
+    if (needs_eviction()) {
       co_await evict_oldest_segment();
     } else if (!save_time_) {
       co_await chunk_inserted_.wait();

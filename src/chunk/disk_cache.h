@@ -38,6 +38,7 @@ class DiskCache : public ChunkSource {
   Task<Status> load_segment(SegmentId id);
   ChunkId add_entry(SegmentId id, IndexEntry entry);
   Result<ChunkReference> locate_chunk(ChunkReference chunk) const;
+  bool needs_eviction() const;
   bool is_near_eviction(SegmentId id) const;
   Task<> maintain_segments();
   Task<> evict_oldest_segment();

@@ -17,16 +17,22 @@ constexpr uint64_t kSpaceCheckInterval = 64 * kMiB;
 
 }  // namespace
 
-Task<Status> SegmentFiles::load_segment_ids() {
-  const auto names = QFS_CO_TRY(co_await disk_.list_directory(directory_));
-  for (const std::string& name : names) {
-    if (uint64_t id = 0; absl::SimpleHexAtoi(name, &id)) segment_ids_.insert(SegmentId{id});
-  }
-  co_return {};
+std::string get_segment_path(std::string_view directory, SegmentId id) {
+  return fmt::format("{}/{:016x}", directory, to_underlying(id));
 }
 
-std::string SegmentFiles::get_path(SegmentId id) const {
-  return fmt::format("{}/{:016x}", directory_, to_underlying(id));
+Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::string directory) {
+  const auto names = QFS_CO_TRY(co_await disk.list_directory(std::move(directory)));
+  absl::btree_set<SegmentId> ids;
+  for (const std::string& name : names) {
+    if (uint64_t id = 0; absl::SimpleHexAtoi(name, &id)) ids.insert(SegmentId{id});
+  }
+  co_return ids;
+}
+
+Task<Status> SegmentFiles::load_segment_ids() {
+  segment_ids_ = QFS_CO_TRY(co_await list_segment_ids(disk_, directory_));
+  co_return {};
 }
 
 Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {

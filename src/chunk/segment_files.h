@@ -10,6 +10,9 @@
 
 namespace quorumfs::chunk {
 
+std::string get_segment_path(std::string_view directory, SegmentId id);
+Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::string directory);
+
 // The segment files in one directory, of which a bounded number stays open. A write waits while the
 // disk is full. Any other failure of a write or a sync aborts the process.
 class SegmentFiles {
@@ -23,7 +26,7 @@ class SegmentFiles {
   // Finds the existing files. Call it first.
   Task<Status> load_segment_ids();
   const absl::btree_set<SegmentId>& get_segment_ids() const { return segment_ids_; }
-  std::string get_path(SegmentId id) const;
+  std::string get_path(SegmentId id) const { return get_segment_path(directory_, id); }
 
   // Fails with not_found if the file is missing or too short. The range need not be aligned.
   Task<Result<Buffer>> read_range(ChunkId begin, size_t size);

@@ -1,0 +1,89 @@
+#include <gtest/gtest.h>
+
+#include "chunk/chunk_test_data.h"
+#include "chunk/disk_cache.h"
+#include "chunk/memory_cache.h"
+#include "support/simulation.h"
+
+namespace quorumfs::chunk {
+namespace {
+
+TEST(MemoryCache, EvictsLeastRecentlyUsedChunk) {
+  Random random(1);
+  MemoryCache cache(25'000);
+  std::vector<ChunkReference> chunks;
+  for (uint64_t id = 0; id < 3; ++id) {
+    const auto [chunk, encoded] = make_random_chunk(random, {SegmentId{id}}, 10'000);
+    cache.insert_chunk(chunks.emplace_back(chunk), encoded);
+    EXPECT_TRUE(cache.find_chunk(chunks[0]));
+  }
+  EXPECT_FALSE(cache.find_chunk(chunks[1]));
+  EXPECT_TRUE(cache.find_chunk(chunks[2]));
+  ++chunks[2].checksum;
+  EXPECT_FALSE(cache.find_chunk(chunks[2]));
+}
+
+class DiskCacheTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kCapacity = 8 * kMiB;
+
+  DiskCacheTest() { open_cache(kCapacity); }
+
+  void open_cache(uint64_t capacity) {
+    cache.emplace(machine, disk, capacity);
+    ASSERT_TRUE(simulation.run_task(cache->open_cache()));
+  }
+
+  ChunkReference insert_chunk() {
+    const auto [chunk, encoded] = make_random_chunk(random, {SegmentId{random()}}, 100'000);
+    cache->insert_chunk(chunk, encoded);
+    simulation.run_for(10ms);
+    return chunk;
+  }
+
+  bool has_chunk(const ChunkReference& chunk) {
+    return simulation.run_task(cache->read_chunk(chunk)).has_value();
+  }
+
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine();
+  SimulatedDisk& disk = machine.get_disk();
+  Random random{1};
+  std::optional<DiskCache> cache;
+};
+
+TEST_F(DiskCacheTest, StaysWithinCapacityAndKeepsHotChunk) {
+  const ChunkReference hot_chunk = insert_chunk();
+  const ChunkReference cold_chunk = insert_chunk();
+  for (int index = 0; index < 400; ++index) {
+    ASSERT_TRUE(has_chunk(insert_chunk()));
+    ASSERT_TRUE(has_chunk(hot_chunk));
+    ASSERT_LE(disk.get_allocated_size(), kCapacity);
+  }
+  EXPECT_FALSE(has_chunk(cold_chunk));
+  EXPECT_GT(disk.get_allocated_size(), kCapacity * 3 / 4);
+}
+
+TEST_F(DiskCacheTest, KeepsChunksAndLeaksNothingAcrossPowerLoss) {
+  for (int round = 0; round < 20; ++round) {
+    const ChunkReference saved_chunk = insert_chunk();
+    simulation.run_for(2s);
+    for (int index = 0; index < 20; ++index) insert_chunk();
+    machine.lose_power();
+    open_cache(kCapacity);
+    ASSERT_TRUE(has_chunk(saved_chunk));
+    ASSERT_LE(disk.get_allocated_size(), kCapacity);
+  }
+}
+
+TEST_F(DiskCacheTest, ShrinksToReducedCapacity) {
+  for (int index = 0; index < 100; ++index) insert_chunk();
+  simulation.run_for(2s);
+  machine.crash_process();
+  open_cache(kCapacity / 4);
+  simulation.run_for(1s);
+  EXPECT_LE(disk.get_allocated_size(), kCapacity / 4);
+}
+
+}  // namespace
+}  // namespace quorumfs::chunk
