@@ -5,6 +5,8 @@
 namespace quorumfs::consensus {
 namespace {
 
+// A needless takeover costs a few milliseconds, so waiting out longer pauses would cost more.
+constexpr Duration kMaxJitter = 90ms;
 constexpr int kUnreachableTimeoutCount = 6;
 // A slower reply indicates an outage, which must not delay the detection of the next one.
 constexpr Duration kMaxRoundTripTime = 750ms;
@@ -58,7 +60,8 @@ void FailureDetector::check_timeouts(MonotonicTime now) {
 }
 
 Duration FailureDetector::get_timeout() const {
-  return std::max(kMinTimeout, 2 * peak_round_trip_time_);
+  return std::clamp(2 * peak_round_trip_time_, kMinTimeout,
+                    2 * smoothed_round_trip_time_ + kMaxJitter);
 }
 
 }  // namespace quorumfs::consensus

@@ -62,7 +62,7 @@ class ReadBarrier {
   std::optional<Round> open_round_;  // It has no quorum of responses yet.
   Responders responders_;            // Of the newest round.
   MonotonicTime hedge_time_;
-  Duration round_duration_{};  // The smoothed time until a quorum has responded.
+  Duration round_duration_ = 1ms;  // The smoothed time until a quorum has responded.
   std::deque<Round> unapplied_rounds_;
 };
 

@@ -1,0 +1,131 @@
+#include "consensus/cluster_fixture.h"
+
+namespace quorumfs::consensus {
+namespace {
+
+using RecoveryTest = ClusterFixture;
+
+TEST_F(RecoveryTest, MajorityServesAfterAllProcessesWereKilled) {
+  ASSERT_LT(commit_commands(*sequencer, 10), kCommitDuration);
+  for (TestMaster& master : masters) master.kill_process();
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(start_and_open(*followers[index]), DiskState::verified);
+  }
+  ASSERT_TRUE(wait_until_serving(1s));
+  EXPECT_LT(measure_read_barrier(*followers[0]), kCommitDuration);
+  EXPECT_EQ(get_applied_membership().epoch, 1);
+}
+
+TEST_F(RecoveryTest, RebootedMasterCommitsANewIncarnation) {
+  followers[0]->cut_power();
+  EXPECT_EQ(start_and_open(*followers[0]), DiskState::unverified);
+  ASSERT_TRUE(wait_until_serving(1s));
+  EXPECT_EQ(get_applied_membership().epoch, 2);
+}
+
+TEST_F(RecoveryTest, RebootedMastersWaitForTheMissingOneOrTheOperator) {
+  for (TestMaster& master : masters) master.cut_power();
+  for (TestMaster* follower : followers) follower->start_process();
+  ASSERT_FALSE(wait_until_serving(5s));
+  EXPECT_THAT(get_status(*followers[0]).reason, testing::HasSubstr("trust-disk"));
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(simulation.run_task(followers[index]->get_log()->trust_disk()));
+  }
+  EXPECT_TRUE(wait_until_serving(1s));
+}
+
+TEST_F(RecoveryTest, RestoredDiskCannotHideACommitWhoseOtherHoldersAreUnreachable) {
+  TestMaster& restored = *followers[0];
+  const SimulatedDisk::Image image = restored.machine.get_disk().save_image();
+  followers[2]->kill_process();
+  followers[3]->kill_process();
+  ASSERT_LT(commit_command(*sequencer), kCommitDuration);
+
+  simulation.isolate_machines({&sequencer->machine, &followers[1]->machine});
+  restored.cut_power();
+  restored.machine.get_disk().restore_image(image);
+  EXPECT_EQ(start_and_open(restored), DiskState::unverified);
+  start_and_open(*followers[2]);
+  start_and_open(*followers[3]);
+  EXPECT_EQ(commit_command(*followers[2]), Duration::max());
+
+  simulation.unblock_all_links();
+  ASSERT_TRUE(wait_until_serving());
+  EXPECT_LT(measure_read_barrier(restored), kCommitDuration);
+}
+
+TEST_F(RecoveryTest, PeersExposeADiskThatWasRestoredDuringAReboot) {
+  TestMaster& restored = *followers[0];
+  const SimulatedDisk::Image image = restored.machine.get_disk().save_image();
+  ASSERT_LT(commit_command(*sequencer), kCommitDuration);
+  simulation.run_for(1s);
+  restored.cut_power();
+  restored.machine.get_disk().restore_image(image);
+  restored.start_process();
+  restored.process->set_data_missing(true);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_status(restored).disk_state, DiskState::stale);
+}
+
+TEST_F(RecoveryTest, EmptyDiskCountsForNothingUntilItHoldsTheData) {
+  TestMaster& wiped = *followers[0];
+  wiped.kill_process();
+  wiped.wipe_disk();
+  wiped.start_process();
+  wiped.process->set_data_missing(true);
+  ASSERT_FALSE(wait_until_serving(2s));
+  EXPECT_TRUE(simulation.run_task(check_read_barrier(wiped)).has_error(ErrorCode::unavailable));
+  EXPECT_TRUE(
+      simulation.run_task(wiped.get_log()->trust_disk()).has_error(ErrorCode::invalid_argument));
+
+  followers[1]->kill_process();
+  followers[2]->kill_process();
+  EXPECT_EQ(commit_command(*sequencer), Duration::max());
+  wiped.process->set_data_missing(false);
+  EXPECT_LT(commit_command(wiped), 100ms);
+}
+
+TEST_F(RecoveryTest, EmptyDisksNeverStartACluster) {
+  for (TestMaster& master : masters) {
+    master.cut_power();
+    master.wipe_disk();
+    master.start_process();
+  }
+  simulation.run_for(5s);
+  EXPECT_EQ(find_sequencer(), nullptr);
+}
+
+TEST_F(RecoveryTest, ReplaysAShortGapAndResyncsALongOne) {
+  for (const auto& [command_count, resync_count] : {std::pair(20, 0), std::pair(300, 1)}) {
+    followers[0]->kill_process();
+    ASSERT_LT(commit_commands(*sequencer, command_count, 10 * kKiB), kCommitDuration);
+    followers[0]->start_process();
+    ASSERT_LT(commit_commands(*sequencer, 1000), kCommitDuration);
+    EXPECT_TRUE(followers[0]->is_serving());
+    EXPECT_EQ(followers[0]->process->get_resync_count(), resync_count);
+  }
+}
+
+TEST_F(RecoveryTest, DamagedStateIsResynced) {
+  sequencer->process->damage_state();
+  followers[0]->get_log()->request_resync();
+  EXPECT_FALSE(followers[0]->is_serving());
+  EXPECT_LT(commit_commands(*followers[1], 10), 20ms);
+  ASSERT_TRUE(wait_until_serving(1s));
+  EXPECT_EQ(sequencer->process->get_resync_count(), 1);
+  EXPECT_EQ(followers[0]->process->get_resync_count(), 1);
+}
+
+TEST_F(RecoveryTest, MajorityWithIntactLogsRecoversLostState) {
+  ASSERT_LT(commit_commands(*sequencer, 600), kCommitDuration);
+  for (TestMaster* follower : followers) {
+    follower->kill_process();
+    follower->remove_checkpoint();
+    follower->start_process();
+  }
+  ASSERT_TRUE(wait_until_serving(2s));
+  EXPECT_LT(commit_command(*followers[0]), 20ms);
+}
+
+}  // namespace
+}  // namespace quorumfs::consensus

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "base/semaphore.h"
+#include "consensus/replicated_log.h"
+#include "support/simulation.h"
+
+namespace quorumfs::consensus {
+
+class TestCluster;
+
+constexpr const char* kLogPath = "log/entries";
+constexpr const char* kCheckpointPath = "checkpoint";
+
+// The process of one master: a replicated log and a state machine whose only state is its position.
+class TestProcess final : public StateMachine {
+ public:
+  TestProcess(TestCluster& cluster, SimulatedMachine& machine, LogOptions options);
+  ~TestProcess() override { server_.stop(); }
+
+  // Returns nullptr until the log is open.
+  ReplicatedLog* get_log() const { return log_.get(); }
+  size_t get_resync_count() const { return resync_count_; }
+
+  // Makes apply_entry fail until the next resync.
+  void damage_state() { is_damaged_ = true; }
+  // wait_for_data does not return while data is missing.
+  void set_data_missing(bool is_missing);
+
+  // Runs `task` until the process ends.
+  void spawn_task(Task<> task) { tasks_.spawn(std::move(task)); }
+
+  const AppliedState& get_applied_state() const override { return applied_; }
+  Task<Status> apply_entry(const LogEntry& entry) override;
+  Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
+  Task<> wait_for_data(Txid txid) override;
+
+ private:
+  Task<> run_process(LogOptions options);
+  Task<> write_checkpoint(AppliedState state);
+
+  TestCluster& cluster_;
+  SimulatedMachine& machine_;
+  RpcServer server_;
+  AppliedState applied_;
+  std::shared_ptr<File> checkpoint_file_;
+  Semaphore checkpoint_mutex_{1};
+  Txid checkpoint_txid_ = 0;
+  size_t resync_count_ = 0;
+  bool is_damaged_ = false;
+  bool is_data_missing_ = false;
+  Notifier data_arrived_;
+  std::unique_ptr<ReplicatedLog> log_;
+  TaskScope tasks_;
+};
+
+// A machine on which a master can be started and stopped.
+class TestMaster {
+ public:
+  TestMaster(TestCluster& cluster, NodeId id);
+
+  void start_process(bool bootstraps = false);
+  void kill_process();
+  void cut_power();
+
+  // Each of these requires a stopped master.
+  void wipe_disk() { machine.get_disk().restore_image({}); }
+  void remove_checkpoint();
+
+  // Returns nullptr unless the process runs and its log is open.
+  ReplicatedLog* get_log() const { return process ? process->get_log() : nullptr; }
+  bool has_availability(Availability availability) const;
+  bool is_serving() const { return has_availability(Availability::serving); }
+  Txid get_applied_txid() const { return process->get_applied_state().position.txid; }
+
+  const NodeDescriptor node;
+  SimulatedMachine& machine;
+  std::unique_ptr<TestProcess> process;
+
+ private:
+  TestCluster& cluster_;
+};
+
+}  // namespace quorumfs::consensus
