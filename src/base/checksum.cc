@@ -1,11 +1,21 @@
 #include "base/checksum.h"
 
 #include <fmt/format.h>
-
-#define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#if defined(__x86_64__)
+// Redirects the XXH3 functions to versions that select SSE2, AVX2 or AVX-512 at run time.
+#include <xxh_x86dispatch.h>
+#endif
+
 namespace quorumfs {
+namespace {
+
+// The library selects its implementation without synchronization on the first input above 240
+// bytes, so that call is made before any thread starts.
+[[maybe_unused]] const Checksum kFirstChecksum = compute_checksum(std::string(256, '\0'));
+
+}  // namespace
 
 Checksum compute_checksum(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);

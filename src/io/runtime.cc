@@ -16,10 +16,9 @@ void TimedAwaiter::await_suspend(std::coroutine_handle<> coroutine) {
   if (notifier_ != nullptr) notifier_->add_waiter(waiter_);
 }
 
-void Runtime::run_coroutines() {
+void Runtime::run_coroutines(MonotonicTime expiry_time) {
   drain_ready_queue();
-  const MonotonicTime now = get_time();
-  while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
+  while (!timers_.empty() && timers_.begin()->deadline_ <= expiry_time) {
     TimedAwaiter& timer = *timers_.begin();
     timer.unlink();
     timer.waiter_.wake();

@@ -96,8 +96,9 @@ class Runtime {
   virtual void submit_work(Callback work, Callback completion) = 0;
 
   // The loop calls this after each batch of I/O events. It resumes the ready coroutines, then those
-  // whose deadline has expired, then those that yielded.
-  void run_coroutines();
+  // whose deadline is at or before `expiry_time`, then those that yielded.
+  void run_coroutines(MonotonicTime expiry_time);
+  void run_coroutines() { run_coroutines(get_time()); }
 
   // Returns when run_coroutines must be called again if no I/O event arrives first.
   std::optional<MonotonicTime> get_next_deadline() const;

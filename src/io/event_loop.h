@@ -1,0 +1,159 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/task_scope.h"
+#include "io/file_descriptor.h"
+#include "io/polling_policy.h"
+#include "io/runtime.h"
+#include "io/worker_pool.h"
+
+namespace quorumfs {
+
+class EventLoop;
+
+// Calls `handler` with the ready epoll events of a descriptor, level-triggered, until it is
+// destroyed. EPOLLERR and EPOLLHUP are always reported. The descriptor must outlive the watch.
+class DescriptorWatch {
+ public:
+  using Handler = absl::AnyInvocable<void(uint32_t events)>;
+
+  DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler);
+  DescriptorWatch(DescriptorWatch&&) = delete;
+  ~DescriptorWatch();
+
+  void set_events(uint32_t events);
+
+ private:
+  friend class EventLoop;
+
+  void update_registration(int operation);
+
+  EventLoop& loop_;
+  const int descriptor_;
+  uint32_t events_;
+  Handler handler_;
+};
+
+// Calls a function once at the end of each loop iteration in which it was scheduled, after all
+// coroutines have run. This batches system calls.
+class DeferredCall : public AutoUnlinkHook {
+ public:
+  DeferredCall(EventLoop& loop, absl::AnyInvocable<void()> function)
+      : loop_(loop), function_(std::move(function)) {}
+
+  void schedule();
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  absl::AnyInvocable<void()> function_;
+};
+
+// The Runtime of a real process. It belongs to the thread that runs it, and must outlive every
+// object that was given a reference to it. Create it after any fork.
+class EventLoop final : public Runtime {
+ public:
+  using Runtime::Callback;
+
+  EventLoop();
+
+  // Handles events until stop is called.
+  void run();
+
+  // Handles events until `task` has finished, and returns its result.
+  template <typename T>
+  T run_task(Task<T> task) {
+    TaskResultStorage<T> result;
+    TaskScope scope;
+    scope.spawn(store_result_and_stop(std::move(task), result));
+    run();
+    return result.take_result();
+  }
+
+  // Makes run return after the callbacks that were posted earlier. Thread-safe.
+  void stop();
+
+  // Runs and destroys `callback` on the loop's thread, in posting order. Thread-safe.
+  void post(Callback callback);
+
+  // Like offload, on the threads of `pool`, which must be destroyed before the loop.
+  template <typename Function, typename T = std::invoke_result_t<Function&>>
+  Future<T> offload_to(WorkerPool& pool, Function function) {
+    Future<T> future;
+    pool.submit_job([this, future, function = std::move(function)]() mutable {
+      post([future = std::move(future), result = function()]() mutable {
+        future.set_value(std::move(result));
+      });
+    });
+    return future;
+  }
+
+  MonotonicTime get_time() override;
+  WallTime get_wall_time() override;
+  Random& get_random() override { return random_; }
+  std::suspend_always abort_process(const Error& error) override;
+
+ private:
+  friend class DeferredCall;
+  friend class DescriptorWatch;
+
+  static constexpr size_t kMaxEventCount = 128;
+
+  template <typename T>
+  Task<> store_result_and_stop(Task<T> task, TaskResultStorage<T>& result) {
+    if constexpr (std::is_void_v<T>) {
+      co_await task;
+    } else {
+      result.return_value(co_await task);
+    }
+    is_stopping_ = true;
+  }
+
+  void submit_work(Callback work, Callback completion) override;
+
+  void run_deferred_calls();
+  void wait_for_events();
+  bool poll_briefly(MonotonicTime start_time, std::optional<MonotonicTime> deadline);
+  void block_until(std::optional<MonotonicTime> deadline);
+  bool fetch_events(MonotonicTime now, std::optional<Duration> timeout);
+  void dispatch_events();
+  void run_posted_callbacks();
+
+  Random random_;
+  FileDescriptor epoll_;
+  std::array<epoll_event, kMaxEventCount> event_storage_{};
+  std::span<epoll_event> pending_events_;
+  size_t watch_count_ = 0;
+  AutoUnlinkList<DeferredCall> deferred_calls_;
+  bool is_stopping_ = false;
+
+  // A sweep is a series of epoll calls that reports every ready descriptor. Timers expire by the
+  // start time of the last complete sweep, so none fires ahead of I/O that arrived before its
+  // deadline, even if the process was stopped in between.
+  MonotonicTime sweep_start_time_;
+  size_t sweep_event_count_ = 0;
+  MonotonicTime timer_expiry_time_;
+
+  PollingPolicy polling_policy_;
+  FileDescriptor scheduler_statistics_;
+
+  std::mutex post_mutex_;
+  std::vector<Callback> posted_callbacks_;  // Guarded by post_mutex_.
+  std::vector<Callback> running_callbacks_;
+  std::atomic<bool> has_posted_callbacks_ = false;
+  std::atomic<bool> is_blocking_ = false;
+  FileDescriptor wake_event_;
+  DescriptorWatch wake_watch_;
+
+  WorkerPool workers_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+
+#include "io/disk.h"
+
+namespace quorumfs {
+
+// Maps the counter file at `path`, creating it and its parent directories if they are missing. The
+// file records the kernel's boot ID, so a value from before a reboot reads as absent. Keep it on
+// tmpfs, where a store cannot wait for a disk. This call blocks.
+Result<std::unique_ptr<RuntimeCounter>> open_mapped_counter(const std::filesystem::path& path);
+
+}  // namespace quorumfs

@@ -1,0 +1,36 @@
+#include "io/polling_policy.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+constexpr int kMissPenalty = 2;
+// The cores are oversubscribed if the thread waits for one during this fraction of the time.
+constexpr double kMaxRunDelayRatio = 0.1;
+constexpr Duration kMinimumSuspension = 2 * PollingPolicy::kSampleInterval;
+constexpr Duration kMaximumSuspension = 1s;
+
+}  // namespace
+
+void PollingPolicy::record_idle_period(Duration duration) {
+  const int change = duration <= kMaxPollDuration ? 1 : -kMissPenalty;
+  score_ = std::clamp(score_ + change, 0, kMaximumScore);
+}
+
+void PollingPolicy::record_run_delay(MonotonicTime now, Duration total_run_delay) {
+  const Duration interval = now - sample_time_;
+  // A longer interval includes a suspension, in which each wake-up counted as run delay.
+  if (sample_time_ >= suspended_until_) {
+    if (total_run_delay - total_run_delay_ > interval * kMaxRunDelayRatio) {
+      suspension_ = std::clamp(2 * suspension_, kMinimumSuspension, kMaximumSuspension);
+      suspended_until_ = now + suspension_;
+    } else {
+      suspension_ -= suspension_ / 8;
+    }
+  }
+  sample_time_ = now;
+  total_run_delay_ = total_run_delay;
+}
+
+}  // namespace quorumfs
