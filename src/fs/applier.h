@@ -5,11 +5,8 @@
 #include "consensus/log_entry.h"
 #include "fs/applied_entry.h"
 #include "fs/command.h"
+#include "fs/source_opener.h"
 #include "io/runtime.h"
-
-namespace quorumfs::btree {
-class Tree;
-}
 
 namespace quorumfs::fs {
 
@@ -18,7 +15,8 @@ namespace quorumfs::fs {
 // tree must not change meanwhile.
 class Applier {
  public:
-  Applier(Runtime& runtime, btree::Tree& tree);
+  Applier(Runtime& runtime, SourceOpener open_source);
+  Applier(Runtime& runtime, btree::Tree& tree) : Applier(runtime, make_source_opener(tree)) {}
   ~Applier();
 
   // Returns the state that the last applied entry stored; all zero in an empty tree. Call it again
@@ -29,6 +27,13 @@ class Applier {
   // the returned changes to it. An error means that the tree cannot be read, or `version_mismatch`
   // that the volume needs a newer build.
   Task<Result<AppliedEntry>> apply_entry(const consensus::LogEntry& entry);
+
+ private:
+  struct Caches;
+
+  Runtime& runtime_;
+  SourceOpener open_source_;
+  std::unique_ptr<Caches> caches_;
 };
 
 }  // namespace quorumfs::fs

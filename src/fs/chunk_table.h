@@ -26,12 +26,14 @@ struct SegmentRecord {
   bool is_sealed = false;  // All bytes outside the listed chunks are garbage.
   uint64_t chunk_count = 0;
   uint64_t stored_bytes = 0;  // Of the listed chunks.
+  uint64_t end_offset = 0;    // The highest end of any chunk that it ever listed.
 };
 
 // Chunk keys sort like their IDs, and so do segment keys.
 btree::KeyRange get_chunk_key_range();
 btree::KeyRange get_segment_key_range();
 std::string encode_chunk_key(ChunkId id);
+std::string encode_segment_key(SegmentId id);
 Result<ChunkId> decode_chunk_key(std::string_view key);
 Result<ChunkRecord> decode_chunk_record(std::string_view key, std::string_view value);
 Result<SegmentRecord> decode_segment_record(std::string_view value);

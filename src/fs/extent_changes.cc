@@ -1,0 +1,94 @@
+#include "fs/extent_changes.h"
+
+#include "fs/chunk_references.h"
+
+namespace quorumfs::fs {
+namespace {
+
+constexpr size_t kMaxPunchedExtentCount = 64;  // In one step.
+constexpr size_t kMaxPendingPunchCount = 64;
+
+void add_allocated_size(Transaction& transaction, Inode& file, int64_t change) {
+  file.allocated_size += change;
+  if (file.is_orphan() && file.get_parent() != InodeId{}) {  // A new file has no link yet.
+    transaction.get_volume().orphan_bytes += change;
+  }
+}
+
+void put_extent(Transaction& transaction, Inode& file, const Extent& extent) {
+  transaction.put_value(make_key(file.id, InodePart::extent, extent.end), extent.value);
+  add_allocated_size(transaction, file, extent.get_size());
+  if (const ChunkRange* range = extent.get_chunk_range()) {
+    return add_chunk_reference(transaction, range->chunk);
+  }
+  transaction.get_volume().inline_bytes += extent.get_size();
+}
+
+// Replaces `extent` with its parts outside [begin, end).
+void trim_extent(Transaction& transaction, Inode& file, const Extent& extent, uint64_t begin,
+                 uint64_t end) {
+  transaction.erase_record(make_key(file.id, InodePart::extent, extent.end));
+  if (extent.get_begin() < begin) put_extent(transaction, file, extent.clip_to_range(0, begin));
+  if (extent.end > end) put_extent(transaction, file, extent.clip_to_range(end, extent.end));
+  add_allocated_size(transaction, file, -extent.get_size());
+  release_extent(transaction, extent);
+}
+
+Status defer_punch(Transaction& transaction, Inode& file, uint64_t begin, uint64_t end) {
+  for (const Extent& last : list_extent_records(transaction, file, end - 1, end, 1)) {
+    trim_extent(transaction, file, last, begin, end);
+  }
+  PunchList punches = read_pending_punches(transaction, file);
+  if (punches.size() >= kMaxPendingPunchCount) return ErrorCode::retry;
+  punches.push_back({begin, end, ++file.punch_generation});
+  file.has_pending_punches = true;
+  transaction.put_value(make_key(file.id, InodePart::punches), punches);
+  transaction.put_key(Key(KeySpace::job, JobKind::punch_extents, file.id));
+  return {};
+}
+
+}  // namespace
+
+void insert_extent(Transaction& transaction, Inode& file, Extent extent) {
+  extent.value.generation = file.punch_generation;
+  file.size = std::max(file.size, extent.end);
+  put_extent(transaction, file, extent);
+}
+
+Status punch_range(Transaction& transaction, Inode& file, uint64_t begin, uint64_t end) {
+  const ExtentList extents =
+      list_extent_records(transaction, file, begin, end, kMaxPunchedExtentCount);
+  for (const Extent& extent : extents) trim_extent(transaction, file, extent, begin, end);
+  if (extents.size() < kMaxPunchedExtentCount || extents.back().end >= end) return {};
+  return defer_punch(transaction, file, extents.back().end, end);
+}
+
+void release_extent(Transaction& transaction, const Extent& extent) {
+  if (const ChunkRange* range = extent.get_chunk_range()) {
+    return remove_chunk_reference(transaction, range->chunk.id);
+  }
+  transaction.get_volume().inline_bytes -= extent.get_size();
+}
+
+bool continue_punches(Transaction& transaction, InodeId inode) {
+  Result<Inode> file = transaction.get_inode(inode);
+  PunchList punches = file ? read_pending_punches(transaction, *file) : PunchList();
+  if (punches.empty()) return true;  // The file was reclaimed.
+
+  PendingPunch& punch = punches.front();
+  const ExtentList extents =
+      list_extent_records(transaction, *file, punch.begin, punch.end, kMaxPunchedExtentCount);
+  for (const Extent& extent : extents) {
+    if (is_extent_hidden(extent, punches)) trim_extent(transaction, *file, extent, 0, extent.end);
+  }
+  punch.begin = extents.size() < kMaxPunchedExtentCount ? punch.end : extents.back().end;
+  if (punch.begin >= punch.end) punches.erase(punches.begin());
+
+  const Key key = make_key(inode, InodePart::punches);
+  punches.empty() ? transaction.erase_record(key) : transaction.put_value(key, punches);
+  file->has_pending_punches = !punches.empty();
+  transaction.put_inode(*file);
+  return punches.empty();
+}
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,22 @@
+// Changes of extent records that keep chunk references and usage consistent. Those that take a
+// `file` update it, and the caller stores it.
+#pragma once
+
+#include "fs/extents.h"
+#include "fs/transaction.h"
+
+namespace quorumfs::fs {
+
+// Adds an extent where there is no record, and extends the file to its end.
+void insert_extent(Transaction& transaction, Inode& file, Extent extent);
+
+// Makes [begin, end) a hole. Fails with `retry` if too many punches of the file are pending.
+Status punch_range(Transaction& transaction, Inode& file, uint64_t begin, uint64_t end);
+
+// Gives up the chunk reference or the inline bytes of an extent whose record is being erased.
+void release_extent(Transaction& transaction, const Extent& extent);
+
+// One step of JobKind::punch_extents. Returns whether the job is finished.
+bool continue_punches(Transaction& transaction, InodeId inode);
+
+}  // namespace quorumfs::fs

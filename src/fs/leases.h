@@ -1,0 +1,26 @@
+// Directory leases. A lease is void once its session has ended or has left its lease epoch; its
+// records are then removed by follow-up work or by the first mutation that meets them.
+#pragma once
+
+#include "fs/operations.h"
+
+namespace quorumfs::fs {
+
+enum class DirectoryChange : uint8_t { entries, binding, removal };
+
+struct PlannedChange {
+  Inode& inode;  // Ignored unless it is a directory. Updated if its lease records change.
+  DirectoryChange change;
+};
+
+// Succeeds if no other session holds a lease that forbids one of `changes`. Otherwise recalls such
+// leases and fails with `retry`, which keeps the command's writes: call it before any other write.
+Status recall_leases(const OperationContext& context, std::initializer_list<PlannedChange> changes);
+
+// Grants as much of `scope` as is possible now. Returns it with the attributes of `inode`.
+MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope);
+
+// Removes a bounded number of the void leases of `session`. Returns whether none is left.
+bool remove_void_leases(Transaction& transaction, SessionId session);
+
+}  // namespace quorumfs::fs

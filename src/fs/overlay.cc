@@ -1,0 +1,90 @@
+#include "fs/overlay.h"
+
+#include "base/units.h"
+
+namespace quorumfs::fs {
+namespace {
+
+// Followers keep change sets for a while, so a small transaction must not pin a large block.
+constexpr size_t kMinArenaBlockSize = kKiB;
+constexpr size_t kMaxArenaBlockSize = 64 * kKiB;
+
+}  // namespace
+
+Overlay::SortKey::SortKey(std::string_view key) : bytes(key) {
+  uint64_t words[2] = {};
+  key.copy(reinterpret_cast<char*>(words), sizeof words);
+  prefix = static_cast<unsigned __int128>(__builtin_bswap64(words[0])) << 64 |
+           __builtin_bswap64(words[1]);
+}
+
+std::optional<btree::RecordView> Overlay::find_record(std::string_view key) {
+  ++access_count_;
+  if (const auto write = writes_.find(SortKey(key)); write != writes_.end()) {
+    if (!write->second) return std::nullopt;
+    return btree::RecordView{write->first.bytes, *write->second, txid_};
+  }
+  if (key == last_absent_key_) return std::nullopt;
+  auto record = base_.find_record(key);
+  if (!record && !base_.has_misses()) last_absent_key_ = key;
+  return record;
+}
+
+void Overlay::scan_records(std::string_view begin, std::string_view end, Visitor visitor) {
+  auto write = writes_.lower_bound(SortKey(begin));
+  bool is_active = true;
+  const auto visit_writes_before = [&](std::string_view bound) {
+    for (; is_active && write != writes_.end(); ++write) {
+      if (!bound.empty() && write->first.bytes >= bound) return;
+      if (write->second) is_active = visitor({write->first.bytes, *write->second, txid_});
+    }
+  };
+  base_.scan_records(begin, end, [&](const btree::RecordView& record) {
+    ++access_count_;
+    visit_writes_before(record.key);
+    const bool is_overwritten = write != writes_.end() && write->first.bytes == record.key;
+    if (is_active && !is_overwritten) is_active = visitor(record);
+    return is_active;
+  });
+  visit_writes_before(end);
+}
+
+void Overlay::write_record(std::string_view key, std::optional<std::string_view> value) {
+  ++access_count_;
+  key = copy_to_arena(key);
+  if (value) value = copy_to_arena(*value);
+  const auto [write, was_inserted] = writes_.try_emplace(SortKey(key));
+  undo_log_.push_back({{key, std::exchange(write->second, value)}, was_inserted});
+}
+
+void Overlay::roll_back() {
+  for (; !undo_log_.empty(); undo_log_.pop_back()) {
+    const auto& [previous, was_inserted] = undo_log_.back();
+    if (was_inserted) {
+      writes_.erase(SortKey(previous.key));
+    } else {
+      writes_[SortKey(previous.key)] = previous.value;
+    }
+  }
+}
+
+btree::OwnedChangeSet Overlay::take_changes() {
+  btree::OwnedChangeSet owned{{.txid = txid_}, std::exchange(arena_, {})};
+  owned.change_set.changes.reserve(writes_.size());
+  for (const auto& [key, value] : writes_) owned.change_set.changes.push_back({key.bytes, value});
+  return owned;
+}
+
+std::string_view Overlay::copy_to_arena(std::string_view bytes) {
+  const size_t block_size = arena_.empty() ? 0 : arena_.back().size();
+  if (arena_offset_ + bytes.size() >= block_size) {
+    const size_t new_size = std::clamp(2 * block_size, kMinArenaBlockSize, kMaxArenaBlockSize);
+    arena_.push_back(Buffer::allocate(std::max(new_size, bytes.size())));
+    arena_offset_ = 0;
+  }
+  char* copy = arena_.back().mutable_data() + arena_offset_;
+  arena_offset_ += bytes.copy(copy, bytes.size());
+  return {copy, bytes.size()};
+}
+
+}  // namespace quorumfs::fs

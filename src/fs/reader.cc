@@ -1,0 +1,46 @@
+#include "fs/reader.h"
+
+#include "fs/directory_entries.h"
+
+namespace quorumfs::fs {
+
+void Reader::report_error(Error error) {
+  // After a miss, records only appear to contradict each other.
+  if (status_ && !source_.has_misses()) status_ = Status(std::move(error));
+}
+
+void Reader::scan_prefix(const Key& prefix, const Key& begin, Visitor visitor) {
+  const size_t prefix_size = std::string_view(prefix).size();
+  source_.scan_records(begin, prefix.get_prefix_end(), [&](const btree::RecordView& record) {
+    return visitor(KeyParser(record.key.substr(prefix_size)), record.value);
+  });
+}
+
+std::optional<std::string> Reader::find_blob(const Key& key) {
+  std::optional<std::string> blob;
+  scan_prefix(key, [&](KeyParser, std::string_view part) {
+    (blob ? *blob : blob.emplace()).append(part);
+    return part.size() == kBlobPartSize;
+  });
+  return blob;
+}
+
+Result<Inode> Reader::get_inode(InodeId id) {
+  auto inode = find_value<Inode>(make_key(id, InodePart::attributes));
+  if (!inode) return ErrorCode::stale_inode;
+  inode->id = id;
+  return *inode;
+}
+
+Result<Inode> Reader::get_child(InodeId directory, std::string_view name) {
+  for (const StoredEntry& entry : read_bucket(*this, directory, hash_name(name))) {
+    if (entry.name == name) return get_inode(entry.inode);
+  }
+  return ErrorCode::not_found;
+}
+
+std::optional<Session> Reader::find_session(SessionId id) {
+  return find_value<Session>(Key(KeySpace::session, id));
+}
+
+}  // namespace quorumfs::fs

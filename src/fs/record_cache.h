@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+namespace quorumfs::fs {
+
+// Decoded records that outlive a transaction. Writes stay here until it ends, so a record that many
+// of its commands change is encoded once.
+template <typename Id, typename Value>
+class RecordCache {
+ public:
+  // Returns nullptr if nothing is known about `id`, and a nullopt if its record was erased. The
+  // pointer is valid until the next change of the cache.
+  const std::optional<Value>* find_value(Id id) const {
+    const auto slot = slots_.find(id);
+    return slot == slots_.end() ? nullptr : &slot->second.value;
+  }
+
+  // `value` is what the tree holds.
+  void add_clean_value(Id id, const Value& value) { slots_.try_emplace(id, Slot{value, false}); }
+
+  void write_value(Id id, const std::optional<Value>& value) {
+    const auto [iterator, was_inserted] = slots_.try_emplace(id);
+    Slot& slot = iterator->second;
+    if (!slot.is_dirty) dirty_ids_.push_back(id);
+    undo_log_.push_back({id, was_inserted, std::exchange(slot, {value, true})});
+  }
+
+  void set_savepoint() { undo_log_.clear(); }
+
+  void roll_back() {
+    for (; !undo_log_.empty(); undo_log_.pop_back()) {
+      auto& [id, was_inserted, previous] = undo_log_.back();
+      if (!previous.is_dirty) dirty_ids_.pop_back();
+      if (was_inserted) {
+        slots_.erase(id);
+      } else {
+        slots_[id] = std::move(previous);
+      }
+    }
+  }
+
+  // Calls `write(id, optional value)` for each record that was written since the last flush.
+  template <typename Function>
+  void flush_writes(Function write) {
+    for (const Id id : dirty_ids_) {
+      Slot& slot = slots_[id];
+      slot.is_dirty = false;
+      write(id, slot.value);
+    }
+    dirty_ids_.clear();
+    undo_log_.clear();
+  }
+
+  size_t get_size() const { return slots_.size(); }
+
+ private:
+  struct Slot {
+    std::optional<Value> value;
+    bool is_dirty = false;
+  };
+
+  struct UndoEntry {
+    Id id;
+    bool was_inserted;
+    Slot previous;
+  };
+
+  absl::flat_hash_map<Id, Slot> slots_;
+  std::vector<Id> dirty_ids_;
+  std::vector<UndoEntry> undo_log_;
+};
+
+}  // namespace quorumfs::fs

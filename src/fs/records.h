@@ -1,0 +1,148 @@
+// The record values that several groups of operations share. Fields are append-only.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <optional>
+
+#include "base/codec.h"
+#include "consensus/log_entry.h"
+#include "protocol/file_types.h"
+
+namespace quorumfs::fs {
+
+// What an inode or xattr counts against the capacity, apart from its data.
+constexpr uint64_t kRecordOverhead = 256;
+
+// The counters of the whole filesystem. Each transaction writes this record once.
+struct Volume {
+  uint32_t semantics_version = 1;
+  consensus::LogPosition position;
+  uint64_t membership_epoch = 0;
+  WallTime time;  // Of the last command.
+
+  uint64_t next_inode = to_underlying(kRootInode);
+  uint64_t next_session = 1;
+  ChunkId next_embedded_chunk{SegmentId{1}, 0};
+
+  uint64_t capacity_bytes = 0;
+  uint64_t inode_count = 0;
+  uint64_t live_chunk_bytes = 0;
+  uint64_t dead_chunk_bytes = 0;
+  uint64_t inline_bytes = 0;  // Of inline extents and xattrs.
+  uint64_t orphan_bytes = 0;  // The allocated sizes of the inodes without links.
+
+  uint64_t session_count = 0;
+  uint64_t snapshot_count = 0;
+  uint64_t quota_count = 0;
+  uint64_t journal_delta_count = 0;
+  Txid settled_txid = 0;              // The totals journal holds only later transactions.
+  Txid unattributed_change_txid = 0;  // The last change that counts for every directory.
+
+  uint64_t get_used_bytes() const {
+    return live_chunk_bytes + dead_chunk_bytes + inline_bytes + inode_count * kRecordOverhead;
+  }
+
+  Status check_space(uint64_t size) const {
+    if (capacity_bytes != 0 && get_used_bytes() + size > capacity_bytes) return ErrorCode::no_space;
+    return {};
+  }
+};
+
+// A back-reference to a directory entry.
+struct Link {
+  InodeId directory{};
+  uint64_t entry_offset = 0;
+
+  bool operator==(const Link&) const = default;
+};
+
+struct DirectoryState {
+  uint64_t entry_count = 0;
+  uint64_t next_inode = 0;  // Starts the unused numbers that are reserved for new files.
+  uint32_t reserved_inode_count = 0;
+  bool has_quota = false;
+
+  // A summary of the lease records, so that most mutations need not read them.
+  uint32_t binding_lease_count = 0;
+  uint32_t entries_lease_count = 0;
+  uint64_t entries_holder_sum = 0;  // Of the session IDs.
+  WallTime binding_recall_time;
+  WallTime entries_recall_time;
+};
+
+struct Inode {
+  InodeId id{};
+  uint32_t mode = 0;
+  uint32_t link_count = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t size = 0;
+  uint64_t allocated_size = 0;  // Of all extent records, including those that a punch hides.
+  uint64_t device = 0;
+  WallTime access_time;
+  WallTime modify_time;
+  WallTime change_time;
+  Link primary_link;  // Its directory's totals count this inode. An orphan keeps the last one.
+  uint32_t xattr_bytes = 0;
+  uint64_t punch_generation = 0;
+  bool has_pending_punches = false;
+  std::optional<DirectoryState> directory;
+
+  bool is_directory() const { return directory.has_value(); }
+  bool is_regular() const { return S_ISREG(mode); }
+  bool is_orphan() const { return link_count == 0; }
+  InodeId get_parent() const { return primary_link.directory; }  // Zero for the root.
+  Attributes get_attributes() const;
+};
+
+// What lies below a directory, or a change of it. The counts wrap around.
+struct Totals {
+  int64_t byte_count = 0;
+  int64_t file_count = 0;
+  int64_t directory_count = 0;
+  Txid last_change_txid = 0;
+
+  Totals& operator+=(const Totals& other);
+  Totals operator-() const;
+};
+
+struct TotalsDelta {
+  InodeId directory{};
+  Totals change;
+};
+
+struct Session {
+  uint64_t owner = 0;
+  std::string client_name;
+  uint64_t renewal_number = 0;
+  Txid open_watermark = 0;
+
+  uint64_t lease_epoch = 1;  // Leases of earlier epochs are void.
+  uint64_t lease_renewal_number = 0;
+  uint32_t lease_count = 0;
+  uint32_t recall_count = 0;
+  uint32_t overdue_renewal_count = 0;  // Renewals during which no recalled lease was released.
+
+  // A client that renews but ignores its recalls is told the next epoch, so its renewals stop
+  // extending its leases. They stay in force until ExpireLeases ends the current epoch.
+  static constexpr uint32_t kMaxOverdueRenewalCount = 8;
+  bool is_revoking_leases() const { return overdue_renewal_count >= kMaxOverdueRenewalCount; }
+  uint64_t get_reported_lease_epoch() const { return lease_epoch + (is_revoking_leases() ? 1 : 0); }
+};
+
+template <typename T>
+void encode_record(Encoder& encoder, const T& value) {
+  encoder.write(value);
+}
+
+template <typename T>
+void decode_record(Decoder& decoder, T& value) {
+  decoder.read(value);
+}
+
+// An inode is stored with a zero ID, and with two of its times as differences.
+void encode_record(Encoder& encoder, const Inode& inode);
+void decode_record(Decoder& decoder, Inode& inode);
+
+}  // namespace quorumfs::fs
