@@ -1,0 +1,41 @@
+// Blocking access to local or mounted files, for `cp` and `bench`.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/result.h"
+#include "protocol/queries.h"
+
+namespace quorumfs::cli {
+
+// Returns the error in errno if `return_value` is negative.
+Status check_system_call(int64_t return_value, std::string_view call_name, std::string_view path);
+
+// Returns the name and type of each entry, without "." and "..".
+Result<std::vector<DirectoryEntry>> list_posix_directory(const std::string& path);
+
+class PosixFile {
+ public:
+  static Result<PosixFile> open(std::string path, int flags, mode_t mode = 0);
+
+  PosixFile(PosixFile&& other) noexcept
+      : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+  ~PosixFile();
+
+  // Returns fewer than `size` bytes only at the end of the file.
+  Result<Buffer> read_at(uint64_t offset, size_t size) const;
+  Status write_at(uint64_t offset, std::string_view bytes) const;
+  Result<uint64_t> seek_from(uint64_t offset, int whence) const;
+  Status sync() const;
+
+  // Reports the write errors that some filesystems defer until here.
+  Status close();
+
+ private:
+  PosixFile(std::string path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+
+  std::string path_;
+  int descriptor_;
+};
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,30 @@
+#include "cli/progress_line.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/units.h"
+
+namespace quorumfs::cli {
+namespace {
+
+constexpr std::string_view kClearLine = "\r\x1b[K";
+constexpr Duration kLogInterval = 5s;
+
+}  // namespace
+
+ProgressLine::~ProgressLine() {
+  if (is_on_screen_) fmt::print(stderr, "{}", kClearLine);
+}
+
+void ProgressLine::show_text(std::string_view text) {
+  if (isatty(STDERR_FILENO) != 0) {
+    is_on_screen_ = true;
+    fmt::print(stderr, "{}{}", kClearLine, text);
+  } else if (const auto now = std::chrono::steady_clock::now(); now >= print_time_ + kLogInterval) {
+    print_time_ = now;
+    fmt::print(stderr, "{}\n", text);
+  }
+}
+
+}  // namespace quorumfs::cli

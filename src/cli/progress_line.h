@@ -1,0 +1,21 @@
+#pragma once
+
+#include <chrono>
+#include <string_view>
+
+namespace quorumfs::cli {
+
+// Shows progress on stderr: one line that is rewritten on a terminal, and otherwise a new line
+// every few seconds. The destructor clears the terminal's line.
+class ProgressLine {
+ public:
+  ~ProgressLine();
+
+  void show_text(std::string_view text);
+
+ private:
+  bool is_on_screen_ = false;
+  std::chrono::steady_clock::time_point print_time_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace quorumfs::cli
