@@ -19,7 +19,8 @@ namespace quorumfs {
 class EventLoop;
 
 // Calls `handler` with the ready epoll events of a descriptor, level-triggered, until it is
-// destroyed. EPOLLERR and EPOLLHUP are always reported. The descriptor must outlive the watch.
+// destroyed. EPOLLERR and EPOLLHUP are always reported. The descriptor must outlive the watch. A
+// handler may destroy its own watch if it does not use its captures afterwards.
 class DescriptorWatch {
  public:
   using Handler = absl::AnyInvocable<void(uint32_t events)>;
@@ -84,15 +85,23 @@ class EventLoop final : public Runtime {
   // Runs and destroys `callback` on the loop's thread, in posting order. Thread-safe.
   void post(Callback callback);
 
-  // Like offload, on the threads of `pool`, which must be destroyed before the loop.
+  // Runs `function` on `pool`, which must be destroyed before the loop, and passes its result to
+  // `completion` on the loop's thread.
+  template <typename Function, typename Completion>
+  void submit_to(WorkerPool& pool, Function function, Completion completion) {
+    pool.submit_job(
+        [this, function = std::move(function), completion = std::move(completion)]() mutable {
+          post([completion = std::move(completion), result = function()]() mutable {
+            completion(std::move(result));
+          });
+        });
+  }
+
+  // Like offload, on the threads of `pool`.
   template <typename Function, typename T = std::invoke_result_t<Function&>>
   Future<T> offload_to(WorkerPool& pool, Function function) {
     Future<T> future;
-    pool.submit_job([this, future, function = std::move(function)]() mutable {
-      post([future = std::move(future), result = function()]() mutable {
-        future.set_value(std::move(result));
-      });
-    });
+    submit_to(pool, std::move(function), [future](T value) { future.set_value(std::move(value)); });
     return future;
   }
 

@@ -1,0 +1,246 @@
+#include "io/local_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/log.h"
+#include "io/blocking_io.h"
+#include "io/read_ring.h"
+
+namespace quorumfs {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr size_t kMaxThreadsPerPool = 32;
+
+struct OpenFile {
+  FileDescriptor descriptor;
+  Path path;
+  bool is_direct = false;
+};
+
+// Where the operations of one file run. See journal/disk-backend.md.
+struct FileExecutors {
+  EventLoop& loop;
+  WorkerPool& write_pool;
+  WorkerPool& read_pool;
+  ReadRing* read_ring;  // Null if io_uring is blocked.
+};
+
+class LocalFile final : public File, public std::enable_shared_from_this<LocalFile> {
+ public:
+  LocalFile(FileExecutors executors, OpenFile file)
+      : executors_(executors), file_(std::make_shared<OpenFile>(std::move(file))) {}
+
+  // Closing an unlinked file frees its blocks, so the last reference must belong to a worker.
+  ~LocalFile() override {
+    executors_.write_pool.submit_job([file = std::move(file_)] {});
+  }
+
+  Future<Result<Buffer>> read(uint64_t offset, size_t size) override {
+    Future<Result<Buffer>> future;
+    if (file_->is_direct && executors_.read_ring != nullptr) {
+      read_through_ring(future, offset, size);
+    } else {
+      read_on_thread(future, offset, size);
+    }
+    return future;
+  }
+
+  Future<Status> write(uint64_t offset, BufferChain data) override {
+    return write_with_flags(offset, std::move(data), 0);
+  }
+
+  Future<Status> write_durably(uint64_t offset, BufferChain data) override {
+    return write_with_flags(offset, std::move(data), RWF_DSYNC);
+  }
+
+  Future<Status> sync() override {
+    return run_system_call("fdatasync", [](int descriptor) { return fdatasync(descriptor); });
+  }
+
+  Future<Status> punch_hole(uint64_t offset, uint64_t size) override {
+    return run_system_call("fallocate", [=](int descriptor) {
+      constexpr int kMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+      return size == 0 ? 0 : fallocate(descriptor, kMode, offset, size);
+    });
+  }
+
+  Future<Status> truncate(uint64_t size) override {
+    return run_system_call("ftruncate",
+                           [=](int descriptor) { return ftruncate(descriptor, size); });
+  }
+
+  Future<Result<uint64_t>> get_size() override {
+    return executors_.loop.offload_to(executors_.read_pool, [file = file_]() -> Result<uint64_t> {
+      struct stat status{};
+      QFS_TRY(check_system_call(fstat(file->descriptor.get(), &status), "fstat", file->path));
+      return status.st_size;
+    });
+  }
+
+ private:
+  void read_through_ring(Future<Result<Buffer>> future, uint64_t offset, size_t size) {
+    Buffer buffer = Buffer::allocate_aligned(size);
+    const std::span output(buffer.mutable_data(), size);
+    auto on_completion = [=, self = shared_from_this()](int result) {
+      if (std::cmp_equal(result, size)) {
+        future.set_value(buffer);
+      } else {
+        self->read_on_thread(future, offset, size);  // Finds the end of the file or the error.
+      }
+    };
+    executors_.read_ring->start_read(
+        {file_->descriptor.get(), offset, output, std::move(on_completion)});
+  }
+
+  void read_on_thread(Future<Result<Buffer>> future, uint64_t offset, size_t size) {
+    executors_.loop.submit_to(
+        executors_.read_pool,
+        [file = file_, offset, size] {
+          Buffer buffer = file->is_direct ? Buffer::allocate_aligned(size) : Buffer::allocate(size);
+          return read_fully(file->descriptor, file->path, offset, std::move(buffer),
+                            file->is_direct ? kDiskBlockSize : 1);
+        },
+        [future](Result<Buffer> result) { future.set_value(std::move(result)); });
+  }
+
+  Future<Status> write_with_flags(uint64_t offset, BufferChain data, int flags) {
+    return executors_.loop.offload_to(
+        executors_.write_pool, [file = file_, offset, data = std::move(data), flags] {
+          return write_fully(file->descriptor, file->path, offset, data, flags);
+        });
+  }
+
+  template <typename Function>
+  Future<Status> run_system_call(std::string_view name, Function function) {
+    return executors_.loop.offload_to(executors_.write_pool, [file = file_, name, function] {
+      return check_system_call(function(file->descriptor.get()), name, file->path);
+    });
+  }
+
+  const FileExecutors executors_;
+  std::shared_ptr<const OpenFile> file_;
+};
+
+Result<OpenFile> open_below(const Path& root, const Path& relative_path, OpenOptions options) {
+  const Path path = root / relative_path;
+  if (options.create) QFS_TRY(create_durable_directory(path.parent_path()));
+  const int flags = O_RDWR | (options.create ? O_CREAT : 0) | (options.direct ? O_DIRECT : 0);
+  FileDescriptor descriptor = QFS_TRY(open_descriptor(path, flags));
+  if (options.create) {
+    // Names that exist may have been created by a process that crashed before it synced them.
+    Path directory = root;
+    for (const Path& component : relative_path) {
+      QFS_TRY(sync_directory(directory));
+      directory /= component;
+    }
+  }
+  return OpenFile{std::move(descriptor), path, options.direct};
+}
+
+Result<std::vector<std::string>> read_sorted_names(const Path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return make_system_error(error.value(), "readdir failed: path=" + directory.native());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+class LocalDisk final : public Disk {
+ public:
+  LocalDisk(EventLoop& loop, Path root, FileDescriptor lock, std::unique_ptr<ReadRing> read_ring)
+      : loop_(loop),
+        root_(std::move(root)),
+        lock_(std::move(lock)),
+        read_ring_(std::move(read_ring)) {}
+
+  Future<Result<std::shared_ptr<File>>> open_file(std::string path, OpenOptions options) override {
+    WorkerPool& pool = get_write_pool(path);
+    auto opened_file =
+        loop_.offload_to(pool, [=, this] { return open_below(root_, path, options); });
+    Future<Result<std::shared_ptr<File>>> future;
+    tasks_.spawn(wrap_file(std::move(opened_file), pool, future));
+    return future;
+  }
+
+  Future<Status> remove_file(std::string path) override {
+    return loop_.offload_to(get_write_pool(path), [full_path = root_ / path] {
+      return check_system_call(unlink(full_path.c_str()), "unlink", full_path);
+    });
+  }
+
+  Future<Status> rename_file(std::string source, std::string destination) override {
+    return loop_.offload_to(get_write_pool(destination), [=, this] {
+      return rename_durably(root_ / source, root_ / destination);
+    });
+  }
+
+  Future<Result<std::vector<std::string>>> list_directory(std::string directory) override {
+    return loop_.offload_to(read_pool_,
+                            [path = root_ / directory] { return read_sorted_names(path); });
+  }
+
+  Future<Result<DiskSpace>> get_space() override {
+    return loop_.offload_to(read_pool_, [this]() -> Result<DiskSpace> {
+      struct statvfs status{};
+      QFS_TRY(check_system_call(fstatvfs(lock_.get(), &status), "statvfs", root_));
+      return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+    });
+  }
+
+ private:
+  WorkerPool& get_write_pool(const std::string& path) {
+    const size_t separator_index = path.find('/');
+    const std::string name = path.substr(0, separator_index == path.npos ? 0 : separator_index);
+    return write_pools_.try_emplace(name, "disk-write", kMaxThreadsPerPool).first->second;
+  }
+
+  Task<> wrap_file(Future<Result<OpenFile>> opened_file, WorkerPool& write_pool,
+                   Future<Result<std::shared_ptr<File>>> output) {
+    Result<OpenFile> file = co_await opened_file;
+    if (!file) co_return output.set_value(file.error());
+    const FileExecutors executors{loop_, write_pool, read_pool_, read_ring_.get()};
+    output.set_value(std::make_shared<LocalFile>(executors, file.take_value()));
+  }
+
+  EventLoop& loop_;
+  const Path root_;
+  const FileDescriptor lock_;
+  std::map<std::string, WorkerPool> write_pools_;  // By subdirectory.
+  WorkerPool read_pool_{"disk-read", kMaxThreadsPerPool};
+  std::unique_ptr<ReadRing> read_ring_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const Path& directory) {
+  QFS_TRY(create_durable_directory(directory));
+  FileDescriptor lock = QFS_TRY(open_descriptor(directory, O_RDONLY | O_DIRECTORY));
+  const Status status = check_system_call(flock(lock.get(), LOCK_EX | LOCK_NB), "flock", directory);
+  if (status.has_error(ErrorCode::would_block)) {
+    return make_error(ErrorCode::busy, "another process is using the data directory: path={}",
+                      directory.native());
+  }
+  QFS_TRY(status);
+  auto ring = ReadRing::create(loop);
+  if (!ring) QFS_LOG(info, "reading on threads: {}", ring.error());
+  return std::make_unique<LocalDisk>(loop, directory, std::move(lock),
+                                     ring ? ring.take_value() : nullptr);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,83 @@
+#include "io/openssl_objects.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+#include <algorithm>
+#include <array>
+
+namespace quorumfs {
+namespace {
+
+// Indexed by CredentialRole.
+constexpr std::array<std::string_view, 5> kRoleNames = {"master", "read_node", "admin",
+                                                        "read_write", "read_only"};
+constexpr std::string_view kAllowsRootTitle = "allows_root";
+
+OpenSslPointer<BIO> open_memory_input(std::string_view bytes) {
+  return OpenSslPointer<BIO>(BIO_new_mem_buf(bytes.data(), static_cast<int>(bytes.size())));
+}
+
+// Returns an empty string if the field is missing.
+std::string_view get_subject_field(const X509& certificate, int field_id) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  if (index < 0) return {};
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+}  // namespace
+
+Error take_openssl_error(ErrorCode code, std::string_view context) {
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  return make_error(code, "{}: {}", context, reason != nullptr ? reason : "unknown cause");
+}
+
+Result<OpenSslPointer<X509>> parse_certificate(std::string_view pem) {
+  OpenSslPointer<X509> certificate(
+      PEM_read_bio_X509(open_memory_input(pem).get(), nullptr, nullptr, nullptr));
+  if (!certificate) return take_openssl_error(ErrorCode::invalid_argument, "invalid certificate");
+  return certificate;
+}
+
+Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem) {
+  OpenSslPointer<EVP_PKEY> key(
+      PEM_read_bio_PrivateKey(open_memory_input(pem).get(), nullptr, nullptr, nullptr));
+  if (!key) return take_openssl_error(ErrorCode::invalid_argument, "invalid private key");
+  return key;
+}
+
+bool add_subject_field(X509& certificate, int field_id, std::string_view value) {
+  return X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), field_id, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(value.data()),
+                                    static_cast<int>(value.size()), -1, 0) == 1;
+}
+
+bool write_identity(X509& certificate, const PeerIdentity& identity) {
+  return add_subject_field(certificate, NID_commonName, identity.name) &&
+         add_subject_field(certificate, NID_organizationalUnitName,
+                           kRoleNames.at(static_cast<size_t>(identity.role))) &&
+         (!identity.allows_root || add_subject_field(certificate, NID_title, kAllowsRootTitle));
+}
+
+Result<PeerIdentity> read_identity(const X509& certificate) {
+  PeerIdentity identity{
+      .name = std::string(get_subject_field(certificate, NID_commonName)),
+      .allows_root = get_subject_field(certificate, NID_title) == kAllowsRootTitle};
+  const auto* role =
+      std::ranges::find(kRoleNames, get_subject_field(certificate, NID_organizationalUnitName));
+  if (role == kRoleNames.end()) {
+    return make_error(ErrorCode::unauthorized, "the certificate has no known role: name={}",
+                      identity.name);
+  }
+  identity.role = static_cast<CredentialRole>(role - kRoleNames.begin());
+  if (!ASN1_INTEGER_get_uint64(&identity.serial_number, X509_get0_serialNumber(&certificate))) {
+    return take_openssl_error(ErrorCode::unauthorized, "invalid certificate serial number");
+  }
+  return identity;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "io/event_loop.h"
+#include "io/frame_codec.h"
+#include "io/tls_stream.h"
+
+namespace quorumfs {
+
+// A connection that does its socket I/O and TLS on the thread of `loop`.
+class TlsConnection final : public Connection {
+ public:
+  // `stream` has completed its handshake. `on_sent` is called whenever the queue may have shrunk.
+  TlsConnection(EventLoop& loop, std::unique_ptr<TlsStream> stream,
+                EventLoop::Callback on_sent = nullptr);
+
+  void start_receiving(Handlers handlers) override;
+  void set_receiving_paused(bool is_paused) override;
+  void send_frame(BufferChain frame) override;
+  size_t get_queued_size() const override;
+  const PeerIdentity& get_peer() const override { return peer_; }
+
+ private:
+  void handle_events(uint32_t events);
+  Status receive_batch();
+  Status send_batch();
+  void flush_queue();
+  void update_watch();
+
+  EventLoop& loop_;
+  const PeerIdentity peer_;
+  std::unique_ptr<TlsStream> stream_;  // Null once the connection has closed.
+  EventLoop::Callback on_sent_;
+  Handlers handlers_;
+  bool is_paused_ = false;
+  bool has_send_failed_ = false;
+  FrameReader reader_;
+  FrameWriter writer_;
+  DeferredCall flush_;
+  std::optional<DescriptorWatch> watch_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,185 @@
+#include "io/tls_network.h"
+
+#include <gmock/gmock.h>
+
+#include "io/tls_stream.h"
+#include "support/loopback_address.h"
+
+namespace quorumfs {
+namespace {
+
+Buffer make_frame(size_t size) {
+  Buffer frame = Buffer::allocate(size);
+  std::generate_n(frame.mutable_data(), size, Random(size));
+  return frame;
+}
+
+// Records what a connection delivers.
+struct Receiver {
+  explicit Receiver(Connection& connection) {
+    connection.start_receiving({[this](Buffer frame) { frames.push_back(std::move(frame)); },
+                                [this](Error) { is_closed = true; }});
+  }
+
+  std::vector<Buffer> frames;
+  bool is_closed = false;
+};
+
+class TlsNetworkTest : public testing::TestWithParam<TrafficClass> {
+ protected:
+  Credential issue(const PeerIdentity& identity, Duration validity = 1h) const {
+    return issue_credential(authority, identity, validity).value();
+  }
+
+  void run_until(const std::function<bool()>& condition) {
+    loop.run_task([&]() -> Task<> {
+      while (!condition()) co_await loop.sleep_for(1ms);
+    }());
+  }
+
+  Result<std::unique_ptr<Connection>> connect(Network& network, Duration timeout = 30s) {
+    return loop.run_task([&]() -> Task<Result<std::unique_ptr<Connection>>> {
+      co_return co_await network.connect(address.to_string(), GetParam(), timeout);
+    }());
+  }
+
+  std::unique_ptr<Connection> connect_and_accept() {
+    auto connection = connect(*client).value();
+    run_until([&] { return !accepted.empty(); });
+    return connection;
+  }
+
+  void expect_refusal(const Credential& credential) {
+    const auto network = create_tls_network(loop, credential).value();
+    EXPECT_TRUE(connect(*network).has_error(ErrorCode::unauthorized));
+    EXPECT_TRUE(accepted.empty());
+  }
+
+  EventLoop loop;
+  LoopbackAddress address;
+  Credential authority = create_authority("studio", 24h).value();
+  std::unique_ptr<Network> server =
+      create_tls_network(loop, issue({"master-1", CredentialRole::master})).value();
+  std::unique_ptr<Network> client = create_tls_network(loop, issue({"artist"})).value();
+  std::vector<std::unique_ptr<Connection>> accepted;
+  std::unique_ptr<Listener> listener =
+      server
+          ->listen(address.to_string(),
+                   [this](auto connection) { accepted.push_back(std::move(connection)); })
+          .value();
+};
+
+INSTANTIATE_TEST_SUITE_P(Classes, TlsNetworkTest,
+                         testing::Values(TrafficClass::control, TrafficClass::bulk));
+
+TEST_P(TlsNetworkTest, AuthenticatesBothEnds) {
+  const auto connection = connect_and_accept();
+  EXPECT_EQ(connection->get_peer().name, "master-1");
+  EXPECT_EQ(connection->get_peer().role, CredentialRole::master);
+  EXPECT_EQ(accepted[0]->get_peer().name, "artist");
+  EXPECT_EQ(accepted[0]->get_peer().role, CredentialRole::read_only);
+  EXPECT_FALSE(accepted[0]->get_peer().allows_root);
+  EXPECT_EQ(accepted[0]->get_peer().host, "127.0.0.1");
+}
+
+TEST_P(TlsNetworkTest, DeliversFramesOfEverySizeInOrderInBothDirections) {
+  const auto connection = connect_and_accept();
+  std::vector<Buffer> frames = {Buffer(), make_frame(kMaxFrameSize)};
+  Random random(1);
+  for (int index = 0; index < 300; ++index) {
+    frames.push_back(make_frame(random.draw_index(1 << random.draw_index(19))));
+  }
+  for (const Buffer& frame : frames) {
+    connection->send_frame({frame});
+    accepted[0]->send_frame({frame});
+  }
+  Receiver at_client(*connection);
+  Receiver at_server(*accepted[0]);
+  run_until([&] { return at_client.frames.size() + at_server.frames.size() == 2 * frames.size(); });
+  EXPECT_TRUE(at_client.frames == frames);
+  EXPECT_TRUE(at_server.frames == frames);
+  run_until([&] { return connection->get_queued_size() == 0; });
+}
+
+TEST_P(TlsNetworkTest, PausedReceiverAppliesBackPressure) {
+  const auto connection = connect_and_accept();
+  Receiver receiver(*accepted[0]);
+  accepted[0]->set_receiving_paused(true);
+  const Buffer frame = make_frame(kMiB);
+  for (int index = 0; index < 64; ++index) connection->send_frame({frame});
+  run_until([iteration_count = 0]() mutable { return ++iteration_count == 200; });
+  EXPECT_GT(connection->get_queued_size(), 16 * kMiB);
+
+  accepted[0]->set_receiving_paused(false);
+  run_until([&] { return receiver.frames.size() == 64; });
+}
+
+TEST_P(TlsNetworkTest, ReportsAClosedPeerAndDropsLaterFrames) {
+  const auto connection = connect_and_accept();
+  Receiver receiver(*connection);
+  connection->send_frame({make_frame(8 * kMiB)});
+  accepted.clear();
+  run_until([&] { return receiver.is_closed; });
+  connection->send_frame({make_frame(10)});
+  run_until([&] { return connection->get_queued_size() == 0; });
+}
+
+TEST_P(TlsNetworkTest, AcceptsManyClientsAtOnce) {
+  std::vector<Future<Result<std::unique_ptr<Connection>>>> attempts(200);
+  for (auto& attempt : attempts) attempt = client->connect(address.to_string(), GetParam(), 60s);
+  loop.run_task([&]() -> Task<> {
+    for (auto& attempt : attempts) EXPECT_TRUE(co_await attempt);
+  }());
+}
+
+TEST_P(TlsNetworkTest, RefusesAClientOfAnotherAuthority) {
+  Credential credential =
+      issue_credential(create_authority("studio", 1h).value(), {"artist"}, 1h).value();
+  credential.authority_certificate = authority.certificate;
+  expect_refusal(credential);
+}
+
+TEST_P(TlsNetworkTest, RefusesAServerOfAnotherAuthority) {
+  Credential credential = issue({"artist"});
+  credential.authority_certificate = create_authority("studio", 1h).value().certificate;
+  expect_refusal(credential);
+}
+
+TEST_P(TlsNetworkTest, RefusesACertificateSignedByAClient) {
+  Credential credential =
+      issue_credential(issue({"artist"}), {"master-2", CredentialRole::master}, 1h).value();
+  credential.authority_certificate = authority.certificate;
+  expect_refusal(credential);
+}
+
+TEST_P(TlsNetworkTest, RefusesAnExpiredCertificate) { expect_refusal(issue({"artist"}, -1h)); }
+
+TEST_P(TlsNetworkTest, RefusesAClientWithoutACertificate) {
+  const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  const SocketAddress target = resolve_address(address.to_string()).value().front();
+  TlsStream stream(*context, start_connecting(target).value(), GetParam());
+  Result<bool> is_complete;
+  run_until([&] {
+    is_complete = stream.continue_handshake();
+    return is_complete.value_or(true);
+  });
+  EXPECT_TRUE(is_complete.has_error(ErrorCode::unauthorized));
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_P(TlsNetworkTest, ReportsAClosedPortAndASilentServerAsUnreachable) {
+  listener.reset();
+  EXPECT_TRUE(connect(*client).has_error(ErrorCode::unreachable));
+  const auto silent_socket =
+      open_listening_socket(resolve_address(address.to_string()).value().front()).value();
+  EXPECT_TRUE(connect(*client, 20ms).has_error(ErrorCode::unreachable));
+}
+
+TEST_P(TlsNetworkTest, ListenErrorNamesTheAddress) {
+  for (const std::string& text : {address.to_string(), {"127.0.0.1"}, {"127.0.0.1:70000"}}) {
+    EXPECT_THAT(server->listen(text, [](auto) {}).error().message, testing::HasSubstr(text));
+  }
+}
+
+}  // namespace
+}  // namespace quorumfs
