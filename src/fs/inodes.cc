@@ -31,12 +31,14 @@ InodeId take_inode_number(Volume& volume, DirectoryState& directory) {
   return InodeId{directory.next_inode++};
 }
 
-// Sets the change time, stores `inode`, and notes the change in the directories of its secondary
-// links. The caller accounts for the primary link.
+// Sets the change time, stores `inode`, and notes the change in its own totals or in those above
+// its secondary links. The caller accounts for the primary link.
 void store_changed_inode(Transaction& transaction, Inode& inode) {
   inode.change_time = transaction.get_time();
   transaction.put_inode(inode);
-  if (!inode.is_directory() && inode.link_count > kMaxAttributedLinkCount) {
+  if (inode.is_orphan()) return;
+  if (inode.is_directory()) return transaction.add_totals_delta(inode.id, {});
+  if (inode.link_count > kMaxAttributedLinkCount) {
     transaction.get_volume().unattributed_change_txid = transaction.get_txid();
     return;
   }
@@ -194,8 +196,8 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
 
 Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
   store_changed_inode(transaction, inode);
-  if (inode.is_orphan()) return {};
-  return charge_directory(transaction, inode.is_directory() ? inode.id : inode.get_parent(),
+  if (inode.is_orphan() || inode.is_directory()) return {};
+  return charge_directory(transaction, inode.get_parent(),
                           {.byte_count = static_cast<int64_t>(inode.size - previous.size)});
 }
 

@@ -1,0 +1,87 @@
+#include "fs/chunk_table.h"
+#include "fs/directory_entries.h"
+#include "test_volume.h"
+
+namespace quorumfs::fs {
+namespace {
+
+class InvariantCheckerTest : public testing::Test, public TestVolume {
+ protected:
+  void SetUp() override { ASSERT_THAT(find_problems(), testing::IsEmpty()); }
+
+  std::string& get_value(const Key& key) { return tree.get_records()[std::string(key)]; }
+  void erase_record(const Key& key) { ASSERT_EQ(tree.get_records().erase(std::string(key)), 1U); }
+
+  void damage_inode(InodeId id, absl::FunctionRef<void(Inode&)> change) {
+    std::string& value = get_value(make_key(id, InodePart::attributes));
+    Inode inode = *Reader(*tree.open_source()).decode_value<Inode>(value);
+    change(inode);
+    Encoder encoder;
+    encode_record(encoder, inode);
+    value = encoder.take_string();
+  }
+
+  void expect_problem(const std::string& text) {
+    EXPECT_THAT(find_problems(), testing::Contains(testing::HasSubstr(text)));
+  }
+
+  InodeId outer = create_directory("outer");
+  InodeId inner = create_directory("outer/inner");
+  InodeId file = create_file("outer/inner/file", make_random_bytes(5000));
+  Key chunk_key{KeySpace::chunk, 1U, 0U};
+};
+
+TEST_F(InvariantCheckerTest, FindsAMissingEntry) {
+  erase_record(make_key(inner, InodePart::entry, hash_name("file")));
+  expect_problem("link without an entry");
+  expect_problem("wrong entry_count");
+}
+
+TEST_F(InvariantCheckerTest, FindsAMissingInode) {
+  erase_record(make_key(file, InodePart::attributes));
+  expect_problem("entry without an inode");
+  expect_problem("record without an inode");
+  expect_problem("wrong inode_count");
+}
+
+TEST_F(InvariantCheckerTest, FindsWrongAttributes) {
+  damage_inode(file, [](Inode& inode) {
+    ++inode.link_count;
+    --inode.size;
+  });
+  expect_problem("wrong link_count");
+  expect_problem("extent exceeds its file");
+  expect_problem("wrong byte_count");
+}
+
+TEST_F(InvariantCheckerTest, FindsACycle) {
+  damage_inode(outer, [&](Inode& inode) { inode.primary_link.directory = inner; });
+  expect_problem("directory cycle");
+}
+
+TEST_F(InvariantCheckerTest, FindsAMissingChunk) {
+  erase_record(chunk_key);
+  expect_problem("extent without a chunk");
+  expect_problem("segment counters differ");
+}
+
+TEST_F(InvariantCheckerTest, FindsAWrongReferenceCount) {
+  ChunkRecord record = *decode<ChunkRecord>(std::string_view(get_value(chunk_key)));
+  ++record.reference_count;
+  get_value(chunk_key) = encode_to_string(record);
+  expect_problem("reference counts differ");
+}
+
+TEST_F(InvariantCheckerTest, FindsALeakedOrphan) {
+  const Txid txid = run_mutation(operation::Unlink{{inner, "file"}})->txid;
+  erase_record(Key(KeySpace::orphan, txid, file));
+  expect_problem("orphan queue differs");
+}
+
+TEST_F(InvariantCheckerTest, FindsAMalformedRecord) {
+  get_value(make_key(file, InodePart::attributes)).pop_back();
+  expect_problem("malformed record");
+}
+
+}  // namespace
+}  // namespace quorumfs::fs

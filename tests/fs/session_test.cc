@@ -1,0 +1,166 @@
+#include "base/codec.h"
+#include "test_volume.h"
+
+namespace quorumfs::fs {
+namespace {
+
+using operation::Create;
+using operation::RenewSession;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SessionTest : public VolumeTest {
+ protected:
+  Result<MutationResult> set_lock(TestClient& holder, LockType type, uint64_t begin, uint64_t end,
+                                  LockFamily family = LockFamily::fcntl) {
+    return run_mutation(holder, operation::SetLock{file, {family, type, 1, begin, end}});
+  }
+
+  LeaseScope acquire_lease(TestClient& holder, LeaseScope scope) {
+    return run_mutation(holder, operation::AcquireLease{{directory}, scope}).value().lease_scope;
+  }
+
+  std::vector<InodeId> get_recalls() {
+    return *read_records([&](auto& source) { return read_lease_recalls(source, client.session); });
+  }
+
+  TestClient client = open_client();
+  InodeId file = create_file("file");
+  InodeId directory = create_directory("directory");
+  operation::Write append{.location = {file}, .appends = true};
+  operation::Rename rename{locate_path("directory"), locate_path("renamed")};
+};
+
+TEST_F(SessionTest, ReorderedCopiesRunOnceAndGetTheFirstResult) {
+  constexpr size_t kRequestCount = 500;
+  std::vector<ClientMutation> copies;
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    ClientMutation mutation = client.make_mutation(append, "x");
+    mutation.id.sequence_floor = 1;
+    copies.insert(copies.end(), 3, mutation);
+  }
+  std::ranges::shuffle(copies, simulation.get_random());
+  std::map<uint64_t, std::string> first_results;
+  for (auto batch = copies.begin(); batch != copies.end(); batch += 50) {
+    for (const auto& [index, result] : apply_commands({batch, batch + 50}).results) {
+      const std::string encoded = encode_to_string(result);
+      EXPECT_EQ(first_results.emplace(batch[index].id.sequence, encoded).first->second, encoded);
+    }
+  }
+  EXPECT_EQ(get_attributes("file").size, kRequestCount);
+
+  for (int count = 0; count < 3; ++count)
+    EXPECT_OUTCOME(success, run_mutation(client, RenewSession()));
+  EXPECT_EQ(count_records(KeySpace::session_part), 2U);
+  EXPECT_OUTCOME(invalid_argument, apply_command(copies.front()));
+}
+
+TEST_F(SessionTest, ErrorsAreStoredToo) {
+  const ClientMutation unlink = client.make_mutation(operation::Unlink{locate_path("later")});
+  EXPECT_OUTCOME(not_found, apply_command(unlink));
+  create_file("later");
+  EXPECT_OUTCOME(not_found, apply_command(unlink));
+}
+
+TEST_F(SessionTest, SessionServesOnlyItsOwnerUntilItExpires) {
+  ClientMutation foreign = client.make_mutation(append, "x");
+  foreign.owner = compute_owner("another credential");
+  EXPECT_OUTCOME(unauthorized, apply_command(foreign));
+  EXPECT_OUTCOME(success, run_mutation(client, RenewSession()));
+  apply_commands({ExpireSession{client.session, 0}});
+  EXPECT_OUTCOME(success, run_mutation(client, append, "x"));
+  apply_commands({ExpireSession{client.session, 1}});
+  EXPECT_OUTCOME(session_expired, run_mutation(client, append, "x"));
+}
+
+TEST_F(SessionTest, EndedSessionBlocksNobodyAndLeavesNoRecords) {
+  EXPECT_OUTCOME(success, set_lock(client, LockType::exclusive, 0, 10));
+  EXPECT_OUTCOME(success, run_mutation(client, RenewSession{{file}}));
+  acquire_lease(client, LeaseScope::entries);
+  EXPECT_OUTCOME(success, run_mutation(client, operation::CloseSession()));
+  EXPECT_OUTCOME(success, set_lock(root, LockType::exclusive, 0, 10));
+  EXPECT_OUTCOME(success, run_mutation(rename));
+  acquire_lease(root, LeaseScope::binding);
+  EXPECT_OUTCOME(success, run_mutation(operation::CloseSession()));
+  finish_follow_ups();
+  for (const KeySpace space : {KeySpace::session, KeySpace::session_part, KeySpace::lease,
+                               KeySpace::lock, KeySpace::opener}) {
+    EXPECT_EQ(count_records(space), 0U);
+  }
+}
+
+TEST_F(SessionTest, OrphanStaysWhileItIsOpenOrAboveTheWatermark) {
+  const Txid unlink_txid = run_mutation(operation::Unlink{locate_path("file")})->txid;
+  apply_commands({RunFollowUp{unlink_txid - 1}});
+  EXPECT_OUTCOME(success, run_mutation(client, RenewSession{{file}}));
+  EXPECT_OUTCOME(success, run_mutation(root, RenewSession{{file}}));
+  finish_follow_ups();
+  EXPECT_OUTCOME(success, run_mutation(root, RenewSession{.closed_inodes = {file}}));
+  finish_follow_ups();
+  EXPECT_EQ(run_mutation(client, append, "data").value().attributes->link_count, 0U);
+  EXPECT_EQ(read_file({file}), "data");
+  EXPECT_OUTCOME(success, run_mutation(client, RenewSession{.closed_inodes = {file}}));
+  finish_follow_ups();
+  EXPECT_OUTCOME(stale_inode, run_mutation(client, append, "data"));
+}
+
+TEST_F(SessionTest, RangeLocksSplitAndMerge) {
+  const auto find_conflict = [&](uint64_t begin) {
+    const FileLock lock = *answer_query(
+        query::TestLock{file, root.session, {.type = LockType::shared, .begin = begin}});
+    return std::pair(lock.begin, lock.end);
+  };
+  EXPECT_OUTCOME(success, set_lock(client, LockType::exclusive, 0, 50));
+  EXPECT_OUTCOME(success, set_lock(client, LockType::exclusive, 50, 100));
+  EXPECT_THAT(find_conflict(0), testing::Pair(0, 100));
+  EXPECT_OUTCOME(success, set_lock(client, LockType::shared, 20, 30));
+  EXPECT_OUTCOME(success, set_lock(client, LockType::unlocked, 30, 40));
+  EXPECT_THAT(find_conflict(20), testing::Pair(40, 100));
+  EXPECT_OUTCOME(success, set_lock(root, LockType::shared, 20, 40));
+  EXPECT_OUTCOME(would_block, set_lock(root, LockType::exclusive, 29, 40));
+  EXPECT_OUTCOME(success, set_lock(root, LockType::exclusive, 0, 1, LockFamily::flock));
+}
+
+TEST_F(SessionTest, TwoFlockUpgradesDoNotDeadlock) {
+  EXPECT_OUTCOME(success, set_lock(client, LockType::shared, 0, 1, LockFamily::flock));
+  EXPECT_OUTCOME(success, set_lock(root, LockType::shared, 0, 1, LockFamily::flock));
+  EXPECT_OUTCOME(would_block, set_lock(client, LockType::exclusive, 0, 1, LockFamily::flock));
+  EXPECT_OUTCOME(success, set_lock(root, LockType::exclusive, 0, 1, LockFamily::flock));
+}
+
+TEST_F(SessionTest, BindingLeaseIsRecalledOnlyByAChangeOfTheBinding) {
+  EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::binding);
+  create_file("directory/file");
+  EXPECT_THAT(get_recalls(), IsEmpty());
+
+  const ClientMutation mutation = root.make_mutation(rename);
+  EXPECT_THAT(apply_commands({mutation}).recalled_sessions, ElementsAre(client.session));
+  EXPECT_THAT(get_recalls(), ElementsAre(directory));
+  EXPECT_OUTCOME(retry, apply_command(mutation));
+  EXPECT_OUTCOME(retry, run_mutation(operation::SetAttributes{{directory}, 0700}));
+  EXPECT_OUTCOME(success, run_mutation(client, operation::ReleaseLeases{{directory, file}}));
+  EXPECT_THAT(get_recalls(), IsEmpty());
+  EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::none);
+  EXPECT_OUTCOME(success, apply_command(mutation));
+  timestamp += 5s;
+  EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::binding);
+}
+
+TEST_F(SessionTest, EntriesLeaseBlocksOnlyOtherSessions) {
+  EXPECT_EQ(acquire_lease(client, LeaseScope::entries), LeaseScope::entries);
+  EXPECT_OUTCOME(success, run_mutation(client, Create{{directory, "own"}, S_IFREG}));
+  EXPECT_OUTCOME(retry, run_mutation(Create{{directory, "other"}, S_IFREG}));
+  EXPECT_OUTCOME(retry, run_mutation(operation::Link{{file}, {directory, "other"}}));
+  EXPECT_OUTCOME(retry, run_mutation(operation::Rename{locate_path("file"), {directory, "other"}}));
+  EXPECT_OUTCOME(retry, run_mutation(operation::Unlink{{directory, "own"}}));
+  apply_commands({ExpireLeases{client.session, 0}});
+  EXPECT_EQ(run_mutation(client, RenewSession())->lease_epoch, 2U);
+  EXPECT_EQ(acquire_lease(client, LeaseScope::entries), LeaseScope::binding);
+  EXPECT_OUTCOME(success, run_mutation(operation::Unlink{{directory, "own"}}));
+  EXPECT_OUTCOME(success,
+                 run_mutation(client, operation::RemoveDirectory{locate_path("directory")}));
+  EXPECT_EQ(count_records(KeySpace::lease), 0U);
+}
+
+}  // namespace
+}  // namespace quorumfs::fs
