@@ -4,6 +4,7 @@
 #include "node/cache_query_executor.h"
 #include "node/query_service.h"
 #include "node/read_node.h"
+#include "node/scrub_service.h"
 #include "replication/range_file.h"
 
 namespace quorumfs::node {
@@ -23,7 +24,9 @@ class Cache final : public ReadNode {
       : ReadNode(environment, std::move(options)),
         ranges_(get_record_capacity(get_options())),
         filler_(environment.runtime, get_server(), ranges_, get_feed(), get_upstream()),
-        executor_(ranges_, filler_, get_upstream()) {}
+        executor_(ranges_, filler_, get_upstream()),
+        scrubs_(environment.runtime, get_server(),
+                [this](ScrubProgress& progress) { return filler_.scrub_ranges(progress); }) {}
   ~Cache() override { stop_serving(); }
 
   Task<Status> open_and_serve();
@@ -37,6 +40,7 @@ class Cache final : public ReadNode {
   replication::RangeCache ranges_;
   replication::RangeFiller filler_;
   CacheQueryExecutor executor_;
+  ScrubService scrubs_;
   std::unique_ptr<replication::ChunkService> chunks_;
   std::optional<QueryService> queries_;
   TaskScope tasks_;

@@ -39,6 +39,7 @@ RecordRange RangeCache::take_range(std::string_view key) {
   RecordRange range = std::move(entry.range);
   size_ -= entry.size;
   entries_.erase(range.keys.begin);
+  ++version_;
   return range;
 }
 

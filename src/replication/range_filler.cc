@@ -80,6 +80,17 @@ void RangeFiller::start_revalidation() {
   }
 }
 
+Task<Status> RangeFiller::scrub_ranges(ScrubProgress& progress) {
+  std::string cursor;
+  while (const auto key = cache_.find_next_range(cursor)) {
+    const RecordRange& range = *cache_.find_range(*key).range;
+    cursor = range.keys.begin + '\0';
+    progress.record_count += range.records.size();
+    QFS_CO_TRY(co_await scrub_range(range.keys, progress));
+  }
+  co_return {};
+}
+
 void RangeFiller::append_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back({"cache_ranges", static_cast<double>(cache_.get_range_count())});
   metrics.push_back({"cache_record_bytes", static_cast<double>(cache_.get_size())});
@@ -103,37 +114,67 @@ Task<Status> RangeFiller::fetch_range(std::string key) {
   const Semaphore::Permit permit = co_await fill_slots_.acquire();
   if (cache_.find_range(key).state == State::readable) co_return {};
   const FillRequest request{key, cache_.get_txid(), find_stale_range(key)};
-  FillResponse response = QFS_CO_TRY(co_await upstream_.call(request));
-  co_return install_range(request, std::move(response));
+  FillResponse response = QFS_CO_TRY(co_await request_fill(request));
+  install_range(request, std::move(response));
+  co_return {};
 }
 
-Status RangeFiller::install_range(const FillRequest& request, FillResponse response) {
+Task<Result<FillResponse>> RangeFiller::request_fill(const FillRequest& request) {
+  FillResponse response = QFS_CO_TRY(co_await upstream_.call(request));
+  const std::optional<RecordRange>& range = response.range;
+  if (range.has_value() ? !range->keys.contains(request.key) : !request.stale_range.has_value()) {
+    co_return make_error(ErrorCode::corruption, "fill lacks the requested key: txid={}",
+                         response.txid);
+  }
+  if (range.has_value()) QFS_CO_TRY(validate_range(*range));
+  co_return response;
+}
+
+void RangeFiller::install_range(const FillRequest& request, FillResponse response) {
   const State state = cache_.find_range(request.key).state;
-  if (state == State::readable || state == State::pending) return {};
+  if (state == State::readable || state == State::pending) return;
 
   RecordRange range;
   if (response.range.has_value()) {
     range = std::move(*response.range);
-    QFS_TRY(validate_range(range));
-    if (!range.keys.contains(request.key)) {
-      return make_error(ErrorCode::corruption, "fill lacks the requested key: txid={}", range.txid);
-    }
     if (state == State::stale) cache_.take_range(request.key);
     ++fetched_count_;
   } else {
-    if (state != State::stale || find_stale_range(request.key) != request.stale_range) return {};
+    if (find_stale_range(request.key) != request.stale_range) return;
     range = cache_.take_range(request.key);
     range.txid = std::max(range.txid, response.txid);
     ++revalidated_count_;
   }
+  if (advance_to_cache_txid(range)) cache_.insert_range(std::move(range), request.key);
+}
 
+// Returns false if the feed has a gap after the txid of `range`.
+bool RangeFiller::advance_to_cache_txid(RecordRange& range) const {
   while (range.txid < cache_.get_txid()) {
     const btree::ChangeSet* changes = feed_.find_changes(range.txid + 1);
-    if (changes == nullptr) return {};
+    if (changes == nullptr) return false;
     advance_range(range, *changes);
   }
-  cache_.insert_range(std::move(range), request.key);
-  return {};
+  return true;
+}
+
+Task<Status> RangeFiller::scrub_range(btree::KeyRange keys, ScrubProgress& progress) {
+  std::string key = keys.begin;
+  do {
+    FillResponse response = QFS_CO_TRY(co_await request_fill({key, cache_.get_txid()}));
+    RecordRange& expected = *response.range;
+    QFS_CO_TRY(co_await feed_.wait_for_txid(expected.change_txid));
+    const auto [state, range] = cache_.find_range(key);
+    if (state != State::readable || !advance_to_cache_txid(expected)) break;
+    if (!std::ranges::equal(select_records(*range, expected.keys),
+                            select_records(expected, range->keys))) {
+      cache_.take_range(key);
+      ++progress.repaired_count;
+      break;
+    }
+    key = expected.keys.end;
+  } while (!key.empty() && keys.contains(key));
+  co_return {};
 }
 
 Task<> RangeFiller::revalidate_ranges() {

@@ -29,6 +29,9 @@ class RangeFiller {
   // Revalidates all stale ranges in the background.
   void start_revalidation();
 
+  // Compares every readable range with upstream's records, and drops those that differ.
+  Task<Status> scrub_ranges(ScrubProgress& progress);
+
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
@@ -40,7 +43,10 @@ class RangeFiller {
   std::optional<StaleRange> find_stale_range(std::string_view key);
   Task<> run_fill(std::string key, std::shared_ptr<Fill> fill);
   Task<Status> fetch_range(std::string key);
-  Status install_range(const FillRequest& request, FillResponse response);
+  Task<Result<FillResponse>> request_fill(const FillRequest& request);
+  void install_range(const FillRequest& request, FillResponse response);
+  bool advance_to_cache_txid(RecordRange& range) const;
+  Task<Status> scrub_range(btree::KeyRange keys, ScrubProgress& progress);
   Task<> revalidate_ranges();
   Task<Result<FillResponse>> handle_fill(FillRequest request);
 

@@ -34,6 +34,11 @@ size_t find_lower_bound(const RecordRange& range, std::string_view key) {
          range.records.begin();
 }
 
+std::span<const OwnedRecord> select_records(const RecordRange& range, const btree::KeyRange& keys) {
+  const size_t end = keys.end.empty() ? range.records.size() : find_lower_bound(range, keys.end);
+  return std::span(range.records).first(end).subspan(find_lower_bound(range, keys.begin));
+}
+
 uint64_t estimate_memory_size(const RecordRange& range) {
   uint64_t size = sizeof range + range.keys.begin.size() + range.keys.end.size();
   for (const OwnedRecord& record : range.records) size += get_record_size(record);

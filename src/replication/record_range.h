@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/result.h"
 #include "btree/record.h"
 
@@ -9,6 +11,8 @@ struct OwnedRecord {
   std::string key;
   std::string value;
   Txid txid = 0;
+
+  bool operator==(const OwnedRecord&) const = default;
 };
 
 // All records in `keys`, as they are at every txid in [change_txid, txid].
@@ -26,6 +30,8 @@ Status validate_range(const RecordRange& range);
 
 // Returns the index of the first record whose key is not below `key`.
 size_t find_lower_bound(const RecordRange& range, std::string_view key);
+
+std::span<const OwnedRecord> select_records(const RecordRange& range, const btree::KeyRange& keys);
 
 uint64_t estimate_memory_size(const RecordRange& range);
 

@@ -1,0 +1,68 @@
+#include "node/query_service.h"
+
+#include "node/root_squash.h"
+
+namespace quorumfs::node {
+namespace {
+
+constexpr uint64_t kMaxAttachedSize = 256 * kKiB;
+// A slice holds whole blocks, so many tiny extents would make a response far larger than the read.
+constexpr size_t kMaxAttachedSliceCount = 16;
+
+}  // namespace
+
+QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
+                           replication::ChunkService& chunks, WaitUntilReadable wait_until_readable)
+    : runtime_(runtime),
+      executor_(executor),
+      chunks_(chunks),
+      wait_until_readable_(std::move(wait_until_readable)) {
+  server.add_request_handler<QueryRequest>(kAllRoles,
+                                           [this](const PeerIdentity& peer, QueryRequest request) {
+                                             return handle_request(peer, std::move(request));
+                                           });
+}
+
+void QueryService::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.push_back({"queries_total", static_cast<double>(query_count_)});
+  metrics.push_back({"query_seconds_total", to_seconds(total_latency_)});
+}
+
+Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
+                                                         QueryRequest request) {
+  const MonotonicTime start_time = runtime_.get_time();
+  // A node forwards a caller that it has already squashed.
+  if (!kNodeRoles.contains(peer.role)) squash_root(peer, request.caller);
+  QFS_CO_TRY(co_await wait_until_readable_(request));
+  Result<QueryResponse> response = co_await executor_.run_query(request);
+
+  const auto* read = std::get_if<query::ReadFile>(&request.query);
+  if (read != nullptr && read->max_attached_size > 0 && response && response->answer) {
+    auto* contents = std::get_if<FileContents>(&*response->answer);
+    if (contents != nullptr) co_await attach_slices(*read, *contents);
+  }
+  ++query_count_;
+  total_latency_ += runtime_.get_time() - start_time;
+  co_return response;
+}
+
+Task<> QueryService::attach_slices(const query::ReadFile& read, FileContents& contents) {
+  const uint64_t max_size = std::min<uint64_t>(read.max_attached_size, kMaxAttachedSize);
+  std::vector<Task<Status>> reads;
+  for (FileExtent& extent : contents.extents) {
+    if (!extent.inline_data.empty()) continue;
+    const uint64_t size = extent.file_offset + extent.range.size - read.offset;
+    if (size > max_size || reads.size() == kMaxAttachedSliceCount) break;
+    reads.push_back(attach_slice(extent));
+  }
+  // The client fetches a slice that is not attached, and sees any error then.
+  if (reads.size() == 1) std::ignore = co_await reads.front();
+  if (reads.size() > 1) std::ignore = co_await run_concurrently(std::move(reads));
+}
+
+Task<Status> QueryService::attach_slice(FileExtent& extent) {
+  extent.slice = QFS_CO_TRY(co_await chunks_.read_slice(extent.range));
+  co_return {};
+}
+
+}  // namespace quorumfs::node
