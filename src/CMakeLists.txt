@@ -24,8 +24,16 @@ add_layer(replication quorumfs_fs)
 add_layer(node quorumfs_replication)
 add_layer(client quorumfs_chunk tomlplusplus::tomlplusplus)
 add_layer(mount quorumfs_client PkgConfig::fuse3)
-add_layer(cli quorumfs_node quorumfs_mount CLI11::CLI11 nlohmann_json::nlohmann_json)
+add_layer(cli quorumfs_node quorumfs_mount CLI11::CLI11 nlohmann_json::nlohmann_json
+          PkgConfig::httplib)
 target_compile_definitions(quorumfs_base PUBLIC QUORUMFS_VERSION="${PROJECT_VERSION}")
+
+foreach(extension html js)
+  file(READ cli/http/status_page.${extension} status_page_${extension})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS cli/http/status_page.${extension})
+endforeach()
+configure_file(cli/http/status_page_assets.h.in cli/http/status_page_assets.h @ONLY)
+target_include_directories(quorumfs_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(quorumfs main.cc)
 target_link_libraries(quorumfs quorumfs_cli)

@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
 #include <cmath>
 #include <optional>
@@ -86,6 +87,21 @@ Result<Duration> parse_duration(std::string_view text) {
   return make_error(ErrorCode::invalid_argument,
                     R"(invalid duration "{}": expected a number and ms, s, min, h or d)",
                     escape_bytes(text));
+}
+
+Result<HostAndPort> parse_address(std::string_view text) {
+  const size_t colon_index = text.rfind(':');
+  std::string host(text.substr(0, colon_index));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  uint32_t port = 0;
+  if (colon_index == std::string::npos || host.empty() ||
+      std::ranges::any_of(text, absl::ascii_isspace) ||
+      !absl::SimpleAtoi(std::string(text.substr(colon_index + 1)), &port) || port == 0 ||
+      port > UINT16_MAX) {
+    return make_error(ErrorCode::invalid_argument, R"(invalid address "{}": expected "host:port")",
+                      escape_bytes(text));
+  }
+  return HostAndPort{host, static_cast<uint16_t>(port)};
 }
 
 std::string format_size(uint64_t size) { return format_quantity(size, kBinarySizeUnits); }

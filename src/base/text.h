@@ -20,6 +20,14 @@ Result<uint64_t> parse_size(std::string_view text);
 // Accepts a number and one of the units ms, s, min, h and d, as in "500ms" or "1.5 H".
 Result<Duration> parse_duration(std::string_view text);
 
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Accepts "host:port" and "[IPv6 address]:port".
+Result<HostAndPort> parse_address(std::string_view text);
+
 // Both round for display, as in "1.5 GiB" and "2.5 min".
 std::string format_size(uint64_t size);
 std::string format_duration(Duration duration);

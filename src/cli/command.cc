@@ -5,16 +5,19 @@
 namespace quorumfs::cli {
 namespace {
 
-template <typename T>
-CLI::Option* add_parsed_option(CLI::App& parser, const std::string& name, T& value,
-                               const std::string& description,
-                               Result<T> (*parse_value)(std::string_view)) {
-  const auto store_value = [name, &value, parse_value](const std::string& text) {
-    const Result<T> parsed = parse_value(text);
+template <typename T, Result<T> (*ParseValue)(std::string_view), std::string (*FormatValue)(T)>
+CLI::Option* add_quantity_option(CLI::App& parser, const std::string& name, T& value,
+                                 const std::string& description, T minimum) {
+  const auto store_value = [name, &value, minimum](const std::string& text) {
+    const Result<T> parsed = ParseValue(text);
     if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    if (*parsed < minimum) {
+      throw CLI::ValidationError(name, text + " is below the minimum of " + FormatValue(minimum));
+    }
     value = *parsed;
   };
-  return parser.add_option_function<std::string>(name, store_value, description);
+  return parser.add_option_function<std::string>(name, store_value, description)
+      ->default_str(value == T{} ? "" : FormatValue(value));
 }
 
 }  // namespace
@@ -22,7 +25,7 @@ CLI::Option* add_parsed_option(CLI::App& parser, const std::string& name, T& val
 void set_command_function(CLI::App& parser, std::function<Status()> run) {
   parser.callback([run = std::move(run)] {
     Status status = run();
-    if (status && std::fflush(stdout) != 0) status = make_system_error(errno, "write to stdout");
+    if (std::fflush(stdout) != 0 && status) status = make_system_error(errno, "write to stdout");
     if (status) return;
     fmt::print(stderr, "quorumfs: {}\n", status.error());
     throw CLI::RuntimeError(1);
@@ -42,17 +45,17 @@ void add_config_option(CLI::App& parser, std::string& config_path) {
 }
 
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& size,
-                             const std::string& description) {
-  return add_parsed_option(parser, name, size, description, parse_size)
-      ->type_name("SIZE")
-      ->default_str(size == 0 ? "" : format_size(size));
+                             const std::string& description, uint64_t minimum) {
+  return add_quantity_option<uint64_t, parse_size, format_size>(parser, name, size, description,
+                                                                minimum)
+      ->type_name("SIZE");
 }
 
 CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
-                                 const std::string& description) {
-  return add_parsed_option(parser, name, duration, description, parse_duration)
-      ->type_name("DURATION")
-      ->default_str(duration == 0s ? "" : format_duration(duration));
+                                 const std::string& description, Duration minimum) {
+  return add_quantity_option<Duration, parse_duration, format_duration>(parser, name, duration,
+                                                                        description, minimum)
+      ->type_name("DURATION");
 }
 
 }  // namespace quorumfs::cli

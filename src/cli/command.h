@@ -13,6 +13,9 @@
 
 namespace quorumfs::cli {
 
+// Marks a path on the command line as one in the cluster.
+constexpr std::string_view kClusterPrefix = "quorumfs:";
+
 template <typename Options>
 struct Command {
   CLI::App& parser;
@@ -28,11 +31,18 @@ void set_command_function(CLI::App& parser, std::function<Status()> run);
 //   parser.add_option("NODE", options.node_name, "The node to stop")->required();
 template <typename Options>
 Command<Options> add_command(CLI::App& parent, const std::string& name,
-                             const std::string& description, Status (*run)(const Options&)) {
+                             const std::string& description,
+                             std::function<Status(const Options&)> run) {
   auto options = std::make_shared<Options>();
   CLI::App& parser = *parent.add_subcommand(name, description);
-  set_command_function(parser, [options, run] { return run(*options); });
+  set_command_function(parser, [options, run = std::move(run)] { return run(*options); });
   return {parser, *options};
+}
+
+template <typename Options>
+Command<Options> add_command(CLI::App& parent, const std::string& name,
+                             const std::string& description, Status (*run)(const Options&)) {
+  return add_command(parent, name, description, std::function(run));
 }
 
 // Adds a command that only selects one of its subcommands.
@@ -44,8 +54,8 @@ void add_config_option(CLI::App& parser, std::string& config_path);
 
 // Both accept units, and show a non-zero initial value as the default.
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& size,
-                             const std::string& description);
+                             const std::string& description, uint64_t minimum = 0);
 CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
-                                 const std::string& description);
+                                 const std::string& description, Duration minimum = 0s);
 
 }  // namespace quorumfs::cli

@@ -1,18 +1,47 @@
 #include "cli/command_table.h"
 
+#include <filesystem>
+
 #include "cli/command.h"
 
 namespace quorumfs::cli {
+namespace {
+
+constexpr int kUsageErrorStatus = 2;
+
+void add_all_commands(CLI::App& program) {
+  add_cluster_commands(program);
+  add_init_command(program);
+  add_serve_command(program);
+  add_mount_command(program);
+  add_status_command(program);
+  add_top_command(program);
+  add_snapshot_commands(program);
+  add_usage_commands(program);
+  add_scrub_command(program);
+  add_node_commands(program);
+  add_credential_commands(program);
+
+  // CLI11's own check for a missing command would hide the name of a misspelled one.
+  program.require_subcommand(0, 1)->callback([&program] {
+    if (program.get_subcommands().empty()) throw CLI::RequiredError("A command");
+  });
+}
+
+}  // namespace
 
 int run_command_line(std::vector<std::string> arguments) {
-  CLI::App program("QuorumFS, a clustered filesystem", "quorumfs");
+  const std::string program_name = std::filesystem::path(arguments.front()).filename();
+  CLI::App program("QuorumFS, a clustered filesystem", program_name);
   program.set_version_flag("--version", "quorumfs " QUORUMFS_VERSION);
-  program.require_subcommand(0, 1);
-
+  if (program_name == "mount.quorumfs") {
+    configure_mount_helper(program);
+  } else {
+    add_all_commands(program);
+  }
   try {
     program.parse(std::vector<std::string>(arguments.rbegin(), arguments.rend() - 1));
   } catch (const CLI::ParseError& error) {
-    constexpr int kUsageErrorStatus = 2;
     return std::min(program.exit(error), kUsageErrorStatus);
   }
   return 0;

@@ -7,7 +7,6 @@
 namespace quorumfs::client {
 namespace {
 
-constexpr Duration kMinTimeout = 100ms;
 constexpr uint64_t kMinMemoryLimit = 16 * kMiB;
 
 std::string get_host_name() {

@@ -7,6 +7,8 @@
 
 namespace quorumfs::client {
 
+constexpr Duration kMinTimeout = 100ms;
+
 struct ClientConfig {
   ClientOptions options;
   std::string credential_directory;  // Absolute.

@@ -1,7 +1,6 @@
 #include "client/config_file.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <fmt/ostream.h>
 
 #include <algorithm>
@@ -129,14 +128,7 @@ std::optional<Duration> ConfigTable::find_duration(std::string_view key, Duratio
 std::optional<std::string> ConfigTable::find_address(std::string_view key) const {
   std::optional<std::string> address = find_string(key);
   if (!address) return std::nullopt;
-  const size_t colon_index = address->rfind(':');
-  uint32_t port = 0;
-  if (colon_index == 0 || colon_index == std::string::npos ||
-      std::ranges::any_of(*address, absl::ascii_isspace) ||
-      !absl::SimpleAtoi(address->substr(colon_index + 1), &port) || port == 0 ||
-      port > UINT16_MAX) {
-    add_error(key, fmt::format(R"(expected "host:port", found "{}")", escape_bytes(*address)));
-  }
+  if (const auto parsed = parse_address(*address); !parsed) add_error(key, parsed.error().message);
   return address;
 }
 

@@ -94,7 +94,7 @@ class Cluster:
         return [node.name for node in self.get_statuses().values() if role in (None, node.role)]
 
     def get_log_path(self, name: str) -> Path:
-        return self.directory / name / "node.log"
+        return self.directory / "nodes" / name / "node.log"
 
     def wait_for_sequencer(self) -> str:
         """Returns the name of the sequencer, once exactly one master claims that role."""
@@ -148,7 +148,7 @@ class Cluster:
             if self.config_path.exists():
                 print(self.run_cluster_command("status", check=False).stdout)
                 self.stop_all_nodes()
-        paths = [*sorted(self.directory.glob("*/node.log")), *(m.log_path for m in self.mounts)]
+        paths = [*sorted(self.directory.glob("nodes/*/node.log")), *(m.log_path for m in self.mounts)]
         logs = {path: path.read_text(errors="backslashreplace") for path in paths}
         for path, log in logs.items():
             print(f"--- {path}", *log.splitlines()[-30:], sep="\n")

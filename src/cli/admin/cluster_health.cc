@@ -1,0 +1,128 @@
+#include "cli/admin/cluster_health.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/text.h"
+
+namespace quorumfs::cli {
+namespace {
+
+// The statuses are sampled at slightly different times, so a small lag means nothing.
+constexpr Txid kMaxNormalLag = 10'000;
+constexpr double kMaxNormalLogWriteSeconds = 0.1;
+constexpr double kMaxNormalFillRatio = 0.9;
+
+bool is_serving_master(const NodeStatus& status) {
+  return status.node.role == NodeRole::master && status.state == NodeState::serving;
+}
+
+std::string format_seconds(double seconds) {
+  return format_duration(std::chrono::duration_cast<Duration>(seconds * 1s));
+}
+
+std::string describe_outage(const NodeStatus& status) {
+  std::string text = status.state == NodeState::catching_up ? "is catching up"
+                     : status.state == NodeState::no_quorum ? "cannot reach a quorum"
+                                                            : "is unreachable";
+  if (!status.state_reason.empty()) text += ": " + status.state_reason;
+  return text;
+}
+
+// Each result continues a sentence that starts with the node's name.
+std::vector<std::string> find_node_problems(const NodeStatus& status, Txid lag) {
+  if (status.state != NodeState::serving) return {describe_outage(status)};
+  const auto get_metric = [&](std::string_view name) {
+    return find_metric(status, name).value_or(0);
+  };
+  std::vector<std::string> problems;
+  if (lag > kMaxNormalLag) problems.push_back(fmt::format("is {} transactions behind", lag));
+  if (status.node.role != NodeRole::cache && !status.data_complete) {
+    problems.emplace_back("is still fetching file data that it missed");
+  }
+  if (const double seconds = get_metric("log_write_seconds"); seconds > kMaxNormalLogWriteSeconds) {
+    problems.push_back("has a slow disk: a log write takes " + format_seconds(seconds));
+  }
+  if (const double available_bytes = get_metric("disk_available_bytes");
+      available_bytes < get_metric("disk_total_bytes") * (1 - kMaxNormalFillRatio)) {
+    problems.push_back(
+        fmt::format("has a nearly full disk: {} free", format_size(available_bytes)));
+  }
+  return problems;
+}
+
+std::vector<std::string> find_problems(const ClusterStatus& cluster) {
+  std::vector<std::string> problems;
+  for (const NodeStatus& status : cluster.nodes) {
+    for (const std::string& text : find_node_problems(status, compute_lag(status, cluster.nodes))) {
+      problems.push_back(fmt::format("{} {}", status.node.name, text));
+    }
+  }
+  if (const auto& usage = cluster.usage; usage && usage->capacity_bytes > 0) {
+    const double fill_ratio =
+        static_cast<double>(usage->live_bytes + usage->snapshot_bytes) / usage->capacity_bytes;
+    if (fill_ratio > kMaxNormalFillRatio) {
+      problems.push_back(fmt::format("the volume is {:.0f}% full", fill_ratio * 100));
+    }
+  }
+  return problems;
+}
+
+int count_masters_in_largest_rack(const std::vector<NodeStatus>& statuses) {
+  std::map<std::string, int> master_counts;
+  int max_count = 0;
+  for (const NodeStatus& status : statuses) {
+    if (is_serving_master(status)) {
+      max_count = std::max(max_count, ++master_counts[status.node.rack]);
+    }
+  }
+  return max_count;
+}
+
+std::string describe_tolerance(int failure_count, const std::vector<NodeStatus>& statuses) {
+  if (failure_count == 0) return "One more master failure stops the cluster.";
+  return fmt::format(
+      "The cluster can lose {} more master{}{}.", failure_count, failure_count == 1 ? "" : "s",
+      count_masters_in_largest_rack(statuses) <= failure_count ? ", or any one rack" : "");
+}
+
+}  // namespace
+
+ClusterHealth assess_health(const ClusterStatus& cluster) {
+  const int master_count = std::ranges::count_if(
+      cluster.nodes, [](const NodeStatus& status) { return status.node.role == NodeRole::master; });
+  const int serving_count = std::ranges::count_if(cluster.nodes, is_serving_master);
+  const int majority = master_count / 2 + 1;
+  ClusterHealth health{.problems = find_problems(cluster)};
+  if (serving_count < majority) {
+    health.summary =
+        fmt::format("Unavailable: {} of {} masters are serving. Writes and strict reads need {}.",
+                    serving_count, master_count, majority);
+    return health;
+  }
+  health.level = health.problems.empty() ? HealthLevel::healthy : HealthLevel::degraded;
+  health.tolerated_failure_count = serving_count - majority;
+  health.summary =
+      fmt::format("{}: {} of {} masters are serving. {}",
+                  health.problems.empty() ? "Healthy" : "Degraded", serving_count, master_count,
+                  describe_tolerance(health.tolerated_failure_count, cluster.nodes));
+  return health;
+}
+
+std::string_view get_level_name(HealthLevel level) {
+  static constexpr std::string_view kNames[] = {"healthy", "degraded", "unavailable"};
+  return kNames[to_underlying(level)];
+}
+
+std::optional<double> find_metric(const NodeStatus& status, std::string_view name) {
+  const auto metric = std::ranges::find(status.metrics, name, &Metric::name);
+  return metric == status.metrics.end() ? std::nullopt : std::optional(metric->value);
+}
+
+Txid compute_lag(const NodeStatus& status, const std::vector<NodeStatus>& all_statuses) {
+  if (status.state == NodeState::unreachable) return 0;
+  return std::ranges::max_element(all_statuses, {}, &NodeStatus::applied_txid)->applied_txid -
+         status.applied_txid;
+}
+
+}  // namespace quorumfs::cli

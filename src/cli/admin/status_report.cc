@@ -1,0 +1,77 @@
+#include "cli/admin/status_report.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "protocol/enum_names.h"
+
+namespace quorumfs::cli {
+
+Json convert_statuses_to_json(const std::vector<NodeStatus>& statuses) {
+  Json nodes = Json::array();
+  for (const NodeStatus& status : statuses) {
+    Json metrics = Json::object();
+    for (const Metric& metric : status.metrics) metrics[metric.name] = metric.value;
+    nodes.push_back({{"name", status.node.name},
+                     {"role", to_string(status.node.role)},
+                     {"address", status.node.address},
+                     {"rack", status.node.rack},
+                     {"state", to_string(status.state)},
+                     {"state_reason", status.state_reason},
+                     {"is_sequencer", status.is_sequencer},
+                     {"applied_txid", status.applied_txid},
+                     {"lag", compute_lag(status, statuses)},
+                     {"root_digest", to_string(status.root_digest)},
+                     {"data_complete", status.data_complete},
+                     {"metrics", std::move(metrics)}});
+  }
+  return nodes;
+}
+
+Json convert_cluster_to_json(const ClusterStatus& cluster) {
+  const ClusterHealth health = assess_health(cluster);
+  Json usage;
+  if (cluster.usage) {
+    usage = {{"capacity_bytes", cluster.usage->capacity_bytes},
+             {"live_bytes", cluster.usage->live_bytes},
+             {"snapshot_bytes", cluster.usage->snapshot_bytes},
+             {"reclaimable_bytes", cluster.usage->reclaimable_bytes},
+             {"inode_count", cluster.usage->inode_count}};
+  }
+  return {{"health", get_level_name(health.level)},
+          {"summary", health.summary},
+          {"tolerated_failure_count", health.tolerated_failure_count},
+          {"problems", health.problems},
+          {"usage", std::move(usage)},
+          {"nodes", convert_statuses_to_json(cluster.nodes)}};
+}
+
+std::vector<TableRow> build_status_table(const std::vector<NodeStatus>& statuses) {
+  std::vector<TableRow> rows = {{"NODE", "ROLE", "RACK", "STATE", "TXID", "LAG"}};
+  for (const NodeStatus& status : statuses) {
+    const bool is_reachable = status.state != NodeState::unreachable;
+    rows.push_back({status.node.name,
+                    fmt::format("{}{}", to_string(status.node.role),
+                                status.is_sequencer ? " (sequencer)" : ""),
+                    escape_bytes(status.node.rack), std::string(to_string(status.state)),
+                    is_reachable ? std::to_string(status.applied_txid) : "-",
+                    is_reachable ? std::to_string(compute_lag(status, statuses)) : "-"});
+  }
+  return rows;
+}
+
+void print_cluster_status(const ClusterStatus& cluster) {
+  const ClusterHealth health = assess_health(cluster);
+  fmt::print("{}\n", health.summary);
+  for (const std::string& problem : health.problems) fmt::print("  - {}\n", problem);
+  if (const auto& usage = cluster.usage) {
+    fmt::print(
+        "Space: {} live in {} inodes, {} only in snapshots, {} waiting to be freed, of {}.\n",
+        format_size(usage->live_bytes), usage->inode_count, format_size(usage->snapshot_bytes),
+        format_size(usage->reclaimable_bytes), format_size(usage->capacity_bytes));
+  }
+  fmt::print("\n");
+  print_table(build_status_table(cluster.nodes));
+}
+
+}  // namespace quorumfs::cli

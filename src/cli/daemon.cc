@@ -1,0 +1,51 @@
+#include "cli/daemon.h"
+
+#include <fcntl.h>
+#include <limits.h>
+#include <unistd.h>
+
+namespace quorumfs::cli {
+namespace {
+
+// The child writes either this byte or an error message to the pipe.
+constexpr char kReadyByte = '\0';
+
+// Releases the caller's terminal, pipes and working directory.
+void detach_from_caller() {
+  const int null_device = open("/dev/null", O_RDWR | O_CLOEXEC);
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    dup2(null_device, descriptor);
+  }
+  close(null_device);
+  std::ignore = chdir("/");
+}
+
+}  // namespace
+
+Status run_as_daemon(
+    const std::function<Status(const std::function<void()>& report_ready)>& serve) {
+  int status_pipe[2];
+  if (pipe2(status_pipe, O_CLOEXEC) != 0) return make_system_error(errno, "pipe2");
+  const pid_t pid = fork();
+  if (pid < 0) return make_system_error(errno, "fork");
+  if (pid == 0) {
+    setsid();
+    const Status status = serve([&] {
+      detach_from_caller();
+      std::ignore = write(status_pipe[1], &kReadyByte, 1);
+    });
+    if (status) _exit(0);
+    const std::string message = to_string(status.error());
+    std::ignore = write(status_pipe[1], message.data(), message.size());
+    _exit(1);
+  }
+  close(status_pipe[1]);
+  char report[PIPE_BUF];
+  const ssize_t size = read(status_pipe[0], report, sizeof report);
+  close(status_pipe[0]);
+  if (size <= 0) return make_error(ErrorCode::io_error, "the daemon exited before it was ready");
+  if (report[0] != kReadyByte) return Error{.message = std::string(report, size)};
+  return {};
+}
+
+}  // namespace quorumfs::cli

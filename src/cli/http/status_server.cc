@@ -1,0 +1,136 @@
+#include "cli/http/status_server.h"
+
+#include <httplib.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/admin/status_report.h"
+#include "cli/http/metrics_format.h"
+#include "cli/http/status_page_assets.h"
+#include "protocol/enum_names.h"
+
+namespace quorumfs::cli {
+namespace {
+
+// A connection occupies a thread, so each serves one request and must send it promptly.
+constexpr size_t kThreadCount = 8;
+constexpr time_t kSocketTimeoutSeconds = 1;
+constexpr Duration kLoopTimeout = 10s;
+constexpr Duration kStopPollInterval = 50ms;
+
+constexpr int kMethodNotAllowed = 405;
+constexpr int kServiceUnavailable = 503;
+
+template <typename T>
+Task<> fulfill_promise(std::shared_ptr<std::promise<T>> promise, Task<T> task) {
+  promise->set_value(co_await task);
+}
+
+// Runs before any request body is read.
+httplib::Server::HandlerResponse refuse_other_methods(const httplib::Request& request,
+                                                      httplib::Response& response) {
+  if (request.method == "GET" || request.method == "HEAD") {
+    return httplib::Server::HandlerResponse::Unhandled;
+  }
+  response.status = kMethodNotAllowed;
+  return httplib::Server::HandlerResponse::Handled;
+}
+
+// The library's default, SO_REUSEPORT, would let two nodes share one port without an error.
+void set_socket_options(int descriptor) {
+  const int is_enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+}
+
+}  // namespace
+
+StatusServer::StatusServer(EventLoop& loop, Network& network, std::vector<NodeDescriptor> nodes,
+                           std::function<NodeStatus()> get_local_status)
+    : loop_(loop),
+      admin_(loop, network, std::move(nodes)),
+      get_local_status_(std::move(get_local_status)),
+      server_(std::make_unique<httplib::Server>()) {
+  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  server_->set_keep_alive_max_count(1)
+      .set_keep_alive_timeout(kSocketTimeoutSeconds)
+      .set_read_timeout(kSocketTimeoutSeconds)
+      .set_socket_options(set_socket_options)
+      .set_pre_routing_handler(refuse_other_methods);
+  add_routes();
+}
+
+StatusServer::~StatusServer() {
+  is_stopping_ = true;
+  server_->stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+Status StatusServer::listen(const std::string& address) {
+  const auto [host, port] = QFS_TRY(parse_address(address));
+  errno = EADDRNOTAVAIL;  // A failed name lookup sets no errno.
+  if (!server_->bind_to_port(host, port)) {
+    return make_system_error(errno, "listen on http_address " + address);
+  }
+  thread_ = std::thread([this] {
+    server_->listen_after_bind();
+    is_stopping_ = true;
+  });
+  // Server::stop has no effect until the server runs.
+  while (!server_->is_running() && !is_stopping_) std::this_thread::yield();
+  return {};
+}
+
+void StatusServer::add_routes() {
+  using httplib::Request, httplib::Response;
+  server_->Get("/", [](const Request&, Response& response) {
+    response.set_content(kStatusPageHtml, "text/html; charset=utf-8");
+  });
+  server_->Get("/status_page.js", [](const Request&, Response& response) {
+    response.set_content(kStatusPageScript, "text/javascript; charset=utf-8");
+  });
+  server_->Get("/health", [this](const Request&, Response& response) {
+    const NodeStatus status = run_on_loop(&StatusServer::fetch_local_status).value_or(NodeStatus());
+    if (status.state != NodeState::serving) response.status = kServiceUnavailable;
+    response.set_content(fmt::format("{}\n", to_string(status.state)), "text/plain");
+  });
+  server_->Get("/metrics", [this](const Request&, Response& response) {
+    if (const auto status = run_on_loop(&StatusServer::fetch_local_status)) {
+      response.set_content(format_prometheus_metrics(*status), "text/plain; version=0.0.4");
+    } else {
+      response.status = kServiceUnavailable;
+    }
+  });
+  server_->Get("/status.json", [this](const Request&, Response& response) {
+    const Duration sample_time = std::chrono::system_clock::now().time_since_epoch();
+    if (const auto cluster = run_on_loop(&StatusServer::fetch_cluster_status)) {
+      Json report = convert_cluster_to_json(*cluster);
+      report["time"] = to_seconds(sample_time);
+      response.set_content(format_json(report), "application/json; charset=utf-8");
+    } else {
+      response.status = kServiceUnavailable;
+    }
+  });
+}
+
+Task<NodeStatus> StatusServer::fetch_local_status() { co_return get_local_status_(); }
+
+Task<ClusterStatus> StatusServer::fetch_cluster_status() { return admin_.fetch_cluster_status(); }
+
+template <typename T>
+std::optional<T> StatusServer::run_on_loop(Task<T> (StatusServer::*fetch)()) {
+  const auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> future = promise->get_future();
+  loop_.post([this, fetch, promise, weak_tasks = std::weak_ptr(tasks_)] {
+    if (const auto tasks = weak_tasks.lock()) {
+      tasks->spawn(fulfill_promise(promise, (this->*fetch)()));
+    }
+  });
+  for (Duration waited{}; waited < kLoopTimeout && !is_stopping_; waited += kStopPollInterval) {
+    if (future.wait_for(kStopPollInterval) == std::future_status::ready) return future.get();
+  }
+  return std::nullopt;
+}
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,34 @@
+#include "cli/remote_command.h"
+
+#include "io/tls_network.h"
+
+namespace quorumfs::cli {
+
+Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,
+                                                       const client::ClientConfig& config) {
+  return create_tls_network(loop, QFS_TRY(load_credential(config.credential_directory)));
+}
+
+Status run_remote_task(const std::string& config_path,
+                       const std::function<Task<Status>(AdminClient&)>& create_task) {
+  const client::ClientConfig config = QFS_TRY(client::load_client_config(config_path));
+  EventLoop loop;
+  const auto network = QFS_TRY(create_client_network(loop, config));
+  AdminClient admin(loop, *network, config.options.nodes);
+  return loop.run_task(create_task(admin));
+}
+
+Status run_remote_task(const std::string& config_path,
+                       const std::function<Task<Status>(client::Client&)>& create_task) {
+  client::ClientConfig config = QFS_TRY(client::load_client_config(config_path));
+  config.options.is_writable = true;
+  config.options.uses_leases = false;
+  EventLoop loop;
+  const auto network = QFS_TRY(create_client_network(loop, config));
+  const auto client = QFS_TRY(client::Client::create(loop, *network, config.options));
+  Status status = loop.run_task(create_task(*client));
+  loop.run_task(client->close_session());
+  return status;
+}
+
+}  // namespace quorumfs::cli

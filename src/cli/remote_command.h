@@ -1,0 +1,36 @@
+// Commands that are coroutines and talk to a cluster.
+#pragma once
+
+#include "cli/admin/admin_client.h"
+#include "cli/command.h"
+#include "client/client.h"
+#include "client/client_config.h"
+#include "io/event_loop.h"
+
+namespace quorumfs::cli {
+
+Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,
+                                                       const client::ClientConfig& config);
+
+// Both run a task on the real event loop, with the client configuration at `config_path`.
+Status run_remote_task(const std::string& config_path,
+                       const std::function<Task<Status>(AdminClient&)>& create_task);
+Status run_remote_task(const std::string& config_path,
+                       const std::function<Task<Status>(client::Client&)>& create_task);
+
+// Like add_command, and adds --config as `Options::config_path`. `ClientType` is AdminClient or
+// client::Client.
+template <typename ClientType, typename Options>
+Command<Options> add_remote_command(CLI::App& parent, const std::string& name,
+                                    const std::string& description,
+                                    Task<Status> (*run)(ClientType&, const Options&)) {
+  const Command<Options> command =
+      add_command<Options>(parent, name, description, [run](const Options& options) {
+        return run_remote_task(options.config_path,
+                               [&](ClientType& client) { return run(client, options); });
+      });
+  add_config_option(command.parser, command.options.config_path);
+  return command;
+}
+
+}  // namespace quorumfs::cli

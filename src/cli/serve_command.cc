@@ -1,0 +1,111 @@
+#include "base/log.h"
+#include "cli/command.h"
+#include "cli/command_table.h"
+#include "cli/deployment/authority.h"
+#include "cli/deployment/bootstrap_token.h"
+#include "cli/deployment/node_config.h"
+#include "cli/http/status_server.h"
+#include "io/local_disk.h"
+#include "io/mapped_counter.h"
+#include "io/termination_signal.h"
+#include "io/tls_network.h"
+
+namespace quorumfs::cli {
+namespace {
+
+constexpr Duration kRevocationPollInterval = 2s;
+
+struct ServeOptions {
+  std::string config_path;
+  bool is_verbose = false;
+};
+
+Task<Status> load_revocations(Runtime& runtime, Network& network, const std::string& directory) {
+  const auto serial_numbers =
+      runtime.offload([directory] { return read_revocation_list(directory); });
+  for (const uint64_t serial_number : QFS_CO_TRY(co_await serial_numbers)) {
+    network.revoke_credential(serial_number);
+  }
+  co_return {};
+}
+
+Task<> poll_revocations(Runtime& runtime, Network& network, std::string directory) {
+  while (true) {
+    co_await runtime.sleep_for(kRevocationPollInterval);
+    const Status status = co_await load_revocations(runtime, network, directory);
+    if (!status) QFS_LOG(error, "cannot reload the revocation list: {}", status.error());
+  }
+}
+
+Task<Status> run_node(EventLoop& loop, node::Environment environment, const NodeConfig& config,
+                      const BootstrapToken& token, WallTime credential_expiry_time) {
+  Network& network = environment.network;
+  QFS_CO_TRY(co_await load_revocations(loop, network, config.credential_directory));
+  TaskScope tasks;
+  tasks.spawn(poll_revocations(loop, network, config.credential_directory));
+
+  std::unique_ptr<node::Node> node;
+  StatusServer status_server(loop, network, config.options.nodes, [&] {
+    NodeStatus status =
+        node ? node->get_status() : NodeStatus{config.options.self, NodeState::catching_up};
+    status.metrics.push_back({"credential_expiry_timestamp_seconds",
+                              to_seconds(credential_expiry_time.time_since_epoch())});
+    return status;
+  });
+  QFS_CO_TRY(status_server.listen(config.http_address));
+
+  node = QFS_CO_TRY(co_await node::start_node(environment, config.options));
+  // This blocks the loop on purpose: the node must acknowledge nothing while the token exists.
+  if (config.options.bootstraps) QFS_CO_TRY(token.remove_file());
+  QFS_LOG(info, "started: node={} version={} address={} http_address={}", config.options.self.name,
+          QUORUMFS_VERSION, config.options.listen_address, config.http_address);
+
+  TerminationSignal termination(loop);
+  co_await termination.wait();
+  QFS_LOG(info, "stopping");
+  co_return {};
+}
+
+// The name depends on the authority, so a counter left by another cluster is not taken as ours.
+std::string get_counter_path(const NodeConfig& config, const Credential& credential) {
+  return fmt::format("{}/{}-{:016x}.counter", config.runtime_directory, config.options.self.name,
+                     compute_checksum(credential.authority_certificate));
+}
+
+Status serve_node(const ServeOptions& options) {
+  NodeConfig config = QFS_TRY(load_node_config(options.config_path));
+  const BootstrapToken token(std::filesystem::absolute(options.config_path));
+  config.options.bootstraps = QFS_TRY(token.check_file(config.options.nodes));
+  const Credential credential = QFS_TRY(load_credential(config.credential_directory));
+  const CertificateInfo certificate = QFS_TRY(inspect_credential(credential));
+  if (certificate.identity.name != config.options.self.name) {
+    return make_error(ErrorCode::unauthorized, "the credential in {} belongs to {}, not to {}",
+                      config.credential_directory, certificate.identity.name,
+                      config.options.self.name);
+  }
+
+  start_stderr_logging(options.is_verbose ? LogLevel::debug : LogLevel::info);
+  EventLoop loop;
+  const auto network = QFS_TRY(create_tls_network(loop, credential));
+  const std::shared_ptr<Disk> data_disk = QFS_TRY(open_local_disk(loop, config.data_directory));
+  std::shared_ptr<Disk> log_disk = data_disk;
+  if (config.log_directory != config.data_directory) {
+    log_disk = QFS_TRY(open_local_disk(loop, config.log_directory));
+  }
+  const auto counter = QFS_TRY(open_mapped_counter(get_counter_path(config, credential)));
+  return loop.run_task(run_node(loop, {loop, *network, *data_disk, *log_disk, *counter}, config,
+                                token, certificate.expiry_time));
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& program) {
+  auto [parser, options] =
+      add_command(program, "serve", "Run one master, slave or cache until SIGTERM", serve_node);
+  parser.add_option("--config", options.config_path, "A node.toml that init wrote")
+      ->type_name("FILE")
+      ->required();
+  parser.add_flag("--verbose", options.is_verbose, "Log debug messages too");
+}
+
+}  // namespace quorumfs::cli

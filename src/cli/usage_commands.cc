@@ -1,0 +1,93 @@
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/command_table.h"
+#include "cli/output.h"
+#include "cli/remote_command.h"
+#include "client/path_access.h"
+
+namespace quorumfs::cli {
+namespace {
+
+struct UsageOptions {
+  std::string config_path;
+  std::vector<std::string> paths = {"/"};
+  bool prints_json = false;
+};
+
+struct QuotaOptions {
+  std::string config_path;
+  std::string path;
+  uint64_t max_bytes = 0;
+  uint64_t max_file_count = 0;
+};
+
+// The prefix is optional, because these commands take no local paths.
+Location parse_location(std::string_view path) {
+  if (path.starts_with(kClusterPrefix)) path.remove_prefix(kClusterPrefix.size());
+  return client::make_location(path);
+}
+
+Error add_path_to_error(const Error& error, std::string_view path) {
+  return make_error(error.code, "{}: {}", escape_bytes(path), error);
+}
+
+Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
+  Json objects = Json::array();
+  std::vector<TableRow> rows = {
+      {"SIZE", "FILES", "DIRECTORIES", "LAST CHANGE", "SIZE QUOTA", "FILE QUOTA", "PATH"}};
+  for (const std::string& path : options.paths) {
+    const Result<DirectoryTotals> totals = co_await client.query(
+        client::get_process_caller(), query::GetDirectoryTotals{parse_location(path)});
+    if (!totals) co_return add_path_to_error(totals.error(), path);
+    objects.push_back({{"path", escape_bytes(path)},
+                       {"byte_count", totals->byte_count},
+                       {"file_count", totals->file_count},
+                       {"directory_count", totals->directory_count},
+                       {"last_change_txid", totals->last_change_txid},
+                       {"max_bytes", totals->max_bytes},
+                       {"max_file_count", totals->max_file_count}});
+    rows.push_back({format_size(totals->byte_count), std::to_string(totals->file_count),
+                    std::to_string(totals->directory_count),
+                    std::to_string(totals->last_change_txid),
+                    totals->max_bytes == 0 ? "-" : format_size(totals->max_bytes),
+                    totals->max_file_count == 0 ? "-" : std::to_string(totals->max_file_count),
+                    escape_bytes(path)});
+  }
+  if (options.prints_json) {
+    print_json({{"directories", objects}});
+  } else {
+    print_table(rows);
+  }
+  co_return {};
+}
+
+Task<Status> set_quota(client::Client& client, const QuotaOptions& options) {
+  const auto result = co_await client.mutate(
+      {},
+      operation::SetQuota{parse_location(options.path), options.max_bytes, options.max_file_count});
+  if (!result) co_return add_path_to_error(result.error(), options.path);
+  co_return {};
+}
+
+}  // namespace
+
+void add_usage_commands(CLI::App& program) {
+  const auto usage = add_remote_command(
+      program, "du", "Show the recursive totals of directories, without a walk", report_usage);
+  usage.parser.add_option("PATH", usage.options.paths, "Directories in the cluster; default: /");
+  usage.parser.add_flag("--json", usage.options.prints_json, "Print JSON");
+
+  CLI::App& group = add_command_group(program, "quota", "Limit the totals of a directory");
+  const auto set = add_remote_command(group, "set", "Replace the limits of a directory", set_quota);
+  const auto clear =
+      add_remote_command(group, "clear", "Remove the limits of a directory", set_quota);
+  for (auto [parser, options] : {set, clear}) {
+    parser.add_option("PATH", options.path, "A directory in the cluster")->required();
+  }
+  CLI::App& limits = *set.parser.add_option_group("Limits")->require_option();
+  add_size_option(limits, "--size", set.options.max_bytes, "Limit of the total size");
+  limits.add_option("--files", set.options.max_file_count, "Limit of the file count");
+}
+
+}  // namespace quorumfs::cli

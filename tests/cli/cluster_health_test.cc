@@ -1,0 +1,60 @@
+#include "cli/admin/cluster_health.h"
+
+#include <gmock/gmock.h>
+
+namespace quorumfs::cli {
+namespace {
+
+using testing::ElementsAre;
+
+ClusterStatus make_cluster(const std::vector<std::string>& master_racks) {
+  ClusterStatus cluster;
+  for (const std::string& rack : master_racks) {
+    cluster.nodes.push_back(
+        {.node = {.name = fmt::format("master-{}", cluster.nodes.size() + 1), .rack = rack},
+         .state = NodeState::serving,
+         .applied_txid = 50'000,
+         .data_complete = true});
+  }
+  cluster.nodes.push_back({.node = {.name = "cache-1", .role = NodeRole::cache},
+                           .state = NodeState::serving,
+                           .applied_txid = 49'990});
+  return cluster;
+}
+
+TEST(ClusterHealthTest, CountsToleratedFailuresDownToNoQuorum) {
+  ClusterStatus cluster = make_cluster({"a", "a", "b", "b", "c"});
+  EXPECT_EQ(assess_health(cluster).summary,
+            "Healthy: 5 of 5 masters are serving. The cluster can lose 2 more masters, or any one "
+            "rack.");
+  cluster.nodes[0].state = NodeState::unreachable;
+  EXPECT_EQ(assess_health(cluster).summary,
+            "Degraded: 4 of 5 masters are serving. The cluster can lose 1 more master.");
+  cluster.nodes[1].state = NodeState::catching_up;
+  EXPECT_EQ(assess_health(cluster).summary,
+            "Degraded: 3 of 5 masters are serving. One more master failure stops the cluster.");
+  cluster.nodes[2].state = NodeState::no_quorum;
+  EXPECT_EQ(assess_health(cluster).level, HealthLevel::unavailable);
+}
+
+TEST(ClusterHealthTest, DoesNotPromiseToSurviveARackThatHoldsAMajority) {
+  EXPECT_EQ(assess_health(make_cluster({"a", "a", "a", "b", "c"})).summary,
+            "Healthy: 5 of 5 masters are serving. The cluster can lose 2 more masters.");
+}
+
+TEST(ClusterHealthTest, NamesWhatIsSlowBehindOrFull) {
+  ClusterStatus cluster = make_cluster({"a", "b", "c"});
+  cluster.nodes[0].metrics = {{"log_write_seconds", 2.5}};
+  cluster.nodes[1].metrics = {{"disk_total_bytes", 100.0 * kGiB}, {"disk_available_bytes", kGiB}};
+  cluster.nodes[2].data_complete = false;
+  cluster.nodes[3].applied_txid = 1000;
+  cluster.usage = {.capacity_bytes = 100, .live_bytes = 60, .snapshot_bytes = 35};
+  EXPECT_THAT(assess_health(cluster).problems,
+              ElementsAre("master-1 has a slow disk: a log write takes 2.5 s",
+                          "master-2 has a nearly full disk: 1 GiB free",
+                          "master-3 is still fetching file data that it missed",
+                          "cache-1 is 49000 transactions behind", "the volume is 95% full"));
+}
+
+}  // namespace
+}  // namespace quorumfs::cli
