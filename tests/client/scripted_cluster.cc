@@ -39,6 +39,7 @@ void ScriptedCluster::add_node(const std::string& name, NodeRole role) {
   server.add_request_handler<GetTopologyRequest>(
       kAllRoles, [this](const PeerIdentity&, auto) -> Task<Result<std::vector<NodeDescriptor>>> {
         std::vector<NodeDescriptor> descriptors;
+        descriptors.reserve(nodes.size());
         for (const Node& member : nodes) descriptors.push_back(member.descriptor);
         co_return descriptors;
       });
