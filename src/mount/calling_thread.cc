@@ -1,0 +1,142 @@
+#include "mount/calling_thread.h"
+
+#include <absl/algorithm/container.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <charconv>
+#include <csignal>
+
+#include "io/blocking_io.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr size_t kMaxProcFileSize = 16 * kKiB;  // Holds kMaxGroupCount groups of 10 digits.
+constexpr int kMaxSystemCallReadCount = 1000;
+constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+
+constexpr int kInterruptingSignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGABRT, SIGKILL,
+                                        SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
+
+// The calls that resolve a path without opening the file.
+constexpr uint64_t kMetadataCalls[] = {
+    SYS_newfstatat, SYS_statx,     SYS_statfs,     SYS_faccessat, SYS_faccessat2,
+    SYS_readlinkat, SYS_fchmodat,  SYS_fchownat,   SYS_utimensat, SYS_truncate,
+    SYS_chdir,      SYS_unlinkat,  SYS_renameat,   SYS_renameat2, SYS_linkat,
+    SYS_symlinkat,  SYS_mkdirat,   SYS_mknodat,    SYS_bind,      SYS_getxattr,
+    SYS_lgetxattr,  SYS_listxattr, SYS_llistxattr, SYS_setxattr,  SYS_lsetxattr,
+#if defined(__x86_64__)
+    SYS_stat,       SYS_lstat,     SYS_access,     SYS_readlink,  SYS_chmod,
+    SYS_chown,      SYS_lchown,    SYS_unlink,     SYS_rmdir,     SYS_rename,
+    SYS_link,       SYS_symlink,   SYS_mkdir,      SYS_mknod,
+#endif
+};
+
+FileDescriptor open_proc_file(pid_t thread_id, std::string_view name) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+// Returns no bytes if the thread has exited.
+Buffer read_proc_file(const FileDescriptor& file) {
+  return read_fully(file, {}, 0, Buffer::allocate(kMaxProcFileSize)).value_or(Buffer());
+}
+
+// Parses blank-separated numbers up to the end of the line. The prefix "0x" overrides `base`.
+std::vector<uint64_t> parse_numbers(std::string_view text, int base) {
+  std::vector<uint64_t> numbers;
+  while (true) {
+    text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+    const bool has_prefix = text.starts_with("0x");
+    if (has_prefix) text.remove_prefix(2);
+    uint64_t number = 0;
+    const auto result = std::from_chars(text.begin(), text.end(), number, has_prefix ? 16 : base);
+    if (result.ec != std::errc()) return numbers;
+    numbers.push_back(number);
+    text = {result.ptr, text.end()};
+  }
+}
+
+std::vector<uint64_t> parse_status_field(const Buffer& status, std::string_view label, int base) {
+  const size_t index = status.view().find(label);
+  if (index == std::string_view::npos) return {};
+  return parse_numbers(status.view().substr(index + label.size()), base);
+}
+
+// `call` holds the system call number and the six arguments.
+std::optional<uint32_t> get_required_access(const std::vector<uint64_t>& call) {
+  if (call.size() < 7) return std::nullopt;
+  if (absl::c_linear_search(kMetadataCalls, call[0])) return 0;
+  switch (call[0]) {
+#if defined(__x86_64__)
+    case SYS_open:
+      return to_access_mask(static_cast<int>(call[2]) & ~kOpenForExecution);
+#endif
+    case SYS_openat:
+      return to_access_mask(static_cast<int>(call[3]) & ~kOpenForExecution);
+    case SYS_connect:
+    case SYS_sendto:
+    case SYS_sendmsg:
+      return W_OK;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Caller GroupCache::get_caller(pid_t thread_id, uid_t uid, gid_t gid, Duration max_age) {
+  if (uid == 0) return {uid, gid};
+  Entry& entry = entries_[thread_id % entries_.size()];
+  const MonotonicTime now = runtime_.get_time();
+  const bool is_same_thread = std::exchange(entry.thread_id, thread_id) == thread_id;
+  if (is_same_thread && entry.caller.uid == uid && entry.caller.gid == gid &&
+      now - entry.read_time < max_age) {
+    return entry.caller;
+  }
+
+  Buffer status = is_same_thread ? read_proc_file(entry.status_file) : Buffer();
+  if (status.empty()) {
+    entry.status_file = open_proc_file(thread_id, "status");
+    status = read_proc_file(entry.status_file);
+  }
+  std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);
+  groups.resize(std::min(groups.size(), kMaxGroupCount));
+  entry.caller = {uid, gid, {groups.begin(), groups.end()}};
+  entry.read_time = now;
+  return entry.caller;
+}
+
+bool has_interrupting_signal(pid_t thread_id) {
+  const Buffer status = read_proc_file(open_proc_file(thread_id, "status"));
+  const auto get_mask = [&](std::string_view label, uint64_t default_mask) {
+    const std::vector<uint64_t> numbers = parse_status_field(status, label, 16);
+    return numbers.empty() ? default_mask : numbers.front();
+  };
+  // The kernel adds SIGKILL to each thread of a process that has received a fatal signal.
+  const uint64_t pending_mask =
+      (get_mask("\nSigPnd:", UINT64_MAX) | get_mask("\nShdPnd:", 0)) & ~get_mask("\nSigBlk:", 0);
+  return std::ranges::any_of(kInterruptingSignals,
+                             [&](int number) { return (pending_mask >> (number - 1) & 1) != 0; });
+}
+
+Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id) {
+  const FileDescriptor file = open_proc_file(thread_id, "syscall");
+  for (int read_count = 0; read_count < kMaxSystemCallReadCount; ++read_count) {
+    const Buffer text = read_proc_file(file);
+    if (text.view() != "running\n") co_return get_required_access(parse_numbers(text.view(), 10));
+    co_await runtime.sleep_for(1ms);  // The thread was preempted before it began to wait.
+  }
+  co_return std::nullopt;
+}
+
+uint32_t to_access_mask(int open_flags) {
+  if ((open_flags & O_PATH) != 0) return 0;
+  if ((open_flags & kOpenForExecution) != 0) return X_OK;
+  const int mode = open_flags & O_ACCMODE;
+  const bool writes = mode != O_RDONLY || (open_flags & O_TRUNC) != 0;
+  return (mode != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0);
+}
+
+}  // namespace quorumfs::mount

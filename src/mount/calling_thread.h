@@ -1,0 +1,45 @@
+// What a FUSE request does not say about the thread that made it, read from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+
+#include "io/file_descriptor.h"
+#include "io/runtime.h"
+#include "protocol/file_types.h"
+
+namespace quorumfs::mount {
+
+// Finds the supplementary groups of callers. Uid 0 and threads that /proc does not show have none.
+class GroupCache {
+ public:
+  explicit GroupCache(Runtime& runtime) : runtime_(runtime) {}
+
+  // Reuses groups that were read less than `max_age` ago for the same thread, uid and gid.
+  Caller get_caller(pid_t thread_id, uid_t uid, gid_t gid, Duration max_age);
+
+ private:
+  struct Entry {
+    pid_t thread_id = 0;
+    FileDescriptor status_file;
+    Caller caller;
+    MonotonicTime read_time;
+  };
+
+  Runtime& runtime_;
+  std::array<Entry, 256> entries_;  // Indexed by thread ID; a collision evicts.
+};
+
+// Returns true if the thread has a pending signal that is meant to end a call or the process,
+// unlike SIGCHLD, SIGWINCH or a profiler's timer. Also true if /proc does not show the thread.
+bool has_interrupting_signal(pid_t thread_id);
+
+// Returns the access (R_OK, W_OK) that the system call in which the thread is blocked needs to a
+// FIFO, socket or device at its path, or nullopt if the call is unknown.
+Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id);
+
+// Returns the access (R_OK, W_OK, X_OK) that open(2) needs with `open_flags`.
+uint32_t to_access_mask(int open_flags);
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,110 @@
+#include "mount/operations.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr uint64_t kMaxCloneSize = kGiB;  // The reply's byte count has 32 bits.
+
+// A live file bypasses the page cache, whose pages never expire. It still needs FLUSH, because
+// closing any descriptor releases the process's fcntl locks.
+constexpr uint32_t kLiveOpenFlags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
+constexpr uint32_t kSnapshotOpenFlags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
+
+fuse_open_out register_file(Request& request, std::unique_ptr<client::FileHandle> handle) {
+  return {.fh = request.mount.files.add_object(std::make_unique<OpenFile>(std::move(handle))),
+          .open_flags = request.node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
+}
+
+}  // namespace
+
+Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
+  client::Client& client = request.mount.client;
+  const Location location = request.node.get_location();
+  auto handle = QFS_CO_TRY(co_await client.open_file(
+      request.get_caller(), location, to_access_mask(info.flags), request.node.view_txid));
+  if ((info.flags & O_TRUNC) != 0) {
+    QFS_CO_TRY(co_await client.mutate_file(
+        *handle, operation::SetAttributes{.location = location, .size = 0, .is_open = true}));
+  }
+  co_return register_file(request, std::move(handle));
+}
+
+Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
+                                      fuse_file_info info) {
+  if (!request.node.is_live()) co_return ErrorCode::read_only;
+  const bool is_exclusive = (info.flags & O_EXCL) != 0;
+  auto result = co_await request.mount.client.create_file(
+      request.get_caller(), {.location = {request.node.inode, name},
+                             .mode = mode,
+                             .is_exclusive = is_exclusive,
+                             .truncates = (info.flags & O_TRUNC) != 0,
+                             .access_mask = to_access_mask(info.flags)});
+  // Another mount created a symbolic link or FIFO since the lookup. ESTALE repeats the lookup.
+  if (!is_exclusive && result.has_error(ErrorCode::already_exists)) {
+    co_return ErrorCode::stale_inode;
+  }
+  auto handle = QFS_CO_TRY(convert_stale_directory(std::move(result)));
+  const Attributes attributes = handle->get_attributes_at_open();
+  co_return CreateReply{make_entry_reply(request, {attributes.inode}, attributes),
+                        register_file(request, std::move(handle))};
+}
+
+Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offset,
+                                    fuse_file_info info) {
+  return request.mount.client.read_file(request.get_file_handle(info), offset, size);
+}
+
+Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint32_t size,
+                                        uint64_t offset, fuse_file_info info) {
+  client::Client& client = request.mount.client;
+  OpenFile& file = request.mount.files.get_object(info.fh);
+  Buffer bytes = request.message.slice(data - request.message.data(), size);
+  if ((info.flags & O_APPEND) != 0 && !info.writepage) {
+    const Semaphore::Permit permit = co_await file.append_mutex.acquire();
+    QFS_CO_TRY(co_await client.append_file(*file.handle, std::move(bytes)));
+  } else {
+    QFS_CO_TRY(co_await client.write_file(*file.handle, offset, std::move(bytes)));
+  }
+  co_return fuse_write_out{size};
+}
+
+Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_t size,
+                            fuse_file_info info) {
+  if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) {
+    co_return ErrorCode::not_supported;
+  }
+  const operation::Allocate allocate{.location = request.node.get_location(),
+                                     .offset = offset,
+                                     .size = size,
+                                     .keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
+                                     .punches_hole = (mode & FALLOC_FL_PUNCH_HOLE) != 0,
+                                     .is_open = true};
+  QFS_CO_TRY(co_await request.mount.client.mutate_file(request.get_file_handle(info), allocate));
+  co_return {};
+}
+
+Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offset,
+                                         fuse_file_info /*source_info*/,
+                                         fuse_ino_t /*destination_id*/, uint64_t destination_offset,
+                                         fuse_file_info destination_info, size_t size, int flags) {
+  if (flags != 0) co_return ErrorCode::invalid_argument;
+  client::FileHandle& destination = request.get_file_handle(destination_info);
+  const operation::CloneRange clone{.source = request.node.get_location(),
+                                    .source_snapshot = request.node.view_txid,
+                                    .source_offset = source_offset,
+                                    .destination = destination.get_location(),
+                                    .destination_offset = destination_offset,
+                                    .size = std::min(size, kMaxCloneSize),
+                                    .is_open = true};
+  const auto result = QFS_CO_TRY(co_await request.mount.client.mutate_file(destination, clone));
+  co_return fuse_write_out{static_cast<uint32_t>(result.size)};
+}
+
+Task<Result<fuse_lseek_out>> seek_extent(Request& request, uint64_t offset, int whence,
+                                         fuse_file_info /*info*/) {
+  const uint64_t found_offset = QFS_CO_TRY(co_await request.run_unrestricted_query(
+      query::SeekExtent{request.node.get_location(), offset, whence == SEEK_HOLE}));
+  co_return fuse_lseek_out{found_offset};
+}
+
+}  // namespace quorumfs::mount

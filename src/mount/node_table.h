@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/file_types.h"
+
+namespace quorumfs::mount {
+
+// What a kernel node ID stands for: a live file, a file in a snapshot, or a .snapshots directory.
+struct Node {
+  bool is_live() const { return view_txid == 0 && anchor == InodeId{}; }
+  bool is_in_snapshot() const { return view_txid != 0; }
+  bool is_snapshot_list() const { return view_txid == 0 && anchor != InodeId{}; }
+
+  Location get_location() const { return {.base = inode}; }
+
+  // Returns the node of another file in the same view.
+  Node with_inode(InodeId other_inode) const { return {other_inode, view_txid, anchor}; }
+
+  // Returns st_ino. It differs between views, or cp would refuse to restore a file onto "itself".
+  uint64_t get_inode_number() const;
+
+  auto operator<=>(const Node&) const = default;
+
+  InodeId inode{};
+  Txid view_txid = 0;
+  // The live directory through whose .snapshots the node was reached. It keeps the paths to one
+  // snapshot directory apart, because the kernel allows a directory only one name.
+  InodeId anchor{};
+  // A directory in a snapshot that every user may search. Only then may the kernel cache its
+  // entries, since a cached entry is used without a permission check.
+  bool has_cacheable_entries = false;
+};
+
+// Maps nodes to the kernel's node IDs. The ID of a live file is its inode number, which needs no
+// state. Other nodes share a reference-counted slot for each view, so memory does not grow with the
+// number of files that the kernel caches.
+class NodeTable {
+ public:
+  explicit NodeTable(const Node& root) : root_(root) {}
+
+  // Counts one kernel reference to `node`.
+  uint64_t acquire_id(const Node& node);
+  void release_id(uint64_t node_id, uint64_t reference_count);
+
+  Node get_node(uint64_t node_id) const;
+
+ private:
+  struct Slot {
+    Node base;  // With the low 32 bits of the inode number cleared.
+    uint64_t reference_count = 0;
+  };
+
+  uint32_t find_free_slot_number();
+
+  const Node root_;
+  std::map<uint32_t, Slot> slots_;  // By the high half of the node ID.
+  std::map<Node, uint32_t> slot_numbers_;
+  uint32_t next_slot_number_ = 0;
+};
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,55 @@
+#include "mount/replies.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr uint64_t kStatBlockSize = 512;
+
+void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
+  const Duration fraction = time.time_since_epoch() % 1s;
+  seconds = std::chrono::floor<std::chrono::seconds>(time).time_since_epoch().count();
+  nanoseconds = (fraction < 0s ? fraction + 1s : fraction).count();
+}
+
+fuse_attr convert_attributes(const Node& node, const Attributes& attributes) {
+  fuse_attr result{
+      .ino = node.get_inode_number(),
+      .size = attributes.size,
+      .blocks = align_up(attributes.allocated_size, kStatBlockSize) / kStatBlockSize,
+      .mode = attributes.mode,
+      .nlink = attributes.link_count,
+      .uid = attributes.uid,
+      .gid = attributes.gid,
+      .rdev = static_cast<uint32_t>(attributes.device),
+      // Programs size their buffers by st_blksize, and each write is a commit.
+      .blksize = static_cast<uint32_t>(S_ISREG(attributes.mode) ? kMaxChunkSize : kDiskBlockSize)};
+  split_time(attributes.access_time, result.atime, result.atimensec);
+  split_time(attributes.modify_time, result.mtime, result.mtimensec);
+  split_time(attributes.change_time, result.ctime, result.ctimensec);
+  return result;
+}
+
+}  // namespace
+
+Node make_node(const Node& relative, const Attributes& attributes) {
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  Node node = relative.with_inode(attributes.inode);
+  node.has_cacheable_entries = node.is_in_snapshot() && S_ISDIR(attributes.mode) &&
+                               (attributes.mode & kSearchBits) == kSearchBits;
+  return node;
+}
+
+fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attributes) {
+  return {.attr_valid = node.is_in_snapshot() ? kSnapshotCacheSeconds : 0,
+          .attr = convert_attributes(node, attributes)};
+}
+
+fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes) {
+  const fuse_attr_out reply = make_attribute_reply(child, attributes);
+  return {.nodeid = request.mount.nodes.acquire_id(child),
+          .entry_valid = request.node.has_cacheable_entries ? kSnapshotCacheSeconds : 0,
+          .attr_valid = reply.attr_valid,
+          .attr = reply.attr};
+}
+
+}  // namespace quorumfs::mount

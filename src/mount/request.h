@@ -1,0 +1,53 @@
+#pragma once
+
+#include "mount/libfuse.h"
+#include "mount/mount_state.h"
+
+namespace quorumfs::mount {
+
+// One call from the kernel, about `node`.
+struct Request {
+  // By default the supplementary groups are read afresh.
+  Caller get_caller(Duration max_group_age = {}) const {
+    return mount.groups.get_caller(context.pid, context.uid, context.gid, max_group_age);
+  }
+
+  // Runs a query in the view of `node`.
+  template <typename TypedQuery>
+  auto run_query(TypedQuery query) const {
+    return mount.client.query(get_caller(), std::move(query), node.view_txid);
+  }
+
+  // Like run_query, for a query that checks no permission and so needs no groups.
+  template <typename TypedQuery>
+  auto run_unrestricted_query(TypedQuery query) const {
+    return mount.client.query({context.uid, context.gid}, std::move(query), node.view_txid);
+  }
+
+  // Fails with read_only unless `node` is live.
+  Task<Result<MutationResult>> run_mutation(Operation operation) const {
+    if (!node.is_live()) co_return ErrorCode::read_only;
+    co_return co_await mount.client.mutate(get_caller(), std::move(operation));
+  }
+
+  client::FileHandle& get_file_handle(const fuse_file_info& info) const {
+    return *mount.files.get_object(info.fh).handle;
+  }
+
+  // From now on any signal interrupts the request at once.
+  void start_lock_wait() {
+    waits_for_lock = true;
+    state_changed.notify_all();
+  }
+
+  MountState& mount;
+  Node node;
+  fuse_ctx context;
+  Buffer message;               // Owns the names and data that the operation's arguments point to.
+  fuse_req_t handle = nullptr;  // Null once the request has been answered.
+  bool is_interrupted = false;
+  bool waits_for_lock = false;
+  Notifier state_changed;
+};
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,90 @@
+#include "mount/request_runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <climits>
+
+#include "base/log.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// Programs do not expect a signal to fail a file operation, so it does only if the call has been
+// blocked for longer than a takeover or a lease recall takes.
+constexpr Duration kMinInterruptibleAge = 2s;
+constexpr Duration kSignalCheckInterval = 100ms;
+
+// Copying a larger reply to the caller takes longer than waking another thread.
+constexpr size_t kMaxInlineReplySize = 256 * kKiB;
+
+fuse_req_t take_handle(Request& request) {
+  fuse_req_interrupt_func(request.handle, nullptr, nullptr);
+  request.state_changed.notify_all();
+  return std::exchange(request.handle, nullptr);
+}
+
+void record_interrupt(fuse_req_t /*handle*/, void* data) {
+  Request& request = *static_cast<Request*>(data);
+  request.is_interrupted = true;
+  request.state_changed.notify_all();
+}
+
+// Returns when the request has been answered or must be abandoned.
+Task<> wait_for_outcome(Request& request) {
+  Runtime& runtime = request.mount.runtime;
+  MonotonicTime check_time = runtime.get_time() + kMinInterruptibleAge;
+  while (request.handle != nullptr && !request.is_interrupted) {
+    co_await request.state_changed.wait();
+  }
+  // The kernel reports only the first signal, so later ones have to be polled.
+  while (request.handle != nullptr && !request.waits_for_lock) {
+    if (co_await runtime.wait_until(request.state_changed, check_time)) continue;
+    if (has_interrupting_signal(request.context.pid)) break;
+    check_time = runtime.get_time() + kSignalCheckInterval;
+  }
+}
+
+void reply_with_chain(fuse_req_t handle, BufferChain data) {
+  if (data.size() >= IOV_MAX) data = {flatten_chain(data)};
+  absl::InlinedVector<iovec, 8> pieces;
+  for (Buffer& piece : data) pieces.push_back({piece.mutable_data(), piece.size()});
+  fuse_reply_iov(handle, pieces.data(), static_cast<int>(pieces.size()));
+}
+
+}  // namespace
+
+Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, OperationKind kind,
+                                        Task<> task) {
+  const absl::Cleanup answer_if_abandoned = [&] {
+    if (request->handle == nullptr) return;
+    // EINTR would invite a retry, which could apply the mutation twice.
+    const bool may_take_effect = kind == OperationKind::mutation && !request->waits_for_lock;
+    fuse_reply_err(take_handle(*request), may_take_effect ? EIO : EINTR);
+  };
+  fuse_req_interrupt_func(request->handle, record_interrupt, request.get());
+  TaskScope scope;
+  scope.spawn(std::move(task));
+  co_await wait_for_outcome(*request);
+}
+
+void RequestRunner::send_error(Request& request, const Error& error) {
+  // The errno alone does not tell the user what happened.
+  if (to_errno(error.code) == EIO || error.code == ErrorCode::no_quorum) {
+    QFS_LOG(warning, "request failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
+            error);
+  }
+  fuse_reply_err(take_handle(request), to_errno(error.code));
+}
+
+void RequestRunner::send_bytes(Request& request, std::string_view bytes) {
+  fuse_reply_buf(take_handle(request), bytes.data(), bytes.size());
+}
+
+void RequestRunner::send_file_data(Request& request, BufferChain data) {
+  fuse_req_t handle = take_handle(request);
+  if (get_total_size(data) <= kMaxInlineReplySize) return reply_with_chain(handle, std::move(data));
+  reply_threads_.submit_job(
+      [handle, data = std::move(data)]() mutable { reply_with_chain(handle, std::move(data)); });
+}
+
+}  // namespace quorumfs::mount

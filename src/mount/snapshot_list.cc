@@ -1,0 +1,77 @@
+#include "mount/snapshot_list.h"
+
+#include <span>
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr uint64_t kFirstEntryOffset = 16;
+
+Task<Result<Attributes>> get_anchor_attributes(Request& request, Txid view_txid) {
+  return request.mount.client.query({}, query::GetAttributes{request.node.get_location()},
+                                    view_txid);
+}
+
+// Returns the index of the oldest snapshot that contains the anchor. All later ones do too.
+Task<Result<size_t>> find_first_snapshot(Request& request,
+                                         const std::vector<SnapshotInfo>& snapshots) {
+  size_t begin = 0;
+  for (size_t end = snapshots.size(); begin < end;) {
+    const size_t middle = (begin + end) / 2;
+    const auto attributes = co_await get_anchor_attributes(request, snapshots[middle].txid);
+    if (attributes.has_error(ErrorCode::stale_inode)) {
+      begin = middle + 1;
+    } else if (attributes || attributes.has_error(ErrorCode::txid_not_covered)) {
+      end = middle;
+    } else {
+      co_return attributes.error();
+    }
+  }
+  co_return begin;
+}
+
+}  // namespace
+
+Task<Result<Txid>> find_snapshot(client::Client& client, std::string_view name) {
+  const auto snapshots = QFS_CO_TRY(co_await client.query({}, query::ListSnapshots{}));
+  const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
+  if (snapshot == snapshots.end()) {
+    co_return make_error(ErrorCode::not_found, "no snapshot is named '{}'", name);
+  }
+  co_return snapshot->txid;
+}
+
+Attributes make_snapshot_list_attributes(Attributes anchor_attributes) {
+  anchor_attributes.mode = S_IFDIR | 0555;
+  anchor_attributes.link_count = 1;  // Tells find(1) that the subdirectories are not counted.
+  return anchor_attributes;
+}
+
+EntryTask look_up_snapshot_list(Request& request) {
+  const Attributes anchor = QFS_CO_TRY(convert_stale_directory(
+      co_await request.run_query(query::GetAttributes{request.node.get_location(), X_OK})));
+  co_return make_entry_reply(request, {.inode = anchor.inode, .anchor = anchor.inode},
+                             make_snapshot_list_attributes(anchor));
+}
+
+EntryTask look_up_snapshot(Request& request, const char* name) {
+  Node view = request.node;
+  view.view_txid = QFS_CO_TRY(co_await find_snapshot(request.mount.client, name));
+  const Attributes attributes =
+      QFS_CO_TRY(convert_stale_directory(co_await get_anchor_attributes(request, view.view_txid)));
+  co_return make_entry_reply(request, make_node(view, attributes), attributes);
+}
+
+Task<Result<DirectoryPage>> list_snapshots(Request& request) {
+  const auto snapshots =
+      QFS_CO_TRY(co_await request.run_unrestricted_query(query::ListSnapshots{}));
+  const size_t first_index = QFS_CO_TRY(co_await find_first_snapshot(request, snapshots));
+  const InodeId anchor = request.node.anchor;
+  DirectoryPage page{.directory = anchor, .parent = anchor, .is_last = true};
+  for (const SnapshotInfo& snapshot : std::span(snapshots).subspan(first_index)) {
+    page.entries.push_back({snapshot.name, kFirstEntryOffset + snapshot.txid, anchor, S_IFDIR});
+  }
+  co_return page;
+}
+
+}  // namespace quorumfs::mount
