@@ -36,7 +36,7 @@ Task<Status> SegmentFiles::load_segment_ids() {
 }
 
 Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {
-  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, /*is_for_writing=*/false));
+  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::read));
   const uint64_t alignment = get_alignment(begin.segment);
   const uint64_t prefix_size = begin.offset % alignment;
   const Buffer data = QFS_CO_TRY(
@@ -63,7 +63,7 @@ Task<> SegmentFiles::sync_segment(SegmentId id) {
   const auto lock = co_await segment->sync_mutex.acquire();
   if (segment->synced_write_number >= write_number) co_return;
   const uint64_t covered_write_number = segment->write_number;
-  const auto file = co_await open_file(id, /*is_for_writing=*/false);
+  const auto file = co_await open_file(id, Access::sync);
   const Status status = file ? co_await (*file)->sync() : Status(file.error());
   if (!status && segment_ids_.contains(id)) co_await runtime_.abort_process(status.error());
   segment->synced_write_number = covered_write_number;
@@ -78,7 +78,7 @@ Task<> SegmentFiles::sync_written_segments() {
 }
 
 Task<Status> SegmentFiles::punch_hole(ChunkId begin, uint64_t size) {
-  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, /*is_for_writing=*/false));
+  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::sync));
   co_return co_await file->punch_hole(begin.offset, size);
 }
 
@@ -88,7 +88,7 @@ Task<Status> SegmentFiles::remove_segment(SegmentId id) {
   if (segment_ids_.erase(id) == 0) co_return {};
   // The blocks are freed when the last descriptor closes, so close ours first.
   segment->file.reset();
-  segment->is_writable = false;
+  segment->access = Access::none;
   co_return co_await disk_.remove_file(get_path(id));
 }
 
@@ -112,29 +112,27 @@ void SegmentFiles::close_idle_files() {
   });
 }
 
-Task<Result<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, bool is_for_writing) {
+Task<Result<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, Access access) {
   const auto segment = acquire_segment(id);
-  if (is_for_writing ? segment->is_writable : segment->file != nullptr) co_return segment->file;
+  if (segment->access >= access) co_return segment->file;
   const auto lock = co_await segment->name_mutex.acquire();
-  if (is_for_writing ? segment->is_writable : segment->file != nullptr) co_return segment->file;
-  if (!is_for_writing && !segment_ids_.contains(id)) co_return ErrorCode::not_found;
+  if (segment->access >= access) co_return segment->file;
+  if (access != Access::write && !segment_ids_.contains(id)) co_return ErrorCode::not_found;
   // `create` also makes a name durable that a crashed process left unsynced.
-  const OpenOptions options{.create = true, .direct = is_aligned_segment(id)};
-  if (segment->file == nullptr) {
-    segment->file = QFS_CO_TRY(co_await disk_.open_file(get_path(id), options));
-    segment_ids_.insert(id);
-  }
-  // ext4 and XFS run direct writes that extend a file one at a time.
-  if (is_for_writing && options.direct) {
+  const OpenOptions options{.create = access >= Access::sync, .direct = is_aligned_segment(id)};
+  segment->file = QFS_CO_TRY(co_await disk_.open_file(get_path(id), options));
+  segment_ids_.insert(id);
+  // ext4 runs direct writes that extend a file one at a time. See journal/chunk-io.md.
+  if (access == Access::write && options.direct) {
     QFS_CO_TRY(co_await segment->file->truncate(kAlignedSegmentSize));
   }
-  segment->is_writable = is_for_writing;
+  segment->access = access;
   co_return segment->file;
 }
 
 Task<Status> SegmentFiles::try_write(ChunkId begin, Buffer data) {
   if (is_aligned_segment(begin.segment)) QFS_CO_TRY(co_await check_free_space(data.size()));
-  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, /*is_for_writing=*/true));
+  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
   co_return co_await file->write(begin.offset, {std::move(data)});
 }
 

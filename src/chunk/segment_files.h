@@ -47,9 +47,12 @@ class SegmentFiles {
   Task<Status> remove_segment(SegmentId id);
 
  private:
+  // Each includes the ones before it.
+  enum class Access : uint8_t { none, read, sync, write };
+
   struct Segment {
     std::shared_ptr<File> file;
-    bool is_writable = false;
+    Access access = Access::none;
     uint64_t last_use_number = 0;
     uint64_t write_number = 0;
     uint64_t synced_write_number = 0;
@@ -59,7 +62,7 @@ class SegmentFiles {
 
   std::shared_ptr<Segment> acquire_segment(SegmentId id);
   void close_idle_files();
-  Task<Result<std::shared_ptr<File>>> open_file(SegmentId id, bool is_for_writing);
+  Task<Result<std::shared_ptr<File>>> open_file(SegmentId id, Access access);
   Task<Status> try_write(ChunkId begin, Buffer data);
   Task<Status> check_free_space(uint64_t write_size);
 

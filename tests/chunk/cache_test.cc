@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "chunk/chunk_test_data.h"
 #include "chunk/disk_cache.h"
 #include "chunk/memory_cache.h"
+#include "support/random_chunks.h"
 #include "support/simulation.h"
 
 namespace quorumfs::chunk {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "chunk/chunk_test_data.h"
+#include "support/random_chunks.h"
 #include "support/simulation.h"
 
 namespace quorumfs::chunk {
