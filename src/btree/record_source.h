@@ -15,7 +15,9 @@ namespace quorumfs::btree {
 // not exist. The caller discards whatever it computed, awaits load_misses and starts again, so it
 // must tolerate missing records and have no side effects. run_read does this.
 //
-// Views are valid until the caller next suspends. All reads between two suspensions see one txid.
+// Values are valid until the caller next suspends. Keys are stored prefix-compressed, so a visited
+// key is valid only during that call of the visitor, and find_record returns its argument as the
+// key. All reads between two suspensions see one txid.
 class RecordSource {
  public:
   using Visitor = absl::FunctionRef<bool(const RecordView&)>;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "btree/pinned_root.h"
+
+namespace quorumfs::btree {
+
+class PageCache;
+struct Frame;
+
+// One operation's access to the page cache. Collects the operation's misses, and protects the pages
+// that it loaded from eviction so that a retry makes progress.
+class PageLoader {
+ public:
+  explicit PageLoader(PageCache& cache) : cache_(cache) {}
+
+  // If the page is not in memory, starts to read it, records a miss and returns nullptr.
+  Frame* find_frame(const PagePointer& pointer);
+
+  bool has_misses() const { return !misses_.empty(); }
+  Task<Status> load_misses();
+
+ private:
+  static constexpr size_t kMaxHeldFrameCount = 8192;
+
+  PageCache& cache_;
+  std::vector<std::shared_ptr<Frame>> misses_;
+  std::vector<std::shared_ptr<Frame>> held_frames_;
+};
+
+}  // namespace quorumfs::btree

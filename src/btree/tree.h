@@ -1,0 +1,103 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "btree/pinned_root.h"
+#include "btree/record.h"
+#include "btree/tree_options.h"
+#include "io/disk.h"
+#include "io/runtime.h"
+
+namespace quorumfs::btree {
+
+struct TreeState;
+
+struct TreeStatistics {
+  uint64_t page_size = 0;
+  uint64_t used_bytes = 0;          // Pages of the live tree and of all retained roots.
+  uint64_t pending_free_bytes = 0;  // Reusable after the next checkpoint.
+  uint64_t cached_bytes = 0;
+  uint64_t dirty_bytes = 0;
+  uint64_t released_root_count = 0;  // Roots whose pages are not yet freed.
+  uint64_t page_read_count = 0;
+  uint64_t page_write_count = 0;
+  uint64_t checkpoint_count = 0;
+};
+
+struct CheckpointHooks {
+  // Called as the root is frozen, with no suspension in between. The result is stored atomically
+  // with the checkpoint. Without this hook the previous local state is kept.
+  std::function<Buffer()> capture_local_state;
+  // Awaited after the root at the given txid is frozen and before the superblock is written. An
+  // error abandons the checkpoint.
+  std::function<Task<Status>(Txid)> before_commit;
+};
+
+// A copy-on-write B+tree on disk, behind a bounded page cache. See also tree_reader.h,
+// diff_producer.h, diff_receiver.h, range_digest.h and verify.h.
+//
+// The Tree must outlive every object and task that refers to it, except PinnedRoot handles. A
+// damaged page fails the operation that needs it with `corruption`. A failed write aborts the
+// process, and a full disk stalls writes until there is space.
+class Tree {
+ public:
+  // Opens the last checkpoint, or an empty tree at txid 0 if there is none. Fails with `corruption`
+  // if that checkpoint is unreadable; it never falls back to an older one.
+  static Task<Result<std::unique_ptr<Tree>>> open(Runtime& runtime, Disk& disk,
+                                                  TreeOptions options);
+
+  // Creates an empty tree at txid 0. Discards an existing one without reading it.
+  static Task<Result<std::unique_ptr<Tree>>> create(Runtime& runtime, Disk& disk,
+                                                    TreeOptions options);
+
+  ~Tree();
+
+  Txid get_txid() const;
+  Digest get_digest() const;
+
+  // Loads the pages that `change_set` needs, then applies it and returns without suspending again.
+  // Waits while too many pages are dirty; they are written back without a checkpoint. The txid must
+  // exceed get_txid(), by any amount. An error or a cancellation leaves the tree unchanged. Fails
+  // with `busy` while a DiffReceiver is active. The views must not point into the tree's pages.
+  Task<Status> apply(const ChangeSet& change_set);
+
+  PinnedRoot pin_root();
+
+  // Returns nullptr if there is no snapshot at `txid`. The handle outlasts the snapshot's deletion.
+  PinnedRoot pin_snapshot(Txid txid) const;
+
+  // In ascending order.
+  std::vector<Txid> list_snapshots() const;
+
+  // Makes the current root and snapshots durable while apply continues. Concurrent calls run one
+  // after another. The tree never starts a checkpoint by itself.
+  Task<Status> write_checkpoint(CheckpointHooks hooks = {});
+
+  // True if checkpoint_threshold is reached, or a checkpoint would release much disk space.
+  bool is_checkpoint_needed() const;
+  Task<> wait_until_checkpoint_needed();
+
+  // These three describe the last durable checkpoint.
+  Txid get_checkpoint_txid() const;
+  PinnedRoot pin_checkpoint_root() const;
+  const Buffer& get_local_state() const;
+
+  // Durably makes this an empty tree at txid 0, without snapshots or local state, and reads no
+  // page. Reads of roots that were pinned earlier then fail with txid_not_covered. Fails with
+  // `busy` while a DiffReceiver is active.
+  Task<Status> reset();
+
+  TreeStatistics get_statistics() const;
+
+  // TreeState is private to this layer.
+  TreeState& get_state() const { return *state_; }
+
+ private:
+  explicit Tree(std::unique_ptr<TreeState> state);
+
+  std::unique_ptr<TreeState> state_;
+};
+
+}  // namespace quorumfs::btree

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "btree/tree.h"
+
+namespace quorumfs::btree {
+
+// The superblocks and the checkpoint manifest count as pages.
+struct VerifyReport {
+  uint64_t page_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t repaired_page_count = 0;  // Damaged on disk and rewritten from memory.
+  uint64_t damaged_page_count = 0;   // Not repairable: reset the tree and resync it from base 0.
+};
+
+// Reads every page of the live tree, the snapshots, the pinned roots and the last checkpoint from
+// disk, each once, while the tree keeps serving.
+Task<Result<VerifyReport>> verify_tree(Tree& tree);
+
+}  // namespace quorumfs::btree
