@@ -10,6 +10,7 @@ include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 
 add_subdirectory(src)
+add_subdirectory(packaging)
 
 option(QUORUMFS_BUILD_TESTS "Build the tests and the microbenchmarks" ON)
 if(QUORUMFS_BUILD_TESTS)

@@ -7,7 +7,7 @@ function(add_layer name)
     return()
   endif()
   add_library(quorumfs_${name} STATIC ${sources})
-  target_include_directories(quorumfs_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_include_directories(quorumfs_${name} PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
   target_link_libraries(quorumfs_${name} PUBLIC ${ARGN})
 endfunction()
 

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "client/client_config.h"
+#include "support/temporary_directory.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -28,8 +29,6 @@ page_cache_size = 3000001
 
 class NodeConfigTest : public testing::Test {
  protected:
-  ~NodeConfigTest() override { std::filesystem::remove(path_); }
-
   const std::string& write_file(const std::string& text) {
     std::ofstream(path_) << text;
     return path_;
@@ -40,8 +39,8 @@ class NodeConfigTest : public testing::Test {
     return config ? "" : config.error().message;
   }
 
- private:
-  std::string path_ = fmt::format("{}quorumfs-config-{}.toml", testing::TempDir(), getpid());
+  TemporaryDirectory directory_;
+  std::string path_ = directory_.get_path() / "config.toml";
 };
 
 TEST_F(NodeConfigTest, NodeSettingsOverrideTopLevelSettings) {
@@ -99,7 +98,7 @@ TEST_F(NodeConfigTest, ReadsBackWhatItWrites) {
   const client::ClientConfig client = client::load_client_config(write_file(client_text)).value();
   EXPECT_EQ(client.options.nodes, expected.options.nodes);
   EXPECT_EQ(client.options.timeout, 3s);
-  EXPECT_EQ(client.credential_directory, testing::TempDir() + "keys");
+  EXPECT_EQ(client.credential_directory, directory_.get_path() / "keys");
 }
 
 }  // namespace

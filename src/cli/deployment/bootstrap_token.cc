@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/deployment/text_file.h"
+#include "io/blocking_io.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -32,12 +33,15 @@ Result<bool> BootstrapToken::check_file(std::span<const NodeDescriptor> nodes) c
                       "cluster, or run init with an empty output directory to create a new one",
                       path_.native());
   }
-  if (access((path_.parent_path() / ".").c_str(), W_OK) != 0) {
+  if (access(path_.parent_path().c_str(), W_OK) != 0) {
     return make_system_error(errno, "the first start must be able to delete " + path_.native());
   }
   return true;
 }
 
-Status BootstrapToken::remove_file() const { return remove_file_durably(path_); }
+Status BootstrapToken::remove_file() const {
+  QFS_TRY(check_system_call(unlink(path_.c_str()), "unlink", path_));
+  return sync_directory(path_.parent_path());
+}
 
 }  // namespace quorumfs::cli

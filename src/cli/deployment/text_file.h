@@ -14,10 +14,7 @@ Result<std::string> read_text_file(const std::filesystem::path& path);
 Result<std::string> read_optional_file(const std::filesystem::path& path);
 
 // Replaces the file atomically and durably, and creates its parent directories.
-Status write_text_file(const std::filesystem::path& path, std::string_view text,
-                       mode_t mode = 0644);
-
-Status remove_file_durably(const std::filesystem::path& path);
+Status write_text_file(const std::filesystem::path& path, std::string_view text);
 
 bool has_file(const std::filesystem::path& path);
 
