@@ -34,7 +34,6 @@ Result<TotalsByDirectory> propagate_deltas(Reader& reader, const TotalsByDirecto
   };
   std::vector<Edge> edges;  // A parent's edge precedes those of its children.
   TotalsByDirectory sums;
-  sums.reserve(2 * deltas.size());
   Status status;
   for (const auto& [directory, change] : deltas) {
     const size_t first_new_index = edges.size();
@@ -83,7 +82,6 @@ Result<Totals> compute_exact_totals(Reader& reader, InodeId directory,
 }
 
 Status settle_totals(Transaction& transaction) {
-  // The iteration order is irrelevant, because each step writes a different key.
   for (auto& [directory, totals] : QFS_TRY(compute_unsettled_totals(transaction))) {
     totals += read_settled_totals(transaction, directory);
     transaction.put_value(make_key(directory, InodePart::totals), totals);

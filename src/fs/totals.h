@@ -3,6 +3,8 @@
 // record plus the journaled deltas of the directories that are now at or below it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <span>
 
 #include "fs/transaction.h"
@@ -12,7 +14,7 @@ namespace quorumfs::fs {
 // A transaction that finds this many deltas in the journal settles it first.
 constexpr uint64_t kMaxJournalDeltaCount = 512;
 
-using TotalsByDirectory = absl::flat_hash_map<InodeId, Totals>;
+using TotalsByDirectory = absl::btree_map<InodeId, Totals>;
 
 // Returns what a file, or a directory without its contents, adds to the totals of its parent.
 Totals get_own_totals(const Inode& inode);
