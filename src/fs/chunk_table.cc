@@ -57,9 +57,10 @@ Result<SegmentRecord> decode_segment_record(std::string_view value) {
 }
 
 Result<std::optional<ChunkRecord>> find_chunk(btree::RecordSource& source, ChunkId id) {
-  const auto view = source.find_record(Key(KeySpace::chunk, id.segment, id.offset));
+  const Key key(KeySpace::chunk, id.segment, id.offset);
+  const auto view = source.find_record(key);
   if (!view) return std::nullopt;
-  return QFS_TRY(decode_chunk_record(view->key, view->value));
+  return QFS_TRY(decode_chunk_record(key, view->value));
 }
 
 Result<std::optional<SegmentRecord>> find_segment(btree::RecordSource& source, SegmentId id) {

@@ -85,25 +85,17 @@ void Maintenance::track_session(SessionId id, std::optional<std::string_view> va
   if (is_new) timers_changed_.notify_all();
 }
 
+// Tracking a session again is harmless, so the attempts that end in a miss need no undoing.
 Task<Status> Maintenance::load_sessions() {
-  while (true) {
-    const auto source = open_source_(kNewestRoot);
-    std::vector<std::pair<SessionId, std::string_view>> records;
-    QFS_CO_TRY(co_await btree::run_read(*source, [&] {
-      records.clear();
-      Reader(*source).scan_prefix(Key(KeySpace::session),
-                                  [&](KeyParser key, std::string_view value) {
-                                    records.emplace_back(key.read_integer<SessionId>(), value);
-                                    return true;
-                                  });
-      return Status();
-    }));
-    // Records older than an observed entry would undo its changes.
-    if (source->get_txid() < observed_txid_) continue;
+  const auto source = open_source_(kNewestRoot);
+  co_return co_await btree::run_read(*source, [&] {
     observed_txid_ = source->get_txid();
-    for (const auto& [id, value] : records) track_session(id, value);
-    co_return {};
-  }
+    Reader(*source).scan_prefix(Key(KeySpace::session), [&](KeyParser key, std::string_view value) {
+      track_session(key.read_integer<SessionId>(), value);
+      return true;
+    });
+    return Status();
+  });
 }
 
 Task<> Maintenance::run_timers() {

@@ -90,17 +90,16 @@ Status reclaim_orphans(Transaction& transaction, Txid watermark) {
 bool continue_deleting_records(Transaction& transaction, InodeId inode) {
   const Key prefix(KeySpace::inode, inode);
   const Key extent_prefix(prefix, InodePart::extent);
-  absl::InlinedVector<btree::RecordView, 4> records;
-  transaction.get_source().scan_records(Key(prefix, InodePart::attributes).get_prefix_end(),
-                                        prefix.get_prefix_end(),
-                                        [&](const btree::RecordView& record) {
-                                          records.push_back(record);
-                                          return records.size() < kMaxDeletedRecordCount;
-                                        });
-  for (const btree::RecordView& record : records) {
-    transaction.erase_record(record.key);
-    if (!record.key.starts_with(extent_prefix)) continue;
-    if (const auto value = transaction.decode_value<ExtentValue>(record.value)) {
+  absl::InlinedVector<std::pair<std::string, std::string_view>, 4> records;
+  const auto collect_record = [&](const btree::RecordView& record) {
+    records.emplace_back(record.key, record.value);
+    return records.size() < kMaxDeletedRecordCount;
+  };
+  transaction.get_source().scan_records(prefix, prefix.get_prefix_end(), collect_record);
+  for (const auto& [key, bytes] : records) {
+    transaction.erase_record(key);
+    if (!key.starts_with(extent_prefix)) continue;
+    if (const auto value = transaction.decode_value<ExtentValue>(bytes)) {
       release_extent(transaction, {.value = *value});
     }
   }

@@ -11,6 +11,7 @@ class Tree;
 
 namespace quorumfs::fs {
 
+// Selects the live tree, which may advance at each suspension.
 constexpr Txid kNewestRoot = 0;
 
 // Opens the snapshot with the given txid, or kNewestRoot. Returns nullptr for an unknown snapshot.

@@ -16,9 +16,11 @@ class MemoryTree::Source final : public btree::RecordSource {
   }
 
   void scan_records(std::string_view begin, std::string_view end, Visitor visitor) override {
+    std::string key;  // As in the real tree, a key is valid only while it is visited.
     for (auto record = records_.lower_bound(begin); record != records_.end(); ++record) {
       if (!end.empty() && record->first >= end) return;
-      if (!check_loaded(record->first) || !visitor({record->first, record->second})) return;
+      key = record->first;
+      if (!check_loaded(key) || !visitor({key, record->second})) return;
     }
   }
 
