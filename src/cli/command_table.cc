@@ -14,6 +14,7 @@ void add_all_commands(CLI::App& program) {
   add_init_command(program);
   add_serve_command(program);
   add_mount_command(program);
+  add_copy_commands(program);
   add_status_command(program);
   add_top_command(program);
   add_snapshot_commands(program);
@@ -21,6 +22,7 @@ void add_all_commands(CLI::App& program) {
   add_scrub_command(program);
   add_node_commands(program);
   add_credential_commands(program);
+  add_bench_command(program);
 
   // CLI11's own check for a missing command would hide the name of a misspelled one.
   program.require_subcommand(0, 1)->callback([&program] {

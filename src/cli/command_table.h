@@ -18,6 +18,7 @@ void add_cluster_commands(CLI::App& program);
 void add_init_command(CLI::App& program);
 void add_serve_command(CLI::App& program);
 void add_mount_command(CLI::App& program);
+void add_copy_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);
 void add_snapshot_commands(CLI::App& program);
@@ -25,6 +26,7 @@ void add_usage_commands(CLI::App& program);
 void add_scrub_command(CLI::App& program);
 void add_node_commands(CLI::App& program);
 void add_credential_commands(CLI::App& program);
+void add_bench_command(CLI::App& program);
 
 // Makes `program` accept the arguments that mount(8) passes to mount.quorumfs.
 void configure_mount_helper(CLI::App& program);

@@ -1,0 +1,91 @@
+"""`quorumfs cp` and `quorumfs clone`."""
+
+import os
+import stat
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+
+MIB = 1 << 20
+
+
+def describe_tree(root: Path) -> dict[Path, tuple[object, ...]]:
+    def describe_file(path: Path) -> tuple[object, ...]:
+        status = path.lstat()
+        contents = path.read_bytes() if stat.S_ISREG(status.st_mode) else None
+        target = path.readlink() if path.is_symlink() else None
+        return status.st_mode, status.st_mtime_ns, status.st_nlink, contents, target
+
+    return {path.relative_to(root): describe_file(path) for path in [root, *root.rglob("*")]}
+
+
+@pytest.fixture
+def source(scratch_directory: Path) -> Path:
+    root = scratch_directory / "source"
+    (root / "directory/empty").mkdir(parents=True)
+    for size in [0, 1, 5000, MIB, 70 * MIB + 1]:
+        (root / f"size-{size}").write_bytes(os.urandom(size))
+    (root / os.fsdecode(b"\xff\n name")).write_bytes(b"text")
+    (root / "size-1").chmod(0o4511)
+    (root / "directory/hard-link").hardlink_to(root / "size-5000")
+    (root / "dangling").symlink_to("../absent")
+    os.mkfifo(root / "fifo")
+    (root / "directory").chmod(0o750)
+    return root
+
+
+def test_round_trip_preserves_the_tree(cluster: Cluster, source: Path) -> None:
+    copy = source.with_name("copy")
+    cluster.run_client_command("cp", source, "quorumfs:/")
+    cluster.run_client_command("cp", "quorumfs:/source", copy)
+    assert describe_tree(copy) == describe_tree(source)
+
+    (source / "size-5000").write_bytes(b"shorter")
+    cluster.run_client_command("cp", f"{source}/.", "quorumfs:/source")
+    cluster.run_client_command("cp", "quorumfs:/source/.", copy)
+    assert describe_tree(copy) == describe_tree(source)
+
+
+def test_holes_stay_holes(cluster: Cluster, scratch_directory: Path) -> None:
+    source, copy = scratch_directory / "sparse", scratch_directory / "copy"
+    with source.open("wb") as file:
+        file.seek(1 << 39)
+        file.write(b"data")
+        file.truncate(1 << 40)
+    cluster.run_client_command("cp", source, "quorumfs:/sparse")
+    cluster.run_client_command("clone", "/sparse", "/clone")
+    cluster.run_client_command("cp", "quorumfs:/clone", copy)
+    assert copy.stat().st_size == 1 << 40
+    assert copy.stat().st_blocks * 512 <= MIB
+    with copy.open("rb") as file:
+        assert os.pread(file.fileno(), 6, (1 << 39) - 1) == b"\0data\0"
+
+
+def test_clone_restores_from_a_snapshot(cluster: Cluster, source: Path) -> None:
+    cluster.run_client_command("cp", source, "quorumfs:/tree")
+    cluster.run_client_command("snapshot", "create", "before")
+    cluster.run_client_command("cp", source / "size-0", f"quorumfs:/tree/size-{MIB}")
+    cluster.run_client_command("clone", "/tree/.snapshots/before/.", "/tree")
+    cluster.run_client_command("clone", "/.snapshots/before/tree", "/second")
+    for index, path in enumerate(["/tree", "/second", "/.snapshots/before/tree"]):
+        copy = source.with_name(f"copy-{index}")
+        cluster.run_client_command("cp", f"quorumfs:{path}", copy)
+        assert describe_tree(copy) == describe_tree(source)
+
+
+def test_refusals_name_the_cause(cluster: Cluster, source: Path) -> None:
+    cluster.run_client_command("cp", source / "directory", "quorumfs:/tree")
+    for arguments, expected_message in [
+        (["clone", "/tree", "/tree/empty"], "into itself"),
+        (["clone", "/tree/hard-link", "/tree"], "same file"),
+        (["clone", "/tree", "/"], "same file"),
+        (["clone", "/absent", "/copy"], "No such file"),
+        (["clone", "/tree", "/absent/copy"], "No such file"),
+        (["clone", "/.snapshots/absent/tree", "/copy"], "no snapshot"),
+        (["cp", str(source), str(source.with_name("copy"))], "quorumfs:/path"),
+    ]:
+        result = cluster.run_client_command(*arguments, check=False)
+        assert result.returncode == 1
+        assert expected_message in result.stderr
