@@ -10,4 +10,5 @@ find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)

@@ -47,5 +47,5 @@ set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ client library.")
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libboost1.81-dev
        libexpected-dev libfmt-dev liblz4-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-       libxxhash-dev pkg-config)
+       liburing-dev libxxhash-dev pkg-config)
 include(CPack)

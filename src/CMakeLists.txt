@@ -14,7 +14,7 @@ endfunction()
 add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map
           absl::flat_hash_set absl::inlined_vector absl::strings Boost::headers fmt::fmt
           spdlog::spdlog PkgConfig::xxhash)
-add_layer(io quorumfs_base OpenSSL::SSL Threads::Threads)
+add_layer(io quorumfs_base OpenSSL::SSL PkgConfig::uring Threads::Threads)
 add_layer(protocol quorumfs_io)
 add_layer(btree quorumfs_io)
 add_layer(chunk quorumfs_protocol PkgConfig::lz4)

@@ -45,7 +45,8 @@ Status initialize_deployment(const InitOptions& options) {
   }
   print_table(rows);
   fmt::print(
-      "\nMove each directory in nodes/ to its machine, and give each client one from clients/.\n"
+      "\nCopy each directory in nodes/ to its machine, and give each client one from clients/.\n"
+      "Once the cluster runs, delete any remaining nodes/*/bootstrap-token.\n"
       "Keep authority/ secret and backed up: it issues all credentials.\n");
   return {};
 }

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/deployment/text_file.h"
 #include "cli/posix_file.h"
+#include "io/blocking_io.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -36,6 +37,7 @@ Status write_revocation_list(const std::filesystem::path& directory,
 }
 
 Status Authority::create_key() const {
+  QFS_TRY(create_durable_directory(directory_ / "issued"));
   return save_credential(QFS_TRY(create_authority("QuorumFS", kAuthorityValidity)), directory_);
 }
 
