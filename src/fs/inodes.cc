@@ -106,8 +106,7 @@ Status remove_one_of_links(Transaction& transaction, Inode& inode, const Link& l
   const std::vector<Link> successors = list_secondary_links(transaction, inode, 1);
   if (successors.empty()) return ErrorCode::corruption;
   transaction.erase_record(make_link_key(inode, successors.front()));
-  const Status status = change_primary_link(transaction, inode, successors.front());
-  return status.has_error(ErrorCode::quota_exceeded) ? Status() : status;  // Deletion always works.
+  return change_primary_link(transaction, inode, successors.front());
 }
 
 }  // namespace

@@ -20,21 +20,16 @@ Result<DirectoryList> list_quotas(Transaction& transaction, InodeId directory) {
   return directories;
 }
 
-bool exceeds_limit(int64_t usage, int64_t change, uint64_t limit) {
-  const uint64_t available = limit - std::min(static_cast<uint64_t>(usage), limit);
-  return limit != 0 && std::cmp_greater(change, available);
+bool exceeds_limit(uint64_t old_usage, uint64_t new_usage, uint64_t limit) {
+  return limit != 0 && new_usage > std::max(old_usage, limit);
 }
 
-Status add_usage(Transaction& transaction, const DirectoryList& directories, const Totals& change) {
-  bool is_exceeded = false;
+void add_usage(Transaction& transaction, const DirectoryList& directories, const Totals& change) {
   for (const InodeId directory : directories) {
     Quota quota = read_quota(transaction, directory);
-    is_exceeded |= exceeds_limit(quota.usage.byte_count, change.byte_count, quota.max_bytes) ||
-                   exceeds_limit(quota.usage.file_count, change.file_count, quota.max_file_count);
     quota.usage += change;
     transaction.put_value(make_key(directory, InodePart::quota), quota);
   }
-  return is_exceeded ? ErrorCode::quota_exceeded : Status();
 }
 
 Result<Totals> compute_usage(Transaction& transaction, const Inode& inode) {
@@ -51,22 +46,42 @@ Quota read_quota(Reader& reader, InodeId directory) {
 }
 
 Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change) {
-  if (change.byte_count == 0 && change.file_count == 0) return {};
-  return add_usage(transaction, QFS_TRY(list_quotas(transaction, directory)), change);
+  const bool changes_usage = change.byte_count != 0 || change.file_count != 0;
+  if (transaction.get_volume().quota_count == 0 || !changes_usage) return {};
+  return enforce_quotas(transaction, {directory}, [&]() -> Status {
+    add_usage(transaction, QFS_TRY(list_quotas(transaction, directory)), change);
+    return {};
+  });
 }
 
 Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,
                        InodeId new_parent) {
-  DirectoryList old_quotas = QFS_TRY(list_quotas(transaction, old_parent));
-  DirectoryList new_quotas = QFS_TRY(list_quotas(transaction, new_parent));
+  const DirectoryList old_quotas = QFS_TRY(list_quotas(transaction, old_parent));
+  const DirectoryList new_quotas = QFS_TRY(list_quotas(transaction, new_parent));
   if (old_quotas == new_quotas) return {};
-  while (!old_quotas.empty() && !new_quotas.empty() && old_quotas.back() == new_quotas.back()) {
-    old_quotas.pop_back();
-    new_quotas.pop_back();
-  }
   const Totals usage = QFS_TRY(compute_usage(transaction, inode));
-  QFS_TRY(add_usage(transaction, old_quotas, -usage));
-  return add_usage(transaction, new_quotas, usage);
+  add_usage(transaction, old_quotas, -usage);
+  add_usage(transaction, new_quotas, usage);
+  return {};
+}
+
+Status enforce_quotas(Transaction& transaction, std::initializer_list<InodeId> directories,
+                      absl::FunctionRef<Status()> change) {
+  absl::InlinedVector<std::pair<InodeId, Totals>, 4> old_usages;
+  for (const InodeId directory : directories) {
+    for (const InodeId limited : QFS_TRY(list_quotas(transaction, directory))) {
+      old_usages.emplace_back(limited, read_quota(transaction, limited).usage);
+    }
+  }
+  QFS_TRY(change());
+  for (const auto& [limited, old_usage] : old_usages) {
+    const Quota quota = read_quota(transaction, limited);
+    if (exceeds_limit(old_usage.byte_count, quota.usage.byte_count, quota.max_bytes) ||
+        exceeds_limit(old_usage.file_count, quota.usage.file_count, quota.max_file_count)) {
+      return ErrorCode::quota_exceeded;
+    }
+  }
+  return {};
 }
 
 OperationResult run_operation(const OperationContext& context, const operation::SetQuota& update) {

@@ -15,12 +15,17 @@ struct Quota {
 // Returns no limits for a directory without a quota.
 Quota read_quota(Reader& reader, InodeId directory);
 
-// Adds `change` to each quota at or above `directory`. Does so even if it then fails with
-// quota_exceeded, because a count has risen above its limit.
+// Adds `change` to each quota at or above `directory`. Fails with quota_exceeded if a count rises
+// and ends above its limit.
 Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change);
 
-// The same for moving `inode`, with all below it, from `old_parent` to `new_parent`.
+// Moves the usage of `inode`, with all below it, from `old_parent` to `new_parent`. Checks no
+// limit.
 Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,
                        InodeId new_parent);
+
+// Runs `change`, and fails like charge_quotas by its net effect on the quotas of `directories`.
+Status enforce_quotas(Transaction& transaction, std::initializer_list<InodeId> directories,
+                      absl::FunctionRef<Status()> change);
 
 }  // namespace quorumfs::fs

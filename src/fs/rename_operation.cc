@@ -2,6 +2,7 @@
 #include "fs/inodes.h"
 #include "fs/leases.h"
 #include "fs/permissions.h"
+#include "fs/quotas.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -65,6 +66,18 @@ Status recall_affected_leases(const OperationContext& context, ResolvedName& sou
                          exchanges ? DirectoryChange::binding : DirectoryChange::removal}});
 }
 
+Status move_links(Transaction& transaction, ResolvedName& source, ResolvedName& destination,
+                  bool exchanges) {
+  const Link source_link = QFS_TRY(detach_link(transaction, source));
+  if (exchanges) {
+    const Link target_link = QFS_TRY(detach_link(transaction, destination));
+    QFS_TRY(attach_link(transaction, source, *destination.child, target_link));
+  } else if (destination.child) {
+    QFS_TRY(remove_link(transaction, destination, *destination.child));
+  }
+  return attach_link(transaction, destination, *source.child, source_link);
+}
+
 }  // namespace
 
 OperationResult run_operation(const OperationContext& context, const operation::Rename& rename) {
@@ -86,14 +99,8 @@ OperationResult run_operation(const OperationContext& context, const operation::
   }
   QFS_TRY(recall_affected_leases(context, source, destination, exchanges));
 
-  const Link source_link = QFS_TRY(detach_link(transaction, source));
-  if (exchanges) {
-    const Link target_link = QFS_TRY(detach_link(transaction, destination));
-    QFS_TRY(attach_link(transaction, source, *target, target_link));
-  } else if (target) {
-    QFS_TRY(remove_link(transaction, destination, *target));
-  }
-  QFS_TRY(attach_link(transaction, destination, moved, source_link));
+  QFS_TRY(enforce_quotas(transaction, {source.parent.id, destination.parent.id},
+                         [&] { return move_links(transaction, source, destination, exchanges); }));
   return MutationResult{.attributes = moved.get_attributes(), .replaced_inode = target_id};
 }
 

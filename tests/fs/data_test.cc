@@ -196,6 +196,11 @@ TEST_F(DataTest, QuotaLimitsGrowthAndMovesIntoIt) {
   EXPECT_OUTCOME(quota_exceeded,
                  run_mutation(operation::Create{locate_path("limited/c"), S_IFREG}));
   EXPECT_EQ(answer_query(query::GetDirectoryTotals{limited})->byte_count, 10U);
+
+  create_file("same_size", "1234");
+  EXPECT_OUTCOME(success,
+                 run_mutation(operation::Rename{locate_path("limited/a"), locate_path("same_size"),
+                                                operation::RenameMode::exchange}));
 }
 
 TEST_F(DataTest, LastChangeReachesTheAncestorsOfEveryLink) {
