@@ -1,0 +1,336 @@
+/*
+ * Election, commit, the read barrier and the restart rules of src/consensus.
+ * model/README.md lists the properties, the abstractions and the planted bugs.
+ *
+ * Parameters: MASTER_COUNT, CAMPAIGN_COUNT, MAX_TXID, HAS_READER, REBOOT_COUNT, and
+ * DISK_LOSS_COUNT, which is how many of the reboots may replace the disk with an older or empty one.
+ */
+
+#ifdef BUG_SMALL_QUORUM
+#define MAJORITY (MASTER_COUNT / 2)
+#else
+#define MAJORITY (MASTER_COUNT / 2 + 1)
+#endif
+#define LARGEST_MINORITY ((MASTER_COUNT - 1) / 2)
+
+/* Roles. */
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define SEQUENCER 2
+
+/* Disk states. Their sum over a set of masters is 16 * verified_count + unverified_count. */
+#define STALE 0
+#define UNVERIFIED 1
+#define VERIFIED 16
+
+#define MIN(left, right) ((left) < (right) -> (left) : (right))
+#define IS_QUORUM(sum) \
+  (sum / VERIFIED + sum % VERIFIED >= MAJORITY + MIN(sum % VERIFIED, LARGEST_MINORITY))
+
+#if defined(BUG_STALE_DISK_VOTES)
+#define WEIGHT(master) (master.disk_state == STALE -> VERIFIED : master.disk_state)
+#elif defined(BUG_UNVERIFIED_DISK_VOTES)
+#define WEIGHT(master) (master.disk_state == UNVERIFIED -> VERIFIED : master.disk_state)
+#else
+#define WEIGHT(master) master.disk_state
+#endif
+
+#ifdef BUG_ACKNOWLEDGE_BEFORE_FSYNC
+#define ACKNOWLEDGED_TXID(master) master.last_txid
+#else
+#define ACKNOWLEDGED_TXID(master) master.durable_txid
+#endif
+
+#ifdef BUG_COMMIT_EARLIER_TERM
+#define CAN_COMMIT(master, txid) true
+#else
+#define CAN_COMMIT(master, txid) (master.log[txid].term == master.term)
+#endif
+
+#ifdef BUG_NO_READ_BARRIER
+#define CAN_READ(master) (master.role == SEQUENCER && CAN_COMMIT(master, master.durable_txid))
+#else
+#define CAN_READ(master) IS_QUORUM(outdated_response_sum)
+#endif
+
+/* Positions compare by term, then by txid. */
+#define POSITION(log, txid) (log[txid].term * (MAX_TXID + 1) + (txid))
+#define LAST_POSITION(master) POSITION(master.log, master.last_txid)
+
+/* A term has one sequencer, so equal terms at a txid stand for equal hashes. */
+#define AGREE_AT(left, right, txid) (left[txid].term == right[txid].term)
+
+typedef Entry {
+  unsigned term : 4;
+  unsigned run_id : 4 /* Of the master that gets a new incarnation, or 0. */
+}
+
+/* A vote or an acknowledgement that has been delivered, so that it outlives its sender's disk. */
+typedef Message {
+  unsigned weight : 5;
+  unsigned txid : 3
+}
+
+typedef Master {
+  byte term;
+  byte role;
+  byte campaign_id;
+  byte run_id; /* Zero while the disk is verified. */
+  byte disk_state = VERIFIED;
+  bool has_voted;
+  bool has_responded;
+  byte last_txid;
+  byte durable_txid;
+  Entry log[MAX_TXID + 1]; /* Entry 0 and those after last_txid are zero. */
+  Message sent[CAMPAIGN_COUNT + 1] /* By the campaign_id of the receiver. */
+}
+
+Master masters[MASTER_COUNT];
+byte campaign_count;
+byte reboot_count;
+byte disk_loss_count;
+byte outdated_response_sum;
+
+/* The committed log, which any master may learn, and history that only the assertions use. */
+Entry committed[MAX_TXID + 1];
+byte commit_txid;
+byte commit_term;
+byte commit_txid_at_read;
+byte elected_term_bits;
+
+hidden byte peer;
+hidden byte entry_txid;
+hidden byte sum;
+
+c_code {
+  int compare_masters(const void* left, const void* right) {
+    return memcmp(left, right, sizeof now.masters[0]);
+  }
+}
+
+/* No state refers to a master by its index, so sorting them merges symmetric states. */
+#define STEP(statements) \
+  d_step { \
+    statements; \
+    c_code { qsort(now.masters, MASTER_COUNT, sizeof now.masters[0], compare_masters); } \
+  }
+
+inline discard_messages(master) {
+  for (peer : 0 .. MASTER_COUNT - 1) {
+    masters[peer].sent[master.campaign_id].weight = 0;
+    masters[peer].sent[master.campaign_id].txid = 0
+  }
+  skip
+}
+
+inline sum_messages(master, minimum_txid) {
+  sum = 0;
+  for (peer : 0 .. MASTER_COUNT - 1) {
+    sum = sum + masters[peer].sent[master.campaign_id].weight *
+                (masters[peer].sent[master.campaign_id].txid >= minimum_txid)
+  }
+  skip
+}
+
+inline become_follower(master) {
+  discard_messages(master);
+  master.role = FOLLOWER;
+  master.campaign_id = 0
+}
+
+inline observe_term(master, observed_term) {
+  if
+  :: observed_term > master.term ->
+    master.term = observed_term;
+    master.has_voted = false;
+    become_follower(master)
+  :: else
+  fi
+}
+
+inline append_entry(master, entry_term, entry_run_id) {
+  master.log[master.last_txid + 1].term = entry_term;
+  master.log[master.last_txid + 1].run_id = entry_run_id;
+  master.last_txid++
+}
+
+inline remove_last_entry(master) {
+  master.log[master.last_txid].term = 0;
+  master.log[master.last_txid].run_id = 0;
+  master.last_txid--;
+  master.durable_txid = MIN(master.durable_txid, master.last_txid)
+}
+
+/* Copies the first entry of `source` that `master` lacks, and removes those that conflict. */
+inline copy_next_entry(master, source) {
+  observe_term(master, source.term);
+  do
+  :: !AGREE_AT(master.log, source.log, master.last_txid) -> remove_last_entry(master)
+  :: else -> break
+  od;
+  entry_txid = master.last_txid + 1;
+  append_entry(master, source.log[entry_txid].term, source.log[entry_txid].run_id);
+#ifndef BUG_CAMPAIGN_SURVIVES_FETCH
+  become_follower(master)
+#endif
+}
+
+inline restart_process(master) {
+  do
+  :: master.last_txid > master.durable_txid -> remove_last_entry(master)
+  :: else -> break
+  od;
+  master.has_voted = true;
+  become_follower(master)
+}
+
+inline check_sequencers() {
+  for (peer : 0 .. MASTER_COUNT - 1) {
+    assert(masters[peer].role != SEQUENCER || masters[peer].term < commit_term ||
+           AGREE_AT(masters[peer].log, committed, commit_txid))
+  }
+  skip
+}
+
+inline send_vote(voter, candidate) {
+  observe_term(voter, candidate.term);
+  voter.has_voted = true;
+  voter.sent[candidate.campaign_id].weight = WEIGHT(voter);
+  sum_messages(candidate, 0);
+  if
+  :: IS_QUORUM(sum) ->
+    assert(!(elected_term_bits & (1 << candidate.term)));
+    elected_term_bits = elected_term_bits | (1 << candidate.term);
+    discard_messages(candidate);
+    candidate.role = SEQUENCER;
+    check_sequencers()
+  :: else
+  fi
+}
+
+inline commit_entries(master, end_txid) {
+  assert(AGREE_AT(master.log, committed, MIN(end_txid, commit_txid)));
+  do
+  :: commit_txid < end_txid ->
+    commit_txid++;
+    commit_term = master.term;
+    committed[commit_txid].term = master.log[commit_txid].term;
+    committed[commit_txid].run_id = master.log[commit_txid].run_id
+  :: else -> break
+  od;
+  check_sequencers()
+}
+
+inline send_acknowledgement(master, sequencer) {
+  master.sent[sequencer.campaign_id].weight = WEIGHT(master);
+  master.sent[sequencer.campaign_id].txid = ACKNOWLEDGED_TXID(master);
+  for (entry_txid : 1 .. sequencer.last_txid) {
+    sum_messages(sequencer, entry_txid);
+    if
+    :: CAN_COMMIT(sequencer, entry_txid) && IS_QUORUM(sum) -> commit_entries(sequencer, entry_txid)
+    :: else
+    fi
+  }
+  skip
+}
+
+inline finish_recovery(master) {
+  for (entry_txid : 1 .. MIN(master.durable_txid, commit_txid)) {
+    if
+    :: committed[entry_txid].run_id == master.run_id &&
+       AGREE_AT(master.log, committed, entry_txid) ->
+      master.disk_state = VERIFIED;
+      master.run_id = 0
+    :: else
+    fi
+  }
+  skip
+}
+
+inline replace_disk(master) {
+  do
+  :: d_step { master.last_txid > 0 -> remove_last_entry(master) }
+  :: master.term > master.log[master.last_txid].term -> master.term--
+  :: master.term == 0 -> master.disk_state = STALE; break
+  :: break /* Nothing exposes the older copy. */
+  od
+}
+
+#define self masters[_pid]
+
+/* The steps that one master takes alone. */
+active [MASTER_COUNT] proctype run_master() {
+end:
+  do
+  :: STEP(self.role == SEQUENCER && self.last_txid < MAX_TXID -> append_entry(self, self.term, 0))
+  :: STEP(self.durable_txid < self.last_txid -> self.durable_txid = self.last_txid)
+  :: STEP(self.durable_txid < self.last_txid -> restart_process(self))
+  :: atomic {
+      reboot_count < REBOOT_COUNT && self.disk_state == VERIFIED ->
+      reboot_count++;
+      self.run_id = reboot_count;
+      self.disk_state = UNVERIFIED;
+      if
+      :: disk_loss_count < DISK_LOSS_COUNT -> disk_loss_count++; replace_disk(self)
+      :: skip
+      fi;
+      skip;
+      STEP(skip; restart_process(self))
+    }
+
+  /*
+   * One round of the read barrier, which may start at any time. The reader waits for the highest
+   * response, so it reads stale state only if a whole quorum responds with outdated positions.
+   */
+  :: STEP(HAS_READER && commit_txid_at_read == 0 -> commit_txid_at_read = commit_txid)
+  :: STEP(commit_txid_at_read > 0 && !self.has_responded && WEIGHT(self) != STALE &&
+          POSITION(self.log, self.durable_txid) <= POSITION(committed, commit_txid_at_read - 1) ->
+      self.has_responded = true;
+      outdated_response_sum = outdated_response_sum + WEIGHT(self);
+      assert(!CAN_READ(self)))
+  od
+}
+
+#define sender masters[_pid / MASTER_COUNT - 1]
+#define receiver masters[_pid % MASTER_COUNT]
+
+/* The messages from one master to another, or to itself. */
+active [MASTER_COUNT * MASTER_COUNT] proctype run_link() {
+end:
+  do
+  /* Heartbeat, after which the receiver campaigns. */
+  :: STEP(campaign_count < CAMPAIGN_COUNT && WEIGHT(receiver) != STALE &&
+          sender.term >= receiver.term ->
+      observe_term(receiver, sender.term + 1);
+      campaign_count++;
+      receiver.campaign_id = campaign_count;
+      receiver.role = CANDIDATE;
+      send_vote(receiver, receiver))
+
+  /* Vote. */
+  :: STEP(receiver.role == CANDIDATE && WEIGHT(sender) != STALE &&
+          (sender.term < receiver.term || (sender.term == receiver.term && !sender.has_voted)) &&
+          LAST_POSITION(sender) <= LAST_POSITION(receiver) ->
+      send_vote(sender, receiver))
+
+  /* Append. */
+  :: STEP(sender.role == SEQUENCER && sender.term >= receiver.term &&
+          !AGREE_AT(sender.log, receiver.log, sender.last_txid) ->
+      copy_next_entry(receiver, sender))
+
+  /* FetchResponse. */
+  :: STEP(receiver.role != SEQUENCER && LAST_POSITION(sender) > LAST_POSITION(receiver) ->
+      copy_next_entry(receiver, sender))
+
+  /* Acknowledgement. */
+  :: STEP(receiver.role == SEQUENCER && sender.term == receiver.term && WEIGHT(sender) != STALE &&
+          CAN_COMMIT(sender, ACKNOWLEDGED_TXID(sender)) &&
+          AGREE_AT(sender.log, receiver.log, ACKNOWLEDGED_TXID(sender)) &&
+          !AGREE_AT(sender.log, committed, ACKNOWLEDGED_TXID(sender)) ->
+      send_acknowledgement(sender, receiver))
+
+  /* RenewIncarnation. */
+  :: STEP(receiver.role == SEQUENCER && receiver.last_txid < MAX_TXID && sender.run_id != 0 ->
+      append_entry(receiver, receiver.term, sender.run_id))
+  od
+}
