@@ -50,6 +50,7 @@ class DiffReceiver {
   void commit();
 
  private:
+  Tree& tree_;
   TreeState& state_;
   std::vector<PinnedRoot> retained_snapshots_;
   std::vector<Txid> dropped_snapshots_;

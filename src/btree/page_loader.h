@@ -24,6 +24,13 @@ class PageLoader {
   bool has_misses() const { return !misses_.empty(); }
   Task<Status> load_misses();
 
+  // Calls `function` until a call has no miss, and returns without suspending after that call.
+  template <typename Function>
+  Task<Status> run_until_loaded(Function function) {
+    for (function(); has_misses(); function()) QFS_CO_TRY(co_await load_misses());
+    co_return {};
+  }
+
  private:
   static constexpr size_t kMaxHeldFrameCount = 8192;
 

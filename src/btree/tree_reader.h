@@ -21,6 +21,7 @@ class TreeReader final : public RecordSource {
 
  private:
   const Root& get_root() const;
+  bool is_root_valid() const;
 
   TreeState& state_;
   PinnedRoot root_;

@@ -4,11 +4,10 @@
 
 namespace quorumfs::btree {
 
-// The superblocks and the checkpoint manifest count as pages.
 struct VerifyReport {
   uint64_t page_count = 0;
   uint64_t byte_count = 0;
-  uint64_t repaired_page_count = 0;  // Damaged on disk and rewritten from memory.
+  uint64_t repaired_page_count = 0;  // Rewritten from memory. Includes superblocks and manifests.
   uint64_t damaged_page_count = 0;   // Not repairable: reset the tree and resync it from base 0.
 };
 

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/semaphore.h"
+#include "base/task_scope.h"
+#include "btree/page.h"
+#include "btree/tree_options.h"
+#include "io/disk.h"
+
+namespace quorumfs::btree {
+
+// The superblocks precede page 0 in the page file.
+constexpr uint64_t kFirstPageOffset = kMaxPageSize;
+
+// One page in memory. The cache does not evict a frame that has another owner.
+struct Frame : AutoUnlinkHook {
+  enum class State : uint8_t { loading, failed, clean, dirty, writing };
+
+  bool is_loaded() const { return state >= State::clean; }
+  Page get_page() { return {bytes.mutable_data(), bytes.size()}; }
+
+  Buffer bytes;
+  State state = State::loading;
+  bool is_referenced = false;
+  PageNumber page_number = 0;
+  Generation birth_generation = 0;
+  uint64_t dirty_sequence = 0;  // Orders frames by the time at which they became dirty.
+  Status load_status;
+  Notifier load_finished;
+};
+
+// Maps page numbers to frames, reads absent pages and evicts clean ones by the CLOCK algorithm.
+// Eviction happens only in evict_frames and when a read completes, so a frame stays valid until its
+// user suspends.
+class PageCache {
+ public:
+  PageCache(std::shared_ptr<File> file, size_t page_size, uint64_t cache_size);
+
+  size_t get_page_size() const { return page_size_; }
+  uint64_t get_page_offset(PageNumber page_number) const {
+    return kFirstPageOffset + page_number * page_size_;
+  }
+  size_t get_frame_limit() const { return frame_limit_; }
+  size_t get_frame_count() const { return frames_.size(); }
+  size_t get_dirty_count() const { return dirty_count_; }
+  uint64_t get_read_count() const { return read_count_; }
+  uint64_t get_write_count() const { return write_count_; }
+
+  // Returns nullptr unless the page is loaded.
+  Frame* find_frame(PageNumber page_number) const {
+    const auto iterator = frames_.find(page_number);
+    return iterator != frames_.end() && iterator->second->is_loaded() ? iterator->second.get()
+                                                                      : nullptr;
+  }
+
+  // Returns the page's frame, and starts to load it if it is absent.
+  std::shared_ptr<Frame> request_frame(const PagePointer& pointer);
+
+  // Reads and verifies the copy on disk, without caching it.
+  Task<Result<Buffer>> read_page(PageNumber page_number, Generation birth_generation);
+
+  // Returns a dirty frame with uninitialized bytes for a newly allocated page.
+  Frame& create_frame(PageNumber page_number, Generation birth_generation);
+  void mark_dirty(Frame& frame);
+  void discard_frame(PageNumber page_number);
+  void discard_all_frames();
+  void evict_frames();
+
+  // Every frame that is dirty now has a dirty_sequence in [begin, end).
+  uint64_t get_dirty_sequence_begin() const;
+  uint64_t get_dirty_sequence_end() const { return next_dirty_sequence_; }
+
+  // Moves the oldest dirty frame to the state `writing`. It may become dirty again, or be
+  // discarded, before finish_write.
+  std::shared_ptr<Frame> begin_write();
+  void finish_write(Frame& frame);
+
+ private:
+  bool contains_frame(const Frame& frame) const;
+  Task<> load_frame(std::shared_ptr<Frame> frame);
+
+  const std::shared_ptr<File> file_;
+  const size_t page_size_;
+  const size_t frame_limit_;
+  AutoUnlinkList<Frame> clean_frames_;
+  AutoUnlinkList<Frame> dirty_frames_;
+  absl::flat_hash_map<PageNumber, std::shared_ptr<Frame>> frames_;
+  size_t dirty_count_ = 0;
+  uint64_t next_dirty_sequence_ = 0;
+  uint64_t read_count_ = 0;
+  uint64_t write_count_ = 0;
+  Semaphore read_slots_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::btree

@@ -1,0 +1,29 @@
+#include "btree/page_loader.h"
+
+#include "btree/page_cache.h"
+
+namespace quorumfs::btree {
+
+Frame* PageLoader::find_frame(const PagePointer& pointer) {
+  if (Frame* frame = cache_.find_frame(pointer.page_number)) {
+    frame->is_referenced = true;
+    return frame;
+  }
+  std::shared_ptr<Frame> frame = cache_.request_frame(pointer);
+  if (misses_.empty() || misses_.back() != frame) misses_.push_back(std::move(frame));
+  return nullptr;
+}
+
+Task<Status> PageLoader::load_misses() {
+  if (held_frames_.size() > kMaxHeldFrameCount) {
+    held_frames_.erase(held_frames_.begin(), held_frames_.end() - kMaxHeldFrameCount / 2);
+  }
+  for (const std::shared_ptr<Frame>& frame : std::exchange(misses_, {})) {
+    while (frame->state == Frame::State::loading) co_await frame->load_finished.wait();
+    QFS_CO_TRY(frame->load_status);
+    held_frames_.push_back(frame);
+  }
+  co_return {};
+}
+
+}  // namespace quorumfs::btree

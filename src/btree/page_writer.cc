@@ -1,0 +1,134 @@
+#include "btree/page_writer.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "btree/write_retry.h"
+
+namespace quorumfs::btree {
+namespace {
+
+// Bounds both the time on the event loop and the data that a log write can queue behind.
+constexpr uint64_t kMaxBatchSize = 1 * kMiB;
+constexpr uint64_t kMaxPunchSize = 16 * kMiB;
+// Only space that stayed spare for this long is deallocated, so a steady load punches no holes.
+constexpr Duration kPunchDelay = 5s;
+
+}  // namespace
+
+PageWriter::PageWriter(Runtime& runtime, std::shared_ptr<File> file, PageCache& cache,
+                       PageAllocator& allocator, uint64_t reserve_size)
+    : runtime_(runtime),
+      file_(std::move(file)),
+      cache_(cache),
+      allocator_(allocator),
+      reserve_page_count_(reserve_size / cache.get_page_size()) {
+  tasks_.spawn(run_writer());
+}
+
+Task<> PageWriter::wait_for_capacity() {
+  while (!has_capacity()) {
+    work_added_.notify_all();
+    co_await pages_written_.wait();
+  }
+}
+
+void PageWriter::schedule_work() {
+  if (has_pages_to_write() || (has_excess_space() && !punch_time_)) work_added_.notify_all();
+}
+
+Task<> PageWriter::flush_pages() {
+  const uint64_t sequence = requested_sequence_ = cache_.get_dirty_sequence_end();
+  work_added_.notify_all();
+  while (written_sequence_ < sequence) co_await pages_written_.wait();
+  if (const Status status = co_await file_->sync(); !status) {
+    co_await runtime_.abort_process(status.error());
+  }
+}
+
+bool PageWriter::has_pages_to_write() const {
+  return cache_.get_dirty_sequence_begin() < requested_sequence_ ||
+         cache_.get_dirty_count() > cache_.get_frame_limit() / 2;
+}
+
+Task<> PageWriter::run_writer() {
+  while (true) {
+    written_sequence_ = cache_.get_dirty_sequence_begin();
+    pages_written_.notify_all();
+    if (has_pages_to_write()) {
+      co_await write_batch();
+    } else if (punch_page_count_ > 0) {
+      co_await punch_spare_run();
+    } else {
+      co_await wait_for_work();
+    }
+  }
+}
+
+Task<> PageWriter::write_batch() {
+  std::vector<std::shared_ptr<Frame>> frames;
+  while (cache_.get_dirty_count() > 0 && frames.size() * cache_.get_page_size() < kMaxBatchSize) {
+    frames.push_back(cache_.begin_write());
+  }
+  // The next change gives each of these pages a new birth generation, so no two images on disk have
+  // the same page number and generation.
+  allocator_.advance_generation();
+
+  std::ranges::sort(frames, {}, &Frame::page_number);
+  TaskScope writes;
+  for (size_t begin = 0, end = 1; begin < frames.size(); ++end) {
+    if (end == frames.size() || frames[end]->page_number != frames[end - 1]->page_number + 1) {
+      writes.spawn(write_run(std::span(frames).subspan(begin, end - begin)));
+      begin = end;
+    }
+  }
+  co_await writes.join_all();
+  for (const std::shared_ptr<Frame>& frame : std::exchange(frames, {})) cache_.finish_write(*frame);
+  cache_.evict_frames();
+}
+
+// Not a coroutine: it copies the pages at once, so the tree may change them during the write.
+Task<> PageWriter::write_run(std::span<const std::shared_ptr<Frame>> frames) {
+  const size_t page_size = cache_.get_page_size();
+  Buffer images = Buffer::allocate_aligned(frames.size() * page_size);
+  char* image = images.mutable_data();
+  for (const std::shared_ptr<Frame>& frame : frames) {
+    std::memcpy(image, frame->bytes.data(), page_size);
+    Page(image, page_size).store_checksum(frame->page_number, frame->birth_generation);
+    image += page_size;
+  }
+  const uint64_t offset = cache_.get_page_offset(frames.front()->page_number);
+  return write_or_abort(runtime_,
+                        [this, offset, images] { return file_->write(offset, {images}); });
+}
+
+Task<> PageWriter::punch_spare_run() {
+  const size_t page_size = cache_.get_page_size();
+  if (!has_excess_space()) {
+    punch_page_count_ = 0;
+    co_return;
+  }
+  const PageRun run = allocator_.take_spare_run(
+      std::min({punch_page_count_, allocator_.get_spare_count() - reserve_page_count_,
+                kMaxPunchSize / page_size}));
+  punch_page_count_ -= run.page_count;
+  const Status status = co_await file_->punch_hole(cache_.get_page_offset(run.first_page),
+                                                   run.page_count * page_size);
+  // The pages are free either way, so a failure costs only disk space.
+  if (!status) QFS_LOG(warning, "cannot deallocate free tree pages: {}", status.error());
+}
+
+Task<> PageWriter::wait_for_work() {
+  if (!punch_time_ && has_excess_space()) {
+    punch_time_ = runtime_.get_time() + kPunchDelay;
+    allocator_.take_min_spare_count();
+  }
+  if (!punch_time_) {
+    co_await work_added_.wait();
+  } else if (!co_await runtime_.wait_until(work_added_, *punch_time_)) {
+    punch_time_.reset();
+    punch_page_count_ = allocator_.take_min_spare_count();
+  }
+}
+
+}  // namespace quorumfs::btree

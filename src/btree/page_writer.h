@@ -1,0 +1,50 @@
+#pragma once
+
+#include "btree/page_allocator.h"
+#include "btree/page_cache.h"
+#include "io/runtime.h"
+
+namespace quorumfs::btree {
+
+// Writes dirty pages, oldest first, when too many are dirty or a flush asks for them, and returns
+// spare pages to the filesystem. One task does both, one batch at a time, so operations on the same
+// page number never overlap.
+class PageWriter {
+ public:
+  PageWriter(Runtime& runtime, std::shared_ptr<File> file, PageCache& cache,
+             PageAllocator& allocator, uint64_t reserve_size);
+
+  // Back-pressure for code that dirties pages.
+  bool has_capacity() const { return cache_.get_dirty_count() <= cache_.get_frame_limit() * 3 / 4; }
+  Task<> wait_for_capacity();
+
+  // Call after pages became dirty or spare.
+  void schedule_work();
+
+  // Waits until the pages that are dirty now are durable.
+  Task<> flush_pages();
+
+ private:
+  bool has_pages_to_write() const;
+  bool has_excess_space() const { return allocator_.get_spare_count() > reserve_page_count_; }
+  Task<> run_writer();
+  Task<> write_batch();
+  Task<> write_run(std::span<const std::shared_ptr<Frame>> frames);
+  Task<> punch_spare_run();
+  Task<> wait_for_work();
+
+  Runtime& runtime_;
+  const std::shared_ptr<File> file_;
+  PageCache& cache_;
+  PageAllocator& allocator_;
+  const uint64_t reserve_page_count_;
+  uint64_t requested_sequence_ = 0;  // Frames with a lower dirty_sequence must be written.
+  uint64_t written_sequence_ = 0;    // Frames with a lower dirty_sequence were written.
+  uint64_t punch_page_count_ = 0;    // Spare pages that are still to be deallocated.
+  std::optional<MonotonicTime> punch_time_;
+  Notifier work_added_;
+  Notifier pages_written_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::btree

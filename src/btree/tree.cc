@@ -1,0 +1,164 @@
+#include "btree/tree.h"
+
+#include "btree/checkpoint.h"
+#include "btree/leaf_editor.h"
+
+namespace quorumfs::btree {
+namespace {
+
+Task<Result<std::unique_ptr<TreeState>>> open_state(Runtime& runtime, Disk& disk,
+                                                    TreeOptions options, bool discards_contents) {
+  auto store =
+      QFS_CO_TRY(co_await CheckpointStore::open(runtime, disk, options, discards_contents));
+  const Manifest manifest = QFS_CO_TRY(co_await store.read_manifest());
+  const uint64_t file_size = QFS_CO_TRY(co_await store.get_page_file()->get_size());
+  co_return std::make_unique<TreeState>(runtime, std::move(options), std::move(store), manifest,
+                                        file_size);
+}
+
+Status validate_changes(const ChangeSet& change_set) {
+  std::string_view previous_key;
+  for (const auto& [key, value] : change_set.changes) {
+    const size_t value_size = value ? value->size() : 0;
+    if (key <= previous_key || key.size() > kMaxKeySize || value_size > kMaxValueSize) {
+      return make_error(ErrorCode::invalid_argument,
+                        "change is out of order or too large: txid={} key_size={} value_size={}",
+                        change_set.txid, key.size(), value_size);
+    }
+    previous_key = key;
+  }
+  return {};
+}
+
+// Descends once to each leaf that holds a changed key.
+void request_leaves(TreeState& state, PageLoader& loader, std::span<const RecordChange> changes) {
+  HeadPath path(state);
+  KeyBuffer key_buffer;
+  for (auto change = changes.begin(); change != changes.end();) {
+    if (!path.descend_to_leaf(loader, (change++)->key)) continue;
+    const std::string_view end_key = path.read_end_key(key_buffer);
+    while (change != changes.end() && is_before_end(change->key, end_key)) ++change;
+  }
+}
+
+void edit_records(TreeState& state, const ChangeSet& change_set) {
+  LeafEditor editor(state);
+  for (const auto& [key, value] : change_set.changes) {
+    if (value) {
+      editor.put_record({key, *value, change_set.txid});
+    } else {
+      editor.delete_record(key, change_set.txid);
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Tree>>> Tree::open(Runtime& runtime, Disk& disk, TreeOptions options) {
+  auto state = QFS_CO_TRY(co_await open_state(runtime, disk, options, /*discards_contents=*/false));
+  co_return std::unique_ptr<Tree>(new Tree(std::move(state)));
+}
+
+Task<Result<std::unique_ptr<Tree>>> Tree::create(Runtime& runtime, Disk& disk,
+                                                 TreeOptions options) {
+  auto state = QFS_CO_TRY(co_await open_state(runtime, disk, options, /*discards_contents=*/true));
+  co_return std::unique_ptr<Tree>(new Tree(std::move(state)));
+}
+
+Tree::Tree(std::unique_ptr<TreeState> state) : state_(std::move(state)) {}
+
+Tree::~Tree() = default;
+
+Txid Tree::get_txid() const { return state_->get_visible_root().get_txid(); }
+
+Digest Tree::get_digest() const { return state_->get_visible_root().get_digest(); }
+
+Task<Status> Tree::apply(const ChangeSet& change_set) {
+  TreeState& state = *state_;
+  QFS_CO_TRY(validate_changes(change_set));
+  if (!state.writer.has_capacity()) co_await state.writer.wait_for_capacity();
+  PageLoader loader(state.cache);
+  QFS_CO_TRY(
+      co_await loader.run_until_loaded([&] { request_leaves(state, loader, change_set.changes); }));
+  QFS_CO_TRY(state.check_head_visible());
+  if (change_set.txid <= get_txid()) {
+    co_return make_error(ErrorCode::invalid_argument, "txid={} does not exceed tree_txid={}",
+                         change_set.txid, get_txid());
+  }
+  edit_records(state, change_set);
+  state.history.get_head().txid = change_set.txid;
+  if (change_set.creates_snapshot) state.snapshots[change_set.txid] = state.history.pin_head();
+  for (const Txid txid : change_set.deleted_snapshots) state.snapshots.erase(txid);
+  co_return {};
+}
+
+PinnedRoot Tree::pin_root() { return state_->pin_visible_root(); }
+
+PinnedRoot Tree::pin_snapshot(Txid txid) const {
+  const auto iterator = state_->snapshots.find(txid);
+  return iterator == state_->snapshots.end() ? nullptr : iterator->second;
+}
+
+std::vector<Txid> Tree::list_snapshots() const {
+  std::vector<Txid> txids;
+  txids.reserve(state_->snapshots.size());
+  for (const auto& [txid, root] : state_->snapshots) txids.push_back(txid);
+  return txids;
+}
+
+Task<Status> Tree::write_checkpoint(CheckpointHooks hooks) {
+  Semaphore::Permit permit = co_await state_->checkpoint_mutex.acquire();
+  co_return co_await run_checkpoint(*state_, std::move(permit), std::move(hooks));
+}
+
+bool Tree::is_checkpoint_needed() const {
+  const std::optional<MonotonicTime> deadline = state_->get_checkpoint_deadline();
+  return deadline && *deadline <= state_->runtime.get_time();
+}
+
+Task<> Tree::wait_until_checkpoint_needed() {
+  while (!is_checkpoint_needed()) {
+    const auto deadline = state_->notified_checkpoint_deadline = state_->get_checkpoint_deadline();
+    if (deadline) {
+      co_await state_->runtime.wait_until(state_->checkpoint_deadline_changed, *deadline);
+    } else {
+      co_await state_->checkpoint_deadline_changed.wait();
+    }
+  }
+}
+
+Txid Tree::get_checkpoint_txid() const { return state_->checkpoint_root->txid; }
+
+PinnedRoot Tree::pin_checkpoint_root() const { return state_->checkpoint_root; }
+
+const Buffer& Tree::get_local_state() const { return state_->local_state; }
+
+Task<Status> Tree::reset() {
+  TreeState& state = *state_;
+  Semaphore::Permit permit = co_await state.checkpoint_mutex.acquire();
+  QFS_CO_TRY(state.check_head_visible());
+  state.cache.discard_all_frames();
+  state.allocator.free_all_pages();
+  state.reset_generation = state.allocator.get_generation();
+  state.history.reset_history();
+  state.snapshots.clear();
+  state.local_state = {};
+  co_return co_await run_checkpoint(state, std::move(permit), {});
+}
+
+TreeStatistics Tree::get_statistics() const {
+  const TreeState& state = *state_;
+  const size_t page_size = state.cache.get_page_size();
+  return {.page_size = page_size,
+          .used_bytes = state.allocator.get_used_count() * page_size,
+          .pending_free_bytes = state.allocator.get_pending_count() * page_size,
+          .cached_bytes = state.cache.get_frame_count() * page_size,
+          .dirty_bytes = state.cache.get_dirty_count() * page_size,
+          .released_root_count =
+              state.history.list_roots().size() - state.history.list_pinned_roots().size(),
+          .page_read_count = state.cache.get_read_count(),
+          .page_write_count = state.cache.get_write_count(),
+          .checkpoint_count = state.checkpoint_count};
+}
+
+}  // namespace quorumfs::btree

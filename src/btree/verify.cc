@@ -1,0 +1,100 @@
+#include "btree/verify.h"
+
+#include "base/log.h"
+#include "btree/tree_state.h"
+
+namespace quorumfs::btree {
+namespace {
+
+// Leaves most of the page cache's read slots to foreground work.
+constexpr size_t kMaxConcurrentPageCount = 16;
+
+// Verifies the pages of one root that were born after `verified_generation`.
+class RootVerifier {
+ public:
+  RootVerifier(TreeState& state, PinnedRoot root, Generation verified_generation,
+               VerifyReport& report)
+      : state_(state),
+        root_(std::move(root)),
+        verified_generation_(verified_generation),
+        report_(report) {}
+
+  Task<Status> verify_pages() {
+    add_pointer(root_->pointer);
+    while (!stack_.empty()) {
+      std::vector<Task<Status>> tasks;
+      for (; !stack_.empty() && tasks.size() < kMaxConcurrentPageCount; stack_.pop_back()) {
+        tasks.push_back(verify_page(stack_.back()));
+      }
+      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+    }
+    co_return {};
+  }
+
+ private:
+  Task<Status> verify_page(PagePointer pointer) {
+    PageCache& cache = state_.cache;
+    Result<Buffer> bytes = co_await cache.read_page(pointer.page_number, pointer.birth_generation);
+    QFS_CO_TRY(state_.check_pin(root_));
+    ++report_.page_count;
+    report_.byte_count += cache.get_page_size();
+    if (bytes) {
+      add_children(Page(bytes->mutable_data(), bytes->size()));
+    } else if (Frame* const frame = cache.find_frame(pointer.page_number)) {
+      QFS_LOG(warning, "rewriting a tree page from memory: {}", bytes.error());
+      ++report_.repaired_page_count;
+      cache.mark_dirty(*frame);
+      add_children(frame->get_page());
+    } else {
+      QFS_LOG(error, "tree page is damaged: {}", bytes.error());
+      ++report_.damaged_page_count;
+    }
+    co_return {};
+  }
+
+  void add_children(const Page& page) {
+    if (page.is_leaf()) return;
+    for (size_t index = 0; index < page.get_entry_count(); ++index) {
+      add_pointer(page.get_child(index));
+    }
+  }
+
+  void add_pointer(const PagePointer& pointer) {
+    if (pointer.birth_generation > verified_generation_) stack_.push_back(pointer);
+  }
+
+  TreeState& state_;
+  const PinnedRoot root_;
+  const Generation verified_generation_;
+  VerifyReport& report_;
+  std::vector<PagePointer> stack_;
+};
+
+Task<> repair_metadata(TreeState& state, Future<uint64_t> repaired_count) {
+  const Semaphore::Permit permit = co_await state.checkpoint_mutex.acquire();
+  repaired_count.set_value(co_await state.store.repair_metadata());
+}
+
+}  // namespace
+
+Task<Result<VerifyReport>> verify_tree(Tree& tree) {
+  TreeState& state = tree.get_state();
+  const Future<uint64_t> repaired_count;
+  state.tasks.spawn(repair_metadata(state, repaired_count));
+  VerifyReport report{.repaired_page_count = co_await repaired_count};
+
+  const PinnedRoot visible_root = tree.pin_root();
+  const std::vector<PinnedRoot> roots = state.history.list_pinned_roots();
+  co_await state.writer.flush_pages();
+  Generation verified_generation = 0;
+  for (const PinnedRoot& root : roots) {
+    RootVerifier verifier(state, root, verified_generation, report);
+    QFS_CO_TRY(co_await verifier.verify_pages());
+    verified_generation = root->generation;
+  }
+  if (report.repaired_page_count > 0) co_await state.writer.flush_pages();
+  if (state.history.has_damaged_root()) ++report.damaged_page_count;
+  co_return report;
+}
+
+}  // namespace quorumfs::btree
