@@ -16,23 +16,24 @@ constexpr size_t kMaxUncommittedCount = 128;
 
 }  // namespace
 
-Status CommandQueue::add_command(NodeId proposer, Buffer command) {
-  if (command.size() > kMaxCommandSize) {
+Status CommandQueue::add_command(QueuedCommand command) {
+  if (command.bytes.size() > kMaxCommandSize) {
     return make_error(ErrorCode::invalid_argument, "command is too large: size={} limit={}",
-                      command.size(), kMaxCommandSize);
+                      command.bytes.size(), kMaxCommandSize);
   }
   if (queued_size_ >= kMaxQueuedSize || commands_.size() >= kMaxQueuedCount) {
     return make_error(ErrorCode::overloaded, "command queue is full: size={} command_count={}",
                       queued_size_, commands_.size());
   }
-  queued_size_ += command.size();
-  commands_.push_back({proposer, std::move(command)});
+  queued_size_ += command.bytes.size();
+  commands_.push_back(std::move(command));
   return {};
 }
 
 void CommandQueue::handle_proposal(Peer& peer, Proposal proposal) {
+  uint64_t number = proposal.first_command_number;
   for (Buffer& command : proposal.commands) {
-    if (!state_.is_sequencer() || !add_command(peer.node.id, std::move(command))) {
+    if (!state_.is_sequencer() || !add_command({peer.node.id, number++, std::move(command)})) {
       return state_.send_message(peer, ProposalRejection{});
     }
   }
@@ -42,12 +43,19 @@ void CommandQueue::handle_rejection() {
   if (!loss_report_time_) loss_report_time_ = state_.now + kRejectionBackoff;
 }
 
+void CommandQueue::confirm_forwarding(uint64_t command_number) {
+  if (command_number <= confirmed_number_ || command_number > forwarded_number_) return;
+  confirmed_number_ = command_number;
+  forward_time_ = command_number < forwarded_number_ ? std::optional(state_.now) : std::nullopt;
+}
+
 void CommandQueue::report_loss() {
   // A sequencer's queue holds commands of peers, which learn of a loss only if it resigns.
   if (!state_.is_sequencer()) {
     commands_.clear();
     queued_size_ = 0;
   }
+  confirmed_number_ = forwarded_number_;
   forward_time_.reset();
   loss_report_time_.reset();
   ++loss_count_;
@@ -65,7 +73,9 @@ void CommandQueue::run_step() {
   while (sequencer != nullptr && !commands_.empty()) {
     if (!forward_time_) forward_time_ = state_.now;
     if (state_.transport.get_queued_size(state_.sequencer) >= state_.limits.batch_size) break;
-    state_.send_message(*sequencer, Proposal{take_batch()});
+    Proposal proposal{forwarded_number_ + 1, take_batch()};
+    forwarded_number_ += proposal.commands.size();
+    state_.send_message(*sequencer, std::move(proposal));
   }
 }
 
@@ -88,16 +98,20 @@ std::vector<Buffer> CommandQueue::take_batch() {
   std::vector<Buffer> batch;
   batch.reserve(std::min(commands_.size(), kMaxEntryCommandCount));
   size_t size = 0;
+  Peer* sole_proposer = state_.find_peer(commands_.front().proposer);
   while (!commands_.empty() && batch.size() < kMaxEntryCommandCount) {
     QueuedCommand& command = commands_.front();
     if (!batch.empty() && size + command.bytes.size() > state_.limits.batch_size) break;
-    if (Peer* proposer = state_.find_peer(command.proposer)) {
-      proposer->progress.proposed_txid = state_.log.get_last().txid + 1;
-    }
+    Peer* proposer = state_.find_peer(command.proposer);
+    if (proposer != nullptr) proposer->progress.command_number = command.number;
+    if (proposer != sole_proposer) sole_proposer = nullptr;
     size += command.bytes.size();
     batch.push_back(std::move(command.bytes));
     commands_.pop_front();
   }
+  // Acknowledging to several proposers would double the messages (journal/commit-path.md).
+  if (sole_proposer != nullptr)
+    sole_proposer->progress.proposed_txid = state_.log.get_last().txid + 1;
   queued_size_ -= size;
   return batch;
 }

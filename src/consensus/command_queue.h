@@ -13,13 +13,13 @@ class CommandQueue {
   explicit CommandQueue(ReplicaState& state) : state_(state) {}
 
   // Fails with invalid_argument or overloaded.
-  Status add_command(NodeId proposer, Buffer command);
+  Status add_own_command(Buffer command) { return add_command({.bytes = std::move(command)}); }
 
   void handle_proposal(Peer& peer, Proposal proposal);
   void handle_rejection();
 
-  // Records that the sequencer has put commands from this master into an entry.
-  void confirm_forwarding() { forward_time_.reset(); }
+  // Records that the forwarded commands up to `command_number` are in entries.
+  void confirm_forwarding(uint64_t command_number);
 
   // Raises the loss count, and drops the commands that wait to be forwarded.
   void report_loss();
@@ -33,16 +33,20 @@ class CommandQueue {
 
  private:
   struct QueuedCommand {
-    NodeId proposer{};
+    NodeId proposer{};  // Zero for this master.
+    uint64_t number = 0;
     Buffer bytes;
   };
 
+  Status add_command(QueuedCommand command);
   bool can_create_entry();
   std::vector<Buffer> take_batch();
 
   ReplicaState& state_;
   std::deque<QueuedCommand> commands_;
   size_t queued_size_ = 0;
+  uint64_t forwarded_number_ = 0;
+  uint64_t confirmed_number_ = 0;
   std::optional<MonotonicTime> forward_time_;
   std::optional<MonotonicTime> loss_report_time_;
   MonotonicTime entry_time_;

@@ -1,7 +1,7 @@
 // Acknowledges durable entries and counts the acknowledgements.
 //
-// They go to the sequencer and to the masters whose commands are in the entries. Those masters
-// count for themselves, and so learn of a commit one message delay earlier.
+// They go to the sequencer. If all the commands of an entry come from one master, they also go to
+// that master, which counts for itself and so learns of the commit one message delay earlier.
 #pragma once
 
 #include "consensus/replica_state.h"

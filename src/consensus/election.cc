@@ -153,8 +153,10 @@ Duration Election::get_rank_delay() const {
   const auto own_key = make_key(state_.is_healthy(), state_.log.get_last(), state_.self.id);
   int rank = 0;
   for (const auto& [id, peer] : state_.peers) {
+    // The report of a peer that has not noticed the failure yet is outdated.
+    const LogPosition& last = is_supporter(peer) ? peer.report.last : state_.log.get_last();
     if (peer.detector.is_responsive() && is_voter(state_.log.get_membership(), id) &&
-        make_key(peer.report.is_healthy, peer.report.last, id) > own_key) {
+        make_key(peer.report.is_healthy, last, id) > own_key) {
       ++rank;
     }
   }

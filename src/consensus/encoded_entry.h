@@ -18,6 +18,8 @@ using EntryPointer = std::shared_ptr<const EncodedEntry>;
 
 // Consecutive entries of one log, as a message or a disk write holds them.
 struct EntryBatch {
+  Txid get_last_txid() const { return previous.txid + entries.size(); }
+
   LogPosition previous;
   std::vector<Buffer> entries;
   Txid commit_txid = 0;  // At most the txid of the last entry.

@@ -1,6 +1,7 @@
 // The records of the log file. docs/formats/log.md describes the layout.
 #pragma once
 
+#include "consensus/commit_history.h"
 #include "consensus/encoded_entry.h"
 #include "consensus/hard_state.h"
 
@@ -22,6 +23,7 @@ struct Superblock {
   HardState hard_state;
   RingCursor start;
   uint64_t end_offset = 0;  // The batches before it were durable when this was written.
+  CommitHistory commit_history;
 };
 
 struct BatchHeader {

@@ -40,7 +40,8 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
     const DiskState disk_state = co_await judge_disk(is_intact);
     recovered.hard_state.disk_state = std::max(recovered.hard_state.disk_state, disk_state);
   }
-  co_await write_superblock(recovered.hard_state, 0);
+  recovered.log.merge_commit_history(superblock_.commit_history);
+  co_await write_superblock(recovered.hard_state, recovered.log.get_commit_history(), 0);
   file_->start_preallocation();
   co_return recovered;
 }
@@ -106,6 +107,7 @@ Task<DiskState> LogStore::judge_disk(bool is_intact) {
   const uint64_t recovered_sequence = write_sequence_;
   // The process may have ended between a write and the update of the counter.
   if (is_intact && (counter == recovered_sequence || counter == recovered_sequence - 1)) {
+    counter_.store(recovered_sequence);
     co_return DiskState::verified;
   }
   const uint64_t highest_sequence = co_await find_highest_sequence();
@@ -145,13 +147,15 @@ void LogStore::record_batch(const BatchHeader& header, const EntryBatch& batch) 
   end_ = get_cursor_after(header);
 }
 
-Task<> LogStore::write_superblock(HardState hard_state, Txid checkpoint_txid) {
+Task<> LogStore::write_superblock(HardState hard_state, CommitHistory commit_history,
+                                  Txid checkpoint_txid) {
   while (can_release_space(checkpoint_txid)) {
     superblock_.start = start_points_.front().cursor;
     start_points_.pop_front();
   }
   superblock_.write_sequence = ++write_sequence_;
   superblock_.hard_state = hard_state;
+  superblock_.commit_history = std::move(commit_history);
   superblock_.end_offset = end_.offset;
   slot_index_ = (slot_index_ + 1) % LogFile::kSlotCount;
   co_await file_->write_slot(slot_index_, encode_superblock(superblock_));

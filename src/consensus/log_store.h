@@ -23,8 +23,8 @@ class LogStore {
   // Requires has_space() and a batch within LogLimits::batch_size.
   Task<> write_batch(const EntryBatch& batch);
 
-  // Writes `hard_state`, and releases the space of the entries up to `checkpoint_txid`.
-  Task<> write_superblock(HardState hard_state, Txid checkpoint_txid);
+  // Writes its first two arguments, and releases the space of the entries up to `checkpoint_txid`.
+  Task<> write_superblock(HardState hard_state, CommitHistory commit_history, Txid checkpoint_txid);
 
   bool has_space() const;
   bool is_half_full() const { return get_used_size() >= superblock_.ring_size / 2; }

@@ -40,7 +40,7 @@ EntryBatch MemoryLog::read_batch(Txid previous_txid, uint64_t max_size) const {
     if (size > max_size && !batch.entries.empty()) break;
     batch.entries.push_back(entry.bytes);
   }
-  batch.commit_txid = std::min(commit_txid_, previous_txid + batch.entries.size());
+  batch.commit_txid = std::min(commit_txid_, batch.get_last_txid());
   return batch;
 }
 
@@ -89,7 +89,7 @@ Status MemoryLog::merge_batch(const EntryBatch& batch) {
     truncate_after(position.txid - 1);
     append_entry(std::move(entry));
   }
-  advance_commit(std::min(batch.commit_txid, batch.previous.txid + entries.size()));
+  advance_commit(std::min(batch.commit_txid, batch.get_last_txid()));
   return {};
 }
 
@@ -122,9 +122,19 @@ void MemoryLog::install_state(const AppliedState& state) {
 }
 
 void MemoryLog::advance_commit(Txid txid) {
-  commit_txid_ = std::clamp(txid, commit_txid_, get_last().txid);
+  while (commit_txid_ < std::min(txid, get_last().txid)) {
+    ++commit_txid_;
+    commit_history_.record_commit(get_position(commit_txid_).term, commit_txid_);
+  }
   while (memberships_.size() > 1 && memberships_[1].txid <= commit_txid_) {
     memberships_.erase(memberships_.begin());
+  }
+}
+
+void MemoryLog::merge_commit_history(const CommitHistory& history) {
+  for (const auto& [term, txid] : history.term_ends) commit_history_.record_commit(term, txid);
+  for (Txid txid = get_last().txid; txid > commit_txid_; --txid) {
+    if (commit_history_.proves_commit(get_position(txid))) advance_commit(txid);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "consensus/commit_history.h"
 #include "consensus/encoded_entry.h"
 
 namespace quorumfs::consensus {
@@ -64,6 +65,11 @@ class MemoryLog {
   // Raises the commit txid to `txid`, or to the last txid if that is lower.
   void advance_commit(Txid txid);
 
+  const CommitHistory& get_commit_history() const { return commit_history_; }
+
+  // Adds `history` to this log's, and commits the entries that it proves committed.
+  void merge_commit_history(const CommitHistory& history);
+
   // Records that the disk holds the log up to `position`, unless that entry was removed since.
   void mark_durable(const LogPosition& position);
   bool is_durable(Txid txid) const { return is_base_durable_ && txid <= durable_txid_; }
@@ -88,6 +94,7 @@ class MemoryLog {
   std::deque<Slot> slots_;
   uint64_t appended_size_ = 0;
   Txid commit_txid_ = 0;
+  CommitHistory commit_history_;
   Txid durable_txid_ = 0;
   bool is_base_durable_ = true;
   // The newest committed membership, then the uncommitted ones.

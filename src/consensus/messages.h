@@ -46,18 +46,25 @@ struct Vote {
 
 // Commands for the sequencer.
 struct Proposal {
+  uint64_t first_command_number = 0;  // The sender numbers the commands that it forwards.
   std::vector<Buffer> commands;
 };
 
 // The sequencer's queue was full.
 struct ProposalRejection {};
 
+struct EntryTransfer {
+  EntryBatch batch;
+  // Set if the sender has no earlier entries, so that a receiver that lacks them must resync.
+  std::optional<CommitHistory> commit_history;
+};
+
 // Entries from the sequencer. Without entries, it requests an Acknowledgement.
 struct Append {
   uint64_t stream_id = 0;  // Rises with each rewind, to identify outdated rejections.
-  EntryBatch batch;
-  bool is_log_start = false;      // The sender has no earlier entries.
+  EntryTransfer transfer;
   std::vector<NodeId> proposers;  // They receive the acknowledgements too.
+  uint64_t command_number = 0;    // Of the receiver's last command in these or earlier entries.
 };
 
 // An Append did not connect to the receiver's log.
@@ -78,8 +85,7 @@ struct FetchRequest {
 };
 
 struct FetchResponse {
-  EntryBatch batch;
-  bool is_log_start = false;
+  EntryTransfer transfer;
   LogPosition last;
 };
 

@@ -134,9 +134,7 @@ void Replica::handle_current_term_message(Peer& peer, Message& message) {
       [&](ProposalRejection&) { command_queue_.handle_rejection(); },
       [&](Append& append) {
         replication_.handle_append(peer, append);
-        if (std::ranges::count(append.proposers, state_.self.id) > 0) {
-          command_queue_.confirm_forwarding();
-        }
+        command_queue_.confirm_forwarding(append.command_number);
       },
       [&](AppendRejection& rejection) { replication_.handle_rejection(peer, rejection); },
       [&](Acknowledgement& received) { handle_acknowledgement(state_, peer, received); },
@@ -150,7 +148,7 @@ void Replica::handle_current_term_message(Peer& peer, Message& message) {
 Status Replica::propose(Buffer command) {
   if (availability_.get_availability() != Availability::serving)
     return availability_.make_refusal();
-  return command_queue_.add_command(state_.self.id, std::move(command));
+  return command_queue_.add_own_command(std::move(command));
 }
 
 // Entries after a gap stay in memory. Writing them would discard the earlier entries on disk, and
@@ -178,11 +176,6 @@ void Replica::finish_write(uint64_t write_sequence) {
   if (const auto wait_time = std::exchange(state_.write_wait_time, std::nullopt)) {
     state_.disk_latency += (state_.now - *wait_time - state_.disk_latency) / 8;
   }
-}
-
-EntryPointer Replica::get_next_committed_entry() const {
-  if (state_.needs_resync() || state_.applied.txid >= state_.log.get_commit_txid()) return nullptr;
-  return state_.log.get_entry(state_.applied.txid + 1);
 }
 
 void Replica::report_applied(const AppliedState& applied) {

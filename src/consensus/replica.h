@@ -4,7 +4,7 @@
 // 1. call set_time, then report an event (a message, a request, a finished write or apply);
 // 2. call run_step after each batch of events, and no later than get_state().next_step_time;
 // 3. write the hard state and then the entries durably, one write at a time;
-// 4. resync if get_state().needs_resync(), and otherwise apply get_next_committed_entry.
+// 4. resync if get_state().needs_resync(), and otherwise apply the committed entries in order.
 #pragma once
 
 #include "consensus/availability.h"
@@ -43,8 +43,6 @@ class Replica {
   void report_hard_state_written(const HardState& hard_state, uint64_t write_sequence);
   void report_batch_written(const LogPosition& last, uint64_t write_sequence);
 
-  // Returns nullptr if there is nothing to apply.
-  EntryPointer get_next_committed_entry() const;
   void report_applied(const AppliedState& applied);
   void report_damage() { state_.is_state_damaged = true; }
   void report_resync(const AppliedState& applied);

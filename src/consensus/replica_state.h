@@ -15,11 +15,12 @@ namespace quorumfs::consensus {
 struct PeerProgress {
   Acknowledgement received;
   Acknowledgement sent;
-  Txid proposed_txid = 0;  // The last entry that holds a command from the peer.
+  Txid proposed_txid = 0;  // The peer counts the acknowledgements up to this entry.
 
   // Used by the sequencer only.
   std::optional<Txid> sent_txid;  // Unset until the first Append.
   uint64_t stream_id = 0;
+  uint64_t command_number = 0;  // Of the peer's last command in an entry.
   MonotonicTime append_time;
 };
 
@@ -65,6 +66,7 @@ struct ReplicaState {
   // True if the entries between the applied state and the log's base are missing.
   bool has_log_gap() const { return applied.txid < log.get_base().txid; }
   bool needs_resync() const { return is_state_damaged || has_log_gap(); }
+  bool can_apply_entry() const { return !needs_resync() && applied.txid < log.get_commit_txid(); }
 
   // Returns the size of the entries that cannot be evicted from memory.
   uint64_t get_backlog_size() const { return log.get_size_after(get_evictable_txid()); }

@@ -130,9 +130,7 @@ class LogDriver final : public ReplicatedLog {
       round_notifiers_[(completed_round + index) % kRoundNotifierCount].notify_all();
     }
     if (state_.write_wait_time) write_needed_.notify_all();
-    if (state_.needs_resync() || state_.applied.txid < state_.log.get_commit_txid()) {
-      apply_needed_.notify_all();
-    }
+    if (state_.needs_resync() || state_.can_apply_entry()) apply_needed_.notify_all();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
     step_finished_.notify_all();
   }
@@ -147,13 +145,13 @@ class LogDriver final : public ReplicatedLog {
     while (true) {
       if (replica_.has_unwritten_hard_state() || store_->can_release_space(checkpoint_txid_)) {
         const HardState hard_state = state_.hard_state;
-        co_await store_->write_superblock(hard_state, checkpoint_txid_);
+        co_await store_->write_superblock(hard_state, state_.log.get_commit_history(),
+                                          checkpoint_txid_);
         replica_.set_time(runtime_.get_time());
         replica_.report_hard_state_written(hard_state, store_->get_write_sequence());
       } else if (replica_.has_unwritten_entries() && store_->has_space()) {
         const EntryBatch batch = replica_.get_unwritten_batch();
-        const LogPosition last =
-            state_.log.get_position(batch.previous.txid + batch.entries.size());
+        const LogPosition last = state_.log.get_position(batch.get_last_txid());
         co_await store_->write_batch(batch);
         replica_.set_time(runtime_.get_time());
         replica_.report_batch_written(last, store_->get_write_sequence());
@@ -169,7 +167,7 @@ class LogDriver final : public ReplicatedLog {
     while (true) {
       if (state_.needs_resync()) {
         co_await resync_state();
-      } else if (replica_.get_next_committed_entry() != nullptr) {
+      } else if (state_.can_apply_entry()) {
         co_await apply_entries();
       } else {
         co_await apply_needed_.wait();
@@ -179,7 +177,8 @@ class LogDriver final : public ReplicatedLog {
 
   Task<> apply_entries() {
     const MonotonicTime end_time = runtime_.get_time() + kMaxApplyDuration;
-    while (const EntryPointer entry = replica_.get_next_committed_entry()) {
+    while (state_.can_apply_entry()) {
+      const EntryPointer entry = state_.log.get_entry(state_.applied.txid + 1);
       if (const Status status = co_await state_machine_.apply_entry(*entry); !status) {
         QFS_LOG(error, "cannot apply txid={}: {}", entry->position.txid, status.error());
         request_resync();

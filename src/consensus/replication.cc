@@ -42,34 +42,42 @@ void Replication::stream_to_peer(Peer& peer) {
                                                                     : kRetransmissionInterval));
 }
 
+EntryTransfer Replication::make_transfer(Txid previous_txid) const {
+  const MemoryLog& log = state_.log;
+  EntryTransfer transfer{.batch = log.read_batch(previous_txid, state_.limits.batch_size)};
+  if (previous_txid == log.get_base().txid) transfer.commit_history = log.get_commit_history();
+  return transfer;
+}
+
 void Replication::send_append(Peer& peer, Txid previous_txid) {
   PeerProgress& progress = peer.progress;
-  Append append{.stream_id = progress.stream_id,
-                .batch = state_.log.read_batch(previous_txid, state_.limits.batch_size),
-                .is_log_start = previous_txid == state_.log.get_base().txid};
+  Append append{.stream_id = progress.stream_id, .transfer = make_transfer(previous_txid)};
   for (const auto& [id, other] : state_.peers) {
     if (other.progress.proposed_txid > previous_txid) append.proposers.push_back(id);
   }
-  progress.sent_txid = previous_txid + append.batch.entries.size();
-  progress.sent.commit_txid = append.batch.commit_txid;
+  progress.sent_txid = append.transfer.batch.get_last_txid();
+  progress.sent.commit_txid = append.transfer.batch.commit_txid;
   progress.append_time = state_.now;
+  if (progress.sent_txid == state_.log.get_last().txid)
+    append.command_number = progress.command_number;
   state_.send_message(peer, std::move(append));
 }
 
 void Replication::handle_append(Peer& peer, const Append& append) {
   state_.sequencer = peer.node.id;
   if (state_.is_backlog_full()) return;
-  if (!accept_batch(peer, append.batch, append.is_log_start)) {
-    // While the backlog is high, most of the entries that were sent again would be dropped again.
-    if (state_.is_backlog_high()) return;
+  if (!accept_transfer(peer, append.transfer)) {
+    // Entries that were sent again now would probably be dropped again.
+    if (state_.is_backlog_high() || state_.can_apply_entry()) return;
     return state_.send_message(peer, AppendRejection{append.stream_id, state_.log.make_summary()});
   }
-  const Txid last_txid = append.batch.previous.txid + append.batch.entries.size();
-  state_.matched_txid = std::max(state_.matched_txid, last_txid);
+  const EntryBatch& batch = append.transfer.batch;
+  state_.matched_txid = std::max(state_.matched_txid, batch.get_last_txid());
   for (const NodeId id : append.proposers) {
-    if (Peer* proposer = state_.find_peer(id)) proposer->progress.proposed_txid = last_txid;
+    if (Peer* proposer = state_.find_peer(id))
+      proposer->progress.proposed_txid = batch.get_last_txid();
   }
-  if (append.batch.entries.empty()) peer.progress.sent = {};
+  if (batch.entries.empty()) peer.progress.sent = {};
 }
 
 void Replication::handle_rejection(Peer& peer, const AppendRejection& rejection) {
@@ -79,12 +87,8 @@ void Replication::handle_rejection(Peer& peer, const AppendRejection& rejection)
 }
 
 void Replication::handle_fetch_request(Peer& peer, const FetchRequest& request) {
-  const MemoryLog& log = state_.log;
-  const Txid previous_txid = log.find_common_txid(request.log);
-  state_.send_message(
-      peer, FetchResponse{.batch = log.read_batch(previous_txid, state_.limits.batch_size),
-                          .is_log_start = previous_txid == log.get_base().txid,
-                          .last = log.get_last()});
+  const Txid previous_txid = state_.log.find_common_txid(request.log);
+  state_.send_message(peer, FetchResponse{make_transfer(previous_txid), state_.log.get_last()});
 }
 
 void Replication::handle_fetch_response(const Peer& peer, const FetchResponse& response) {
@@ -94,13 +98,18 @@ void Replication::handle_fetch_response(const Peer& peer, const FetchResponse& r
     return;
   }
   state_.matched_txid = 0;
-  accept_batch(peer, response.batch, response.is_log_start);
+  accept_transfer(peer, response.transfer);
 }
 
-bool Replication::accept_batch(const Peer& peer, const EntryBatch& batch, bool is_log_start) {
+bool Replication::accept_transfer(const Peer& peer, const EntryTransfer& transfer) {
   MemoryLog& log = state_.log;
+  const EntryBatch& batch = transfer.batch;
   if (!log.can_merge_after(batch.previous)) {
-    if (!is_log_start || batch.previous.txid <= log.get_commit_txid()) return false;
+    if (!transfer.commit_history) return false;
+    // The data in a committed entry exists only there until the entry is applied, and this copy may
+    // be one of a bare majority. A resync must not skip it.
+    log.merge_commit_history(*transfer.commit_history);
+    if (state_.can_apply_entry() || batch.previous.txid <= log.get_commit_txid()) return false;
     QFS_LOG(info, "{} is behind the log of {} and needs a resync: last_txid={} base_txid={}",
             state_.self.name, peer.node.name, log.get_last().txid, batch.previous.txid);
     log.reset(batch.previous);

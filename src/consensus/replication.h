@@ -23,7 +23,8 @@ class Replication {
  private:
   void stream_to_peer(Peer& peer);
   void send_append(Peer& peer, Txid previous_txid);
-  bool accept_batch(const Peer& peer, const EntryBatch& batch, bool is_log_start);
+  EntryTransfer make_transfer(Txid previous_txid) const;
+  bool accept_transfer(const Peer& peer, const EntryTransfer& transfer);
 
   ReplicaState& state_;
 };

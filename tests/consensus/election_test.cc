@@ -85,6 +85,21 @@ TEST_F(ElectionTest, ToleratesShortPausesOfAllProcesses) {
   EXPECT_EQ(get_status(*followers[0]).takeover_count, 0);
 }
 
+TEST(TakeoverTest, IsFastWhereverTheSequencerStopsBetweenTwoCommands) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    TestCluster cluster(5, seed);
+    ASSERT_TRUE(cluster.wait_until_serving());
+    Random& random = cluster.simulation.get_random();
+    TestMaster& proposer = *cluster.list_followers().back();
+    SimulatedMachine& machine = cluster.find_sequencer()->machine;
+    cluster.simulation.schedule_event(random.draw_duration(0us, 1ms),
+                                      [&] { machine.set_paused(true); });
+    ASSERT_TRUE(proposer.get_log()->propose(cluster.make_command(100)));
+    cluster.simulation.run_for(random.draw_duration(0us, 500us));
+    EXPECT_LT(cluster.commit_command(proposer), kTakeoverDuration) << "seed=" << seed;
+  }
+}
+
 TEST(SlowNetworkTest, TimeoutsAdapt) {
   for (const Duration delay : {1ms, 10ms, 40ms, 100ms}) {
     SCOPED_TRACE(to_milliseconds(delay));

@@ -48,7 +48,7 @@ class LogStoreTest : public testing::Test {
   }
 
   void release_space() {
-    simulation.run_task(store->write_superblock(hard_state, log.get_last().txid));
+    simulation.run_task(store->write_superblock(hard_state, {}, log.get_last().txid));
   }
 
   void damage_ring_block(size_t index) {
@@ -114,6 +114,19 @@ TEST_F(LogStoreTest, TornTailIsNotDamage) {
   EXPECT_GT(lost_count, 0);
 }
 
+TEST_F(LogStoreTest, RepeatedCrashesDuringRecoveryLeaveTheDiskVerified) {
+  const auto recover_log = [this]() -> Task<> {
+    EXPECT_TRUE(co_await store->recover_log(disk, kMinLogSize, false));
+  };
+  for (int round = 0; round < 200; ++round) {
+    machine.crash_process();
+    store.emplace(machine, machine.get_runtime_counter());
+    machine.spawn_task(recover_log());
+    simulation.run_for(simulation.get_random().draw_duration(1ms, 2500us));
+  }
+  EXPECT_EQ(restart_process(), DiskState::verified);
+}
+
 TEST_F(LogStoreTest, DamageInTheMiddleIsStaleEvenAfterAReboot) {
   append_entries(5);
   damage_ring_block(2);
@@ -122,7 +135,7 @@ TEST_F(LogStoreTest, DamageInTheMiddleIsStaleEvenAfterAReboot) {
 
   // The batches behind the damage neither return nor make the repaired log stale again.
   append_entries(1);
-  simulation.run_task(store->write_superblock({.disk_state = DiskState::verified}, 0));
+  simulation.run_task(store->write_superblock({.disk_state = DiskState::verified}, {}, 0));
   EXPECT_EQ(reboot_machine(), DiskState::unverified);
   EXPECT_EQ(log.get_last().txid, 3);
 }
@@ -135,13 +148,14 @@ TEST_F(LogStoreTest, DamageToTheLastAcknowledgedBatchIsStale) {
 
 TEST_F(LogStoreTest, DamageToTheLastBatchBeforeASuperblockIsStale) {
   append_entries(5);
-  simulation.run_task(store->write_superblock(hard_state, 0));
+  simulation.run_task(store->write_superblock(hard_state, {}, 0));
   damage_ring_block(4);
   EXPECT_EQ(restart_process(), DiskState::stale);
 }
 
 TEST_F(LogStoreTest, DamageToTheNewestSuperblockIsStale) {
-  simulation.run_task(store->write_superblock({.term = 7, .disk_state = DiskState::verified}, 0));
+  simulation.run_task(
+      store->write_superblock({.term = 7, .disk_state = DiskState::verified}, {}, 0));
   append_entries(1);
   disk.flip_bit(kLogPath, 30);
   EXPECT_EQ(restart_process(), DiskState::stale);
@@ -183,7 +197,7 @@ TEST_F(LogStoreTest, WaitsForSpaceAndStopsAtAnyOtherWriteError) {
 
   simulation.run_for(1s);
   disk.set_error_probability(1);
-  machine.spawn_task(store->write_superblock(hard_state, 0));
+  machine.spawn_task(store->write_superblock(hard_state, {}, 0));
   simulation.run_for(10ms);
   EXPECT_TRUE(machine.take_abort_error());
 }

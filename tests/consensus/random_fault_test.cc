@@ -64,7 +64,8 @@ class FaultRun : TestCluster {
                                         Fault{"copy disk", 8, &FaultRun::copy_disk},
                                         Fault{"damage disk", 12, &FaultRun::damage_disk},
                                         Fault{"change membership", 5, &FaultRun::change_membership},
-                                        Fault{"end faults", 26, nullptr}};
+                                        Fault{"hide commits", 3, &FaultRun::hide_commits},
+                                        Fault{"end faults", 23, nullptr}};
     auto value = static_cast<int>(random_.draw_index(100));
     for (const Fault& fault : kFaults) {
       value -= fault.weight;
@@ -138,6 +139,27 @@ class FaultRun : TestCluster {
       disk.restore_image(images_[master.node.id]);
     }
     start_master(master);
+  }
+
+  // Commits with a bare majority, then leaves `master`, with a damaged disk, as its only member
+  // that the other masters can reach.
+  void hide_commits(TestMaster& master) {
+    end_faults();
+    copy_disk(master);
+    std::vector<SimulatedMachine*> side;
+    for (TestMaster& other : masters) {
+      if (&other == &master || !is_member(other)) continue;
+      if (2 * (side.size() + 1) >= count_voters(get_applied_membership())) break;
+      side.push_back(&other.machine);
+      reset_connections(other);
+    }
+    simulation.isolate_machines(side);
+    simulation.run_for(500ms);
+    side.push_back(&master.machine);
+    simulation.unblock_all_links();
+    simulation.isolate_machines(side);
+    damage_disk(master);
+    simulation.run_for(1s);
   }
 
   void flip_log_bits(SimulatedDisk& disk) {

@@ -102,8 +102,29 @@ TEST_F(RecoveryTest, ReplaysAShortGapAndResyncsALongOne) {
     followers[0]->start_process();
     ASSERT_LT(commit_commands(*sequencer, 1000), kCommitDuration);
     EXPECT_TRUE(followers[0]->is_serving());
-    EXPECT_EQ(followers[0]->process->get_resync_count(), resync_count);
+    EXPECT_EQ(followers[0]->process->get_resync_bases().size(), resync_count);
   }
+}
+
+TEST_F(RecoveryTest, AppliesEveryAcknowledgedEntryBeforeAResync) {
+  TestMaster& holder = *followers[0];
+  followers[1]->kill_process();
+  followers[2]->kill_process();
+  ASSERT_LT(commit_commands(*sequencer, 100), kCommitDuration);
+  holder.kill_process();
+  const Txid acknowledged_txid = get_highest_applied_txid();
+
+  // Afterwards no other master holds an entry of that term, in memory or on disk.
+  for (int round = 0; round < 2; ++round) {
+    for (TestMaster* master : {sequencer, followers[1], followers[2], followers[3]}) {
+      master->kill_process();
+      start_and_open(*master);
+    }
+    ASSERT_LT(commit_commands(*sequencer, 300, 10 * kKiB), 1s);
+  }
+  holder.start_process();
+  ASSERT_TRUE(wait_until_serving());
+  EXPECT_THAT(holder.process->get_resync_bases(), testing::ElementsAre(acknowledged_txid));
 }
 
 TEST_F(RecoveryTest, DamagedStateIsResynced) {
@@ -112,8 +133,8 @@ TEST_F(RecoveryTest, DamagedStateIsResynced) {
   EXPECT_FALSE(followers[0]->is_serving());
   EXPECT_LT(commit_commands(*followers[1], 10), 20ms);
   ASSERT_TRUE(wait_until_serving(1s));
-  EXPECT_EQ(sequencer->process->get_resync_count(), 1);
-  EXPECT_EQ(followers[0]->process->get_resync_count(), 1);
+  EXPECT_EQ(sequencer->process->get_resync_bases().size(), 1);
+  EXPECT_EQ(followers[0]->process->get_resync_bases().size(), 1);
 }
 
 TEST_F(RecoveryTest, MajorityWithIntactLogsRecoversLostState) {

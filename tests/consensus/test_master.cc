@@ -65,9 +65,9 @@ Task<Status> TestProcess::resync_state(std::vector<NodeDescriptor> sources, Txid
     const AppliedState state = source.process->get_applied_state();
     co_await machine_.sleep_for(machine_.get_random().draw_duration(1ms, 100ms));
     co_await write_checkpoint(state);
+    resync_bases_.push_back(applied_.position.txid);
     applied_ = state;
     is_damaged_ = false;
-    ++resync_count_;
     co_return {};
   }
   co_return ErrorCode::unreachable;

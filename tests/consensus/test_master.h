@@ -19,7 +19,8 @@ class TestProcess final : public StateMachine {
 
   // Returns nullptr until the log is open.
   ReplicatedLog* get_log() const { return log_.get(); }
-  size_t get_resync_count() const { return resync_count_; }
+  // Returns the applied txid from which each resync started.
+  const std::vector<Txid>& get_resync_bases() const { return resync_bases_; }
 
   // Makes apply_entry fail until the next resync.
   void damage_state() { is_damaged_ = true; }
@@ -45,7 +46,7 @@ class TestProcess final : public StateMachine {
   std::shared_ptr<File> checkpoint_file_;
   Semaphore checkpoint_mutex_{1};
   Txid checkpoint_txid_ = 0;
-  size_t resync_count_ = 0;
+  std::vector<Txid> resync_bases_;
   bool is_damaged_ = false;
   bool is_data_missing_ = false;
   Notifier data_arrived_;
