@@ -77,7 +77,7 @@ class ChunkReplica : public ChunkService {
   // local tree frees it too.
   virtual Task<> wait_for_data(Txid txid) = 0;
 
-  // True if no chunk is missing, other than those of about the last second.
+  // True if no chunk is missing, other than those of the last 3 s.
   virtual bool is_data_complete() const = 0;
 
   // Verifies every chunk and repairs bad copies. Adds to the chunk counts, `repaired_count` and

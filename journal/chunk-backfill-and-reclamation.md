@@ -1,0 +1,38 @@
+# Making the chunk store match the chunk table
+
+## Problem
+
+A full copy must know which chunks it lacks and which bytes it may release, after any crash or
+resync, without scanning 70 TB. The options below were compared by reasoning, not by measurement.
+
+## Decisions
+
+- **No local index.** An index of present chunks would need its own log and a second sync per write.
+  A chunk verifies itself against its reference, so reading it is the test for presence. Two
+  watermarks limit what is read after a restart, and losing either costs only time. Backfill, repair
+  and scrub are then one function: verify, or else fetch.
+- **A chunk that reads back is synced before it counts.** After a process crash it may be only in
+  the kernel's cache.
+- **Random segment IDs.** A counter is set back by an old disk, and a transaction per segment puts a
+  commit before the first write. With 63 bits, ten million segments collide with probability 5e-6.
+- **Backfill waits while pushes arrive**, for at most 1 s. The slowest two masters apply a reference
+  before they have written its chunk; fetching at once would double their load.
+- **Events are hints.** Garbage is always computed from the table, as the gaps between listed chunks.
+  This also releases disk blocks that small neighbouring chunks shared.
+
+## Rejected
+
+- Releasing the tail of the unsealed embedded segment up to the local file size. After a restart the
+  tree is at its checkpoint while the file holds newer chunks that the backfill watermark already
+  covers, so they would be lost silently. The segment record holds its end offset instead, and
+  `ChunkReclamation.KeepsChunksThatAreNewerThanTree` checks the case.
+- Finding frees from the deletion ranges of a diff. A range covers a whole leaf, so each free would
+  punch every old hole of that leaf again. Frees come from the change sets, and after a restart or
+  resync from the txids of the segment records.
+
+## Known limits
+
+- Freed chunks in an unsealed segment of a master wait for the seal: up to 256 MiB per master.
+- A chunk that is written after its segment was swept, with a crash in the next seconds, stays until
+  the segment is empty, changes during a downtime, or a scrub runs.
+- Backfill goes in the order of the table, not least replicated first: no node knows what others hold.

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "io/runtime.h"
+
+namespace quorumfs::replication {
+
+// Reads one thing from several sources, each started when the previous one has failed or is late.
+// Attempts run to completion in `scope`, also after another one has succeeded.
+template <typename T>
+class HedgedRead {
+ public:
+  HedgedRead(Runtime& runtime, TaskScope& scope) : runtime_(runtime), scope_(scope) {}
+
+  // Does nothing after a success. Otherwise starts `attempt`, and returns when any attempt finishes
+  // or `hedge_delay` has passed.
+  Task<> try_source(Task<Result<T>> attempt, Duration hedge_delay) {
+    if (has_succeeded()) co_return;
+    ++attempt_count_;
+    scope_.spawn(run_attempt(std::move(attempt), state_));
+    co_await runtime_.wait_for(state_->attempt_finished, hedge_delay);
+  }
+
+  bool has_succeeded() const { return state_->value.has_value(); }
+
+  // Returns the first success. Otherwise fails with not_found if most sources said so, since some
+  // may be down, or else with `corruption` if a copy is damaged, or else with `unavailable`.
+  Task<Result<T>> take_result() {
+    while (!has_succeeded() && state_->failure_count < attempt_count_) {
+      co_await state_->attempt_finished.wait();
+    }
+    if (has_succeeded()) co_return std::move(*state_->value);
+    if (state_->not_found_count * 2 > attempt_count_) co_return ErrorCode::not_found;
+    co_return state_->has_damaged_copy ? ErrorCode::corruption : ErrorCode::unavailable;
+  }
+
+ private:
+  struct State {
+    std::optional<T> value;
+    size_t failure_count = 0;
+    size_t not_found_count = 0;
+    bool has_damaged_copy = false;
+    Notifier attempt_finished;
+  };
+
+  static Task<> run_attempt(Task<Result<T>> attempt, std::shared_ptr<State> state) {
+    Result<T> result = co_await attempt;
+    if (!result) {
+      ++state->failure_count;
+      if (result.has_error(ErrorCode::not_found)) ++state->not_found_count;
+      if (result.has_error(ErrorCode::corruption)) state->has_damaged_copy = true;
+    } else if (!state->value) {
+      state->value = result.take_value();
+    }
+    state->attempt_finished.notify_all();
+  }
+
+  Runtime& runtime_;
+  TaskScope& scope_;
+  size_t attempt_count_ = 0;
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace quorumfs::replication

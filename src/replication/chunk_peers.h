@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/rpc_channel.h"
+
+namespace quorumfs::replication {
+
+// Bounds the requests in progress on one disk or peer, and detects that it has stalled.
+class RequestMonitor {
+ public:
+  RequestMonitor(Runtime& runtime, uint64_t max_pending_size)
+      : runtime_(runtime), max_pending_size_(max_pending_size) {}
+
+  // Runs `request`, which transfers `size` bytes, or fails with `overloaded`. The caller lets it
+  // run to completion, because cancelling a request does not release its memory.
+  template <typename T>
+  Task<Result<T>> run_request(uint64_t size, Task<Result<T>> request) {
+    if (!has_capacity()) co_return ErrorCode::overloaded;
+    const MonotonicTime start_time = begin_request(size);
+    Result<T> result = co_await request;
+    finish_request(size, start_time, result.has_error(ErrorCode::timeout));
+    co_return result;
+  }
+
+  bool has_capacity() const { return pending_size_ < max_pending_size_; }
+
+  // Returns for how long requests have been pending without an answer.
+  Duration get_silent_duration() const;
+
+  // Returns how long to wait for an answer before trying elsewhere: at least `minimum`, or zero if
+  // the target has stalled.
+  Duration get_hedge_delay(Duration minimum) const;
+
+ private:
+  MonotonicTime begin_request(uint64_t size);
+  void finish_request(uint64_t size, MonotonicTime start_time, bool has_timed_out);
+
+  Runtime& runtime_;
+  const uint64_t max_pending_size_;
+  uint64_t pending_size_ = 0;
+  MonotonicTime progress_time_;
+  MonotonicTime stalled_until_;
+  Duration average_latency_{};
+};
+
+// A bulk connection with a bounded queue.
+class ChunkPeer {
+ public:
+  static constexpr uint64_t kMaxPendingSize = RpcChannel::kMaxQueuedSize - 8 * kMiB;
+  static constexpr Duration kCallTimeout = 5s;
+
+  ChunkPeer(Runtime& runtime, Network& network, NodeDescriptor node)
+      : channel_(runtime, network, std::move(node), TrafficClass::bulk),
+        monitor_(runtime, kMaxPendingSize) {}
+
+  // `size` is the number of chunk bytes in the request or its response.
+  template <typename Request>
+  Task<Result<typename Request::Response>> send_request(const Request& request, uint64_t size) {
+    return monitor_.run_request(size, call_with_timeout(request));
+  }
+
+  const NodeDescriptor& get_node() const { return channel_.get_node(); }
+  const RequestMonitor& get_monitor() const { return monitor_; }
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_with_timeout(const Request& request) {
+    auto response = co_await channel_.call(request, kCallTimeout);
+    if (response.has_error(ErrorCode::timeout) &&
+        monitor_.get_silent_duration() >= kCallTimeout / 2) {
+      channel_.reset_connection();
+    }
+    co_return response;
+  }
+
+  RpcChannel channel_;
+  RequestMonitor monitor_;
+};
+
+// One connection to each node. Stores, reads and backfill each have their own set, so that one kind
+// of traffic does not queue behind another.
+class ChunkPeers {
+ public:
+  ChunkPeers(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {}
+
+  std::shared_ptr<ChunkPeer> get_peer(const NodeDescriptor& node);
+
+  // Returns the peers for `nodes` in the same order, except that stalled ones come last.
+  std::vector<std::shared_ptr<ChunkPeer>> rank_peers(const std::vector<NodeDescriptor>& nodes,
+                                                     Duration minimum_hedge_delay);
+
+ private:
+  Runtime& runtime_;
+  Network& network_;
+  absl::btree_map<NodeId, std::shared_ptr<ChunkPeer>> peers_;
+};
+
+}  // namespace quorumfs::replication

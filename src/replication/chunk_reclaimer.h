@@ -1,0 +1,82 @@
+#pragma once
+
+#include "chunk/segment_files.h"
+#include "replication/chunk_service.h"
+#include "replication/chunk_table_reader.h"
+
+namespace quorumfs::replication {
+
+// Releases the disk space that the chunk table does not list: freed chunks, and chunks that were
+// stored but never referenced.
+//
+// Events only say where to look. A range is garbage if the table has no chunk there and none can be
+// born there: its segment is sealed, or it lies below the end of an embedded segment. It is
+// released once a checkpoint covers the tree that showed this. A persistent watermark holds a txid
+// up to which all changes of the table have been dealt with.
+class ChunkReclaimer {
+ public:
+  using ProposeSeal = std::function<void(SegmentId)>;
+
+  ChunkReclaimer(ChunkEnvironment environment, ChunkTableReader& table, chunk::SegmentFiles& files,
+                 ProposeSeal propose_seal);
+
+  // Loads the watermark. Call it first, while the tree is at its checkpoint.
+  Task<> start_reclaiming();
+
+  void record_write(SegmentId id);
+  void record_free(ChunkId id);
+  void record_sealed_segment(SegmentId id);
+  void report_checkpoint(Txid txid);
+
+  // Examines the local segments that changed after the watermark, or all of them.
+  void request_scan();
+  void request_full_scan();
+
+ private:
+  // The offsets of freed chunks. If it is empty, garbage may be anywhere in the segment.
+  using DirtyOffsets = absl::btree_set<uint64_t>;
+  using DirtySegments = absl::btree_map<SegmentId, DirtyOffsets>;
+
+  struct ByteRange {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
+  struct Garbage {
+    SegmentId segment{};
+    bool is_whole_segment = false;
+    std::vector<ByteRange> ranges;
+  };
+
+  void mark_segment_dirty(SegmentId id);
+  Task<> watch_written_segments();
+  Task<> check_written_segment(SegmentId id, Duration idle_duration);
+  Task<> run_rounds();
+  Task<Status> run_round(DirtySegments& dirty_segments, std::optional<Txid> scan_base_txid);
+  Task<Status> scan_segments(Txid base_txid, DirtySegments& dirty_segments);
+  Task<Result<Garbage>> find_garbage(SegmentId id, const DirtyOffsets& offsets);
+  Task<Status> release_garbage(std::vector<Garbage> garbage);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  ChunkTableReader& table_;
+  chunk::SegmentFiles& files_;
+  const ProposeSeal propose_seal_;
+
+  // The segments that were not seen sealed after their last local write, with the time of that
+  // write.
+  absl::btree_map<SegmentId, MonotonicTime> written_segments_;
+  Notifier segment_written_;
+
+  DirtySegments dirty_segments_;
+  size_t dirty_offset_count_ = 0;
+  std::optional<Txid> scan_base_txid_;
+  Notifier work_added_;
+
+  Txid watermark_txid_ = 0;
+  Txid checkpoint_txid_ = 0;
+  Notifier checkpoint_reported_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::replication
