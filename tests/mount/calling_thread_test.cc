@@ -1,0 +1,45 @@
+#include "mount/calling_thread.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+
+#include "io/event_loop.h"
+
+namespace quorumfs::mount {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Unlike setgroups(3), the system call affects only the calling thread.
+bool set_thread_groups(const std::vector<gid_t>& groups) {
+  return syscall(SYS_setgroups, groups.size(), groups.data()) == 0;
+}
+
+TEST(GroupCacheTest, ReusesGroupsOnlyWithinTheAgeLimitAndForTheSameIdentity) {
+  if (geteuid() != 0) GTEST_SKIP() << "setgroups needs root";
+  const std::jthread thread([] {
+    EventLoop loop;
+    GroupCache cache(loop);
+    ASSERT_TRUE(set_thread_groups({5, 4'000'000'000}));
+    EXPECT_THAT(cache.get_caller(gettid(), 100, 100, 1h).groups, ElementsAre(5, 4'000'000'000));
+    ASSERT_TRUE(set_thread_groups({6}));
+    EXPECT_THAT(cache.get_caller(gettid(), 100, 100, 1h).groups, ElementsAre(5, 4'000'000'000));
+    EXPECT_THAT(cache.get_caller(gettid(), 100, 100, 0s).groups, ElementsAre(6));
+    ASSERT_TRUE(set_thread_groups({}));
+    EXPECT_THAT(cache.get_caller(gettid(), 101, 100, 1h).groups, IsEmpty());
+    EXPECT_THAT(cache.get_caller(/*thread_id=*/0, 101, 100, 0s).groups, IsEmpty());
+  });
+}
+
+TEST(CallingThreadTest, DerivesTheAccessMaskFromOpenFlags) {
+  EXPECT_EQ(to_access_mask(O_RDONLY), R_OK);
+  EXPECT_EQ(to_access_mask(O_RDONLY | O_TRUNC), R_OK | W_OK);
+  EXPECT_EQ(to_access_mask(O_WRONLY | O_APPEND), W_OK);
+  EXPECT_EQ(to_access_mask(O_RDWR), R_OK | W_OK);
+  EXPECT_EQ(to_access_mask(O_PATH), 0);
+}
+
+}  // namespace
+}  // namespace quorumfs::mount

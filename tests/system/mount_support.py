@@ -1,0 +1,60 @@
+"""Helpers for tests of system calls on a mount."""
+
+import contextlib
+import multiprocessing
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+
+
+def mount_two_masters(cluster: Cluster) -> tuple[Path, Path]:
+    return cluster.mount_node("master-1").path, cluster.mount_node("master-2").path
+
+
+@contextlib.contextmanager
+def expect_errno(expected_errno: int) -> Iterator[None]:
+    with pytest.raises(OSError) as error:
+        yield
+    assert error.value.errno == expected_errno
+
+
+@contextlib.contextmanager
+def open_descriptor(
+    path: Path, flags: int = os.O_RDWR | os.O_CREAT, mode: int = 0o644
+) -> Iterator[int]:
+    descriptor = os.open(path, flags, mode)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def switch_user(uid: int, *groups: int) -> Iterator[None]:
+    """Sets the effective uid and gid to `uid`, and the supplementary groups to `groups`."""
+    if os.geteuid() != 0:
+        pytest.skip("switching users needs root")
+    original_groups = os.getgroups()
+    os.setgroups(groups)
+    os.setegid(uid)
+    os.seteuid(uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(0)
+        os.setgroups(original_groups)
+
+
+def run_in_processes(*functions: Callable[[], object]) -> None:
+    """Runs each function in its own child process, concurrently."""
+    processes = [multiprocessing.get_context("fork").Process(target=each) for each in functions]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    assert all(process.exitcode == 0 for process in processes)

@@ -1,0 +1,114 @@
+"""File contents through mounts."""
+
+import errno
+import fcntl
+import functools
+import mmap
+import os
+import shutil
+from pathlib import Path
+
+from harness import Cluster, run_command
+from mount_support import expect_errno, mount_two_masters, open_descriptor, run_in_processes
+
+MIB = 1 << 20
+
+
+def test_open_descriptor_sees_each_write_of_another_mount(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+        for size in (1, 100, 5000, 70_000, 600_000, 5 * MIB + 3):
+            data = os.urandom(size)
+            assert os.pwrite(writer, data, 0) == size
+            assert os.pread(reader, size + 1, 0) == data
+            assert os.fstat(reader).st_size == size
+
+
+def test_sendfile_sees_an_overwrite_by_another_mount(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+        for data in (b"old", b"new", b"longer"):
+            os.pwrite(writer, data, 0)
+            with open(os.memfd_create("output"), "rb") as output:
+                os.sendfile(output.fileno(), reader, 0, 100)
+                assert os.pread(output.fileno(), 100, 0) == data
+
+
+def test_concurrent_appends_stay_intact(cluster: Cluster) -> None:
+    roots = mount_two_masters(cluster)
+
+    def append_lines(root: Path) -> None:
+        with open_descriptor(root / "log") as descriptor:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+            for index in range(1000):
+                os.write(descriptor, f"{root.name} {index}\n".encode())
+
+    run_in_processes(*(functools.partial(append_lines, root) for root in roots))
+    expected = sorted(f"{root.name} {index}" for root in roots for index in range(1000))
+    assert sorted((roots[0] / "log").read_text().splitlines()) == expected
+    assert (roots[0] / "log").read_bytes() == (roots[1] / "log").read_bytes()
+
+
+def test_shared_mapping_is_written_after_close_and_does_not_append(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    data = os.urandom(3 * MIB + 5)
+    with open_descriptor(first / "new", os.O_RDWR | os.O_CREAT | os.O_APPEND) as descriptor:
+        os.posix_fallocate(descriptor, 0, len(data))
+        mapping = mmap.mmap(descriptor, len(data))
+    mapping[:] = data
+    mapping.close()
+    (first / "new").rename(first / "file")
+    assert (second / "file").read_bytes() == data
+
+
+def test_mappings_and_executables_are_current_at_open(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    for program, expected_status in (("/bin/true", 0), ("/bin/false", 1), ("/bin/bash", 0)):
+        shutil.copy(program, first / "program")
+        assert run_command(second / "program", check=False).returncode == expected_status
+        for flags in (mmap.MAP_PRIVATE, mmap.MAP_SHARED):
+            with open_descriptor(second / "program", os.O_RDONLY) as descriptor:
+                with mmap.mmap(descriptor, 0, flags, mmap.PROT_READ) as mapping:
+                    assert mapping[:] == Path(program).read_bytes()
+
+
+def test_file_unlinked_by_another_mount_stays_usable(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first / "file") as descriptor:
+        os.write(descriptor, b"contents")
+        (second / "file").unlink()
+        assert not (first / "file").exists()
+        os.ftruncate(descriptor, 4)
+        os.fchmod(descriptor, 0o600)
+        os.utime(descriptor, ns=(-1_500_000_001, 2_000_000_002))
+        status = os.fstat(descriptor)
+        assert status.st_nlink == 0
+        assert (status.st_atime_ns, status.st_mtime_ns) == (-1_500_000_001, 2_000_000_002)
+        assert os.pread(descriptor, 100, 0) == b"cont"
+
+
+def test_sparse_file_of_one_tebibyte(cluster: Cluster) -> None:
+    path = cluster.mount_node().path / "file"
+    with open_descriptor(path) as descriptor:
+        os.pwrite(descriptor, os.urandom(3 * MIB), 0)
+        os.pwrite(descriptor, b"end", 1 << 40)
+        run_command("fallocate", "--punch-hole", "--offset", MIB, "--length", MIB, path)
+        assert os.lseek(descriptor, 0, os.SEEK_HOLE) == MIB
+        assert os.lseek(descriptor, 3 * MIB, os.SEEK_DATA) == 1 << 40
+        assert os.pread(descriptor, MIB, MIB) == bytes(MIB)
+        assert os.fstat(descriptor).st_blocks * 512 < 3 * MIB
+        with expect_errno(errno.ENXIO):
+            os.lseek(descriptor, 1 << 41, os.SEEK_DATA)
+
+
+def test_copy_file_range_uses_no_space(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    data = os.urandom(8 * MIB)
+    (root / "source").write_bytes(data)
+    before = os.statvfs(root)
+    with open_descriptor(root / "source") as source, open_descriptor(root / "copy") as copy:
+        while os.copy_file_range(source, copy, 1 << 40):
+            pass
+    assert (root / "copy").read_bytes() == data
+    assert (before.f_blocks - before.f_bfree) * before.f_frsize >= len(data)
+    assert (before.f_bfree - os.statvfs(root).f_bfree) * before.f_frsize < MIB

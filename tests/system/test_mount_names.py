@@ -1,0 +1,99 @@
+"""Directories, links and extended attributes through mounts."""
+
+import ctypes
+import errno
+import os
+from pathlib import Path
+
+from harness import Cluster
+from mount_support import expect_errno, mount_two_masters, open_descriptor
+
+AT_FDCWD = -100
+RENAME_NOREPLACE = 1
+RENAME_EXCHANGE = 2
+
+
+def rename_with_flags(source: Path, destination: Path, flags: int) -> None:
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(destination), flags) != 0:
+        raise OSError(ctypes.get_errno(), "renameat2 failed")
+
+
+def test_links_and_renames_are_visible_at_once(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    (first / "a/b").mkdir(parents=True)
+    for _ in range(20):  # Makes the second mount lease the directories.
+        assert not (second / "a/b/file").exists()
+    (first / "a/b/file").write_text("text")
+    os.link(second / "a/b/file", second / "hard")
+    (second / "soft").symlink_to("c/b/file")
+    (first / "a").rename(first / "c")
+    assert not (second / "a/b").exists()
+    assert (first / "soft").read_text() == "text"
+    assert (first / "soft").stat().st_nlink == 2
+    with expect_errno(errno.ENOTEMPTY):
+        (second / "c").rmdir()
+
+
+def test_rename_flags(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    (root / "a").write_text("a")
+    (root / "b").mkdir()
+    with expect_errno(errno.EEXIST):
+        rename_with_flags(root / "a", root / "b", RENAME_NOREPLACE)
+    rename_with_flags(root / "a", root / "b", RENAME_EXCHANGE)
+    rename_with_flags(root / "b", root / "c", RENAME_NOREPLACE)
+    assert (root / "a").is_dir() and (root / "c").read_text() == "a"
+
+
+def test_names_are_up_to_255_arbitrary_bytes(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    name = os.fsdecode(bytes(range(1, 256)).replace(b"/", b"_"))
+    (root / name).touch()
+    assert os.listdir(root) == [name]
+    with expect_errno(errno.ENAMETOOLONG):
+        (root / (name + "x")).touch()
+
+
+def test_listing_returns_each_entry_once_while_entries_are_removed(cluster: Cluster) -> None:
+    directory = cluster.mount_node().path / "directory"
+    directory.mkdir()
+    for index in range(2500):
+        os.mknod(directory / f"file-{index}")
+    with os.scandir(directory) as entries:
+        for entry in entries:
+            os.unlink(entry.path)
+    directory.rmdir()
+
+
+def test_rewound_directory_shows_new_entries(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first, os.O_RDONLY) as descriptor:
+        assert os.listdir(descriptor) == []
+        (second / "file").touch()
+        assert os.listdir(descriptor) == ["file"]
+
+
+def test_extended_attributes(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    value = os.urandom(60_000)
+    os.setxattr(first, "user.name", value, os.XATTR_CREATE)
+    assert os.getxattr(second, "user.name") == value
+    assert os.listxattr(second) == ["user.name"]
+    with expect_errno(errno.EEXIST):
+        os.setxattr(second, "user.name", b"", os.XATTR_CREATE)
+    os.removexattr(second, "user.name")
+    with expect_errno(errno.ENODATA):
+        os.setxattr(first, "user.name", b"", os.XATTR_REPLACE)
+
+
+def test_virtual_attributes(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    (root / "Textures").mkdir()
+    (root / "Textures/wall").write_bytes(b"12345")
+    assert os.getxattr(root, "glusterfs.get_real_filename:TEXTURES") == b"Textures\0"
+    with expect_errno(errno.ENOENT):
+        os.getxattr(root, "glusterfs.get_real_filename:missing")
+    assert os.getxattr(root, "quorumfs.byte_count") == b"5"
+    assert os.getxattr(root, "quorumfs.file_count") == b"1"
+    assert os.listxattr(root) == []

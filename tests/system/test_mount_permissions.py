@@ -1,0 +1,71 @@
+"""Several users on one mount."""
+
+import errno
+import os
+import socket
+import stat
+
+import pytest
+
+from harness import Cluster
+from mount_support import expect_errno, open_descriptor, switch_user
+
+USER = 1001
+GROUP = 2001
+
+
+def test_permission_is_checked_only_at_open(cluster: Cluster) -> None:
+    path = cluster.mount_node().path / "file"
+    with switch_user(USER):
+        with open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o444) as descriptor:
+            os.write(descriptor, b"contents")
+            os.ftruncate(descriptor, 4)
+            os.fsync(descriptor)
+        assert path.read_bytes() == b"cont"
+        with expect_errno(errno.EACCES):
+            os.truncate(path, 0)
+        with expect_errno(errno.EACCES):
+            os.open(path, os.O_RDONLY | os.O_TRUNC)
+
+
+def test_change_of_supplementary_groups_applies_at_once(cluster: Cluster) -> None:
+    directory = cluster.mount_node().path / "team"
+    with switch_user(USER + 1, GROUP):
+        directory.mkdir()
+        os.chown(directory, -1, GROUP)
+        directory.chmod(0o2770)
+    for index in range(10):
+        with switch_user(USER), expect_errno(errno.EACCES):
+            os.mknod(directory / str(index))
+        with switch_user(USER, GROUP):
+            os.mknod(directory / str(index))
+    assert (directory / "0").stat().st_gid == GROUP
+
+
+def test_write_by_another_user_clears_setuid(cluster: Cluster) -> None:
+    path = cluster.mount_node().path / "file"
+    path.touch()
+    path.chmod(0o6777)
+    with switch_user(USER), open_descriptor(path) as descriptor:
+        os.write(descriptor, b"x")
+    assert stat.S_IMODE(path.stat().st_mode) == 0o777
+
+
+@pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
+def test_modes_of_fifos_and_sockets_apply(cluster: Cluster, options: tuple[str, ...]) -> None:
+    root = cluster.mount_node(None, *options).path
+    os.mkfifo(root / "fifo", 0o644)
+    with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
+        server.bind(str(root / "socket"))
+        server.listen()
+        (root / "socket").chmod(0o700)
+        with switch_user(USER):
+            assert (root / "socket").is_socket()
+            os.close(os.open(root / "fifo", os.O_RDONLY | os.O_NONBLOCK))
+            with expect_errno(errno.EACCES):
+                os.open(root / "fifo", os.O_RDWR)
+            with expect_errno(errno.EACCES):
+                client.connect(str(root / "socket"))
+        (root / "socket").chmod(0o702)
+        with switch_user(USER):
+            client.connect(str(root / "socket"))
