@@ -70,6 +70,16 @@ void ReadNode::stop_serving() {
 
 void ReadNode::request_repair() { ++requested_repair_count_; }
 
+Error ReadNode::report_digest_mismatch(Digest upstream_digest) {
+  Error error =
+      make_error(ErrorCode::corruption,
+                 "root digest differs from upstream: txid={} digest={} upstream_digest={}",
+                 feed_.get_txid(), to_string(feed_.get_root_digest()), to_string(upstream_digest));
+  QFS_LOG(error, "{}", error);
+  request_repair();
+  return error;
+}
+
 Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
   if (!is_readable()) return refuse_query();
   return feed_.wait_for_txid(std::max(request.minimum_txid, request.view_txid));
@@ -144,9 +154,7 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
   const replication::FeedPosition& position = batch.position;
   if (position.route.is_live && position.txid == feed_.get_txid() &&
       position.root_digest != feed_.get_root_digest()) {
-    request_repair();
-    QFS_LOG(error, "root digest differs from upstream: txid={} digest={} upstream_digest={}",
-            position.txid, to_string(feed_.get_root_digest()), to_string(position.root_digest));
+    co_return report_digest_mismatch(position.root_digest);
   }
   co_return {};
 }

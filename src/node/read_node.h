@@ -35,6 +35,9 @@ class ReadNode : public Node {
   // Refuses queries until the next catch_up has finished.
   void request_repair();
 
+  // Requests a repair because the feed's root digest is not `upstream_digest`.
+  Error report_digest_mismatch(Digest upstream_digest);
+
   Task<Status> wait_until_readable(const QueryRequest& request);
   replication::ChunkEnvironment get_chunk_environment();
   replication::ChunkOptions get_chunk_options();

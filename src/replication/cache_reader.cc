@@ -3,7 +3,7 @@
 namespace quorumfs::replication {
 namespace {
 
-btree::RecordView to_view(const OwnedRecord& record) {
+btree::RecordView to_view(const btree::DiffRecord& record) {
   return {record.key, record.value, record.txid};
 }
 
@@ -23,7 +23,7 @@ void CacheReader::scan_records(std::string_view begin, std::string_view end, Vis
     const RecordRange* range = find_readable_range(begin);
     if (range == nullptr) return;
     for (size_t index = find_lower_bound(*range, begin); index < range->records.size(); ++index) {
-      const OwnedRecord& record = range->records[index];
+      const btree::DiffRecord& record = range->records[index];
       if (!is_before_end(record.key) || !visitor(to_view(record))) return;
     }
     if (range->keys.end.empty()) return;

@@ -78,6 +78,7 @@ void ChangeFeed::publish_entry(FeedEntry entry) {
   size_ += size;
   slots_.push_back({std::move(entry), size});
   txid_changed_.notify_all();
+  if (observer_) observer_();
 }
 
 const btree::ChangeSet* ChangeFeed::find_changes(Txid txid) const {

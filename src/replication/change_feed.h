@@ -37,6 +37,9 @@ class ChangeFeed {
   // Appends the transaction after get_txid(). Copies and encodes nothing.
   void publish_entry(FeedEntry entry);
 
+  // `observer` runs at the end of each publish_entry. Unlike a waiter, it misses no txid.
+  void set_publish_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
   Txid get_txid() const { return txid_; }
   Digest get_root_digest() const { return root_digest_; }
 
@@ -62,6 +65,7 @@ class ChangeFeed {
   Runtime& runtime_;
   const uint64_t capacity_;
   const std::function<FeedRoute()> get_route_;
+  std::function<void()> observer_;
   Txid txid_ = 0;
   Digest root_digest_;
   std::deque<Slot> slots_;  // The transactions in (get_base_txid(), txid_].

@@ -5,7 +5,7 @@
 namespace quorumfs::replication {
 namespace {
 
-int64_t get_record_size(const OwnedRecord& record) {
+int64_t get_record_size(const btree::DiffRecord& record) {
   return sizeof record + record.key.size() + record.value.size();
 }
 
@@ -19,7 +19,7 @@ bool contains_range(const btree::KeyRange& outer, const btree::KeyRange& inner) 
 Status validate_range(const RecordRange& range) {
   bool is_valid = range.change_txid <= range.txid && range.keys.contains(range.keys.begin);
   std::string_view previous_key;
-  for (const OwnedRecord& record : range.records) {
+  for (const btree::DiffRecord& record : range.records) {
     is_valid = is_valid && record.key > previous_key && range.keys.contains(record.key);
     previous_key = record.key;
   }
@@ -30,18 +30,19 @@ Status validate_range(const RecordRange& range) {
 }
 
 size_t find_lower_bound(const RecordRange& range, std::string_view key) {
-  return std::ranges::lower_bound(range.records, key, {}, &OwnedRecord::key) -
+  return std::ranges::lower_bound(range.records, key, {}, &btree::DiffRecord::key) -
          range.records.begin();
 }
 
-std::span<const OwnedRecord> select_records(const RecordRange& range, const btree::KeyRange& keys) {
+std::span<const btree::DiffRecord> select_records(const RecordRange& range,
+                                                  const btree::KeyRange& keys) {
   const size_t end = keys.end.empty() ? range.records.size() : find_lower_bound(range, keys.end);
   return std::span(range.records).first(end).subspan(find_lower_bound(range, keys.begin));
 }
 
 uint64_t estimate_memory_size(const RecordRange& range) {
   uint64_t size = sizeof range + range.keys.begin.size() + range.keys.end.size();
-  for (const OwnedRecord& record : range.records) size += get_record_size(record);
+  for (const btree::DiffRecord& record : range.records) size += get_record_size(record);
   return size;
 }
 

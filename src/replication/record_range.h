@@ -3,24 +3,16 @@
 #include <span>
 
 #include "base/result.h"
-#include "btree/record.h"
+#include "btree/diff.h"
 
 namespace quorumfs::replication {
-
-struct OwnedRecord {
-  std::string key;
-  std::string value;
-  Txid txid = 0;
-
-  bool operator==(const OwnedRecord&) const = default;
-};
 
 // All records in `keys`, as they are at every txid in [change_txid, txid].
 struct RecordRange {
   btree::KeyRange keys;
   Txid change_txid = 0;
   Txid txid = 0;
-  std::vector<OwnedRecord> records;  // Sorted by key.
+  std::vector<btree::DiffRecord> records;  // Sorted by key.
 };
 
 bool contains_range(const btree::KeyRange& outer, const btree::KeyRange& inner);
@@ -31,7 +23,8 @@ Status validate_range(const RecordRange& range);
 // Returns the index of the first record whose key is not below `key`.
 size_t find_lower_bound(const RecordRange& range, std::string_view key);
 
-std::span<const OwnedRecord> select_records(const RecordRange& range, const btree::KeyRange& keys);
+std::span<const btree::DiffRecord> select_records(const RecordRange& range,
+                                                  const btree::KeyRange& keys);
 
 uint64_t estimate_memory_size(const RecordRange& range);
 

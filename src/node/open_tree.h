@@ -1,0 +1,12 @@
+#pragma once
+
+#include "btree/tree.h"
+#include "node/node.h"
+
+namespace quorumfs::node {
+
+// Opens the tree of a master or a slave. Returns an empty tree if the checkpoint is damaged.
+Task<Result<std::unique_ptr<btree::Tree>>> open_tree(const Environment& environment,
+                                                     const NodeOptions& options);
+
+}  // namespace quorumfs::node

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "btree/tree.h"
+#include "node/query_executor.h"
+#include "replication/root_leases.h"
+#include "replication/tree_service.h"
+
+namespace quorumfs::node {
+
+// Answers from the tree of a master or a slave: its newest root, a snapshot, or a root that is
+// retained for a listing. If the tree cannot be read, a query fails with `unavailable`.
+class TreeQueryExecutor final : public QueryExecutor {
+ public:
+  TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, replication::ReportDamage report_damage);
+
+  Task<Result<QueryResponse>> run_query(const QueryRequest& request) override;
+
+ private:
+  Result<btree::PinnedRoot> find_view(Txid txid);
+
+  btree::Tree& tree_;
+  const replication::ReportDamage report_damage_;
+  replication::RootLeases retained_views_;
+};
+
+}  // namespace quorumfs::node
