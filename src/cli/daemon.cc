@@ -12,12 +12,13 @@ constexpr char kReadyByte = '\0';
 
 // Releases the caller's terminal, pipes and working directory.
 void detach_from_caller() {
+  std::ignore = chdir("/");
   const int null_device = open("/dev/null", O_RDWR | O_CLOEXEC);
+  if (null_device < 0) return;
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     dup2(null_device, descriptor);
   }
   close(null_device);
-  std::ignore = chdir("/");
 }
 
 }  // namespace

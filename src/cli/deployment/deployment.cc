@@ -36,7 +36,7 @@ std::vector<PeerIdentity> list_identities(std::span<const NodeDescriptor> nodes)
 Result<std::vector<NodeDescriptor>> Deployment::write_files(const ClusterConfig& cluster) const {
   const bool is_new = !has_file(get_registry_path());
   if (is_new) QFS_TRY(create_authority_directory());
-  const std::vector<NodeDescriptor> nodes = QFS_TRY(assign_node_ids(cluster));
+  std::vector<NodeDescriptor> nodes = QFS_TRY(assign_node_ids(cluster));
   QFS_TRY(issue_missing_credentials(nodes));
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeConfig config = cluster.nodes[index];

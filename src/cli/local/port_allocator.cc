@@ -2,9 +2,10 @@
 
 #include <arpa/inet.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <random>
+
+#include "io/file_descriptor.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -15,11 +16,9 @@ constexpr int kFirstEphemeralPort = 32768;
 bool is_port_free(const std::string& host, uint16_t port) {
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(host.c_str())}};
-  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool is_free =
-      bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  close(descriptor);
-  return is_free;
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return probe.is_open() &&
+         bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
 }  // namespace
