@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "io/event_loop.h"
 
-struct io_uring;
+struct io_uring;  // NOLINT(readability-identifier-naming)
 
 namespace quorumfs {
 

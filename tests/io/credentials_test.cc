@@ -21,7 +21,7 @@ TEST(CredentialsTest, SavesAndLoadsAnIdentity) {
   EXPECT_TRUE(info.identity.allows_root);
   EXPECT_NE(info.identity.serial_number, 0);
   EXPECT_LE(info.expiry_time, std::chrono::system_clock::now() + 1h);
-  EXPECT_EQ(std::filesystem::status(path / "key.pem").permissions(), std::filesystem::perms{0600});
+  EXPECT_EQ(static_cast<int>(std::filesystem::status(path / "key.pem").permissions()), 0600);
 }
 
 TEST(CredentialsTest, ReportsInvalidInput) {
