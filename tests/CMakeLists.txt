@@ -18,3 +18,5 @@ foreach(layer base io protocol btree chunk consensus fs replication node client 
                          DISCOVERY_TIMEOUT 60)
   endif()
 endforeach()
+
+add_subdirectory(simulation)

@@ -36,7 +36,6 @@ struct NodeOptions {
   uint64_t capacity = 0;            // Masters: the volume's size. Zero derives it from the disks.
   uint64_t cache_size = 10 * kGiB;  // Caches: the limit of records and chunks on disk.
   Duration checkpoint_interval = 5s;
-  Duration session_timeout = 15s;  // Masters.
 };
 
 // A running master, slave or cache. Destroying it is equivalent to a process crash.

@@ -63,7 +63,7 @@ TEST_F(NodeConfigTest, NamesTheLineAndCauseOfEachError) {
       {"log_size = '10 G'", R"(:13: log_size: invalid size "10 G")"},
       {"log_size = 256", ":13: log_size: 256 B is below the minimum of 2 MiB"},
       {"log_size = 10GiB", ":13: "},
-      {"session_timeout = 15", ":13: session_timeout: expected a quoted duration"},
+      {"checkpoint_interval = 15", ":13: checkpoint_interval: expected a quoted duration"},
       {"http_address = 'host'", R"(:13: http_address: invalid address "host")"},
       {"[[nodes]]", ":13: name: required key is missing"},
       {"[[nodes]]\nname = 'cache-1'", ":14: name: cache-1 is already used"},
@@ -84,13 +84,13 @@ TEST_F(NodeConfigTest, ReadsBackWhatItWrites) {
   expected.options.self.rack = "Zürich \"B\"";
   expected.options.nodes = {expected.options.self};
   expected.options.capacity = kGiB + 1;
-  expected.options.session_timeout = 61001ms;
+  expected.options.checkpoint_interval = 61001ms;
   expected.data_directory = "/srv/back\\slash";
 
   const NodeConfig node = load_node_config(write_file(format_node_config(expected))).value();
   EXPECT_EQ(node.options.self, expected.options.self);
   EXPECT_EQ(node.options.capacity, kGiB + 1);
-  EXPECT_EQ(node.options.session_timeout, 61001ms);
+  EXPECT_EQ(node.options.checkpoint_interval, 61001ms);
   EXPECT_EQ(node.log_directory, "/srv/back\\slash");
   EXPECT_EQ(node.http_address, "127.0.0.1:8400");
 

@@ -45,8 +45,7 @@ constexpr NodeSetting<uint64_t> kSizeSettings[] = {
 constexpr NodeSetting<Duration> kDurationSettings[] = {
     {"checkpoint_interval", &node::NodeOptions::checkpoint_interval, 10ms,
      "Time between checkpoints"},
-    {"session_timeout", &node::NodeOptions::session_timeout, 1s,
-     "Time after which an unresponsive client loses its locks"},
+
 };
 
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);

@@ -1,0 +1,95 @@
+#include "node/capacity_monitor.h"
+
+#include <algorithm>
+
+#include "fs/command.h"
+
+namespace quorumfs::node {
+namespace {
+
+constexpr Duration kUpdateInterval = 1s;
+constexpr Duration kInitialUpdateInterval = 20ms;
+
+// Left for the log, checkpoints, and space that was freed but is not released yet.
+constexpr uint64_t kReserveDivisor = 50;
+
+struct GetCapacityRequest {
+  static constexpr MessageType kType{101};
+  using Response = uint64_t;
+};
+
+uint64_t get_used_bytes(const VolumeUsage& usage) {
+  return usage.live_bytes + usage.snapshot_bytes + usage.reclaimable_bytes;
+}
+
+}  // namespace
+
+CapacityMonitor::CapacityMonitor(Environment environment, RpcServer& server, PeerChannels& peers,
+                                 consensus::ReplicatedLog& log, QueryExecutor& executor,
+                                 uint64_t configured_capacity)
+    : environment_(environment),
+      peers_(peers),
+      log_(log),
+      executor_(executor),
+      configured_capacity_(configured_capacity == 0 ? UINT64_MAX : configured_capacity) {
+  server.add_request_handler<GetCapacityRequest>(
+      kMasterRoles, [this](const PeerIdentity&, GetCapacityRequest) -> Task<Result<uint64_t>> {
+        if (!local_capacity_) co_return ErrorCode::unavailable;
+        co_return *local_capacity_;
+      });
+  tasks_.spawn(update_periodically());
+}
+
+void CapacityMonitor::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.push_back({"disk_total_bytes", static_cast<double>(disk_space_.total_bytes)});
+  metrics.push_back({"disk_available_bytes", static_cast<double>(disk_space_.available_bytes)});
+}
+
+Task<Result<VolumeUsage>> CapacityMonitor::read_usage() {
+  const QueryResponse response =
+      QFS_CO_TRY(co_await executor_.run_query({.query = query::GetVolumeUsage()}));
+  co_return std::get<VolumeUsage>(QFS_CO_TRY(response.answer));
+}
+
+Task<Status> CapacityMonitor::measure_local_capacity() {
+  local_capacity_.reset();
+  disk_space_ = QFS_CO_TRY(co_await environment_.data_disk.get_space());
+  if (log_.get_availability() != consensus::Availability::serving) co_return ErrorCode::unavailable;
+  const uint64_t usable_bytes =
+      get_used_bytes(QFS_CO_TRY(co_await read_usage())) + disk_space_.available_bytes;
+  const uint64_t reserved_bytes = disk_space_.total_bytes / kReserveDivisor;
+  // A replicated capacity of zero would mean no limit.
+  local_capacity_ =
+      std::min(configured_capacity_, std::max(usable_bytes, reserved_bytes + 1) - reserved_bytes);
+  co_return {};
+}
+
+// Fails until the volume has a capacity.
+Task<Status> CapacityMonitor::update_capacity() {
+  QFS_CO_TRY(co_await measure_local_capacity());
+  const VolumeUsage usage = QFS_CO_TRY(co_await read_usage());
+  if (log_.is_sequencer()) {
+    std::vector<uint64_t> capacities{*local_capacity_};
+    const auto responses = co_await peers_.call_all(GetCapacityRequest(), kUpdateInterval / 2);
+    for (const auto& [name, capacity] : responses) capacities.push_back(capacity);
+    if (capacities.size() < peers_.get_majority_size()) co_return ErrorCode::no_quorum;
+    std::ranges::sort(capacities, std::greater());
+    const uint64_t capacity = capacities[peers_.get_majority_size() - 1];
+
+    const uint64_t free_bytes = capacity - std::min(capacity, get_used_bytes(usage));
+    const auto [low, high] = std::minmax(capacity, usage.capacity_bytes);
+    if (high - low > free_bytes / 100) {
+      QFS_CO_TRY(log_.propose(encode_to_buffer(fs::Command{.body = fs::SetCapacity{capacity}})));
+    }
+  }
+  co_return usage.capacity_bytes == 0 ? Status(ErrorCode::retry) : Status();
+}
+
+Task<> CapacityMonitor::update_periodically() {
+  for (Duration interval = kInitialUpdateInterval;;) {
+    if (co_await update_capacity()) interval = kUpdateInterval;
+    co_await environment_.runtime.sleep_for(interval);
+  }
+}
+
+}  // namespace quorumfs::node

@@ -1,0 +1,94 @@
+#include "node/full_copy.h"
+
+#include "base/log.h"
+#include "btree/tree_reader.h"
+#include "btree/verify.h"
+#include "fs/invariant_checker.h"
+
+namespace quorumfs::node {
+
+FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_interval,
+                   Callbacks callbacks)
+    : runtime_(environment.runtime),
+      parts_(parts),
+      callbacks_(std::move(callbacks)),
+      resync_(runtime_, environment.network, parts.tree, [this] { record_resync(); }),
+      tree_service_(runtime_, parts.server, parts.tree, parts.feed,
+                    std::bind_front(&FullCopy::report_damage, this)),
+      executor_(runtime_, parts.tree, std::bind_front(&FullCopy::report_damage, this)),
+      checkpointer_(runtime_, parts.tree, parts.chunks, checkpoint_interval,
+                    callbacks_.on_checkpoint) {
+  parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
+}
+
+Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
+                                         std::span<const fs::EmbeddedChunk> embedded_chunks) {
+  if (!embedded_chunks.empty()) co_await parts_.chunks.wait_for_buffer_space();
+  if (const Status status = co_await parts_.tree.apply(changes); !status) {
+    if (status.has_error(ErrorCode::corruption)) report_damage(status.error());
+    co_return status;
+  }
+  parts_.chunks.record_transaction(changes, embedded_chunks);
+  co_return {};
+}
+
+Task<Status> FullCopy::run_resync(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
+  QFS_CO_TRY(co_await resync_.run(std::move(sources), minimum_txid));
+  resync_finished_.notify_all();
+  co_return {};
+}
+
+void FullCopy::report_damage(const Error& error) {
+  QFS_LOG(error, "the tree is damaged and will be copied from other nodes: {}", error);
+  resync_.report_damage();
+  callbacks_.request_resync();
+}
+
+Task<Status> FullCopy::run_scrub(ScrubProgress& progress) {
+  QFS_CO_TRY(co_await scrub_pages(progress));
+  QFS_CO_TRY(co_await scrub_records(progress));
+  co_await parts_.chunks.scrub_chunks(progress);
+  co_return {};
+}
+
+void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
+  const btree::TreeStatistics tree = parts_.tree.get_statistics();
+  metrics.push_back({"tree_bytes", static_cast<double>(tree.used_bytes)});
+  metrics.push_back({"page_cache_bytes", static_cast<double>(tree.cached_bytes)});
+  metrics.push_back({"page_reads_total", static_cast<double>(tree.page_read_count)});
+  metrics.push_back({"page_writes_total", static_cast<double>(tree.page_write_count)});
+  metrics.push_back({"checkpoints_total", static_cast<double>(tree.checkpoint_count)});
+  resync_.append_metrics(metrics);
+  tree_service_.append_metrics(metrics);
+  parts_.chunks.append_metrics(metrics);
+}
+
+void FullCopy::record_resync() {
+  parts_.chunks.record_resync();
+  parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
+  checkpointer_.request_checkpoint();
+}
+
+Task<Status> FullCopy::scrub_pages(ScrubProgress& progress) {
+  const btree::VerifyReport report = QFS_CO_TRY(co_await btree::verify_tree(parts_.tree));
+  progress.page_count += report.page_count;
+  if (report.damaged_page_count > 0) {
+    report_damage(make_error(ErrorCode::corruption, "scrub found damaged pages: count={}",
+                             report.damaged_page_count));
+    co_await resync_finished_.wait();
+  }
+  progress.repaired_count += report.repaired_page_count + report.damaged_page_count;
+  co_return {};
+}
+
+Task<Status> FullCopy::scrub_records(ScrubProgress& progress) {
+  const btree::PinnedRoot root = parts_.tree.pin_root();
+  fs::InvariantReport report;
+  QFS_CO_TRY(co_await fs::check_invariants(
+      runtime_, [&] { return std::make_unique<btree::TreeReader>(parts_.tree, root); }, report));
+  progress.record_count = report.record_count;
+  progress.problems = std::move(report.problems);
+  co_return {};
+}
+
+}  // namespace quorumfs::node

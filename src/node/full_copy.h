@@ -1,0 +1,63 @@
+#pragma once
+
+#include "node/checkpointer.h"
+#include "node/node.h"
+#include "node/tree_query_executor.h"
+#include "replication/resync.h"
+
+namespace quorumfs::node {
+
+// What masters and slaves share: it keeps a tree, its chunks and its feed at the same transaction,
+// and checkpoints, resyncs and scrubs them.
+class FullCopy {
+ public:
+  // Everything in it outlives the FullCopy.
+  struct Parts {
+    RpcServer& server;
+    btree::Tree& tree;
+    replication::ChunkReplica& chunks;
+    replication::ChangeFeed& feed;
+  };
+
+  struct Callbacks {
+    // The role must stop serving and call run_resync.
+    std::function<void()> request_resync;
+    std::function<void(Txid)> on_checkpoint;  // Optional.
+  };
+
+  FullCopy(Environment environment, Parts parts, Duration checkpoint_interval, Callbacks callbacks);
+
+  // Applies the next transaction, and returns without suspending once it is visible. The caller
+  // then publishes it to the feed.
+  Task<Status> apply_transaction(const btree::ChangeSet& changes,
+                                 std::span<const fs::EmbeddedChunk> embedded_chunks);
+
+  // The result is durable after wait_for_checkpoint.
+  Task<Status> run_resync(std::vector<NodeDescriptor> sources, Txid minimum_txid);
+  Task<> wait_for_checkpoint() { return checkpointer_.wait_for_checkpoint(); }
+
+  // Reports a page that cannot be read.
+  void report_damage(const Error& error);
+
+  // Verifies and repairs all pages and chunks, and checks the invariants of the filesystem.
+  Task<Status> run_scrub(ScrubProgress& progress);
+
+  QueryExecutor& get_executor() { return executor_; }
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  void record_resync();
+  Task<Status> scrub_pages(ScrubProgress& progress);
+  Task<Status> scrub_records(ScrubProgress& progress);
+
+  Runtime& runtime_;
+  const Parts parts_;
+  const Callbacks callbacks_;
+  replication::Resync resync_;
+  replication::TreeService tree_service_;
+  TreeQueryExecutor executor_;
+  Checkpointer checkpointer_;
+  Notifier resync_finished_;
+};
+
+}  // namespace quorumfs::node

@@ -1,0 +1,267 @@
+#include "node/master.h"
+
+#include "base/log.h"
+#include "fs/maintenance.h"
+#include "node/capacity_monitor.h"
+#include "node/digest_monitor.h"
+#include "node/full_copy.h"
+#include "node/membership_service.h"
+#include "node/mutation_service.h"
+#include "node/open_tree.h"
+#include "node/query_service.h"
+#include "node/recall_service.h"
+#include "node/scrub_service.h"
+
+namespace quorumfs::node {
+namespace {
+
+using consensus::Availability;
+
+constexpr Duration kReadBarrierTimeout = 2s;
+
+NodeState to_node_state(Availability availability) {
+  if (availability == Availability::serving) return NodeState::serving;
+  return availability == Availability::catching_up ? NodeState::catching_up : NodeState::no_quorum;
+}
+
+class Master final : public Node, private consensus::StateMachine {
+ public:
+  Master(Environment environment, NodeOptions options, std::unique_ptr<btree::Tree> tree);
+  ~Master() override { server_.stop(); }
+
+  Task<Status> open_and_serve();
+  NodeStatus get_status() override;
+
+ private:
+  const consensus::AppliedState& get_applied_state() const override { return applied_state_; }
+  Task<Status> apply_entry(const consensus::LogEntry& entry) override;
+  Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
+  Task<> wait_for_data(Txid txid) override { return chunks_->wait_for_data(txid); }
+
+  Task<Status> open_full_copy();
+  Task<Status> open_log();
+  Task<Status> load_applied_state();
+  Task<Error> handle_read_error(Error error);
+  void propose_command(fs::CommandBody body);
+  void run_maintenance(const fs::AppliedEntry& entry);
+  Task<Status> run_scrub(ScrubProgress& progress);
+  Task<> checkpoint_when_log_fills();
+  bool is_live() const;
+
+  const Environment environment_;
+  Runtime& runtime_;
+  const NodeOptions options_;
+  const std::unique_ptr<btree::Tree> tree_;
+  RpcServer server_;
+  consensus::AppliedState applied_state_;
+  fs::Applier applier_;
+  replication::ChangeFeed feed_;
+  PeerChannels peers_;
+  DigestMonitor digests_;
+  RecallService recalls_;
+  std::unique_ptr<replication::MasterChunkReplica> chunks_;
+  std::optional<FullCopy> full_copy_;
+  std::optional<fs::Maintenance> maintenance_;
+  std::unique_ptr<consensus::ReplicatedLog> log_;
+  std::optional<MutationService> mutations_;
+  std::optional<QueryService> queries_;
+  std::optional<CapacityMonitor> capacity_;
+  ScrubService scrubs_;
+  TaskScope tasks_;
+};
+
+Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btree::Tree> tree)
+    : environment_(environment),
+      runtime_(environment.runtime),
+      options_(std::move(options)),
+      tree_(std::move(tree)),
+      server_(runtime_, environment.network),
+      applier_(runtime_, *tree_),
+      feed_(runtime_, server_, options_.feed_size,
+            [this] { return replication::FeedRoute{is_live()}; }),
+      peers_(runtime_, environment.network, options_.self.id, applied_state_.membership),
+      digests_(runtime_, server_, peers_,
+               [this](const Error& error) {
+                 QFS_LOG(error, "{}", error);
+                 if (log_) log_->request_resync();
+               }),
+      recalls_(runtime_, server_, *tree_),
+      scrubs_(runtime_, server_, std::bind_front(&Master::run_scrub, this)) {}
+
+Task<Status> Master::open_and_serve() {
+  const Status status = co_await load_applied_state();
+  if (status.has_error(ErrorCode::corruption)) {
+    QFS_LOG(error, "discarding the damaged tree: {}", status.error());
+    QFS_CO_TRY(co_await tree_->reset());
+  } else {
+    QFS_CO_TRY(status);
+  }
+  QFS_CO_TRY(co_await open_full_copy());
+  QFS_CO_TRY(co_await open_log());
+
+  mutations_.emplace(runtime_, server_, *log_, *chunks_);
+  queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_,
+                   [this](const QueryRequest&) {
+                     return log_->wait_for_read_barrier(runtime_.get_time() + kReadBarrierTimeout);
+                   });
+  capacity_.emplace(environment_, server_, peers_, *log_, full_copy_->get_executor(),
+                    options_.capacity);
+  add_membership_handlers(runtime_, server_, *log_, options_.nodes);
+  server_.add_request_handler<GetStatusRequest>(
+      kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
+        co_return get_status();
+      });
+  tasks_.spawn(checkpoint_when_log_fills());
+  co_return server_.listen(options_.listen_address);
+}
+
+NodeStatus Master::get_status() {
+  const consensus::LogStatus log = log_->get_status();
+  const Txid txid = tree_->get_txid();
+  NodeStatus status{.node = options_.self,
+                    .state = to_node_state(log.availability),
+                    .state_reason = log.reason,
+                    .is_sequencer = log_->is_sequencer(),
+                    .applied_txid = txid,
+                    .root_digest = tree_->get_digest(),
+                    .data_complete = chunks_->is_data_complete(),
+                    .metrics = {{"term", static_cast<double>(log.term)},
+                                {"takeovers_total", static_cast<double>(log.takeover_count)},
+                                {"log_write_seconds", to_seconds(log.disk_latency)},
+                                {"lag_transactions",
+                                 static_cast<double>(std::max(log.commit_txid, txid) - txid)}}};
+  full_copy_->append_metrics(status.metrics);
+  feed_.append_metrics(status.metrics);
+  mutations_->append_metrics(status.metrics);
+  queries_->append_metrics(status.metrics);
+  capacity_->append_metrics(status.metrics);
+  return status;
+}
+
+Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
+  Result<fs::AppliedEntry> applied = co_await applier_.apply_entry(entry);
+  if (!applied) co_return co_await handle_read_error(applied.error());
+  QFS_CO_TRY(co_await full_copy_->apply_transaction(applied->changes.change_set,
+                                                    applied->embedded_chunks));
+
+  applied_state_.position = entry.position;
+  if (entry.membership) applied_state_.membership = *entry.membership;
+  digests_.record_digest(tree_->get_txid(), tree_->get_digest());
+  recalls_.notify_sessions(applied->recalled_sessions);
+  if (mutations_) mutations_->deliver_results(applied->results);
+  run_maintenance(*applied);
+  feed_.publish_entry(
+      {std::move(applied->changes), tree_->get_digest(), std::move(applied->embedded_chunks)});
+  co_return {};
+}
+
+Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
+  maintenance_.reset();
+  for (const NodeDescriptor& node : options_.nodes) {
+    if (node.role == NodeRole::slave) sources.push_back(node);
+  }
+  QFS_CO_TRY(co_await full_copy_->run_resync(std::move(sources),
+                                             std::max(minimum_txid, applied_state_.position.txid)));
+  co_await full_copy_->wait_for_checkpoint();
+  if (const Status status = co_await load_applied_state(); !status) {
+    co_return co_await handle_read_error(status.error());
+  }
+  co_return {};
+}
+
+Task<Status> Master::open_full_copy() {
+  const auto list_masters = [this] {
+    std::vector<NodeDescriptor> masters;
+    for (const consensus::Member& member :
+         (log_ ? log_->get_membership() : applied_state_.membership).members) {
+      masters.push_back(member.node);
+    }
+    return masters;
+  };
+  chunks_ = QFS_CO_TRY(co_await replication::open_master_chunks(
+      {runtime_, environment_.network, server_, environment_.data_disk},
+      {.self = options_.self.id, .get_sources = list_masters}, *tree_,
+      {.get_membership = [this]() -> const consensus::Membership& {
+         return applied_state_.membership;
+       },
+       .is_stale =
+           [this] { return !log_ || log_->get_status().disk_state == consensus::DiskState::stale; },
+       .propose_command = std::bind_front(&Master::propose_command, this)}));
+
+  full_copy_.emplace(environment_, FullCopy::Parts{server_, *tree_, *chunks_, feed_},
+                     options_.checkpoint_interval,
+                     FullCopy::Callbacks{.request_resync =
+                                             [this] {
+                                               if (log_) log_->request_resync();
+                                             },
+
+                                         .on_checkpoint =
+                                             [this](Txid txid) {
+                                               if (log_) log_->report_checkpoint(txid);
+                                             }});
+  co_return {};
+}
+
+Task<Status> Master::open_log() {
+  std::vector<NodeDescriptor> seeds = options_.nodes;
+  std::erase_if(seeds, [](const NodeDescriptor& node) { return node.role != NodeRole::master; });
+  log_ = QFS_CO_TRY(co_await consensus::open_replicated_log(
+      {runtime_, environment_.network, server_, environment_.log_disk, environment_.runtime_counter,
+       *this},
+      {options_.self, std::move(seeds), options_.bootstraps, options_.log_size}));
+  co_return {};
+}
+
+Task<Status> Master::load_applied_state() {
+  applied_state_ = QFS_CO_TRY(co_await applier_.load_applied_state());
+  digests_.record_digest(tree_->get_txid(), tree_->get_digest());
+  co_return {};
+}
+
+// A resync cannot help a master whose build is too old or whose disk fails to read.
+Task<Error> Master::handle_read_error(Error error) {
+  if (error.code != ErrorCode::corruption) co_await runtime_.abort_process(error);
+  full_copy_->report_damage(error);
+  co_return error;
+}
+
+// The callers propose again what has had no effect.
+void Master::propose_command(fs::CommandBody body) {
+  if (log_) std::ignore = log_->propose(encode_to_buffer(fs::Command{.body = std::move(body)}));
+}
+
+// Each term starts with a transaction, so this sees every takeover.
+void Master::run_maintenance(const fs::AppliedEntry& entry) {
+  if (!log_ || !log_->is_sequencer()) return maintenance_.reset();
+  if (!maintenance_)
+    maintenance_.emplace(runtime_, *tree_, std::bind_front(&Master::propose_command, this));
+  maintenance_->observe_entry(entry);
+}
+
+Task<Status> Master::run_scrub(ScrubProgress& progress) {
+  QFS_CO_TRY(co_await full_copy_->run_scrub(progress));
+  co_return co_await digests_.compare_digests();
+}
+
+Task<> Master::checkpoint_when_log_fills() {
+  while (true) {
+    co_await log_->wait_until_checkpoint_needed();
+    co_await full_copy_->wait_for_checkpoint();
+  }
+}
+
+bool Master::is_live() const {
+  return log_ && (log_->get_availability() == Availability::serving ||
+                  log_->get_availability() == Availability::electing);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_master(Environment environment, NodeOptions options) {
+  std::unique_ptr<btree::Tree> tree = QFS_CO_TRY(co_await open_tree(environment, options));
+  auto master = std::make_unique<Master>(environment, std::move(options), std::move(tree));
+  QFS_CO_TRY(co_await master->open_and_serve());
+  co_return std::move(master);
+}
+
+}  // namespace quorumfs::node

@@ -1,0 +1,150 @@
+#include "node/mutation_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "chunk/chunk_codec.h"
+#include "node/root_squash.h"
+
+namespace quorumfs::node {
+namespace {
+
+// Data up to this size travels in the log entry and commits in one round.
+constexpr size_t kMaxEmbeddedChunkSize = 33 * kKiB;
+
+// A client that needs longer sends the request again.
+constexpr Duration kRequestTimeout = 5s;
+
+// Above half of either limit, only sessions with few requests in progress are admitted, so that one
+// busy client cannot exclude the others.
+constexpr size_t kMaxRequestCount = 16384;
+constexpr size_t kMaxRequestBytes = 512 * kMiB;
+constexpr uint32_t kFairRequestCount = 8;
+
+}  // namespace
+
+MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
+                                 replication::MasterChunkReplica& chunks)
+    : runtime_(runtime), log_(log), chunks_(chunks), next_tag_(runtime.get_random()()) {
+  server.add_request_handler<MutateRequest>(
+      kAllRoles, std::bind_front(&MutationService::handle_request, this));
+  tasks_.spawn(forward_loss_notifications());
+}
+
+void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
+  for (auto& [tag, result] : results) {
+    const auto entry = commands_by_tag_.find(tag);
+    if (entry == commands_by_tag_.end() || entry->second->result) continue;
+    entry->second->result = std::move(result);
+    entry->second->state_changed.notify_all();
+  }
+}
+
+void MutationService::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.push_back({"mutations_total", static_cast<double>(mutation_count_)});
+  metrics.push_back({"mutation_seconds_total", to_seconds(total_latency_)});
+  metrics.push_back({"written_bytes_total", static_cast<double>(written_bytes_)});
+  metrics.push_back({"pending_mutations", static_cast<double>(request_count_)});
+}
+
+Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity& peer,
+                                                             MutateRequest request) {
+  const size_t data_size = request.encoded_chunk.size();
+  const SessionId session = request.id.session;
+  QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
+  QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
+  QFS_CO_TRY(check_admission(session, data_size));
+  squash_root(peer, request.caller);
+
+  const MonotonicTime start_time = runtime_.get_time();
+  ++request_counts_[session];
+  ++request_count_;
+  request_bytes_ += data_size;
+  const absl::Cleanup finish_request = [&] {
+    const auto entry = request_counts_.find(session);
+    if (--entry->second == 0) request_counts_.erase(entry);
+    --request_count_;
+    request_bytes_ -= data_size;
+    ++mutation_count_;
+    written_bytes_ += data_size;
+    total_latency_ += runtime_.get_time() - start_time;
+  };
+
+  fs::Command command{.body = fs::ClientMutation{.id = request.id,
+                                                 .caller = std::move(request.caller),
+                                                 .owner = fs::compute_owner(peer.name),
+                                                 .operation = std::move(request.operation)}};
+  const MonotonicTime deadline = start_time + kRequestTimeout;
+  if (data_size > kMaxEmbeddedChunkSize) {
+    co_return co_await commit_with_stored_chunk(command, std::move(request.encoded_chunk),
+                                                deadline);
+  }
+  if (data_size > 0) QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
+  std::get<fs::ClientMutation>(command.body).data = std::move(request.encoded_chunk);
+  co_return co_await commit_command(command, deadline);
+}
+
+Status MutationService::check_admission(SessionId session, size_t data_size) const {
+  const size_t total_bytes = request_bytes_ + data_size;
+  if (request_count_ < kMaxRequestCount / 2 && total_bytes < kMaxRequestBytes / 2) return {};
+  const auto entry = request_counts_.find(session);
+  const bool is_below_share = entry == request_counts_.end() || entry->second < kFairRequestCount;
+  if (is_below_share && request_count_ < kMaxRequestCount && total_bytes <= kMaxRequestBytes) {
+    return {};
+  }
+  return make_error(ErrorCode::overloaded, "too many mutations in progress: count={} bytes={}",
+                    request_count_, request_bytes_);
+}
+
+Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Command& command,
+                                                                       Buffer encoded_chunk,
+                                                                       MonotonicTime deadline) {
+  QFS_CO_TRY(co_await runtime_.offload(
+      [encoded_chunk] { return chunk::validate_chunk(encoded_chunk.view()); }));
+  std::get<fs::ClientMutation>(command.body).data =
+      QFS_CO_TRY(co_await chunks_.store_chunk(std::move(encoded_chunk), deadline));
+  co_return co_await commit_command(command, deadline);
+}
+
+Task<Result<MutationResult>> MutationService::commit_command(fs::Command& command,
+                                                             MonotonicTime deadline) {
+  command.tag = next_tag_++;
+  PendingCommand pending;
+  commands_by_tag_[command.tag] = &pending;
+  pending_commands_.push_back(pending);
+  const absl::Cleanup erase_command = [&] { commands_by_tag_.erase(command.tag); };
+
+  const Buffer encoded = encode_to_buffer(command);
+  int proposal_count = 0;
+  Status status;
+  for (bool is_in_time = true; is_in_time && !pending.result;) {
+    const uint64_t loss_count = log_.get_loss_count();
+    status = log_.propose(encoded);
+    if (!status && !status.has_error(ErrorCode::retry)) break;
+    if (status) ++proposal_count;
+    while (is_in_time && !pending.result && loss_count == log_.get_loss_count()) {
+      is_in_time = co_await runtime_.wait_until(pending.state_changed, deadline);
+    }
+  }
+
+  // `retry` and the refusals promise that the request had no effect, so no copy may be unresolved.
+  if (pending.result && (proposal_count == 1 || !pending.result->has_error(ErrorCode::retry))) {
+    co_return std::move(*pending.result);
+  }
+  if (proposal_count > 0) {
+    co_return make_error(ErrorCode::timeout,
+                         "the mutation was forwarded, and its outcome is unknown");
+  }
+  if (status.has_error(ErrorCode::retry)) {
+    co_return make_error(ErrorCode::no_quorum, "no sequencer was elected in time");
+  }
+  co_return status.error();
+}
+
+Task<> MutationService::forward_loss_notifications() {
+  while (true) {
+    for (PendingCommand& pending : pending_commands_) pending.state_changed.notify_all();
+    co_await log_.get_loss_notifier().wait();
+  }
+}
+
+}  // namespace quorumfs::node

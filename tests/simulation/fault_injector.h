@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulation/simulated_cluster.h"
+
+namespace quorumfs {
+
+// Injects random, overlapping faults. Any number of nodes may be down, but at most a minority of
+// the masters has lost data at any time. Each run enables a random subset of the kinds of fault.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedMachine*> client_machines);
+
+  // Runs the simulation for `duration`.
+  void inject_faults(Duration duration);
+
+  // Ends every fault, and finishes a membership change in progress.
+  Status remove_faults();
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void crash_node();
+  void cut_power_of_rack();
+  void cut_power_of_all();
+  void cut_power_after_acknowledgement();
+  void pause_node();
+  void pause_client();
+  void stall_disk();
+  void slow_disk();
+  void fail_disk_operations();
+  void fill_disk();
+  void wipe_disk();
+  void restore_old_disk();
+  void restore_old_disk_behind_partition();
+  void flip_bits();
+  void partition_network();
+  void block_random_links();
+  void flap_partition();
+  void reset_connections();
+  void shift_clock();
+  void replace_master();
+
+  Task<> change_membership(const SimulatedNode& added, SimulatedNode& removed);
+  template <typename Request>
+  Task<> call_until_success(Request request);
+
+  // Returns false if `node` may not lose data now. Otherwise counts it until it has recovered.
+  bool reserve_data_loss(const SimulatedNode& node);
+  void stop_node(SimulatedNode& node, bool loses_power);
+  void schedule_undo(absl::AnyInvocable<void()> undo);
+  MonotonicTime draw_end_time();
+  void advance_time(Duration duration);
+  SimulatedNode& draw_node();
+
+  SimulatedCluster& cluster_;
+  Simulation& simulation_;
+  Random random_;
+  const std::vector<SimulatedMachine*> client_machines_;
+  const size_t max_data_loss_count_;
+  std::vector<std::pair<std::string_view, Fault>> faults_;
+  std::multimap<MonotonicTime, absl::AnyInvocable<void()>> undo_actions_;
+  std::map<NodeId, MonotonicTime> restart_times_;
+  std::map<NodeId, SimulatedDisk::Image> old_images_;
+  std::set<NodeId> recovering_masters_;
+  std::set<NodeId> damaged_masters_;  // Damage may stay latent, so these never count as recovered.
+  bool has_replaced_master_ = false;
+  bool is_changing_membership_ = false;
+  SimulatedNode* removed_master_ = nullptr;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,135 @@
+#include "simulation/random_run.h"
+
+#include "simulation/fault_injector.h"
+#include "simulation/workload.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kFaultDuration = 12s;
+constexpr int kProgressStepCount = 10;
+
+ClusterShape draw_shape(Random& random) {
+  ClusterShape shape{.master_count = random.draw_bool(0.8) ? 5U : 3U};
+  shape.node_options.page_cache_size = random.draw_bool(0.5) ? 256 * kKiB : 4 * kMiB;
+  shape.node_options.checkpoint_interval = random.draw_duration(100ms, 3s);
+  return shape;
+}
+
+class RandomRun {
+ public:
+  explicit RandomRun(uint64_t seed)
+      : simulation_(seed), cluster_(simulation_, draw_shape(simulation_.get_random())) {
+    if (simulation_.get_random().draw_bool(0.3)) simulation_.set_network_latency({200us, 4ms});
+  }
+
+  RunResult run_to_completion() {
+    if (const Status status = run_phases(); !status)
+      violations_.expect(false, "{}", status.error());
+    return {violations_.get_violations(), step_count_, simulation_.get_trace_hash()};
+  }
+
+ private:
+  Status run_phases() {
+    QFS_TRY(cluster_.wait_for_convergence());
+    for (const SimulatedNode* node : cluster_.get_nodes()) add_actor(*node);
+    for (const auto& workload : workloads_) {
+      QFS_TRY(simulation_.run_task(workload->create_files(actors_.front())));
+    }
+    QFS_TRY(cluster_.wait_for_convergence());
+
+    for (Actor& actor : actors_) tasks_.spawn(run_actor(actor));
+    FaultInjector injector(cluster_, client_machines_);
+    injector.inject_faults(kFaultDuration);
+    is_stopping_ = true;
+    QFS_TRY(injector.remove_faults());
+    simulation_.run_task(tasks_.join_all());
+    QFS_TRY(cluster_.wait_for_convergence());
+    QFS_TRY(scrub_nodes());
+
+    for (Actor& actor : actors_) tasks_.spawn(check_progress(actor));
+    simulation_.run_task(tasks_.join_all());
+    QFS_TRY(cluster_.wait_for_convergence());
+    for (const SimulatedNode* node : cluster_.get_nodes()) verify_through_node(*node);
+    return {};
+  }
+
+  Actor& add_actor(const SimulatedNode& node) {
+    SimulatedMachine& machine = *client_machines_.emplace_back(&cluster_.add_client_machine());
+    clients_.push_back(
+        cluster_.create_client(machine, {.preferred_node = node.get_descriptor().name,
+                                         .is_writable = actors_.size() % 2 == 0,
+                                         .timeout = 3s}));
+    return actors_.emplace_back(actors_.size(), *clients_.back(), machine, violations_);
+  }
+
+  Task<Status> run_step(Actor& actor) {
+    Workload& workload = *workloads_[actor.runtime.get_random().draw_index(workloads_.size())];
+    QFS_CO_TRY(co_await workload.run_step(actor));
+    ++step_count_;
+    co_return {};
+  }
+
+  Task<> run_actor(Actor& actor) {
+    while (!is_stopping_) {
+      if (const Status status = co_await run_step(actor); !status) {
+        violations_.expect(is_fault_error(status.error()),
+                           "unexpected error: client={} code={}: {}", actor.index,
+                           to_string(status.error().code), status.error());
+      }
+      co_await actor.runtime.sleep_for(actor.runtime.get_random().draw_duration(0ms, 50ms));
+    }
+  }
+
+  // A client may learn only now that its session expired.
+  Task<> check_progress(Actor& actor) {
+    int expiry_count = 0;
+    for (int count = 0; count < kProgressStepCount; ++count) {
+      if (const Status status = co_await run_step(actor); !status) {
+        violations_.expect(status.has_error(ErrorCode::session_expired) && ++expiry_count == 1,
+                           "no progress after the faults: client={}: {}", actor.index,
+                           status.error());
+      }
+    }
+  }
+
+  Status scrub_nodes() {
+    for (const SimulatedNode* node : cluster_.get_nodes()) {
+      const ScrubProgress progress = QFS_TRY(simulation_.run_task(cluster_.scrub_node(*node)));
+      for (const std::string& problem : progress.problems) {
+        violations_.expect(false, "scrub of {}: {}", node->get_descriptor().name, problem);
+      }
+      QFS_TRY(cluster_.wait_for_convergence());
+    }
+    return {};
+  }
+
+  void verify_through_node(const SimulatedNode& node) {
+    Actor& actor = add_actor(node);
+    for (const auto& workload : workloads_) {
+      if (const Status status = simulation_.run_task(workload->verify_final_state(actor));
+          !status) {
+        violations_.expect(false, "final read through {} failed: {}", node.get_descriptor().name,
+                           status.error());
+      }
+    }
+  }
+
+  Simulation simulation_;
+  SimulatedCluster cluster_;
+  ViolationLog violations_;
+  const std::array<std::unique_ptr<Workload>, 3> workloads_{
+      create_append_workload(), create_namespace_workload(), create_file_workload()};
+  std::vector<SimulatedMachine*> client_machines_;
+  std::vector<std::unique_ptr<client::Client>> clients_;
+  std::deque<Actor> actors_;
+  uint64_t step_count_ = 0;
+  bool is_stopping_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+RunResult run_random_simulation(uint64_t seed) { return RandomRun(seed).run_to_completion(); }
+
+}  // namespace quorumfs

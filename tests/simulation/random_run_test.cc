@@ -1,0 +1,25 @@
+#include "simulation/random_run.h"
+
+#include <gmock/gmock.h>
+
+namespace quorumfs {
+namespace {
+
+class RandomFaults : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaults, KeepEveryPromise) {
+  const RunResult result = run_random_simulation(GetParam());
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GT(result.step_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::Range<uint64_t>(0, 64));
+
+TEST(RandomRun, ReplaysExactly) {
+  const uint64_t trace_hash = run_random_simulation(7).trace_hash;
+  EXPECT_NE(run_random_simulation(8).trace_hash, trace_hash);
+  EXPECT_EQ(run_random_simulation(7).trace_hash, trace_hash);
+}
+
+}  // namespace
+}  // namespace quorumfs

@@ -1,0 +1,46 @@
+#include "simulation/workload.h"
+
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "base/log.h"
+
+namespace quorumfs {
+
+void ViolationLog::add_violation(std::string violation) {
+  QFS_LOG(error, "violation: {}", violation);
+  violations_.push_back(std::move(violation));
+}
+
+bool is_fault_error(const Error& error) {
+  return error.code == ErrorCode::no_quorum || error.code == ErrorCode::timeout ||
+         error.code == ErrorCode::session_expired;
+}
+
+bool has_unknown_outcome(const Result<MutationResult>& result) {
+  return result.has_error(ErrorCode::timeout) || result.has_error(ErrorCode::session_expired);
+}
+
+Buffer generate_content(uint64_t seed, size_t size) {
+  Random random(seed);
+  Buffer content = Buffer::allocate(align_up(size, sizeof(uint64_t)));
+  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+    const uint64_t word = random();
+    std::memcpy(content.mutable_data() + offset, &word, sizeof word);
+  }
+  return content.slice(0, size);
+}
+
+Task<Result<InodeId>> create_directory(Actor& actor, Location location) {
+  co_return QFS_CO_TRY(
+      co_await actor.client.mutate({}, operation::Create{location, S_IFDIR | 0755}))
+      .attributes->inode;
+}
+
+Task<Result<Buffer>> read_whole_file(Actor& actor, Location location, Txid view_txid) {
+  co_return flatten_chain(
+      QFS_CO_TRY(co_await actor.client.read_file({}, location, 0, kMaxChunkSize, view_txid)));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "client/client.h"
+
+namespace quorumfs {
+
+// The violations of a promise that one run has found.
+class ViolationLog {
+ public:
+  template <typename... Arguments>
+  bool expect(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!condition) add_violation(fmt::format(format, std::forward<Arguments>(arguments)...));
+    return condition;
+  }
+
+  const std::vector<std::string>& get_violations() const { return violations_; }
+
+ private:
+  void add_violation(std::string violation);
+
+  std::vector<std::string> violations_;
+};
+
+// A client that runs one step at a time.
+struct Actor {
+  size_t index = 0;
+  client::Client& client;
+  Runtime& runtime;
+  ViolationLog& violations;
+};
+
+// Issues operations and checks their results using only what clients can observe. It knows nothing
+// of the faults. An error that a step returns must be one that a fault can cause.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  virtual Task<Status> create_files(Actor& actor) = 0;
+  virtual Task<Status> run_step(Actor& actor) = 0;
+
+  // Runs after the faults and the steps have ended: first with a strict client, then through every
+  // other node.
+  virtual Task<Status> verify_final_state(Actor& actor) = 0;
+};
+
+// Appends, reads and snapshots of one file: P1, P3, P4, P5 and P6.
+std::unique_ptr<Workload> create_append_workload();
+// Racing creates, crossing directory renames and leased lookups: P2.
+std::unique_ptr<Workload> create_namespace_workload();
+// Files of all sizes that are replaced and deleted: the chunk path, reclamation and the diff.
+std::unique_ptr<Workload> create_file_workload();
+
+// True for the errors with which a call may end while nodes are failing.
+bool is_fault_error(const Error& error);
+
+// True if the mutation that returned `result` may or may not have run.
+bool has_unknown_outcome(const Result<MutationResult>& result);
+
+// Returns incompressible bytes that depend only on `seed`.
+Buffer generate_content(uint64_t seed, size_t size);
+
+Task<Result<InodeId>> create_directory(Actor& actor, Location location);
+Task<Result<Buffer>> read_whole_file(Actor& actor, Location location, Txid view_txid = 0);
+
+}  // namespace quorumfs
