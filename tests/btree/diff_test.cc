@@ -1,0 +1,192 @@
+#include <deque>
+
+#include "btree/modeled_tree.h"
+
+namespace quorumfs::btree {
+namespace {
+
+using DiffPropertyTest = SeededTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, DiffPropertyTest, SeededTest::list_seeds());
+
+TEST_P(DiffPropertyTest, ReplicasWithDifferentPageSizesConvergeThroughEachOther) {
+  std::deque<ModeledTree> nodes;
+  for (int index = 0; index < 4; ++index) {
+    TreeOptions options = make_small_options();
+    options.page_size <<= random.draw_index(3);
+    nodes.emplace_back(simulation, options);
+  }
+  for (int step = 0; step < 100; ++step) {
+    nodes.front().apply_random_changes(random.draw_index(4));
+    ModeledTree& source = nodes[random.draw_index(nodes.size())];
+    ModeledTree& destination = nodes[1 + random.draw_index(nodes.size() - 1)];
+    if (source.model.txid > destination.model.txid) destination.resync_from(source);
+  }
+  for (ModeledTree& node : nodes) {
+    node.expect_model();
+    node.expect_valid_structure();
+  }
+}
+
+TEST_P(DiffPropertyTest, InterruptedDiffResumesWithLaterTarget) {
+  ModeledTree source(simulation);
+  ModeledTree destination(simulation);
+  source.apply_random_changes(40);
+  destination.resync_from(source);
+  DiffReceiver receiver(*destination.tree);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    source.apply_random_changes(10);
+    const DiffOptions options{.base_txid = receiver.get_txid(), .range = draw_range(random)};
+    for (const DiffBatch& batch : source.produce_diff(source.tree->pin_root(), options)) {
+      destination.run_checked(receiver.apply_batch(batch));
+    }
+    EXPECT_EQ(destination.run_checked(receiver.compute_range_digest(options.range)),
+              compute_model_digest(select_records(source.model.records, options.range)));
+  }
+  destination.receive_stage(receiver, source, source.tree->pin_root());
+  destination.expect_model();
+  receiver.commit();
+  destination.expect_records(nullptr, source.model.records);
+  destination.expect_valid_structure();
+}
+
+TEST_P(DiffPropertyTest, PartialTreeFillsRevalidatesAndDropsRanges) {
+  ModeledTree source(simulation);
+  ModeledTree cache(simulation);
+  const auto fill_from_source = [&](const DiffOptions& options, const KeyRange& limit) {
+    for (const DiffBatch& batch : source.produce_diff(source.tree->pin_root(), options)) {
+      cache.run_checked(fill_range(*cache.tree, batch, limit));
+    }
+    cache.expect_records(nullptr, select_records(source.model.records, options.range));
+  };
+  for (int round = 0; round < 8; ++round) {
+    const KeyRange range = draw_range(random);
+    source.apply_random_changes(5);
+    fill_from_source({.range = range, .widens_to_leaves = true}, range);
+    const Txid fill_txid = source.model.txid;
+    source.apply_random_changes(5);
+    fill_from_source({.base_txid = fill_txid, .range = range}, {});
+    cache.expect_valid_structure();
+    cache.run_checked(drop_range(*cache.tree, range));
+    cache.expect_records(nullptr, {});
+  }
+}
+
+TEST_P(DiffPropertyTest, FilledRangeIsUnchangedSinceItsStamp) {
+  ModeledTree source(simulation);
+  std::map<Txid, Records> history;
+  for (int step = 0; step < 40; ++step) {
+    source.apply_random_changes();
+    history[source.model.txid] = source.model.records;
+    const std::string key = draw_key(random);
+    DiffProducer producer(*source.tree, source.tree->pin_root(),
+                          {.range = {key}, .max_batch_size = 1, .widens_to_leaves = true});
+    const DiffBatch batch = source.run_checked(producer.produce_batch());
+    ASSERT_TRUE(batch.covered_range.contains(key));
+    ASSERT_EQ(batch.ranges.size(), 1);
+    Records filled;
+    for (const auto& record : batch.ranges[0].records)
+      filled[record.key] = {record.value, record.txid};
+    for (const auto& [txid, records] : history) {
+      if (txid < get_range_stamp(batch)) continue;
+      ASSERT_TRUE(filled == select_records(records, batch.covered_range));
+    }
+  }
+}
+
+class DiffTest : public testing::Test {
+ protected:
+  DiffStatistics measure_diff(Txid base_txid) {
+    DiffProducer producer(*source.tree, source.tree->pin_root(), {.base_txid = base_txid});
+    while (!producer.is_finished()) source.run_checked(producer.produce_batch());
+    return producer.get_statistics();
+  }
+
+  Simulation simulation;
+  ModeledTree source{simulation};
+  ModeledTree destination{simulation};
+};
+
+TEST_F(DiffTest, DeletionPassesThroughReplicaThatNeverHeldTheKey) {
+  ModeledTree upstream(simulation);
+  source.apply_changes(make_changes(0, 1000, std::string(100, 'v')), {.txid = 10});
+  upstream.resync_from(source);
+  const std::string key = make_key(500) + "temporary";
+  source.apply_changes({{key, "v"}}, {.txid = 15});
+  source.apply_changes({}, {.txid = 20});
+  destination.resync_from(source);
+  source.apply_changes({{key, std::nullopt}}, {.txid = 25});
+  source.apply_changes({}, {.txid = 30});
+  upstream.resync_from(source);
+  destination.resync_from(upstream);
+  destination.expect_model();
+}
+
+TEST_F(DiffTest, CostIsProportionalToChanges) {
+  source.apply_changes(make_changes(0, 50'000, std::string(100, 'v')));
+  EXPECT_EQ(measure_diff(1).page_count, 0);
+
+  source.apply_changes({{make_key(25'000), std::string(100, 'w')}});
+  const DiffStatistics update = measure_diff(1);
+  EXPECT_EQ(update.page_count, 3);
+  EXPECT_EQ(update.record_count, 1);
+  EXPECT_EQ(update.surviving_key_count, 0);
+
+  source.apply_changes({{make_key(40'000), std::nullopt}});
+  const DiffStatistics deletion = measure_diff(2);
+  EXPECT_EQ(deletion.page_count, 3);
+  EXPECT_EQ(deletion.record_count, 0);
+  EXPECT_LT(deletion.surviving_key_count, kMinPageSize / 100);
+}
+
+TEST_F(DiffTest, DivergedTreeFailsDigestCheckAndIsReplaced) {
+  source.apply_changes({{"a", "1"}});
+  source.apply_changes({{"b", "2"}});
+  destination.apply_changes({{"a", "diverged"}}, {.creates_snapshot = true});
+  {
+    DiffReceiver receiver(*destination.tree);
+    const auto batches = source.produce_diff(source.tree->pin_root(), {.base_txid = 1});
+    destination.run_checked(receiver.apply_batch(batches.front()));
+    EXPECT_TRUE(
+        receiver.finish_stage(2, source.tree->get_digest()).has_error(ErrorCode::corruption));
+    const ChangeSet change_set{.txid = 2};
+    EXPECT_TRUE(
+        simulation.run_task(destination.tree->apply(change_set)).has_error(ErrorCode::busy));
+  }
+  destination.expect_model();
+  destination.resync_from(source, DiffBase::empty_tree);
+  destination.expect_model();
+  destination.expect_valid_structure();
+}
+
+TEST_F(DiffTest, ReceiverRejectsMalformedBatches) {
+  source.apply_changes({{"a", "1"}, {"b", "2"}});
+  const DiffBatch valid = source.produce_diff(source.tree->pin_root(), {}).front();
+  const std::vector<void (*)(DiffBatch&)> mutations = {
+      [](DiffBatch& batch) { batch.base_txid = 1; },
+      [](DiffBatch& batch) { batch.covered_range = {"b", "a"}; },
+      [](DiffBatch& batch) { batch.covered_range.end = "z"; },
+      [](DiffBatch& batch) { batch.ranges.push_back(batch.ranges[0]); },
+      [](DiffBatch& batch) { batch.ranges[0].range.begin = "b"; },
+      [](DiffBatch& batch) { batch.ranges[0].range.end = "b"; },
+      [](DiffBatch& batch) { batch.ranges[0].max_txid = 2; },
+      [](DiffBatch& batch) { batch.ranges[0].deletion_txid = 2; },
+      [](DiffBatch& batch) { batch.ranges[0].lists_all_keys = false; },
+      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"d", "c"}; },
+      [](DiffBatch& batch) { batch.ranges[0].records[0].key = ""; },
+      [](DiffBatch& batch) { batch.ranges[0].records[0].key = "b"; },
+      [](DiffBatch& batch) { batch.ranges[0].records[0].key.resize(kMaxKeySize + 1); },
+      [](DiffBatch& batch) { batch.ranges[0].records[0].value.resize(kMaxValueSize + 1); },
+      [](DiffBatch& batch) { batch.ranges[0].records[0].txid = 2; },
+  };
+  DiffReceiver receiver(*destination.tree);
+  for (size_t index = 0; index < mutations.size(); ++index) {
+    DiffBatch batch = valid;
+    mutations[index](batch);
+    const Status status = simulation.run_task(receiver.apply_batch(batch));
+    EXPECT_TRUE(status.has_error(ErrorCode::invalid_argument)) << "mutation " << index;
+  }
+  EXPECT_TRUE(receiver.finish_stage(0, {}));
+}
+
+}  // namespace
+}  // namespace quorumfs::btree
