@@ -31,6 +31,11 @@ Txid AvailabilityTracker::get_known_commit_txid() const {
                   sequencer == nullptr ? 0 : sequencer->report.commit.txid);
 }
 
+// An operator may replace the next disk once this master serves, so a crash must not undo that.
+DiskState AvailabilityTracker::get_disk_state() const {
+  return std::max(state_.hard_state.disk_state, state_.durable_hard_state.disk_state);
+}
+
 AvailabilityTracker::Verdict AvailabilityTracker::compute_verdict() const {
   if (const auto reason = find_quorum_problem()) return {Availability::no_quorum, *reason};
   if (const auto reason = find_local_problem()) return {Availability::catching_up, *reason};
@@ -70,10 +75,10 @@ std::optional<std::string_view> AvailabilityTracker::find_local_problem() const 
   }
   if (state_.is_state_damaged) return "its tree is damaged and is being copied from other masters";
   if (state_.has_log_gap()) return "it is copying the changes that the log no longer holds";
-  if (state_.hard_state.disk_state == DiskState::stale) {
+  if (get_disk_state() == DiskState::stale) {
     return "its disk is empty, older or damaged, and it has not caught up with a quorum yet";
   }
-  if (state_.hard_state.disk_state == DiskState::unverified) {
+  if (get_disk_state() == DiskState::unverified) {
     return "its machine rebooted, and it has not caught up with a quorum yet";
   }
   if (!is_voter(state_.log.get_membership(), state_.self.id)) {
@@ -108,7 +113,7 @@ Error AvailabilityTracker::make_refusal() const {
 LogStatus AvailabilityTracker::make_status() const {
   LogStatus status{.availability = verdict_.availability,
                    .reason = std::string(verdict_.reason),
-                   .disk_state = state_.hard_state.disk_state,
+                   .disk_state = get_disk_state(),
                    .sequencer = sequencer_,
                    .term = term_,
                    .commit_txid = state_.log.get_commit_txid(),

@@ -33,6 +33,7 @@ class AvailabilityTracker {
 
   void track_sequencer();
   Txid get_known_commit_txid() const;
+  DiskState get_disk_state() const;
   Verdict compute_verdict() const;
   std::optional<std::string_view> find_quorum_problem() const;
   std::optional<std::string_view> find_local_problem() const;

@@ -33,7 +33,7 @@ template <typename Header>
 std::optional<Header> read_header(std::string_view bytes) {
   if (bytes.size() < sizeof(Header)) return std::nullopt;
   Header header;
-  std::memcpy(&header, bytes.data(), sizeof header);
+  bytes.copy(reinterpret_cast<char*>(&header), sizeof header);
   return header;
 }
 
@@ -65,7 +65,7 @@ Result<Superblock> decode_superblock(std::string_view block) {
     return make_error(ErrorCode::version_mismatch, "unsupported log format: version={} expected={}",
                       header->version, kFormatVersion);
   }
-  const Superblock superblock = QFS_TRY(decode<Superblock>(payload));
+  Superblock superblock = QFS_TRY(decode<Superblock>(payload));
   if (superblock.ring_size < kMinLogSize || superblock.ring_size % kDiskBlockSize != 0 ||
       superblock.start.offset % kDiskBlockSize != 0 ||
       superblock.hard_state.disk_state > DiskState::stale) {

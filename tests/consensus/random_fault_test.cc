@@ -223,14 +223,21 @@ class FaultRun : TestCluster {
   // them form no quorum, because others have stale disks.
   bool needs_trusted_disk(TestMaster& master) {
     if (master.is_serving() || std::ranges::count(damaged_, &master) > 0) return false;
-    const LogStatus status = master.get_log()->get_status();
-    return status.disk_state == DiskState::unverified &&
-           !has_quorum(
-               status.membership.members.empty() ? get_applied_membership() : status.membership,
-               [this](NodeId id) {
-                 const ReplicatedLog* log = get_master(to_underlying(id) - 1).get_log();
-                 return log == nullptr ? DiskState::verified : log->get_status().disk_state;
-               });
+    if (master.get_log()->get_status().disk_state != DiskState::unverified) return false;
+    return !has_quorum(find_newest_membership(), [this](NodeId id) {
+      const ReplicatedLog* log = get_master(to_underlying(id) - 1).get_log();
+      return log == nullptr ? DiskState::verified : log->get_status().disk_state;
+    });
+  }
+
+  const Membership& find_newest_membership() const {
+    const Membership* newest = &get_applied_membership();
+    for (const TestMaster& master : masters) {
+      const ReplicatedLog* log = master.get_log();
+      if (log != nullptr && log->get_membership().epoch > newest->epoch)
+        newest = &log->get_membership();
+    }
+    return *newest;
   }
 
   static Task<> discard_result(Task<Status> task) { std::ignore = co_await task; }
