@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kRetryInterval = 200ms;
-// How long the command retries while no master is serving.
-constexpr Duration kQuorumTimeout = 10s;
+// How long the command waits for an election, or for a master that was just started.
+constexpr Duration kStartupTimeout = 10s;
 
 struct NodeCommandOptions {
   std::string config_path;
@@ -35,7 +35,7 @@ bool is_retryable(const Error& error) {
 
 Task<Result<NodeDescriptor>> wait_for_sequencer(AdminClient& admin) {
   Runtime& runtime = admin.get_runtime();
-  const MonotonicTime deadline = runtime.get_time() + kQuorumTimeout;
+  const MonotonicTime deadline = runtime.get_time() + kStartupTimeout;
   while (runtime.get_time() < deadline) {
     const ClusterStatus cluster = co_await admin.fetch_cluster_status();
     for (const NodeStatus& status : cluster.nodes) {
@@ -45,6 +45,17 @@ Task<Result<NodeDescriptor>> wait_for_sequencer(AdminClient& admin) {
   }
   co_return make_error(ErrorCode::no_quorum,
                        "a membership change needs a majority of the masters; see quorumfs status");
+}
+
+Task<Status> wait_until_reachable(AdminClient& admin, const NodeDescriptor& node) {
+  Runtime& runtime = admin.get_runtime();
+  const MonotonicTime deadline = runtime.get_time() + kStartupTimeout;
+  while (true) {
+    const auto status = co_await admin.get_channel(node).call(GetStatusRequest{}, kAttemptTimeout);
+    if (status) co_return {};
+    if (runtime.get_time() >= deadline) co_return status.error();
+    co_await runtime.sleep_for(kRetryInterval);
+  }
 }
 
 // Has no time limit, because the change completes only after file data has been copied.
@@ -81,7 +92,7 @@ Result<NodeDescriptor> find_master(const AdminClient& admin, std::string_view na
 Task<Status> add_master(AdminClient& admin, const NodeCommandOptions& options) {
   const NodeDescriptor master = QFS_CO_TRY(find_master(admin, options.node_name));
   // A member that does not run would raise the majority and contribute nothing to it.
-  QFS_CO_TRY(co_await admin.get_channel(master).call(GetStatusRequest{}, kAttemptTimeout));
+  QFS_CO_TRY(co_await wait_until_reachable(admin, master));
   QFS_CO_TRY(co_await change_membership(admin, AddMasterRequest{master}));
   fmt::print("{} is a member.\n", master.name);
   co_return {};

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import os
+import shutil
 import signal
 from pathlib import Path
 from typing import Any, Protocol
@@ -148,7 +149,12 @@ class Cluster:
             if self.config_path.exists():
                 print(self.run_cluster_command("status", check=False).stdout)
                 self.stop_all_nodes()
-        paths = [*sorted(self.directory.glob("nodes/*/node.log")), *(m.log_path for m in self.mounts)]
+                runtime_directory = Path(self.get_statuses()["master-1"].runtime_directory)
+                shutil.rmtree(runtime_directory.parent, ignore_errors=True)
+        paths = [
+            *sorted(self.directory.glob("nodes/*/node.log")),
+            *(m.log_path for m in self.mounts),
+        ]
         logs = {path: path.read_text(errors="backslashreplace") for path in paths}
         for path, log in logs.items():
             print(f"--- {path}", *log.splitlines()[-30:], sep="\n")
