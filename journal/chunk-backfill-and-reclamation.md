@@ -30,9 +30,26 @@ resync, without scanning 70 TB. The options below were compared by reasoning, no
   punch every old hole of that leaf again. Frees come from the change sets, and after a restart or
   resync from the txids of the segment records.
 
+## What the fault test found
+
+`ChunkFaults` compares each disk with the chunk table, to the block, after power losses, stalls,
+partitions and old or empty disks. It never found a missing chunk, but 9 of 500 seeds leaked space:
+
+| Cause | Fix | Failing seeds after it |
+| --- | --- | --- |
+| A chunk arrived after its segment was swept, and the node then crashed | A segment is listed in the state file before its first write | 8 of 500 |
+| Backfill wrote an already freed chunk into the unsealed embedded segment | That segment is swept after backfill, not only at its seal | 2 of 500 |
+| A free was skipped because a stalled disk had not created the file yet | The file is looked for after the checkpoint | 0 of 2,000 |
+
+Of six planted bugs the tests caught five: no sync before the acknowledgement, a quorum of two, no
+epoch check, no wait for the checkpoint, no scan after a resync. The sixth, no sync of a copy that
+reads back, got its own test.
+
+A damaged tree is reset to txid 0 while the node runs. A sweep that had just seen a sealed segment
+would then find no chunks in it and punch live data, so table reads fail while the tree is older than
+it has been.
+
 ## Known limits
 
 - Freed chunks in an unsealed segment of a master wait for the seal: up to 256 MiB per master.
-- A chunk that is written after its segment was swept, with a crash in the next seconds, stays until
-  the segment is empty, changes during a downtime, or a scrub runs.
 - Backfill goes in the order of the table, not least replicated first: no node knows what others hold.

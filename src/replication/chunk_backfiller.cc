@@ -46,13 +46,13 @@ Task<> ChunkBackfiller::start_backfill() {
   tasks_.spawn(run_repairs());
 }
 
-Task<Status> ChunkBackfiller::write_pushed_chunk(chunk::EncodedChunk pushed) {
+Task<Status> ChunkBackfiller::track_push(ChunkId id, Task<Status> write) {
   ++active_push_count_;
   const absl::Cleanup finish_push = [this] { --active_push_count_; };
-  QFS_CO_TRY(co_await store_.write_chunks({pushed}));
+  QFS_CO_TRY(co_await write);
   last_push_time_ = runtime_.get_time();
   if (pushed_ids_.size() == kMaxPushedIdCount) older_pushed_ids_ = std::exchange(pushed_ids_, {});
-  pushed_ids_.insert(pushed.chunk.id);
+  pushed_ids_.insert(id);
   co_return {};
 }
 

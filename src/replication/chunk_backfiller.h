@@ -20,8 +20,8 @@ class ChunkBackfiller {
   // Loads the watermark. Call it first.
   Task<> start_backfill();
 
-  // Writes a chunk that a master sent ahead of its transaction, and remembers that it is durable.
-  Task<Status> write_pushed_chunk(chunk::EncodedChunk pushed);
+  // Runs the durable `write` of a chunk that a master sent ahead of its transaction.
+  Task<Status> track_push(ChunkId id, Task<Status> write);
 
   // Called for each chunk that a transaction adds without its data, then for the transaction.
   void record_birth(const fs::ChunkRecord& record);

@@ -1,5 +1,7 @@
 #include "replication/chunk_reclaimer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <deque>
 
 #include "base/log.h"
@@ -9,9 +11,10 @@
 namespace quorumfs::replication {
 namespace {
 
-constexpr const char* kWatermarkPath = "chunks/reclaim.state";
+constexpr const char* kStatePath = "chunks/reclaim.state";
 
 constexpr size_t kMaxDirtyOffsetCount = 1'000'000;
+constexpr size_t kMaxSavedSegmentCount = 10'000;
 constexpr size_t kMaxGarbageRangeCount = 1'000'000;
 
 // A client may still read a chunk whose reference it received just before the chunk was freed.
@@ -71,19 +74,46 @@ uint64_t get_final_size(const fs::SegmentRecord& segment) {
 }  // namespace
 
 ChunkReclaimer::ChunkReclaimer(ChunkEnvironment environment, ChunkTableReader& table,
-                               chunk::SegmentFiles& files, ProposeSeal propose_seal)
+                               chunk::ChunkStore& store, ProposeSeal propose_seal)
     : runtime_(environment.runtime),
       disk_(environment.disk),
       table_(table),
-      files_(files),
+      store_(store),
       propose_seal_(std::move(propose_seal)) {}
 
 Task<> ChunkReclaimer::start_reclaiming() {
-  watermark_txid_ = (co_await chunk::decode_state_file<Txid>(disk_, kWatermarkPath)).value_or(0);
+  if (const auto state = co_await chunk::decode_state_file<SavedState>(disk_, kStatePath)) {
+    watermark_txid_ = state->watermark_txid;
+    for (const SegmentId id : state->unswept_segments) {
+      unswept_segments_[id].is_saved = true;
+      record_write(id);
+    }
+  }
   checkpoint_txid_ = table_.observe_txid();
   request_scan();
   tasks_.spawn(watch_written_segments());
   tasks_.spawn(run_rounds());
+}
+
+Task<Status> ChunkReclaimer::write_chunks(std::vector<chunk::EncodedChunk> chunks) {
+  absl::InlinedVector<SegmentId, 1> ids;
+  for (const auto& [chunk, encoded] : chunks) {
+    if (ids.empty() || ids.back() != chunk.id.segment) ids.push_back(chunk.id.segment);
+  }
+  for (const SegmentId id : ids) ++unswept_segments_[id].active_write_count;
+  const absl::Cleanup finish_write = [&] {
+    for (const SegmentId id : ids) {
+      --unswept_segments_[id].active_write_count;
+      unswept_segments_[id].is_scheduled = false;
+      record_write(id);
+    }
+  };
+  const auto is_saved = [this](SegmentId id) { return unswept_segments_[id].is_saved; };
+  if (!std::ranges::all_of(ids, is_saved)) {
+    const auto lock = co_await save_mutex_.acquire();
+    if (!std::ranges::all_of(ids, is_saved)) co_await save_state();
+  }
+  co_return co_await store_.write_chunks(std::move(chunks));
 }
 
 void ChunkReclaimer::record_write(SegmentId id) {
@@ -99,7 +129,7 @@ void ChunkReclaimer::record_free(ChunkId id) {
 }
 
 void ChunkReclaimer::record_sealed_segment(SegmentId id) {
-  if (written_segments_.erase(id) > 0) mark_segment_dirty(id);
+  if (written_segments_.erase(id) > 0) schedule_sweep(id);
 }
 
 void ChunkReclaimer::report_checkpoint(Txid txid) {
@@ -115,6 +145,23 @@ void ChunkReclaimer::request_scan() {
 void ChunkReclaimer::request_full_scan() {
   scan_base_txid_ = 0;
   work_added_.notify_all();
+}
+
+// Requires `save_mutex_`.
+Task<> ChunkReclaimer::save_state() {
+  SavedState state{watermark_txid_};
+  for (const auto& [id, segment] : unswept_segments_) state.unswept_segments.push_back(id);
+  // A watermark of zero covers every segment.
+  const bool is_too_large = state.unswept_segments.size() > kMaxSavedSegmentCount;
+  const Status status = co_await chunk::write_state_file(
+      disk_, kStatePath, encode_to_buffer(is_too_large ? SavedState{} : state));
+  if (!status) QFS_LOG(warning, "cannot save the reclamation state: {}", status.error());
+  for (const SegmentId id : state.unswept_segments) unswept_segments_[id].is_saved = true;
+}
+
+void ChunkReclaimer::schedule_sweep(SegmentId id) {
+  mark_segment_dirty(id);
+  if (unswept_segments_.contains(id)) unswept_segments_[id].is_scheduled = true;
 }
 
 void ChunkReclaimer::mark_segment_dirty(SegmentId id) {
@@ -140,7 +187,9 @@ Task<> ChunkReclaimer::check_written_segment(SegmentId id, Duration idle_duratio
   if (!state) co_return;
   if (state->record.is_sealed) {
     record_sealed_segment(id);
-  } else if (!fs::is_embedded_segment(id) && idle_duration >= kAbandonedSegmentTimeout) {
+  } else if (fs::is_embedded_segment(id)) {
+    if (unswept_segments_.contains(id) && !unswept_segments_[id].is_scheduled) schedule_sweep(id);
+  } else if (idle_duration >= kAbandonedSegmentTimeout) {
     propose_seal_(id);
   }
 }
@@ -158,10 +207,13 @@ Task<> ChunkReclaimer::run_rounds() {
       QFS_LOG(warning, "cannot release disk space: {}", status.error());
       co_await runtime_.sleep_for(kRetryInterval);
     }
-    // After a failure the file is old or invalid, and either only lengthens the next scan.
-    if (co_await chunk::write_state_file(disk_, kWatermarkPath, encode_to_buffer(txid))) {
-      watermark_txid_ = txid;
-    }
+    const auto lock = co_await save_mutex_.acquire();
+    watermark_txid_ = txid;
+    absl::erase_if(unswept_segments_, [this](const auto& entry) {
+      return entry.second.active_write_count == 0 && entry.second.is_scheduled &&
+             !dirty_segments_.contains(entry.first);
+    });
+    co_await save_state();
   }
 }
 
@@ -171,7 +223,6 @@ Task<Status> ChunkReclaimer::run_round(DirtySegments& dirty_segments,
   std::vector<Garbage> garbage;
   size_t range_count = 0;
   for (const auto& [id, offsets] : dirty_segments) {
-    if (!files_.get_segment_ids().contains(id)) continue;
     Garbage found = QFS_CO_TRY(co_await find_garbage(id, offsets));
     range_count += garbage.emplace_back(std::move(found)).ranges.size();
     if (range_count < kMaxGarbageRangeCount) continue;
@@ -182,7 +233,7 @@ Task<Status> ChunkReclaimer::run_round(DirtySegments& dirty_segments,
 }
 
 Task<Status> ChunkReclaimer::scan_segments(Txid base_txid, DirtySegments& dirty_segments) {
-  const auto& ids = files_.get_segment_ids();
+  const auto& ids = store_.get_files().get_segment_ids();
   for (auto position = ids.begin(); position != ids.end();) {
     const SegmentId id = *position;
     const auto state = QFS_CO_TRY(co_await table_.find_segment(id));
@@ -221,11 +272,13 @@ Task<Status> ChunkReclaimer::release_garbage(std::vector<Garbage> garbage) {
   co_await runtime_.sleep_for(kReaderGracePeriod);
   while (checkpoint_txid_ < txid) co_await checkpoint_reported_.wait();
   for (const auto& [segment, is_whole_segment, ranges] : garbage) {
-    if (is_whole_segment) QFS_CO_TRY(co_await files_.remove_segment(segment));
+    // Not checked earlier, because buffered chunks can create the file until the checkpoint.
+    if (!store_.get_files().get_segment_ids().contains(segment)) continue;
+    if (is_whole_segment) QFS_CO_TRY(co_await store_.get_files().remove_segment(segment));
     for (const auto [begin, end] : ranges) {
-      QFS_CO_TRY(co_await files_.punch_hole({segment, begin}, end - begin));
+      QFS_CO_TRY(co_await store_.get_files().punch_hole({segment, begin}, end - begin));
     }
-    if (!ranges.empty()) co_await files_.sync_segment(segment);
+    if (!ranges.empty()) co_await store_.get_files().sync_segment(segment);
   }
   co_return {};
 }

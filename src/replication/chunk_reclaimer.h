@@ -1,6 +1,6 @@
 #pragma once
 
-#include "chunk/segment_files.h"
+#include "chunk/chunk_store.h"
 #include "replication/chunk_service.h"
 #include "replication/chunk_table_reader.h"
 
@@ -17,11 +17,15 @@ class ChunkReclaimer {
  public:
   using ProposeSeal = std::function<void(SegmentId)>;
 
-  ChunkReclaimer(ChunkEnvironment environment, ChunkTableReader& table, chunk::SegmentFiles& files,
+  ChunkReclaimer(ChunkEnvironment environment, ChunkTableReader& table, chunk::ChunkStore& store,
                  ProposeSeal propose_seal);
 
   // Loads the watermark. Call it first, while the tree is at its checkpoint.
   Task<> start_reclaiming();
+
+  // Like ChunkStore::write_chunks, for chunks that may be garbage by the time they are written.
+  // Their segments are examined again, even after a crash.
+  Task<Status> write_chunks(std::vector<chunk::EncodedChunk> chunks);
 
   void record_write(SegmentId id);
   void record_free(ChunkId id);
@@ -48,6 +52,19 @@ class ChunkReclaimer {
     std::vector<ByteRange> ranges;
   };
 
+  struct SavedState {
+    Txid watermark_txid = 0;
+    std::vector<SegmentId> unswept_segments;
+  };
+
+  struct UnsweptSegment {
+    size_t active_write_count = 0;
+    bool is_saved = false;
+    bool is_scheduled = false;  // It was marked dirty after its last write.
+  };
+
+  Task<> save_state();
+  void schedule_sweep(SegmentId id);
   void mark_segment_dirty(SegmentId id);
   Task<> watch_written_segments();
   Task<> check_written_segment(SegmentId id, Duration idle_duration);
@@ -60,7 +77,7 @@ class ChunkReclaimer {
   Runtime& runtime_;
   Disk& disk_;
   ChunkTableReader& table_;
-  chunk::SegmentFiles& files_;
+  chunk::ChunkStore& store_;
   const ProposeSeal propose_seal_;
 
   // The segments that were not seen sealed after their last local write, with the time of that
@@ -73,7 +90,11 @@ class ChunkReclaimer {
   std::optional<Txid> scan_base_txid_;
   Notifier work_added_;
 
+  // The segments that write_chunks changed and that no round has swept since.
+  absl::btree_map<SegmentId, UnsweptSegment> unswept_segments_;
   Txid watermark_txid_ = 0;
+  Semaphore save_mutex_{1};
+
   Txid checkpoint_txid_ = 0;
   Notifier checkpoint_reported_;
   TaskScope tasks_;

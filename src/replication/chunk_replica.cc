@@ -39,12 +39,12 @@ class FullChunkReplica final : public MasterChunkReplica {
                  .memory_cache_size = options_.memory_cache_size,
                  .minimum_hedge_delay = kMinHedgeDelay,
                  .on_local_failure = [this](ChunkId id) { backfiller_.request_repair(id); }}),
-        reclaimer_(environment, table_, store_.get_files(), std::move(propose_seal)),
+        reclaimer_(environment, table_, store_, std::move(propose_seal)),
         restorer_(
             environment, store_, reader_.get_memory_cache(),
             {.get_sources = [this] { return list_sources(); },
              .get_client_request_count = [this] { return reader_.get_read_count() + write_count_; },
-             .on_write = [this](SegmentId id) { reclaimer_.record_write(id); }}),
+             .write_chunks = std::bind_front(&ChunkReclaimer::write_chunks, &reclaimer_)}),
         backfiller_(environment, table_, store_, restorer_) {}
 
   Task<Status> open_replica() {
@@ -121,8 +121,8 @@ class FullChunkReplica final : public MasterChunkReplica {
 
   Task<Status> write_pushed_chunk(ChunkReference chunk, Buffer encoded) {
     ++write_count_;
-    QFS_CO_TRY(co_await backfiller_.write_pushed_chunk({chunk, encoded}));
-    reclaimer_.record_write(chunk.id.segment);
+    QFS_CO_TRY(
+        co_await backfiller_.track_push(chunk.id, reclaimer_.write_chunks({{chunk, encoded}})));
     // The write bypassed the kernel's cache, and slaves are about to fetch the chunk.
     reader_.get_memory_cache().insert_chunk(chunk, encoded);
     co_return {};

@@ -128,8 +128,7 @@ Task<Result<ChunkRestorer::Records>> ChunkRestorer::fetch_chunks(const Records& 
       fetched_bytes_ += copies[index].size();
     }
   }
-  QFS_CO_TRY(co_await store_.write_chunks(fetched));
-  for (const chunk::EncodedChunk& copy : fetched) callbacks_.on_write(copy.chunk.id.segment);
+  QFS_CO_TRY(co_await callbacks_.write_chunks(std::move(fetched)));
   co_return remaining;
 }
 

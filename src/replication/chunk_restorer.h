@@ -24,7 +24,7 @@ class ChunkRestorer {
   struct Callbacks {
     GetChunkSources get_sources;
     std::function<uint64_t()> get_client_request_count;
-    std::function<void(SegmentId)> on_write;
+    std::function<Task<Status>(std::vector<chunk::EncodedChunk>)> write_chunks;
   };
 
   ChunkRestorer(ChunkEnvironment environment, chunk::ChunkStore& store,

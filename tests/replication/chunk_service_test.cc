@@ -1,0 +1,167 @@
+#include "protocol/client_messages.h"
+#include "protocol/rpc_channel.h"
+#include "replication/chunk_cluster.h"
+
+namespace quorumfs::replication {
+namespace {
+
+using ChunkWrites = ChunkCluster;
+using ChunkReads = ChunkCluster;
+
+TEST_F(ChunkWrites, HealthyMastersNeedNoBackfill) {
+  for (size_t index = 0; index < 100; ++index) {
+    ASSERT_GE(count_durable_copies(write_chunk(nodes[index % kMasterCount], 20'000)), 3U);
+    simulation.run_for(10ms);
+    ASSERT_TRUE(nodes[0].replica->is_data_complete());
+    ASSERT_TRUE(nodes[kSlaveIndex].replica->is_data_complete());
+  }
+  for (size_t index = 0; index <= kSlaveIndex; ++index) {
+    wait_for_data(nodes[index]);
+    EXPECT_EQ(count_missing_chunks(nodes[index]), 0U);
+  }
+  EXPECT_LT(nodes[0].disk.get_statistics().read_bytes, 20'000U);
+}
+
+TEST_F(ChunkWrites, StalledOwnDiskAndFrozenPeerCostNothing) {
+  nodes[kSlaveIndex].machine.crash_process();
+  write_chunk(nodes[0]);
+  nodes[0].disk.set_stalled(true);
+  nodes[1].machine.set_paused(true);
+  // More than the queue of a peer holds.
+  for (int index = 0; index < 80; ++index) {
+    const MonotonicTime start_time = simulation.get_time();
+    write_chunk(nodes[0], kMiB);
+    ASSERT_LT(simulation.get_time() - start_time, 10ms);
+  }
+  nodes[0].disk.set_stalled(false);
+  nodes[1].machine.set_paused(false);
+  wait_for_data(nodes[1]);
+  EXPECT_EQ(count_missing_chunks(nodes[1]), 0U);
+}
+
+TEST_F(ChunkWrites, MinorityFailsWithNoQuorumAndRecovers) {
+  write_chunk(nodes[0]);
+  simulation.isolate_machines({&nodes[0].machine, &nodes[1].machine});
+  EXPECT_TRUE(store_chunk(nodes[0]).has_error(ErrorCode::no_quorum));
+  simulation.unblock_all_links();
+  EXPECT_TRUE(store_chunk(nodes[0]));
+}
+
+TEST_F(ChunkWrites, StaleMastersAndNonVotersDoNotCount) {
+  nodes[3].machine.crash_process();
+  nodes[4].machine.crash_process();
+  EXPECT_TRUE(store_chunk(nodes[0]));
+  nodes[2].is_stale = true;
+  EXPECT_TRUE(store_chunk(nodes[0]).has_error(ErrorCode::no_quorum));
+  nodes[2].is_stale = false;
+  membership.members[2].is_voter = false;
+  EXPECT_TRUE(store_chunk(nodes[0]).has_error(ErrorCode::no_quorum));
+}
+
+TEST_F(ChunkWrites, AcknowledgementOfWipedMasterDoesNotCount) {
+  nodes[2].disk.set_stalled(true);
+  nodes[3].machine.crash_process();
+  nodes[4].machine.crash_process();
+  simulation.schedule_event(200ms, [&] {
+    nodes[1].machine.crash_process();
+    nodes[1].disk.restore_image({});
+    ++membership.members[1].incarnation;
+    ++membership.epoch;
+    nodes[2].disk.set_stalled(false);
+  });
+  EXPECT_TRUE(store_chunk(nodes[0]).has_error(ErrorCode::no_quorum));
+}
+
+TEST_F(ChunkWrites, StoreAfterSealUsesNewSegment) {
+  const fs::StoredChunk stored = store_chunk(nodes[0]).value();
+  seal_segment(stored.chunk.id.segment);
+  EXPECT_TRUE(commit_chunk(stored).has_error(ErrorCode::retry));
+  wait_for_data(nodes[0]);
+  EXPECT_TRUE(commit_chunk(store_chunk(nodes[0]).value()));
+}
+
+TEST_F(ChunkWrites, FullDiskDelaysOnlyItsNode) {
+  nodes[0].disk.set_capacity(nodes[0].disk.get_allocated_size() + kMiB);
+  nodes[0].writes_checkpoints = false;
+  for (int index = 0; index < 30; ++index) write_chunk(nodes[0]);
+  simulation.run_for(10s);
+  EXPECT_FALSE(nodes[0].replica->is_data_complete());
+  nodes[0].disk.set_capacity(kGiB);
+  wait_for_data(nodes[0]);
+  EXPECT_EQ(count_missing_chunks(nodes[0]), 0U);
+}
+
+TEST_F(ChunkReads, DamagedCopyIsReadFromPeerAndRepaired) {
+  const ChunkReference chunk = write_chunk(nodes[0]);
+  simulation.run_for(10s);
+  restart_node(nodes[0]);
+  damage_chunk(nodes[0], chunk);
+  EXPECT_EQ(count_missing_chunks(nodes[0]), 1U);
+  EXPECT_TRUE(read_chunk(nodes[0], chunk));
+  simulation.run_for(2s);
+  EXPECT_EQ(count_missing_chunks(nodes[0]), 0U);
+}
+
+TEST_F(ChunkReads, HedgesAroundStalledDiskAndFrozenPeer) {
+  for (int index = 0; index < 50; ++index) write_chunk(nodes[0]);
+  simulation.run_for(10s);
+  restart_node(nodes[0]);
+  nodes[0].disk.set_stalled(true);
+  nodes[1].machine.set_paused(true);
+  const MonotonicTime start_time = simulation.get_time();
+  for (const auto& [id, chunk] : chunks) ASSERT_TRUE(read_chunk(nodes[0], chunk));
+  EXPECT_LT(simulation.get_time() - start_time, 100ms);
+}
+
+TEST_F(ChunkReads, InvalidReferenceFailsAndChangesNothing) {
+  const ChunkReference chunk = write_chunk(nodes[0]);
+  simulation.run_for(1s);
+  SimulatedMachine& client = simulation.add_machine({.name = "client"});
+  RpcChannel channel(client, client.get_network(), nodes[0].descriptor, TrafficClass::bulk);
+  const auto read_range = [&](ChunkRange range) {
+    return simulation.run_task(channel.call(ReadChunkRequest{range}, 10s));
+  };
+  ChunkReference invalid_chunk = chunk;
+  ++invalid_chunk.checksum;
+  EXPECT_TRUE(read_range({invalid_chunk, 0, 1}).has_error(ErrorCode::corruption));
+  invalid_chunk.id.offset += kGiB;
+  EXPECT_TRUE(read_range({invalid_chunk, 0, 1}).has_error(ErrorCode::not_found));
+  invalid_chunk.stored_size = UINT32_MAX;
+  EXPECT_TRUE(read_range({invalid_chunk, 0, 1}).has_error(ErrorCode::invalid_argument));
+  simulation.run_for(2s);
+  EXPECT_TRUE(read_range({chunk, 0, 1}));
+  EXPECT_EQ(count_durable_copies(chunk), kMasterCount);
+}
+
+TEST_F(ChunkReads, CacheFetchesChunkOnceAndKeepsItAcrossRestart) {
+  const ChunkReference chunk = write_chunk(nodes[0], kMiB);
+  simulation.run_for(1s);
+  Node& cache = nodes[kCacheIndex];
+  const auto read_range = [&](ChunkRange range) -> Task<Status> {
+    co_return chunk::verify_slice(QFS_CO_TRY(co_await cache.service->read_slice(range)), range);
+  };
+  std::vector<Task<Status>> reads;
+  for (uint32_t offset = 0; offset < kMiB; offset += 4096)
+    reads.push_back(read_range({chunk, offset, 4096}));
+  ASSERT_TRUE(simulation.run_task(run_concurrently(std::move(reads))));
+  std::vector<Metric> metrics;
+  cache.service->append_metrics(metrics);
+  EXPECT_EQ(std::ranges::find(metrics, "chunk_fetched_bytes_total", &Metric::name)->value,
+            chunk.stored_size);
+  simulation.run_for(2s);
+  restart_node(cache);
+  simulation.isolate_machines({&cache.machine});
+  EXPECT_TRUE(read_chunk(cache, chunk));
+}
+
+TEST_F(ChunkReads, CachesThatPreferEachOtherReachMaster) {
+  const ChunkReference chunk = write_chunk(nodes[0]);
+  nodes[kCacheIndex].sources = {nodes[kCacheIndex + 1].descriptor, nodes[0].descriptor};
+  nodes[kCacheIndex + 1].sources = {nodes[kCacheIndex].descriptor};
+  const MonotonicTime start_time = simulation.get_time();
+  EXPECT_TRUE(read_chunk(nodes[kCacheIndex + 1], chunk));
+  EXPECT_LT(simulation.get_time() - start_time, 150ms);
+}
+
+}  // namespace
+}  // namespace quorumfs::replication
