@@ -42,7 +42,7 @@ void NodeLink::reset_connections() {
 
 void NodeLink::record_response(MonotonicTime now) {
   if (std::exchange(is_silent_, false)) demotion_end_time_ = now + kDemotionDuration;
-  response_time_ = now;
+  ++response_count_;
 }
 
 bool NodeLink::record_lost_hedge(MonotonicTime now) {

@@ -29,6 +29,7 @@ class NodeLink {
   // connection to the throughput of one core.
   Channel& select_bulk_channel();
   size_t get_bulk_call_count() const;
+  bool has_calls() const { return control_.call_count > 0 || get_bulk_call_count() > 0; }
 
   void reset_connections();
 
@@ -47,11 +48,15 @@ class NodeLink {
   void mark_silent(MonotonicTime now, Error reason);
   bool is_silent() const { return is_silent_; }
   const Error& get_silence_reason() const { return silence_reason_; }
-  MonotonicTime get_response_time() const { return response_time_; }
+  uint64_t get_response_count() const { return response_count_; }
 
   // Returns false if a probe is in progress or it is too early for the next.
   bool begin_probe(MonotonicTime now);
   void end_probe(MonotonicTime now);
+
+  // Returns false if the link is already monitored.
+  bool begin_monitoring() { return !std::exchange(is_monitored_, true); }
+  void end_monitoring() { is_monitored_ = false; }
 
  private:
   Runtime& runtime_;
@@ -59,11 +64,12 @@ class NodeLink {
   Channel control_;
   std::list<Channel> bulk_channels_;
 
+  bool is_monitored_ = false;
   bool is_silent_ = false;
   Error silence_reason_;
   uint64_t demotion_count_ = 0;
   MonotonicTime demotion_end_time_;
-  MonotonicTime response_time_;
+  uint64_t response_count_ = 0;
   MonotonicTime next_probe_time_;
   size_t lost_hedge_count_ = 0;
   MonotonicTime lost_hedge_reset_time_;

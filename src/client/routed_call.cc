@@ -3,8 +3,8 @@
 namespace quorumfs::client {
 namespace {
 
-// A node with a copy in flight is probed once it has sent nothing for this long.
-constexpr Duration kProbeDelay = 5ms;
+// A shorter wait, as for a lease recall, does not justify connecting to more nodes.
+constexpr Duration kMaxSameNodeRetryTime = 5ms;
 constexpr size_t kMaxViableCopyCount = 3;
 constexpr size_t kMaxRejectionCount = 3;
 // Beyond this many large writes on one master, the next master takes some.
@@ -53,7 +53,8 @@ RoutedCall::RoutedCall(Router& router, Route route)
 NodeLink* RoutedCall::plan_copy() {
   const Duration elapsed = timer_.update_elapsed();
   const MonotonicTime now = timer_.get_update_time();
-  wake_time_ = now + std::max(kProbeDelay, elapsed / 2);
+  wake_time_ =
+      now + std::max(router_.get_hedge_policy().get_delay(route_.request_class), elapsed / 2);
   if (route_.has_timeout && elapsed >= router_.get_timeout()) {
     if (elapsed >= router_.get_timeout() + kTimeoutGrace ||
         std::ranges::none_of(copies_, &Copy::is_in_flight)) {
@@ -71,20 +72,13 @@ NodeLink* RoutedCall::plan_copy() {
 
 NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   HedgePolicy& policy = router_.get_hedge_policy();
-  size_t viable_count = 0;
-  for (const Copy& copy : copies_) {
-    if (!copy.is_viable()) continue;
-    ++viable_count;
-    if (now - std::max(copy.send_time, copy.link->get_response_time()) >= kProbeDelay) {
-      router_.start_probe(*copy.link, now);
-    }
-  }
   const MonotonicTime hedge_time =
       std::max(next_send_time_, copies_.back().send_time + policy.get_delay(route_.request_class));
   if (now < hedge_time) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;
   }
+  const size_t viable_count = std::ranges::count_if(copies_, &Copy::is_viable);
   NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now) : nullptr;
   return link != nullptr && policy.take_token(now) ? link : nullptr;
 }
@@ -126,10 +120,13 @@ NodeLink* RoutedCall::select_link(MonotonicTime now) {
   return least_busy != nullptr ? least_busy : first_demoted;
 }
 
-NodeLink::Channel& RoutedCall::select_channel(NodeLink& link) const {
+NodeLink::Channel& RoutedCall::begin_copy(NodeLink& link) {
   const bool is_bulk = route_.request_class == RequestClass::bulk_read ||
                        route_.request_class == RequestClass::bulk_write;
-  return is_bulk ? link.select_bulk_channel() : link.get_control_channel();
+  NodeLink::Channel& channel = is_bulk ? link.select_bulk_channel() : link.get_control_channel();
+  ++channel.call_count;
+  router_.start_monitoring(link);
+  return channel;
 }
 
 void RoutedCall::record_success(NodeLink& link) {
@@ -161,8 +158,7 @@ void RoutedCall::record_failure(NodeLink& link, Error error) {
   if (kind == FailureKind::node) router_.demote_node(link);
   if (kind == FailureKind::back_off) {
     delay_next_copy(now, error.code == ErrorCode::overloaded ? kMinOverloadDelay : kMinRetryDelay);
-    // A short wait, as for a lease recall, does not justify connecting to more nodes.
-    if (timer_.get_elapsed() < kProbeDelay) copies_.erase(copy);
+    if (timer_.get_elapsed() < kMaxSameNodeRetryTime) copies_.erase(copy);
   }
   if (kind == FailureKind::rejection || rejection_count_ == 0) {
     error_ = std::move(error);

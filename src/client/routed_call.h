@@ -32,7 +32,8 @@ class RoutedCall {
   // Waits until plan_copy has something new to consider.
   TimedAwaiter wait_for_event() { return timer_.wait_until(observer_.notifier, wake_time_); }
 
-  NodeLink::Channel& select_channel(NodeLink& link) const;
+  // Returns the channel for a copy. The caller decrements its call_count when the copy ends.
+  NodeLink::Channel& begin_copy(NodeLink& link);
   void record_success(NodeLink& link);
   void record_failure(NodeLink& link, Error error);
 
@@ -79,8 +80,7 @@ class RoutedCall {
 template <typename Request>
 Task<> send_copy(RoutedCall& call, NodeLink& link, const Request& request,
                  std::optional<typename Request::Response>& response) {
-  NodeLink::Channel& channel = call.select_channel(link);
-  ++channel.call_count;
+  NodeLink::Channel& channel = call.begin_copy(link);
   const absl::Cleanup end_call = [&] { --channel.call_count; };
   auto result = co_await channel.rpc.call(request, RoutedCall::kCopyTimeout);
   if (call.is_finished()) co_return;

@@ -13,6 +13,8 @@ constexpr size_t kConnectedLinkCount = 2;
 // A lagging client tries this many read nodes before the masters, and the others after them.
 constexpr size_t kPreferredReadNodeCount = 4;
 constexpr Duration kRefreshInterval = 10s;
+constexpr Duration kMinMonitorInterval = 5ms;
+constexpr Duration kMaxMonitorInterval = 50ms;
 constexpr Duration kMinSilenceTimeout = 15ms;
 constexpr Duration kHandshakeAllowance = 25ms;
 // A slower probe measures a pause of the node, and not the network or the load.
@@ -93,6 +95,22 @@ void Router::refresh_links(MonotonicTime now) {
   }
 }
 
+Task<> Router::monitor_node(NodeLink& link) {
+  Duration interval = kMinMonitorInterval;
+  while (true) {
+    const uint64_t previous_count = link.get_response_count();
+    co_await runtime_.sleep_for(interval);
+    if (!link.has_calls()) break;
+    // One response may be that of the last probe. A node that answers only probes gets fewer.
+    const uint64_t response_count = link.get_response_count() - previous_count;
+    if (response_count > 1) interval = kMinMonitorInterval;
+    if (response_count > 0) continue;
+    start_probe(link, runtime_.get_time());
+    interval = std::min(interval * 3 / 2, kMaxMonitorInterval);
+  }
+  link.end_monitoring();
+}
+
 void Router::start_probe(NodeLink& link, MonotonicTime now) {
   if (link.begin_probe(now)) tasks_.spawn(probe_node(link));
 }
@@ -100,7 +118,7 @@ void Router::start_probe(NodeLink& link, MonotonicTime now) {
 Task<> Router::probe_node(NodeLink& link) {
   const MonotonicTime probe_time = runtime_.get_time();
   TaskScope detector;
-  detector.spawn(detect_silence(link, probe_time));
+  detector.spawn(detect_silence(link));
   const auto nodes =
       co_await link.get_control_channel().rpc.call(GetTopologyRequest{}, kConnectionResetTimeout);
   const MonotonicTime now = runtime_.get_time();
@@ -117,13 +135,14 @@ Task<> Router::probe_node(NodeLink& link) {
   link.end_probe(now);
 }
 
-Task<> Router::detect_silence(NodeLink& link, MonotonicTime probe_time) {
+Task<> Router::detect_silence(NodeLink& link) {
+  const uint64_t response_count = link.get_response_count();
   Duration timeout = kMinSilenceTimeout + 3 * probe_latency_;
   if (!link.get_control_channel().rpc.is_connected()) timeout += kHandshakeAllowance;
   co_await runtime_.sleep_for(timeout);
-  // If this process was the one that stalled, the response is waiting in the socket.
+  // If this process was the one that stalled, the probe may have left only now.
   co_await runtime_.sleep_for(1ms);
-  if (link.is_silent() || link.get_response_time() >= probe_time) co_return;
+  if (link.is_silent() || link.get_response_count() != response_count) co_return;
   mark_silent(link, make_error(ErrorCode::timeout, "no response to a probe within {:.0f} ms",
                                to_milliseconds(timeout)));
 }

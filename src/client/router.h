@@ -45,6 +45,11 @@ class Router {
   // connection open.
   void refresh_links(MonotonicTime now);
 
+  // Probes the node whenever it stops responding, for as long as it has calls in progress.
+  void start_monitoring(NodeLink& link) {
+    if (link.begin_monitoring()) tasks_.spawn(monitor_node(link));
+  }
+
   void start_probe(NodeLink& link, MonotonicTime now);
   void record_response(NodeLink& link, MonotonicTime now, Duration latency);
   void demote_node(NodeLink& link);
@@ -53,8 +58,9 @@ class Router {
  private:
   std::vector<NodeLink*> rank_links(bool selects_masters, const NodeDescriptor* preferred);
   void merge_topology(const std::vector<NodeDescriptor>& nodes);
+  Task<> monitor_node(NodeLink& link);
   Task<> probe_node(NodeLink& link);
-  Task<> detect_silence(NodeLink& link, MonotonicTime probe_time);
+  Task<> detect_silence(NodeLink& link);
   void notify_observers();
 
   Runtime& runtime_;
