@@ -80,6 +80,7 @@ Task<Status> Cache::catch_up() {
     co_return make_error(ErrorCode::unavailable, "upstream is behind: upstream_txid={} txid={}",
                          position.txid, ranges_.get_txid());
   }
+  if (needs_repair()) ranges_.drop_all_ranges();
   ranges_.skip_to_txid(position.txid);
   get_feed().reset_position(position.txid, position.root_digest);
   filler_.start_revalidation();

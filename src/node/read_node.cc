@@ -95,7 +95,7 @@ replication::ChunkOptions ReadNode::get_chunk_options() {
 
 bool ReadNode::is_readable() const {
   return first_readable_txid_.has_value() && feed_.get_txid() >= *first_readable_txid_ &&
-         finished_repair_count_ == requested_repair_count_;
+         !needs_repair();
 }
 
 replication::FeedRoute ReadNode::get_route() const {
@@ -131,7 +131,7 @@ Task<> ReadNode::run_catch_up() {
 
 Task<Status> ReadNode::follow_feed() {
   const bool includes_chunks = options_.self.role == NodeRole::slave;
-  while (finished_repair_count_ == requested_repair_count_) {
+  while (!needs_repair()) {
     auto batch = co_await upstream_.poll_feed(feed_.get_txid(), includes_chunks);
     if (batch.has_error(ErrorCode::txid_not_covered)) co_return batch.error();
     if (batch.has_value()) QFS_CO_TRY(co_await apply_batch(batch.take_value()));

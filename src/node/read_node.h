@@ -34,6 +34,7 @@ class ReadNode : public Node {
 
   // Refuses queries until the next catch_up has finished.
   void request_repair();
+  bool needs_repair() const { return finished_repair_count_ < requested_repair_count_; }
 
   // Requests a repair because the feed's root digest is not `upstream_digest`.
   Error report_digest_mismatch(Digest upstream_digest);

@@ -1,5 +1,7 @@
 #include "replication/cache_reader.h"
 
+#include "btree/key_range.h"
+
 namespace quorumfs::replication {
 namespace {
 
@@ -18,13 +20,12 @@ std::optional<btree::RecordView> CacheReader::find_record(std::string_view key) 
 }
 
 void CacheReader::scan_records(std::string_view begin, std::string_view end, Visitor visitor) {
-  const auto is_before_end = [end](std::string_view key) { return end.empty() || key < end; };
-  while (is_before_end(begin)) {
+  while (btree::is_before_end(begin, end)) {
     const RecordRange* range = find_readable_range(begin);
     if (range == nullptr) return;
     for (size_t index = find_lower_bound(*range, begin); index < range->records.size(); ++index) {
       const btree::DiffRecord& record = range->records[index];
-      if (!is_before_end(record.key) || !visitor(to_view(record))) return;
+      if (!btree::is_before_end(record.key, end) || !visitor(to_view(record))) return;
     }
     if (range->keys.end.empty()) return;
     begin = range->keys.end;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "btree/key_range.h"
+
 namespace quorumfs::replication {
 namespace {
 
@@ -194,7 +196,7 @@ Task<Result<FillResponse>> RangeFiller::handle_fill(FillRequest request) {
   const RecordRange& range = *cache_.find_range(request.key).range;
   const std::optional<StaleRange>& stale = request.stale_range;
   if (stale.has_value() && range.change_txid <= stale->txid &&
-      contains_range(range.keys, stale->keys)) {
+      btree::intersect_ranges(range.keys, stale->keys) == stale->keys) {
     co_return FillResponse{cache_.get_txid()};
   }
   co_return FillResponse{cache_.get_txid(), cache_.copy_range(request.key)};

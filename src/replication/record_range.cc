@@ -11,11 +11,6 @@ int64_t get_record_size(const btree::DiffRecord& record) {
 
 }  // namespace
 
-bool contains_range(const btree::KeyRange& outer, const btree::KeyRange& inner) {
-  return inner.begin >= outer.begin &&
-         (outer.end.empty() || (!inner.end.empty() && inner.end <= outer.end));
-}
-
 Status validate_range(const RecordRange& range) {
   bool is_valid = range.change_txid <= range.txid && range.keys.contains(range.keys.begin);
   std::string_view previous_key;

@@ -15,8 +15,6 @@ struct RecordRange {
   std::vector<btree::DiffRecord> records;  // Sorted by key.
 };
 
-bool contains_range(const btree::KeyRange& outer, const btree::KeyRange& inner);
-
 // Fails with `corruption` if `range`, which came from a peer or a disk, is inconsistent.
 Status validate_range(const RecordRange& range);
 

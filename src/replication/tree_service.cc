@@ -10,11 +10,6 @@ namespace {
 constexpr size_t kMaxPinnedRootCount = 32;
 constexpr Duration kMaxPinDelay = 30ms;
 
-Status check_key_range(const btree::KeyRange& range) {
-  if (range.contains(range.begin)) return {};
-  return Error{ErrorCode::invalid_argument, "key range is empty"};
-}
-
 RecordRange to_record_range(btree::DiffBatch batch) {
   RecordRange range{batch.covered_range, btree::get_range_stamp(batch), batch.target_txid};
   for (btree::DiffRange& leaf : batch.ranges) {
@@ -96,7 +91,6 @@ Task<Result<DiffResponse>> TreeService::handle_request(DiffRequest request) {
 
 Task<Result<std::vector<btree::RangeDigest>>> TreeService::handle_request(
     SplitRangeRequest request) {
-  QFS_CO_TRY(check_key_range(request.range));
   const btree::PinnedRoot root = QFS_CO_TRY(find_root(request.root_txid));
   co_return co_await btree::split_range(tree_, root, request.range);
 }

@@ -15,16 +15,10 @@ constexpr Duration kProbeInterval = 1s;
 // How long a node without an upstream waits for a better candidate than one that has answered.
 constexpr Duration kFailoverProbeTime = 20ms;
 
-// After a partition a new connection recovers sooner than TCP's retransmission back-off.
-void reset_silent_channel(RpcChannel& channel) {
-  if (channel.is_connected()) channel.reset_connection();
-}
-
 }  // namespace
 
 Upstream::Candidate::Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node)
-    : feed_channel(runtime, network, node, TrafficClass::bulk),
-      request_channel(runtime, network, node, TrafficClass::control) {}
+    : feed_channel(runtime, network, node, TrafficClass::bulk) {}
 
 Upstream::Upstream(Runtime& runtime, Network& network, NodeId self)
     : runtime_(runtime), network_(network), self_(self) {
@@ -68,7 +62,7 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunk
   } else if (batch.has_error(ErrorCode::timeout)) {
     // On a slow link a full batch may need longer than the minimum.
     response_timeout_ = std::min(kMaxResponseTimeout, response_timeout_ * 2);
-    reset_silent_channel(candidate->feed_channel);
+    candidate->feed_channel.reset_connection();
   }
   if (candidate != selected_ || batch.has_error(ErrorCode::txid_not_covered)) co_return batch;
   if (batch.has_value() && is_healthy(batch->position)) {
@@ -169,7 +163,7 @@ Task<> Upstream::probe_candidate(std::shared_ptr<Candidate> candidate) {
     }
   } else {
     candidate->position.reset();
-    if (position.has_error(ErrorCode::timeout)) reset_silent_channel(candidate->feed_channel);
+    if (position.has_error(ErrorCode::timeout)) candidate->feed_channel.reset_connection();
   }
   candidate->is_probing = false;
   state_changed_.notify_all();
@@ -193,8 +187,11 @@ void Upstream::select_candidate(std::shared_ptr<Candidate> candidate) {
   if (candidate == selected_) return;
 
   // Fails the calls in progress, so that they are sent to the new node.
-  if (selected_ != nullptr) selected_->request_channel.reset_connection();
+  if (selected_ != nullptr) selected_->request_channel.reset();
   selected_ = std::move(candidate);
+  if (selected_ != nullptr) {
+    selected_->request_channel.emplace(runtime_, network_, *get_node(), TrafficClass::control);
+  }
   ++change_count_;
   QFS_LOG(info, "changed upstream: node={} is_live={}",
           selected_ == nullptr ? "none" : get_node()->name, route_.is_live);

@@ -32,7 +32,7 @@ class Upstream {
     while (selected_ != nullptr && runtime_.get_time() < deadline) {
       const std::shared_ptr<Candidate> candidate = selected_;
       auto response =
-          co_await candidate->request_channel.call(request, deadline - runtime_.get_time());
+          co_await candidate->request_channel->call(request, deadline - runtime_.get_time());
       if (response.has_value() || !is_transient(response.error())) co_return response;
       error = std::move(response.error());
       if (candidate == selected_) co_await runtime_.wait_for(selection_finished_, kRetryInterval);
@@ -63,7 +63,7 @@ class Upstream {
     Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node);
 
     RpcChannel feed_channel;
-    RpcChannel request_channel;
+    std::optional<RpcChannel> request_channel;  // Set while it is selected.
     bool is_probing = false;
     std::optional<FeedPosition> position;  // Set if it answered the latest probe or poll.
   };

@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "scripted_cluster.h"
+
+namespace quorumfs::node {
+namespace {
+
+class SlaveTest : public testing::Test, public ScriptedCluster {
+ protected:
+  void start_and_converge() {
+    start_all_members();
+    simulation.run_for(3s);
+    ASSERT_TRUE(wait_for_convergence());
+  }
+
+  void expect_readable_without_master(const std::string& path) {
+    EXPECT_EQ(slave.node->get_status().root_digest, master.node->get_status().root_digest);
+    cut_power(master);
+    const QueryAnswer answer =
+        run_query(slave, query::ReadFile{{.path = path}, 0, kMiB, kMiB}).value().answer.value();
+    EXPECT_TRUE(std::get<FileContents>(answer).extents.at(0).slice.has_value());
+  }
+
+  Member& master = add_member(NodeRole::master, "master");
+  Member& slave = add_member(NodeRole::slave, "slave");
+};
+
+TEST_F(SlaveTest, FollowsFeedWithoutResync) {
+  master.options.feed_size = 64 * kMiB;
+  start_and_converge();
+  create_files("build", 500, 5000);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_EQ(slave.get_metric("resyncs_total"), 1);
+  expect_readable_without_master("build/250");
+}
+
+TEST_F(SlaveTest, ResyncsTreeAndChunksAfterGap) {
+  start_and_converge();
+  slave.machine.set_paused(true);
+  create_files("build", 500, 5000);
+  simulation.run_for(1s);
+  slave.machine.set_paused(false);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_EQ(slave.get_metric("resyncs_total"), 2);
+  expect_readable_without_master("build/250");
+}
+
+TEST_F(SlaveTest, RefusesQueriesAndRebuildsTreeAfterPageDamage) {
+  create_files("build", 2000, 2000);
+  start_and_converge();
+  cut_power(slave);
+  slave.machine.get_disk().flip_bit("tree/pages", 10 * 16 * kKiB + 100);
+  start_and_converge();
+
+  const query::ListDirectory listing{{.path = "build"}, 0, 4000, true};
+  EXPECT_TRUE(run_query(slave, listing).has_error(ErrorCode::unavailable));
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_TRUE(run_query(slave, listing));
+  simulation.run_for(60s);
+  expect_readable_without_master("build/250");
+}
+
+TEST_F(SlaveTest, MasterEgressDoesNotGrowWithCaches) {
+  for (int index = 0; index < 36; ++index) add_member(NodeRole::cache, fmt::format("c{}", index));
+  start_and_converge();
+  for (int index = 0; index < 100; ++index) {
+    create_files(std::to_string(index), 3);
+    simulation.run_for(2ms);
+  }
+  for (Member& member : members) {
+    EXPECT_TRUE(run_query(member, query::ReadFile{{.path = "99/2"}, 0, kMiB}));
+  }
+  EXPECT_EQ(slave.get_metric("feed_sent_bytes_total"),
+            36 * master.get_metric("feed_sent_bytes_total"));
+  EXPECT_EQ(master.get_metric("served_fills_total"), 0);
+}
+
+}  // namespace
+}  // namespace quorumfs::node
