@@ -131,9 +131,11 @@ Status FuseSession::mount_filesystem(const std::string& mount_point, const std::
 }
 
 void FuseSession::configure_connection(void* session, fuse_conn_info* connection) {
+  // sendfile and mmap use the page cache despite direct I/O. AUTO_INVAL_DATA lets stat refresh it.
   connection->want =
-      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC |
-                             FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS);
+      connection->capable &
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
+       FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_AUTO_INVAL_DATA);
   connection->max_write = kMaxChunkSize;
   connection->max_background = kMaxBackgroundRequestCount;
   if (connection->proto_minor < kAllowMmapMinorVersion) {

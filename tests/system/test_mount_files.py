@@ -14,6 +14,12 @@ from mount_support import expect_errno, mount_two_masters, open_descriptor, run_
 MIB = 1 << 20
 
 
+def read_with_sendfile(descriptor: int, size: int) -> bytes:
+    with open(os.memfd_create("output"), "rb") as output:
+        os.sendfile(output.fileno(), descriptor, 0, size)
+        return os.pread(output.fileno(), size, 0)
+
+
 def test_open_descriptor_sees_each_write_of_another_mount(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
@@ -24,14 +30,20 @@ def test_open_descriptor_sees_each_write_of_another_mount(cluster: Cluster) -> N
             assert os.fstat(reader).st_size == size
 
 
-def test_sendfile_sees_an_overwrite_by_another_mount(cluster: Cluster) -> None:
+def test_sendfile_is_current_after_fstat(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
         for data in (b"old", b"new", b"longer"):
             os.pwrite(writer, data, 0)
-            with open(os.memfd_create("output"), "rb") as output:
-                os.sendfile(output.fileno(), reader, 0, 100)
-                assert os.pread(output.fileno(), 100, 0) == data
+            assert read_with_sendfile(reader, os.fstat(reader).st_size) == data
+
+
+def test_sendfile_is_always_current_with_o_direct(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(second / "file", os.O_RDONLY | os.O_CREAT | os.O_DIRECT) as reader:
+        for data in (b"old", b"new", b"longer"):
+            (first / "file").write_bytes(data)
+            assert read_with_sendfile(reader, 100) == data
 
 
 def test_concurrent_appends_stay_intact(cluster: Cluster) -> None:
