@@ -61,7 +61,7 @@ class AppendWorkload : public Workload {
     const auto result = co_await actor.client.mutate(
         {}, operation::Write{.location = location_, .appends = true},
         Buffer::copy_from({reinterpret_cast<const char*>(&id), sizeof id}));
-    append.was_refused = result.has_error(ErrorCode::no_quorum);
+    append.was_refused = !result && !has_unknown_outcome(result);
     append.txid = QFS_CO_TRY(result).txid;
     const size_t index = result->offset / sizeof id;
     observe_record(actor, id, index);

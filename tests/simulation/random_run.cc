@@ -7,6 +7,8 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kFaultDuration = 12s;
+// The replicated capacity follows a disk that is no longer full within this time.
+constexpr Duration kCapacityUpdateDelay = 3s;
 constexpr int kProgressStepCount = 10;
 
 ClusterShape draw_shape(Random& random) {
@@ -46,6 +48,7 @@ class RandomRun {
     simulation_.run_task(tasks_.join_all());
     QFS_TRY(cluster_.wait_for_convergence());
     QFS_TRY(scrub_nodes());
+    simulation_.run_for(kCapacityUpdateDelay);
 
     for (Actor& actor : actors_) tasks_.spawn(check_progress(actor));
     simulation_.run_task(tasks_.join_all());

@@ -15,7 +15,7 @@ void ViolationLog::add_violation(std::string violation) {
 
 bool is_fault_error(const Error& error) {
   return error.code == ErrorCode::no_quorum || error.code == ErrorCode::timeout ||
-         error.code == ErrorCode::session_expired;
+         error.code == ErrorCode::session_expired || error.code == ErrorCode::no_space;
 }
 
 bool has_unknown_outcome(const Result<MutationResult>& result) {
