@@ -35,6 +35,11 @@ and the probe matters only when the standby is stopped too.
 
 With every master answering after 500 ms, 1,000 requests caused 1,008 copies and 1,024 frames.
 
+One run with real processes, on 32 cores at a load average of 46: `bench studio` at 10,000 ops/s for
+9 s, with the sequencer stopped for 2 s and later killed together with a second master, had no error.
+The slowest operations took 104 ms at the stop and 115 ms at the kill, against 10 to 25 ms in most
+other intervals. The share of the takeover in those was not measured.
+
 The first version let each pending request wake up to check for silence. One monitor per node
 replaced that, because the wake-ups grew with the backlog. User CPU per operation of `bench studio`
 with 512 in flight against a single-process, in-memory stand-in for the cluster, alternately, on a
