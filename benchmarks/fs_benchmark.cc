@@ -32,7 +32,7 @@ class BenchmarkVolume {
     }
     while (directories_.size() < kDirectoryCount) add_directory_chain();
     apply_entry();
-    reset_times();
+    reset_costs();
   }
 
   Location get_file_location(size_t index) const {
@@ -76,13 +76,14 @@ class BenchmarkVolume {
   }
 
   uint64_t get_tree_size() const { return tree_->get_statistics().used_bytes; }
-  void reset_times() { applier_time_ = tree_time_ = {}; }
+  void reset_costs() { applier_time_ = tree_time_ = {}; change_count_ = 0; }
 
-  // Reports the CPU time per file since the last reset, and resets it.
-  void report_times(benchmark::State& state, const std::string& phase) {
+  // Reports the changed records and the CPU time per file, and resets them.
+  void report_costs(benchmark::State& state, const std::string& phase) {
+    state.counters[phase + "_records"] = static_cast<double>(change_count_) / kFileCount;
     state.counters[phase + "_fs_ns"] = static_cast<double>(applier_time_.count()) / kFileCount;
     state.counters[phase + "_tree_ns"] = static_cast<double>(tree_time_.count()) / kFileCount;
-    reset_times();
+    reset_costs();
   }
 
  private:
@@ -106,6 +107,7 @@ class BenchmarkVolume {
     const Status status = co_await tree_->apply(applied.changes.change_set);
     tree_time_ += get_cpu_time() - applied_time;
     applier_time_ += applied_time - start_time;
+    change_count_ += applied.changes.change_set.changes.size();
     QFS_ASSERT(status);
     for (const auto& [tag, result] : applied.results) {
       QFS_ASSERT(result || result.has_error(ErrorCode::already_exists), "{}", result.error());
@@ -124,6 +126,7 @@ class BenchmarkVolume {
   std::array<uint64_t, kSessionCount> sequences_{};
   std::array<uint64_t, kSessionCount> floors_{};
   std::vector<Buffer> commands_;
+  size_t change_count_ = 0;
   Duration applier_time_{};
   Duration tree_time_{};
 };
@@ -131,7 +134,7 @@ class BenchmarkVolume {
 void measure_create(benchmark::State& state) {
   BenchmarkVolume volume(state.range(0));
   while (state.KeepRunning()) volume.create_files(state.range(1));
-  volume.report_times(state, "create");
+  volume.report_costs(state, "create");
   state.counters["bytes_per_file"] = static_cast<double>(volume.get_tree_size()) / kFileCount;
 }
 BENCHMARK(measure_create)
@@ -142,18 +145,18 @@ BENCHMARK(measure_create)
 void measure_unlink(benchmark::State& state) {
   BenchmarkVolume volume(/*batch_size=*/64);
   volume.create_files(kFileSize);
-  volume.reset_times();
+  volume.reset_costs();
   while (state.KeepRunning()) {
     for (size_t index = 0; index < kFileCount; ++index) {
       volume.add_mutation(operation::Unlink{volume.get_file_location(index)});
     }
-    volume.report_times(state, "unlink");
+    volume.report_costs(state, "unlink");
     while (std::get<VolumeUsage>(volume.answer_query(query::GetVolumeUsage())).reclaimable_bytes !=
            0) {
       volume.add_command(RunFollowUp{UINT64_MAX});
       volume.apply_entry();
     }
-    volume.report_times(state, "reclaim");
+    volume.report_costs(state, "reclaim");
   }
 }
 BENCHMARK(measure_unlink)->Iterations(1);
@@ -168,6 +171,14 @@ void measure_get_attributes(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_get_attributes)->Iterations(kFileCount);
+
+void measure_get_directory_totals(benchmark::State& state) {
+  BenchmarkVolume volume(/*batch_size=*/64);
+  volume.create_files(kFileSize);
+  const query::GetDirectoryTotals query{{kRootInode, "directory-0"}};
+  while (state.KeepRunning()) benchmark::DoNotOptimize(volume.answer_query(query));
+}
+BENCHMARK(measure_get_directory_totals)->Iterations(200);
 
 }  // namespace
 }  // namespace quorumfs::fs

@@ -58,7 +58,8 @@ Status begin_entry(Transaction& transaction, const consensus::LogEntry& entry) {
     transaction.put_blob(key, encode_to_string(*entry.membership));
     volume.membership_epoch = entry.membership->epoch;
   }
-  return volume.journal_delta_count < kMaxJournalDeltaCount ? Status() : settle_totals(transaction);
+  if (volume.journal.fresh_delta_count < kMaxFreshDeltaCount) return {};
+  return settle_next_shard(transaction);
 }
 
 void prefetch_commands(Transaction& transaction, std::span<const Command> commands) {

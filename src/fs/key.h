@@ -18,7 +18,7 @@ enum class KeySpace : uint8_t {
   membership,      // part -> blob of consensus::Membership
   snapshot,        // txid -> SnapshotInfo
   snapshot_name,   // name -> txid
-  totals_journal,  // txid, part -> TotalsDelta list
+  totals_journal,  // section, record number -> TotalsDelta list
   inode = 16,      // inode, InodePart, ...
 
   // Only full copies need these.

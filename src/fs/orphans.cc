@@ -34,20 +34,22 @@ void delete_inode(Transaction& transaction, const Inode& inode) {
   transaction.put_key(Key(KeySpace::job, JobKind::delete_records, inode.id));
 }
 
-Status reclaim_orphan(Transaction& transaction, const QueuedOrphan& orphan) {
+// Returns false if `orphan` has to wait for a later command.
+Result<bool> reclaim_orphan(Transaction& transaction, const QueuedOrphan& orphan) {
+  const Result<Inode> inode = transaction.get_inode(orphan.inode);
+  // Journaled deltas reach the former ancestors of a directory through its record.
+  if (inode && inode->is_directory() &&
+      orphan.txid > transaction.get_volume().journal.settled_txid) {
+    QFS_TRY(settle_next_shard(transaction));
+    return false;
+  }
   transaction.erase_record(orphan.get_key());
   if (transaction.has_prefix(Key(KeySpace::opener, orphan.inode))) {
     transaction.put_key(Key(KeySpace::open_orphan, orphan.inode));
-    return {};
+  } else if (inode) {
+    delete_inode(transaction, *inode);
   }
-  const Result<Inode> inode = transaction.get_inode(orphan.inode);
-  if (!inode) return {};  // Continuing lets the misses of many orphans load together.
-  // Journaled deltas reach the former ancestors of a directory through its record.
-  if (inode->is_directory() && orphan.txid > transaction.get_volume().settled_txid) {
-    QFS_TRY(settle_totals(transaction));
-  }
-  delete_inode(transaction, *inode);
-  return {};
+  return true;  // Also after a miss, so that the misses of many orphans load together.
 }
 
 }  // namespace
@@ -82,7 +84,7 @@ Status reclaim_orphans(Transaction& transaction, Txid watermark) {
   const size_t max_write_count = transaction.get_write_count() + kMaxReclaimWriteCount;
   for (const QueuedOrphan& orphan : orphans) {
     if (transaction.get_write_count() >= max_write_count) break;
-    QFS_TRY(reclaim_orphan(transaction, orphan));
+    if (!QFS_TRY(reclaim_orphan(transaction, orphan))) break;
   }
   return {};
 }

@@ -14,6 +14,15 @@ namespace quorumfs::fs {
 // What an inode or xattr counts against the capacity, apart from its data.
 constexpr uint64_t kRecordOverhead = 256;
 
+// See totals.h.
+struct JournalState {
+  uint64_t next_record_number = 0;
+  uint64_t fresh_delta_count = 0;
+  uint64_t next_shard = 0;
+  Txid round_txid = 0;    // Becomes settled_txid at the end of this round.
+  Txid settled_txid = 0;  // The journal holds only later transactions.
+};
+
 // The counters of the whole filesystem. Each transaction writes this record once.
 struct Volume {
   uint32_t semantics_version = 1;
@@ -35,8 +44,7 @@ struct Volume {
   uint64_t session_count = 0;
   uint64_t snapshot_count = 0;
   uint64_t quota_count = 0;
-  uint64_t journal_delta_count = 0;
-  Txid settled_txid = 0;              // The totals journal holds only later transactions.
+  JournalState journal;
   Txid unattributed_change_txid = 0;  // The last change that counts for every directory.
 
   uint64_t get_used_bytes() const {

@@ -2,32 +2,84 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "fs/path_resolution.h"
 
 namespace quorumfs::fs {
 namespace {
 
-constexpr size_t kDeltasPerRecord = 48;
+constexpr size_t kDeltasPerRecord = 40;
+
+// Transactions append to kFreshSection. The sections below it are the shards.
+constexpr uint64_t kShardCount = 8;
+constexpr uint64_t kFreshSection = kShardCount;
 
 using JournalRecord = absl::InlinedVector<TotalsDelta, kDeltasPerRecord>;
+using DeltaList = std::vector<TotalsDelta>;
 
-TotalsByDirectory read_journal(Reader& reader) {
-  TotalsByDirectory sums;
-  reader.scan_prefix(Key(KeySpace::totals_journal), [&](KeyParser key, std::string_view value) {
-    const Txid txid = key.read_integer();
-    auto deltas = reader.decode_value<JournalRecord>(value);
-    if (!deltas) return false;
-    for (auto& [directory, change] : *deltas) {
-      change.last_change_txid = txid;
-      sums[directory] += change;
+// Directories that were created together share a shard, because they mostly share ancestors too.
+uint64_t get_shard(const TotalsDelta& delta) {
+  constexpr uint64_t kInodeRangeSize = 4096;
+  return Random(to_underlying(delta.directory) / kInodeRangeSize).draw_index(kShardCount);
+}
+
+// Sorts `deltas` and leaves one for each directory.
+void merge_deltas(DeltaList& deltas) {
+  std::ranges::sort(deltas, {}, &TotalsDelta::directory);
+  size_t count = 0;
+  for (const TotalsDelta& delta : deltas) {
+    if (count > 0 && deltas[count - 1].directory == delta.directory) {
+      deltas[count - 1].change += delta.change;
+    } else {
+      deltas[count++] = delta;
     }
+  }
+  deltas.resize(count);
+}
+
+DeltaList read_deltas(Reader& reader, const Key& prefix) {
+  DeltaList deltas;
+  reader.scan_prefix(prefix, [&](KeyParser, std::string_view value) {
+    const auto record = reader.decode_value<JournalRecord>(value);
+    if (record) deltas.insert(deltas.end(), record->begin(), record->end());
     return true;
   });
-  return sums;
+  return deltas;
+}
+
+DeltaList take_section(Transaction& transaction, uint64_t section) {
+  const Key prefix(KeySpace::totals_journal, section);
+  DeltaList deltas = read_deltas(transaction, prefix);
+  for (const uint64_t number : transaction.list_components<uint64_t>(prefix, SIZE_MAX)) {
+    transaction.erase_record(Key(prefix, number));
+  }
+  merge_deltas(deltas);
+  return deltas;
+}
+
+void append_deltas(Transaction& transaction, uint64_t section,
+                   std::span<const TotalsDelta> deltas) {
+  while (!deltas.empty()) {
+    const JournalRecord record(deltas.begin(),
+                               deltas.begin() + std::min(deltas.size(), kDeltasPerRecord));
+    const uint64_t number = transaction.get_volume().journal.next_record_number++;
+    transaction.put_value(Key(KeySpace::totals_journal, section, number), record);
+    deltas = deltas.subspan(record.size());
+  }
+}
+
+void distribute_fresh_deltas(Transaction& transaction) {
+  std::array<DeltaList, kShardCount> shards;
+  for (const TotalsDelta& delta : take_section(transaction, kFreshSection)) {
+    shards[get_shard(delta)].push_back(delta);
+  }
+  for (uint64_t shard = 0; shard < kShardCount; ++shard)
+    append_deltas(transaction, shard, shards[shard]);
+  transaction.get_volume().journal.fresh_delta_count = 0;
 }
 
 // Adds each delta to all ancestors of its directory, at a cost of one step per distinct ancestor.
-Result<TotalsByDirectory> propagate_deltas(Reader& reader, const TotalsByDirectory& deltas) {
+Result<TotalsByDirectory> propagate_deltas(Reader& reader, const DeltaList& deltas) {
   struct Edge {
     InodeId child;
     InodeId parent;
@@ -69,8 +121,9 @@ Totals read_settled_totals(Reader& reader, InodeId directory) {
 
 Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader,
                                                    std::span<const TotalsDelta> extra_deltas) {
-  TotalsByDirectory deltas = read_journal(reader);
-  for (const auto& [directory, change] : extra_deltas) deltas[directory] += change;
+  DeltaList deltas = read_deltas(reader, Key(KeySpace::totals_journal));
+  deltas.insert(deltas.end(), extra_deltas.begin(), extra_deltas.end());
+  merge_deltas(deltas);
   return propagate_deltas(reader, deltas);
 }
 
@@ -81,39 +134,25 @@ Result<Totals> compute_exact_totals(Reader& reader, InodeId directory,
   return totals;
 }
 
-Status settle_totals(Transaction& transaction) {
-  for (auto& [directory, totals] : QFS_TRY(compute_unsettled_totals(transaction))) {
+Status settle_next_shard(Transaction& transaction) {
+  distribute_fresh_deltas(transaction);
+  JournalState& journal = transaction.get_volume().journal;
+  const DeltaList deltas = take_section(transaction, journal.next_shard);
+  for (auto& [directory, totals] : QFS_TRY(propagate_deltas(transaction, deltas))) {
     totals += read_settled_totals(transaction, directory);
     transaction.put_value(make_key(directory, InodePart::totals), totals);
   }
-
-  const Key prefix(KeySpace::totals_journal);
-  std::vector<std::pair<Txid, uint64_t>> parts;
-  transaction.scan_prefix(prefix, [&](KeyParser key, std::string_view) {
-    parts.push_back({key.read_integer(), key.read_integer()});
-    return true;
-  });
-  for (const auto& [txid, part] : parts) transaction.erase_record(Key(prefix, txid, part));
-  transaction.get_volume().journal_delta_count = 0;
-  transaction.get_volume().settled_txid = transaction.get_txid() - 1;
+  if (journal.next_shard == 0) journal.round_txid = transaction.get_txid() - 1;
+  journal.next_shard = (journal.next_shard + 1) % kShardCount;
+  if (journal.next_shard == 0) journal.settled_txid = journal.round_txid;
   return {};
 }
 
 void append_totals_journal(Transaction& transaction) {
-  std::vector<TotalsDelta>& deltas = transaction.get_totals_deltas();
-  std::ranges::sort(deltas, {}, &TotalsDelta::directory);
-  auto delta = deltas.begin();
-  for (uint64_t part = 0; delta != deltas.end(); ++part) {
-    JournalRecord record;
-    while (delta != deltas.end() && record.size() < kDeltasPerRecord) {
-      TotalsDelta& sum = record.emplace_back(*delta++);
-      for (; delta != deltas.end() && delta->directory == sum.directory; ++delta) {
-        sum.change += delta->change;
-      }
-    }
-    transaction.put_value(Key(KeySpace::totals_journal, transaction.get_txid(), part), record);
-    transaction.get_volume().journal_delta_count += record.size();
-  }
+  DeltaList& deltas = transaction.get_totals_deltas();
+  merge_deltas(deltas);
+  append_deltas(transaction, kFreshSection, deltas);
+  transaction.get_volume().journal.fresh_delta_count += deltas.size();
 }
 
 }  // namespace quorumfs::fs

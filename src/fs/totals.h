@@ -1,6 +1,9 @@
-// Recursive directory totals. A transaction only appends its deltas to a short journal; they reach
-// the totals records of all ancestors later, in one batch. The exact totals of a directory are its
-// record plus the journaled deltas of the directories that are now at or below it.
+// Recursive directory totals. The exact totals of a directory are its totals record plus the
+// journaled deltas of the directories that are now at or below it.
+//
+// A transaction only appends its deltas to the journal. Every few hundred deltas, these fresh ones
+// are sorted into shards, and one shard is settled: added to the records of all ancestors. Each
+// step is thus short, yet a busy directory is rewritten only once per round over the shards.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -11,8 +14,8 @@
 
 namespace quorumfs::fs {
 
-// A transaction that finds this many deltas in the journal settles it first.
-constexpr uint64_t kMaxJournalDeltaCount = 512;
+// A transaction that finds this many fresh deltas settles a shard first.
+constexpr uint64_t kMaxFreshDeltaCount = 512;
 
 using TotalsByDirectory = absl::btree_map<InodeId, Totals>;
 
@@ -28,8 +31,8 @@ Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader,
 Result<Totals> compute_exact_totals(Reader& reader, InodeId directory,
                                     std::span<const TotalsDelta> extra_deltas = {});
 
-// Moves the deltas of all earlier transactions from the journal to the totals records.
-Status settle_totals(Transaction& transaction);
+// Raises settled_txid at the end of each round.
+Status settle_next_shard(Transaction& transaction);
 
 // Journals the deltas of `transaction`, after its last command. Reads nothing.
 void append_totals_journal(Transaction& transaction);

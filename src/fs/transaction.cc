@@ -97,7 +97,7 @@ void Transaction::invalidate_subdirectory(InodeId directory, std::string_view na
 }
 
 void Transaction::add_totals_delta(InodeId directory, Totals change) {
-  change.last_change_txid = 0;  // The journal has the txid in its keys.
+  change.last_change_txid = get_txid();
   totals_deltas_.push_back({directory, change});
 }
 
