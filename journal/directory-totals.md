@@ -1,0 +1,43 @@
+# Recursive directory totals
+
+**Problem.** `du`, quotas and "did anything below this directory change" need exact totals without a
+walk. Paths are 4 to 10 deep, so updating every ancestor in each transaction would touch more records
+than the operation itself. The budget is 10% of the write path.
+
+**Method.** `fs_benchmark`: 262,144 creates of 64 bytes in batches of 64, over about 2,000 directories
+with log-uniform popularity. The machine had a load average of 30 to 47 on 32 cores. One binary's CPU
+time per create varied from 9.1 to 15.7 µs between runs, so times could not rank the options. The
+record counts are exact, and the profile shares come from one `perf` run each.
+
+| Option | Records changed per create | Settling, share of the profile | Totals query |
+| --- | --- | --- | --- |
+| No totals | 4.40 | | |
+| Journal, settled whole every 512 deltas | 5.65 (+28%) | 14.7% | 0.21 to 0.25 ms |
+| Journal in 8 shards, one settled every 512 deltas | 4.87 (+11%) | 6.1% | 2.7 to 3.1 ms |
+
+The profile share leaves out the tree's work on the extra records. With it, totals still cost a little
+more than 10% of apply, which is itself only a part of the write path.
+
+**Choice.** Shards. Writes are far more frequent than totals queries, and each step stays as short as
+before. The price is the query: it reads the inode of every journaled directory and its ancestors, and
+under this load it holds the event loop for longer than the 1 ms that other work keeps to. `kShardCount`
+trades one against the other. Caching the propagated journal for each txid would help repeated queries.
+
+**Wrong guess.** I expected 512 deltas to amortize well on skewed traffic. They did not: the long tail
+of the distribution, with its ancestors, left more than one totals record to write per create.
+
+**Not built.** A dirty flag in each directory, cleared by the sequencer: it costs one more record per
+directory and transaction, and its backlog is bounded only if that sequencer keeps up. The journal is
+settled inside apply, so it is bounded on every node.
+
+**Details that took thought.**
+
+- A moved directory takes only its settled totals along. Its journaled deltas find the new ancestors
+  when they are settled, so a rename needs no flush.
+- A removed directory keeps its parent pointer, and is not reclaimed until a whole round has passed it.
+- Quotas keep their own eager counters, since a check on each write cannot afford the query. A volume
+  without quotas skips them on one comparison.
+- Checking a quota at each half of an exchange counted both files at once. A rename now checks its
+  net effect.
+- The first version iterated a hash map while settling. The records were equal on all masters, but the
+  order of page loads would have differed between processes and broken the replay of simulator seeds.
