@@ -82,6 +82,9 @@ def test_dead_master_is_replaced(start_cluster: ClusterFactory) -> None:
     assert "3 of 3 masters" in cluster.run_client_command("status").stdout
 
     cluster.stop_all_nodes()
+    cluster.start_node("master-2")
+    wait_until(lambda: cluster.get_statuses()["master-2"].state != "unreachable", "it answers")
+    assert "master-4 is unreachable" in cluster.run_client_command("status", check=False).stdout
     cluster.start_all_nodes()
     cluster.kill_nodes("master-2")
     assert (cluster.mount_node("master-4").path / "file").read_bytes() == contents

@@ -10,8 +10,8 @@ namespace {
 
 // Orders nodes by how current their view of the cluster is.
 auto rank_source(const NodeStatus& status) {
-  return std::tuple(status.state == NodeState::serving && status.node.role == NodeRole::master,
-                    status.state != NodeState::unreachable, status.applied_txid);
+  return std::tuple(status.state == NodeState::serving, status.node.role == NodeRole::master,
+                    status.applied_txid);
 }
 
 }  // namespace
@@ -59,7 +59,8 @@ Task<ClusterStatus> AdminClient::fetch_cluster_status() {
   const std::vector<NodeDescriptor> previous_nodes = nodes_;
   ClusterStatus cluster{.nodes = co_await fetch_statuses()};
   const NodeStatus source = std::ranges::max(cluster.nodes, {}, rank_source);
-  if (source.state == NodeState::unreachable) co_return cluster;
+  // A node that is not serving may know only the membership of its last checkpoint.
+  if (source.state != NodeState::serving) co_return cluster;
 
   RpcChannel& channel = get_channel(source.node);
   co_await refresh_topology(channel);
@@ -69,7 +70,6 @@ Task<ClusterStatus> AdminClient::fetch_cluster_status() {
   for (const NodeDescriptor& node : previous_nodes) std::erase(new_nodes, node);
   std::ranges::move(co_await fetch_statuses(new_nodes), std::back_inserter(cluster.nodes));
 
-  if (source.state != NodeState::serving) co_return cluster;
   const auto usage = client::take_answer<VolumeUsage>(
       co_await channel.call(QueryRequest{.query = query::GetVolumeUsage{}}, kStatusTimeout));
   if (usage) cluster.usage = *usage;
