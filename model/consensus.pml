@@ -3,7 +3,7 @@
  * model/README.md lists the properties, the abstractions and the planted bugs.
  *
  * Parameters: MASTER_COUNT, CAMPAIGN_COUNT, MAX_TXID, HAS_READER, REBOOT_COUNT, and
- * DISK_LOSS_COUNT, which is how many of the reboots may replace the disk with an older or empty one.
+ * DISK_LOSS_COUNT, which is how many reboots may replace the disk with an older or empty one.
  */
 
 #ifdef BUG_SMALL_QUORUM
@@ -170,9 +170,7 @@ inline copy_next_entry(master, source) {
   od;
   entry_txid = master.last_txid + 1;
   append_entry(master, source.log[entry_txid].term, source.log[entry_txid].run_id);
-#ifndef BUG_CAMPAIGN_SURVIVES_FETCH
-  become_follower(master)
-#endif
+  become_follower(master) /* A campaign ends when the log changes. */
 }
 
 inline restart_process(master) {
