@@ -12,8 +12,9 @@
 namespace quorumfs::cli {
 namespace {
 
-constexpr std::string_view kFuseOptions[] = {"ro",   "dev",    "nodev",   "exec",       "noexec",
-                                             "suid", "nosuid", "noatime", "allow_other"};
+constexpr std::string_view kFuseOptions[] = {
+    "ro",   "dev",    "nodev",   "exec",        "noexec",
+    "suid", "nosuid", "noatime", "allow_other", "default_permissions"};
 
 // These address mount(8) or systemd, as do all that start with "x-", or change nothing here.
 constexpr std::string_view kIgnoredOptions[] = {
