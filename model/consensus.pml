@@ -18,14 +18,17 @@
 #define CANDIDATE 1
 #define SEQUENCER 2
 
-/* Disk states. Their sum over a set of masters is 16 * verified_count + unverified_count. */
-#define STALE 0
-#define UNVERIFIED 1
-#define VERIFIED 16
+/* Disk states. Their sum over a set of masters has one octal digit for the count of each. */
+#define STALE 1
+#define UNVERIFIED 8
+#define VERIFIED 64
+#define COUNT(sum, disk_state) (sum / disk_state % 8)
 
 #define MIN(left, right) ((left) < (right) -> (left) : (right))
 #define IS_QUORUM(sum) \
-  (sum / VERIFIED + sum % VERIFIED >= MAJORITY + MIN(sum % VERIFIED, LARGEST_MINORITY))
+  (COUNT(sum, VERIFIED) + COUNT(sum, UNVERIFIED) >= \
+   MAJORITY + MIN(COUNT(sum, UNVERIFIED), LARGEST_MINORITY - COUNT(sum, STALE)) && \
+   COUNT(sum, STALE) <= LARGEST_MINORITY)
 
 #if defined(BUG_STALE_DISK_VOTES)
 #define WEIGHT(master) (master.disk_state == STALE -> VERIFIED : master.disk_state)
@@ -67,8 +70,8 @@ typedef Entry {
 
 /* A vote or an acknowledgement that has been delivered, so that it outlives its sender's disk. */
 typedef Message {
-  unsigned weight : 5;
-  unsigned txid : 3
+  byte weight;
+  byte txid
 }
 
 typedef Master {
@@ -77,6 +80,7 @@ typedef Master {
   byte campaign_id;
   byte run_id; /* Zero while the disk is verified. */
   byte disk_state = VERIFIED;
+  bool has_lost_disk; /* Until it has caught up. Only the fault model uses it. */
   bool has_voted;
   bool has_responded;
   byte last_txid;
@@ -89,7 +93,8 @@ Master masters[MASTER_COUNT];
 byte campaign_count;
 byte reboot_count;
 byte disk_loss_count;
-byte outdated_response_sum;
+byte unrepaired_count;
+short outdated_response_sum;
 
 /* The committed log, which any master may learn, and history that only the assertions use. */
 Entry committed[MAX_TXID + 1];
@@ -100,7 +105,7 @@ byte elected_term_bits;
 
 hidden byte peer;
 hidden byte entry_txid;
-hidden byte sum;
+hidden short sum;
 
 c_code {
   int compare_masters(const void* left, const void* right) {
@@ -238,7 +243,9 @@ inline finish_recovery(master) {
     :: committed[entry_txid].run_id == master.run_id &&
        AGREE_AT(master.log, committed, entry_txid) ->
       master.disk_state = VERIFIED;
-      master.run_id = 0
+      master.run_id = 0;
+      unrepaired_count = unrepaired_count - master.has_lost_disk;
+      master.has_lost_disk = false
     :: else
     fi
   }
@@ -269,7 +276,11 @@ end:
       self.run_id = reboot_count;
       self.disk_state = UNVERIFIED;
       if
-      :: disk_loss_count < DISK_LOSS_COUNT -> disk_loss_count++; replace_disk(self)
+      :: disk_loss_count < DISK_LOSS_COUNT && unrepaired_count < LARGEST_MINORITY ->
+        disk_loss_count++;
+        unrepaired_count++;
+        self.has_lost_disk = true;
+        replace_disk(self)
       :: skip
       fi;
       skip;
@@ -281,7 +292,7 @@ end:
    * response, so it reads stale state only if a whole quorum responds with outdated positions.
    */
   :: STEP(HAS_READER && commit_txid_at_read == 0 -> commit_txid_at_read = commit_txid)
-  :: STEP(commit_txid_at_read > 0 && !self.has_responded && WEIGHT(self) != STALE &&
+  :: STEP(commit_txid_at_read > 0 && !self.has_responded &&
           POSITION(self.log, self.durable_txid) <= POSITION(committed, commit_txid_at_read - 1) ->
       self.has_responded = true;
       outdated_response_sum = outdated_response_sum + WEIGHT(self);
@@ -306,7 +317,7 @@ end:
       send_vote(receiver, receiver))
 
   /* Vote. */
-  :: STEP(receiver.role == CANDIDATE && WEIGHT(sender) != STALE &&
+  :: STEP(receiver.role == CANDIDATE &&
           (sender.term < receiver.term || (sender.term == receiver.term && !sender.has_voted)) &&
           LAST_POSITION(sender) <= LAST_POSITION(receiver) ->
       send_vote(sender, receiver))
@@ -321,7 +332,7 @@ end:
       copy_next_entry(receiver, sender))
 
   /* Acknowledgement. */
-  :: STEP(receiver.role == SEQUENCER && sender.term == receiver.term && WEIGHT(sender) != STALE &&
+  :: STEP(receiver.role == SEQUENCER && sender.term == receiver.term &&
           CAN_COMMIT(sender, ACKNOWLEDGED_TXID(sender)) &&
           AGREE_AT(sender.log, receiver.log, ACKNOWLEDGED_TXID(sender)) &&
           !AGREE_AT(sender.log, committed, ACKNOWLEDGED_TXID(sender)) ->

@@ -55,7 +55,7 @@ std::optional<std::string_view> AvailabilityTracker::find_quorum_problem() const
                                   ? state_.hard_state.disk_state <= worst_state
                                   : peer != nullptr && peer->detector.is_reachable() &&
                                         peer->report.disk_state <= worst_state;
-      return is_counted ? DiskState::verified : kNotCounted;
+      return is_counted ? DiskState::verified : kNoAnswer;
     });
   };
   if (has_majority(DiskState::unverified)) {

@@ -16,9 +16,9 @@ void commit_if_acknowledged(ReplicaState& state, const Acknowledgement& own, Txi
   if (state.log.get_position(txid).term != state.get_term()) return;
   const bool is_committed = has_quorum(state.log.get_membership(), [&](NodeId id) {
     const Peer* peer = state.find_peer(id);
-    if (peer == nullptr && id != state.self.id) return kNotCounted;
+    if (peer == nullptr && id != state.self.id) return kNoAnswer;
     const Acknowledgement& acknowledgement = peer == nullptr ? own : peer->progress.received;
-    return acknowledgement.durable_txid >= txid ? acknowledgement.disk_state : kNotCounted;
+    return acknowledgement.durable_txid >= txid ? acknowledgement.disk_state : kNoAnswer;
   });
   if (is_committed) state.log.advance_commit(txid);
 }

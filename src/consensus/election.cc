@@ -22,10 +22,7 @@ void Election::handle_report(const Peer& peer) {
 }
 
 void Election::handle_vote_request(const Peer& peer, const VoteRequest& request) {
-  if (state_.has_voted || state_.hard_state.disk_state == DiskState::stale ||
-      is_before(request.last, state_.log.get_last())) {
-    return;
-  }
+  if (state_.has_voted || is_before(request.last, state_.log.get_last())) return;
   state_.has_voted = true;
   pending_vote_ = PendingVote{peer.node.id, state_.get_term(), request.campaign_id};
   postpone_campaign();
@@ -72,7 +69,7 @@ void Election::count_votes() {
   const Membership& membership = state_.log.get_membership();
   const bool has_won = has_quorum(membership, [this](NodeId id) {
     const auto vote = campaign_->votes.find(id);
-    return vote == campaign_->votes.end() ? kNotCounted : vote->second;
+    return vote == campaign_->votes.end() ? kNoAnswer : vote->second;
   });
   if (!has_won) return;
 
@@ -88,7 +85,6 @@ void Election::count_votes() {
 
 bool Election::is_supporter(const Peer& peer) const {
   return peer.detector.is_responsive() && peer.report.sequencer == NodeId{} &&
-         peer.report.disk_state != DiskState::stale &&
          is_voter(state_.log.get_membership(), peer.node.id);
 }
 

@@ -10,6 +10,8 @@ namespace {
 constexpr const char* kPath = "log/entries";
 constexpr uint64_t kRingFileOffset = LogFile::kSlotCount * kDiskBlockSize;
 constexpr uint64_t kPreallocationSize = kMiB;
+// A transient error must not pass for damage, which would make the master stale.
+constexpr int kReadAttemptCount = 3;
 constexpr Duration kFullDiskRetryInterval = 1s;
 
 }  // namespace
@@ -28,10 +30,8 @@ LogFile::LogFile(Runtime& runtime, std::shared_ptr<File> file, uint64_t file_siz
       allocated_size_(
           align_down(file_size - std::min(file_size, kRingFileOffset), kDiskBlockSize)) {}
 
-Task<Buffer> LogFile::read_slot(size_t index) {
-  Buffer block = Buffer::allocate(kDiskBlockSize);
-  co_await read_blocks(index * kDiskBlockSize, {block.mutable_data(), block.size()});
-  co_return block;
+Future<Result<Buffer>> LogFile::read_slot(size_t index) {
+  return file_->read(index * kDiskBlockSize, kDiskBlockSize);
 }
 
 Task<Buffer> LogFile::read_ring(uint64_t offset, size_t size) {
@@ -45,7 +45,10 @@ Task<Buffer> LogFile::read_ring(uint64_t offset, size_t size) {
 }
 
 Task<> LogFile::read_blocks(uint64_t file_offset, std::span<char> output) {
-  const Result<Buffer> bytes = co_await file_->read(file_offset, output.size());
+  Result<Buffer> bytes = ErrorCode::io_error;
+  for (int attempt = 0; attempt < kReadAttemptCount && !bytes; ++attempt) {
+    bytes = co_await file_->read(file_offset, output.size());
+  }
   if (!bytes && output.size() > kDiskBlockSize) {
     // Isolates the unreadable blocks, which may lie outside the live part of the ring.
     const size_t half_size = align_up(output.size() / 2, kDiskBlockSize);

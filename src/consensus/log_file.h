@@ -25,8 +25,9 @@ class LogFile {
   void start_preallocation() { tasks_.spawn(preallocate_ring()); }
   uint64_t get_allocated_size() const { return allocated_size_; }
 
+  Future<Result<Buffer>> read_slot(size_t index);
+
   // Ring offsets wrap around. Blocks that are missing or unreadable are returned as zeros.
-  Task<Buffer> read_slot(size_t index);
   Task<Buffer> read_ring(uint64_t offset, size_t size);
 
   Task<> write_slot(size_t index, Buffer block);

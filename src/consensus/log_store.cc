@@ -50,7 +50,7 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
 Task<Result<bool>> LogStore::read_superblock() {
   bool is_found = false;
   for (size_t index = 0; index < LogFile::kSlotCount; ++index) {
-    const Buffer block = co_await file_->read_slot(index);
+    const Buffer block = QFS_CO_TRY(co_await file_->read_slot(index));
     const Result<Superblock> superblock = decode_superblock(block.view());
     if (superblock.has_error(ErrorCode::version_mismatch)) co_return superblock.error();
     if (!superblock || superblock->write_sequence < superblock_.write_sequence) continue;

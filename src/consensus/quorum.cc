@@ -20,20 +20,23 @@ size_t count_voters(const Membership& membership) {
   return std::ranges::count_if(membership.members, &Member::is_voter);
 }
 
-bool has_quorum(const Membership& membership, absl::FunctionRef<DiskState(NodeId)> get_disk_state) {
+bool has_quorum(const Membership& membership, absl::FunctionRef<Answer(NodeId)> get_answer) {
   size_t voter_count = 0;
   size_t verified_count = 0;
   size_t unverified_count = 0;
+  size_t stale_count = 0;
   for (const Member& member : membership.members) {
     if (!member.is_voter) continue;
-    const DiskState disk_state = get_disk_state(member.node.id);
+    const Answer answer = get_answer(member.node.id);
     ++voter_count;
-    if (disk_state == DiskState::verified) ++verified_count;
-    if (disk_state == DiskState::unverified) ++unverified_count;
+    if (answer == DiskState::verified) ++verified_count;
+    if (answer == DiskState::unverified) ++unverified_count;
+    if (answer == DiskState::stale) ++stale_count;
   }
-  if (voter_count == 0) return false;
   const size_t majority = voter_count / 2 + 1;
-  const size_t possibly_restored_count = std::min(unverified_count, voter_count - majority);
+  if (voter_count < majority + stale_count) return false;
+  const size_t possibly_restored_count =
+      std::min(unverified_count, voter_count - majority - stale_count);
   return verified_count + unverified_count >= majority + possibly_restored_count;
 }
 

@@ -12,12 +12,13 @@ const Member* find_member(const Membership& membership, NodeId id);
 bool is_voter(const Membership& membership, NodeId id);
 size_t count_voters(const Membership& membership);
 
-// What a voter outside a set contributes to that set's quorum: as little as a stale one.
-constexpr DiskState kNotCounted = DiskState::stale;
+// The disk state with which a master answered, or kNoAnswer.
+using Answer = std::optional<DiskState>;
+constexpr Answer kNoAnswer;
 
-// Returns whether a set of voters contains a majority that has forgotten nothing, even if the
-// largest minority of the voters has unverified disks that are older copies. Votes,
-// acknowledgements and read barriers all use this rule. `get_disk_state` defines the set.
-bool has_quorum(const Membership& membership, absl::FunctionRef<DiskState(NodeId)> get_disk_state);
+// Returns whether the voters that answered contain a majority that has forgotten nothing, given
+// that at most a minority has lost anything. Any unverified disk may be such a loss, and each stale
+// one is. Votes, acknowledgements and read barriers all use this rule.
+bool has_quorum(const Membership& membership, absl::FunctionRef<Answer(NodeId)> get_answer);
 
 }  // namespace quorumfs::consensus

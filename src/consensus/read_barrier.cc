@@ -28,21 +28,19 @@ void ReadBarrier::handle_request(Peer& peer, const BarrierRequest& request) {
   state_.send_message(peer, make_response(request));
 }
 
-DiskState ReadBarrier::get_responder_state(NodeId id) const {
+Answer ReadBarrier::get_answer(NodeId id) const {
   const auto responder = std::ranges::find(responders_, id, &Responder::id);
-  return responder == responders_.end() ? kNotCounted : responder->disk_state;
+  return responder == responders_.end() ? kNoAnswer : responder->disk_state;
 }
 
 void ReadBarrier::handle_response(NodeId sender, const BarrierResponse& response) {
   if (!open_round_ || response.request.run_id != state_.run_id ||
-      response.request.round != open_round_->number || response.disk_state == kNotCounted ||
-      get_responder_state(sender) != kNotCounted) {
+      response.request.round != open_round_->number || get_answer(sender) != kNoAnswer) {
     return;
   }
   responders_.push_back({sender, response.disk_state});
   open_round_->target = std::max(open_round_->target, response.durable, is_before);
-  if (!has_quorum(state_.log.get_membership(),
-                  [this](NodeId id) { return get_responder_state(id); })) {
+  if (!has_quorum(state_.log.get_membership(), [this](NodeId id) { return get_answer(id); })) {
     return;
   }
   const Duration duration = std::min(state_.now - open_round_->start_time, get_hedge_delay());
@@ -92,7 +90,7 @@ void ReadBarrier::start_round() {
 void ReadBarrier::send_to_all_voters() {
   for (auto& [id, peer] : state_.peers) {
     if (peer.detector.is_reachable() && is_voter(state_.log.get_membership(), id) &&
-        get_responder_state(id) == kNotCounted) {
+        get_answer(id) == kNoAnswer) {
       state_.send_message(peer, BarrierRequest{state_.run_id, open_round_->number});
     }
   }

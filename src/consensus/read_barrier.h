@@ -52,7 +52,7 @@ class ReadBarrier {
   Duration get_hedge_delay() const;
   void start_round();
   void send_to_all_voters();
-  DiskState get_responder_state(NodeId id) const;
+  Answer get_answer(NodeId id) const;
 
   ReplicaState& state_;
   uint64_t membership_version_ = 0;

@@ -34,9 +34,9 @@ const Peer* ReplicaState::find_peer(NodeId id) const {
 bool ReplicaState::has_quorum_with(const Membership& membership, bool includes_self,
                                    absl::FunctionRef<bool(const Peer&)> predicate) const {
   return has_quorum(membership, [&](NodeId id) {
-    if (id == self.id) return includes_self ? hard_state.disk_state : kNotCounted;
+    if (id == self.id) return includes_self ? hard_state.disk_state : kNoAnswer;
     const Peer* peer = find_peer(id);
-    return peer != nullptr && predicate(*peer) ? peer->report.disk_state : kNotCounted;
+    return peer != nullptr && predicate(*peer) ? peer->report.disk_state : kNoAnswer;
   });
 }
 

@@ -5,7 +5,7 @@
 namespace quorumfs::consensus {
 namespace {
 
-// One character per member: a voter that is 'v'erified, 'u'nverified or not counted ('-'), or a
+// One character per member: a voter that is 'v'erified, 'u'nverified, 's'tale or silent ('-'), or a
 // verified 'n'on-voter.
 bool is_quorum(std::string_view members) {
   Membership membership;
@@ -13,9 +13,10 @@ bool is_quorum(std::string_view members) {
     membership.members.push_back(
         {.node = {.id = static_cast<NodeId>(index)}, .is_voter = members[index] != 'n'});
   }
-  return has_quorum(membership, [&](NodeId id) {
+  return has_quorum(membership, [&](NodeId id) -> Answer {
     const char member = members[to_underlying(id)];
-    if (member == '-') return kNotCounted;
+    if (member == '-') return kNoAnswer;
+    if (member == 's') return DiskState::stale;
     return member == 'u' ? DiskState::unverified : DiskState::verified;
   });
 }
@@ -32,6 +33,15 @@ TEST(QuorumTest, DiscountsAsManyUnverifiedDisksAsCouldBeRestored) {
     EXPECT_TRUE(is_quorum(members)) << members;
   }
   for (const char* members : {"vu-", "uu-", "uuuu-", "vvuu-", "vuuu-"}) {
+    EXPECT_FALSE(is_quorum(members)) << members;
+  }
+}
+
+TEST(QuorumTest, StaleDiskAddsNothingButIsOneOfThePossibleLosses) {
+  for (const char* members : {"uus", "uuuus", "uuuss", "vvvs-"}) {
+    EXPECT_TRUE(is_quorum(members)) << members;
+  }
+  for (const char* members : {"s", "vs", "vs-", "vvss-", "vvsss", "vvus-", "uuus-"}) {
     EXPECT_FALSE(is_quorum(members)) << members;
   }
 }

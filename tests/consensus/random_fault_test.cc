@@ -207,9 +207,7 @@ class FaultRun : TestCluster {
       co_await master.machine.sleep_for(draw_scaled_duration(100us, max_request_interval_));
       if (master.get_log() == nullptr) continue;
       was_opened_.insert(master.node.id);
-      if (needs_trusted_disk(master)) {
-        EXPECT_TRUE(co_await master.get_log()->trust_disk());
-      } else if (random_.draw_bool(0.5)) {
+      if (random_.draw_bool(0.5)) {
         master.process->spawn_task(discard_result(check_read_barrier(master)));
       } else if (master.is_serving()) {
         const bool is_large = random_.draw_bool(large_command_probability_);
@@ -217,27 +215,6 @@ class FaultRun : TestCluster {
             make_command(is_large ? random_.draw_index(kMaxCommandSize) : 100)));
       }
     }
-  }
-
-  // The operator acts only in the documented case: so many masters have rebooted that even all of
-  // them form no quorum, because others have stale disks.
-  bool needs_trusted_disk(TestMaster& master) {
-    if (master.is_serving() || std::ranges::count(damaged_, &master) > 0) return false;
-    if (master.get_log()->get_status().disk_state != DiskState::unverified) return false;
-    return !has_quorum(find_newest_membership(), [this](NodeId id) {
-      const ReplicatedLog* log = get_master(to_underlying(id) - 1).get_log();
-      return log == nullptr ? DiskState::verified : log->get_status().disk_state;
-    });
-  }
-
-  const Membership& find_newest_membership() const {
-    const Membership* newest = &get_applied_membership();
-    for (const TestMaster& master : masters) {
-      const ReplicatedLog* log = master.get_log();
-      if (log != nullptr && log->get_membership().epoch > newest->epoch)
-        newest = &log->get_membership();
-    }
-    return *newest;
   }
 
   static Task<> discard_result(Task<Status> task) { std::ignore = co_await task; }

@@ -34,6 +34,16 @@ TEST_F(RecoveryTest, RebootedMastersWaitForTheMissingOneOrTheOperator) {
   EXPECT_TRUE(wait_until_serving(1s));
 }
 
+TEST_F(RecoveryTest, RecoversFromAPowerCutThatDestroysTwoDisks) {
+  ASSERT_LT(commit_commands(*sequencer, 600), kCommitDuration);
+  for (TestMaster& master : masters) master.cut_power();
+  sequencer->wipe_disk();
+  followers[0]->wipe_disk();
+  for (TestMaster& master : masters) master.start_process();
+  ASSERT_TRUE(wait_until_serving(2s));
+  EXPECT_LT(measure_read_barrier(*sequencer), kCommitDuration);
+}
+
 TEST_F(RecoveryTest, RestoredDiskCannotHideACommitWhoseOtherHoldersAreUnreachable) {
   TestMaster& restored = *followers[0];
   const SimulatedDisk::Image image = restored.machine.get_disk().save_image();
