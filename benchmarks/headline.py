@@ -1,0 +1,147 @@
+"""Measures the headline: the studio workload at a fixed rate while masters fail.
+
+Run it as `scripts/benchmark headline`. It prints one JSON line for each rate.
+"""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.command import BINARY
+
+MAX_P99_MS = 10
+MAX_LATENCY_MS = 150
+STALL_SECONDS = 2
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rates", type=int, nargs="+", help="operations per second of each run")
+    parser.add_argument("--duration", type=int, default=60, help="seconds per run")
+    parser.add_argument("--files", type=int, default=1_000_000)
+    parser.add_argument("--size-divisor", type=int, default=1000)
+    parser.add_argument("--mounts", type=int, default=0, help="0 uses the client library")
+    parser.add_argument("--caches", type=int, default=1)
+    parser.add_argument("--page-cache-size", default="1GiB")
+    parser.add_argument(
+        "--faults",
+        nargs="*",
+        default=["stop-sequencer", "kill-two"],
+        choices=["stop-sequencer", "stop-follower", "kill-two", "scrub", "snapshots"],
+        help="injected at even intervals",
+    )
+    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
+    parser.add_argument("--output-directory", type=Path, help="for the full report of each run")
+    return parser.parse_args()
+
+
+def inject_fault(cluster: Cluster, fault: str) -> None:
+    sequencer = cluster.wait_for_sequencer()
+    # The first follower is the sequencer's successor, or else serves the busiest client.
+    follower = next(name for name in cluster.get_node_names("master") if name != sequencer)
+    if fault == "kill-two":
+        cluster.kill_nodes(sequencer, follower)
+    elif fault == "scrub":
+        cluster.run_client_command("scrub")
+    elif fault == "snapshots":
+        for action in ("create", "delete"):
+            for index in range(400):
+                cluster.run_client_command("snapshot", action, f"snapshot-{index}")
+    else:
+        name = sequencer if fault == "stop-sequencer" else follower
+        cluster.pause_node(name)
+        time.sleep(STALL_SECONDS)
+        cluster.resume_node(name)
+
+
+def mount_nodes(cluster: Cluster, mount_count: int) -> list[str]:
+    """Mounts one master for each six mounts of read nodes. Returns the options for bench."""
+    masters = cluster.get_node_names("master")
+    read_nodes = [name for name in cluster.get_node_names() if name not in masters]
+    for index in range(mount_count):
+        if index % 7 == 6:
+            cluster.mount_node(masters[index // 7 % len(masters)])
+        else:
+            cluster.mount_node(read_nodes[index % len(read_nodes)], "--writable")
+    paths = ",".join(str(mount.path) for mount in cluster.mounts)
+    return [f"--mounts={paths}"] if paths else []
+
+
+def get_term(cluster: Cluster) -> int:
+    return int(max(node.metrics.get("term", 0) for node in cluster.get_statuses().values()))
+
+
+def run_bench(cluster: Cluster, options: list[str], duration: int, faults: list[str]) -> Any:
+    command = [str(BINARY), *options, f"--duration={duration}s", "--warmup=3s", "--json"]
+    with subprocess.Popen(
+        [*command, f"--config={cluster.config_path}"],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as bench:
+        assert bench.stderr is not None
+        if not any("Measuring for" in line for line in bench.stderr):
+            raise RuntimeError(f"bench ended before its measurement: {command}")
+        start_time = time.monotonic()
+        for index, fault in enumerate(faults, 1):
+            fault_time = start_time + duration * index / (len(faults) + 1)
+            time.sleep(max(0, fault_time - time.monotonic()))
+            inject_fault(cluster, fault)
+        return json.loads(bench.communicate()[0])
+
+
+def summarize_report(report: Any) -> dict[str, Any]:
+    latencies = {kind: report["latency"][kind] for kind in ("reads", "mutations")}
+    meets_limits = report["errors"] == 0 and all(
+        latency["p99_ms"] <= MAX_P99_MS and latency["max_ms"] <= MAX_LATENCY_MS
+        for latency in latencies.values()
+    )
+    return {
+        "ops_per_second": round(report["ops_per_second"]),
+        "mutations_per_second": round(report["mutations_per_second"]),
+        "meets_limits": meets_limits,
+        "errors": report["errors"],
+    } | {
+        f"{kind}_p50_p99_max_ms": [round(latency[key], 2) for key in ("p50_ms", "p99_ms", "max_ms")]
+        for kind, latency in latencies.items()
+    }
+
+
+def measure_rates(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    cluster.start_all_nodes(caches=arguments.caches, page_cache_size=arguments.page_cache_size)
+    options = ["bench", "studio", f"--files={arguments.files}"]
+    options.append(f"--size-divisor={arguments.size_divisor}")
+    cluster.run_client_command(*options, "--populate-only", timeout=3600)
+    options += mount_nodes(cluster, arguments.mounts)
+    for index, rate in enumerate(arguments.rates):
+        cluster.start_all_nodes()
+        first_term = get_term(cluster)
+        report = run_bench(
+            cluster, [*options, f"--rate={rate}"], arguments.duration, arguments.faults
+        )
+        summary = summarize_report(report) | {"elections": get_term(cluster) - first_term}
+        print(json.dumps(summary), flush=True)
+        if arguments.output_directory:
+            (arguments.output_directory / f"{index}-{rate}.json").write_text(json.dumps(report))
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
+        cluster = Cluster(Path(directory) / "cluster")
+        try:
+            measure_rates(cluster, arguments)
+        finally:
+            with contextlib.redirect_stdout(sys.stderr):
+                cluster.close()
+
+
+if __name__ == "__main__":
+    main()
