@@ -20,7 +20,7 @@ void PollingPolicy::record_idle_period(Duration duration) {
 
 void PollingPolicy::record_run_delay(MonotonicTime now, Duration total_run_delay) {
   const Duration interval = now - sample_time_;
-  // A longer interval includes a suspension, in which each wake-up counted as run delay.
+  // An interval that includes a suspension says nothing about the cost of polling.
   if (sample_time_ >= suspended_until_) {
     if (total_run_delay - total_run_delay_ > interval * kMaxRunDelayRatio) {
       suspension_ = std::clamp(2 * suspension_, kMinimumSuspension, kMaximumSuspension);
