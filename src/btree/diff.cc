@@ -14,7 +14,7 @@ bool has_valid_keys(const std::vector<Element>& elements, const KeyRange& range,
   std::string_view previous_key;
   for (const Element& element : elements) {
     const std::string_view key = std::invoke(get_key, element);
-    if (key <= previous_key || key.size() > kMaxKeySize) return false;
+    if (compare_keys(key, previous_key) <= 0 || key.size() > kMaxKeySize) return false;
     previous_key = key;
   }
   return elements.empty() ||

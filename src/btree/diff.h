@@ -9,6 +9,9 @@
 
 namespace quorumfs::btree {
 
+// Bounds the work for a batch whose leaves have few changes each.
+constexpr size_t kMaxDiffRangeCount = 128;
+
 struct DiffRecord {
   std::string key;
   std::string value;

@@ -8,8 +8,6 @@ namespace {
 
 // Changed siblings that are read together with a page that missed.
 constexpr size_t kPrefetchCount = 32;
-// Bounds the work for a batch whose leaves have few changes each.
-constexpr size_t kMaxRangeCount = 128;
 // Approximate encoded sizes, without keys and values.
 constexpr size_t kRangeOverhead = 16;
 constexpr size_t kRecordOverhead = 7;
@@ -59,7 +57,7 @@ class BatchBuilder {
   bool is_changed(const PagePointer& pointer) const { return is_after_base(pointer.max_txid); }
   bool is_full() const {
     return !batch_.ranges.empty() &&
-           (batch_size_ >= options_.max_batch_size || batch_.ranges.size() >= kMaxRangeCount);
+           (batch_size_ >= options_.max_batch_size || batch_.ranges.size() >= kMaxDiffRangeCount);
   }
 
   // Walks the part of `page_range` from `begin`. Returns false if it stopped before the end.

@@ -42,9 +42,22 @@ size_t edit_leaf(TreeState& state, const DiffRange& diff, const KeyRange& range)
   return records.size();
 }
 
+// Starts to read the leaves that `diffs` change. Each range is one leaf of the sender, so its
+// bounds lead to most of them.
+void prefetch_leaves(TreeState& state, PageLoader& loader, std::span<const DiffRange> diffs) {
+  HeadPath path(state);
+  for (const DiffRange& diff : diffs.first(std::min(diffs.size(), kMaxDiffRangeCount))) {
+    std::ignore = path.descend_to_leaf(loader, diff.range.begin);
+    if (!diff.range.end.empty()) std::ignore = path.descend_to_leaf(loader, diff.range.end);
+  }
+}
+
 // Applies the parts of `diffs` in `limit` to the head, one leaf at a time.
 Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs, KeyRange limit,
                          bool is_head_hidden) {
+  PageLoader prefetcher(state.cache);
+  QFS_CO_TRY(
+      co_await prefetcher.run_until_loaded([&] { prefetch_leaves(state, prefetcher, diffs); }));
   size_t slice_cost = 0;
   for (const DiffRange& diff : diffs) {
     KeyRange remaining = intersect_ranges(diff.range, limit);

@@ -1,12 +1,13 @@
 // Operations on key ranges and their exclusive ends, where an empty end is unbounded.
 #pragma once
 
+#include "btree/key_order.h"
 #include "btree/page.h"
 
 namespace quorumfs::btree {
 
 inline bool is_before_end(std::string_view key, std::string_view end) {
-  return end.empty() || key < end;
+  return end.empty() || compare_keys(key, end) < 0;
 }
 
 // True if `end` is at or after `other_end`.

@@ -1,7 +1,8 @@
 #include "btree/page.h"
 
 #include <algorithm>
-#include <bit>
+
+#include "btree/key_order.h"
 
 namespace quorumfs::btree {
 namespace {
@@ -90,7 +91,9 @@ size_t Page::compute_used_size(std::span<const PageEntry> entries) {
 
 Page::SearchResult Page::search_key(std::string_view key) const {
   const std::string_view prefix = get_prefix();
-  if (!key.starts_with(prefix)) return {.index = key < prefix ? 0 : get_entry_count()};
+  if (const auto order = compare_keys(key.substr(0, prefix.size()), prefix); order != 0) {
+    return {.index = order < 0 ? 0 : get_entry_count()};
+  }
   key.remove_prefix(prefix.size());
   const uint32_t head = extract_head(key);
   const std::string_view tail = extract_tail(key);
@@ -100,7 +103,7 @@ Page::SearchResult Page::search_key(std::string_view key) const {
     const size_t middle = (begin + end) / 2;
     const Slot& slot = get_slots()[middle];
     std::strong_ordering order = slot.head <=> head;
-    if (order == 0) order = get_tail(slot) <=> tail;
+    if (order == 0) order = compare_keys(get_tail(slot), tail);
     if (order == 0) order = size_t{slot.suffix_size} <=> key.size();
     if (order == 0) return {.index = middle, .is_match = true};
     if (order < 0) {
@@ -150,8 +153,9 @@ void Page::assign_entries(size_t level, std::span<const PageEntry> entries) {
 }
 
 bool Page::insert_entry(size_t index, const PageEntry& entry) {
-  if (!entry.key.starts_with(get_prefix())) return false;
-  const std::string_view suffix = entry.key.substr(get_header().prefix_size);
+  const std::string_view prefix = get_prefix();
+  if (compare_keys(entry.key.substr(0, prefix.size()), prefix) != 0) return false;
+  const std::string_view suffix = entry.key.substr(prefix.size());
   if (sizeof(Slot) + get_cell_size(suffix.size(), entry.payload.size()) > get_gap_size()) {
     return false;
   }

@@ -15,15 +15,17 @@ Frame* PageLoader::find_frame(const PagePointer& pointer) {
 }
 
 Task<Status> PageLoader::load_misses() {
-  if (held_frames_.size() > kMaxHeldFrameCount) {
-    held_frames_.erase(held_frames_.begin(), held_frames_.end() - kMaxHeldFrameCount / 2);
-  }
   for (const std::shared_ptr<Frame>& frame : std::exchange(misses_, {})) {
     while (frame->state == Frame::State::loading) co_await frame->load_finished.wait();
     QFS_CO_TRY(frame->load_status);
     held_frames_.push_back(frame);
   }
   co_return {};
+}
+
+void PageLoader::release_oldest_frames(size_t max_held_count) {
+  if (held_frames_.size() <= max_held_count) return;
+  held_frames_.erase(held_frames_.begin(), held_frames_.end() - max_held_count / 2);
 }
 
 }  // namespace quorumfs::btree

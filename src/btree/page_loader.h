@@ -31,9 +31,10 @@ class PageLoader {
     co_return {};
   }
 
- private:
-  static constexpr size_t kMaxHeldFrameCount = 8192;
+  // If more than `max_held_count` pages are protected, keeps half that many: the newest.
+  void release_oldest_frames(size_t max_held_count);
 
+ private:
   PageCache& cache_;
   std::vector<std::shared_ptr<Frame>> misses_;
   std::vector<std::shared_ptr<Frame>> held_frames_;

@@ -20,7 +20,8 @@ Status validate_changes(const ChangeSet& change_set) {
   std::string_view previous_key;
   for (const auto& [key, value] : change_set.changes) {
     const size_t value_size = value ? value->size() : 0;
-    if (key <= previous_key || key.size() > kMaxKeySize || value_size > kMaxValueSize) {
+    if (compare_keys(key, previous_key) <= 0 || key.size() > kMaxKeySize ||
+        value_size > kMaxValueSize) {
       return make_error(ErrorCode::invalid_argument,
                         "change is out of order or too large: txid={} key_size={} value_size={}",
                         change_set.txid, key.size(), value_size);

@@ -8,6 +8,8 @@ namespace {
 
 // Leaves of the scanned range that are read together with one that missed.
 constexpr size_t kReadAheadCount = 3;
+// Bounds the memory of a reader that scans a whole tree in many attempts.
+constexpr size_t kMaxHeldFrameCount = 8192;
 
 struct RangeScan {
   // Each returns false once the scan is finished.
@@ -80,6 +82,7 @@ bool TreeReader::has_misses() const { return loader_.has_misses() || !is_root_va
 
 Task<Status> TreeReader::load_misses() {
   if (root_) QFS_CO_TRY(state_.check_pin(root_));
+  loader_.release_oldest_frames(kMaxHeldFrameCount);
   co_return co_await loader_.load_misses();
 }
 
