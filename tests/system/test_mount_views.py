@@ -26,9 +26,12 @@ def test_every_directory_shows_its_snapshots(cluster: Cluster) -> None:
         assert (root / path / "file").read_bytes() == data
 
     saved_file = root / "a/b/.snapshots/monday/file"
-    for change in (saved_file.unlink, saved_file.touch, (root / ".snapshots/new").mkdir):
-        with expect_errno(errno.EROFS):
-            change()
+    with expect_errno(errno.EROFS):
+        saved_file.unlink()
+    with expect_errno(errno.EROFS):
+        saved_file.touch()
+    with expect_errno(errno.EROFS):
+        (root / ".snapshots/new").mkdir()
     run_command("cp", saved_file, root / "a/b/file")
     cluster.run_client_command("snapshot", "delete", "monday")
     assert not saved_file.exists()
