@@ -84,9 +84,9 @@ std::vector<NodeDescriptor> Upstream::list_nodes() const {
   if (selected_ != nullptr) nodes.push_back(*get_node());
   for (const bool has_answered : {true, false}) {
     for (const auto& candidate : candidates_) {
-      if (candidate != selected_ && candidate->position.has_value() == has_answered) {
-        nodes.push_back(candidate->feed_channel.get_node());
-      }
+      const NodeDescriptor& node = candidate->feed_channel.get_node();
+      if (candidate == selected_ || node.role == NodeRole::cache) continue;
+      if (candidate->position.has_value() == has_answered) nodes.push_back(node);
     }
   }
   return nodes;

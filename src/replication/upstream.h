@@ -43,7 +43,8 @@ class Upstream {
   // Returns null while no candidate answers.
   const NodeDescriptor* get_node() const;
 
-  // Returns the selected node, then those that answered the last probe, then the others.
+  // Returns the selected node, then the masters and slaves, those that answer first. Another cache
+  // is left out because it may follow this node.
   std::vector<NodeDescriptor> list_nodes() const;
 
   // The route of this node.

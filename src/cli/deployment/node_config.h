@@ -37,6 +37,8 @@ struct NodeSetting {
 
 constexpr NodeSetting<uint64_t> kSizeSettings[] = {
     {"page_cache_size", &node::NodeOptions::page_cache_size, kMiB, "Memory for metadata pages"},
+    {"feed_size", &node::NodeOptions::feed_size, kMiB,
+     "Memory for the changes that read nodes poll"},
     {"log_size", &node::NodeOptions::log_size, 2 * kMiB, "Size of each master's log"},
     {"capacity", &node::NodeOptions::capacity, kMiB, "Size of the volume; default: from the disks"},
     {"cache_size", &node::NodeOptions::cache_size, kMiB, "Disk space of each cache"},
