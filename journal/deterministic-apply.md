@@ -41,3 +41,10 @@ was the search for keys (`memcmp`, `search_key`, `find_frame`, `descend_to_key`,
 cached path walk and 6% writes to the overlay. Encoding was about 1%, although I had expected it to
 matter. Next steps, in order: a cheaper search within pages; letting `Tree::apply` reuse the leaves that
 the applier has just found; the first extent inside the inode record.
+
+## Checks
+
+- pjdfstest through a mount of a three-master cluster: 8,798 tests in 238 files, no failure. `scrub`
+  was clean after it and after 8 s of the `studio` workload.
+- The model test passes 600 seeds, of which 12 run in CI. Its one failure was the model's: it lacked
+  the rule that a rename between two links of one file does nothing.
