@@ -16,6 +16,7 @@ constexpr size_t kMaxPrefetchCount = 256;
 constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
 // How often a read starts again because the file was overwritten and a chunk freed.
 constexpr size_t kMaxRestartCount = 16;
+constexpr Duration kMissingChunkRetryInterval = 50ms;
 
 uint64_t get_size(const FileExtent& extent) {
   return extent.inline_data.empty() ? extent.range.size : extent.inline_data.size();
@@ -53,7 +54,8 @@ void decode_attached_slices(FileContents& contents) {
 }  // namespace
 
 FileReader::FileReader(Router& router, QuerySender& queries, const ClientOptions& options)
-    : queries_(queries),
+    : router_(router),
+      queries_(queries),
       max_attached_size_(options.chunk_node.empty() ? kMaxAttachedSize : chunk::kBlockSize),
       chunks_(router, options.memory_limit / 2) {}
 
@@ -66,8 +68,8 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
   read.max_attached_size = is_sequential ? 0 : max_attached_size_;
 
   BufferChain chain;
-  std::optional<Attributes> failed_version;
-  for (size_t restart_count = 0;;) {
+  RestartState restart;
+  while (true) {
     read.size = query_end - read.offset;
     FileContents contents = QFS_CO_TRY(take_answer<FileContents>(
         co_await queries_.send_query({.caller = caller, .query = read, .view_txid = view_txid})));
@@ -79,12 +81,7 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
     const uint64_t part_end = std::min(file_end, contents.end_offset);
     auto part = co_await read_extents(contents, read.offset, part_end, is_sequential);
     if (!part) {
-      if (part.has_error(ErrorCode::timeout) || failed_version == contents.attributes ||
-          ++restart_count > kMaxRestartCount) {
-        co_return make_error(ErrorCode::io_error, "cannot read inode={} offset={}: {}",
-                             contents.attributes.inode, read.offset, part.error());
-      }
-      failed_version = contents.attributes;
+      QFS_CO_TRY(co_await prepare_restart(restart, contents.attributes, read.offset, part.error()));
       continue;
     }
     std::ranges::move(*part, std::back_inserter(chain));
@@ -93,6 +90,26 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
     read.location = {.base = contents.attributes.inode};
     read.offset = part_end;
   }
+}
+
+Task<Status> FileReader::prepare_restart(RestartState& state, const Attributes& version,
+                                         uint64_t offset, const Error& error) {
+  const auto make_failure = [&](ErrorCode code) {
+    return make_error(code, "cannot read inode={} offset={}: {}", version.inode, offset, error);
+  };
+  if (error.code == ErrorCode::timeout) co_return make_failure(ErrorCode::timeout);
+  Runtime& runtime = router_.get_runtime();
+  if (std::exchange(state.failed_version, version) != version) {
+    if (++state.restart_count > kMaxRestartCount) co_return make_failure(ErrorCode::io_error);
+    state.deadline = runtime.get_time() + router_.get_timeout();
+    co_return {};
+  }
+  if (error.code != ErrorCode::not_found) co_return make_failure(ErrorCode::io_error);
+  // The file still refers to the chunk, so its holders are down or have not replayed their logs
+  // yet.
+  if (runtime.get_time() >= state.deadline) co_return make_failure(ErrorCode::timeout);
+  co_await runtime.sleep_for(kMissingChunkRetryInterval);
+  co_return {};
 }
 
 uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const {

@@ -17,6 +17,16 @@ class FileReader {
                                       ReadPattern* pattern);
 
  private:
+  struct RestartState {
+    std::optional<Attributes> failed_version;
+    size_t restart_count = 0;
+    MonotonicTime deadline;
+  };
+
+  // Succeeds when a read of `version` that failed with `error` should start again.
+  Task<Status> prepare_restart(RestartState& state, const Attributes& version, uint64_t offset,
+                               const Error& error);
+
   // Records a read, and returns the offset up to which extents should be queried.
   uint64_t plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const;
 
@@ -25,6 +35,7 @@ class FileReader {
                                          uint64_t end, bool is_sequential);
   void append_zeros(BufferChain& chain, uint64_t size);
 
+  Router& router_;
   QuerySender& queries_;
   const uint32_t max_attached_size_;
   ChunkCache chunks_;

@@ -24,14 +24,17 @@ class HedgedRead {
   bool has_succeeded() const { return state_->value.has_value(); }
 
   // Returns the first success. Otherwise fails with not_found if most sources said so, since some
-  // may be down, or else with `corruption` if a copy is damaged, or else with `unavailable`.
+  // may be down, or else with `corruption` if every copy is damaged, or else with `unavailable`.
   Task<Result<T>> take_result() {
     while (!has_succeeded() && state_->failure_count < attempt_count_) {
       co_await state_->attempt_finished.wait();
     }
     if (has_succeeded()) co_return std::move(*state_->value);
     if (state_->not_found_count * 2 > attempt_count_) co_return ErrorCode::not_found;
-    co_return state_->has_damaged_copy ? ErrorCode::corruption : ErrorCode::unavailable;
+    const bool have_all_answered =
+        state_->not_found_count + state_->damaged_count == attempt_count_;
+    co_return have_all_answered && state_->damaged_count > 0 ? ErrorCode::corruption
+                                                             : ErrorCode::unavailable;
   }
 
  private:
@@ -39,7 +42,7 @@ class HedgedRead {
     std::optional<T> value;
     size_t failure_count = 0;
     size_t not_found_count = 0;
-    bool has_damaged_copy = false;
+    size_t damaged_count = 0;
     Notifier attempt_finished;
   };
 
@@ -48,7 +51,7 @@ class HedgedRead {
     if (!result) {
       ++state->failure_count;
       if (result.has_error(ErrorCode::not_found)) ++state->not_found_count;
-      if (result.has_error(ErrorCode::corruption)) state->has_damaged_copy = true;
+      if (result.has_error(ErrorCode::corruption)) ++state->damaged_count;
     } else if (!state->value) {
       state->value = result.take_value();
     }

@@ -15,6 +15,8 @@ static_assert(!fs::is_embedded_segment(SegmentId{chunk::kAlignedSegmentBit}) &&
 
 constexpr Duration kMinHedgeDelay = 10ms;
 constexpr size_t kScrubPageSize = 2048;
+constexpr int kScrubRetryCount = 2;
+constexpr Duration kScrubRetryInterval = 500ms;
 constexpr size_t kMaxProblemCount = 100;
 
 std::span<const btree::RecordChange> select_changes(const btree::ChangeSet& changes,
@@ -164,6 +166,19 @@ class FullChunkReplica final : public MasterChunkReplica {
     return {};
   }
 
+  // A source that has just restarted or is briefly busy does not make a chunk lost.
+  Task<ChunkRestorer::Outcome> restore_with_retries(std::span<const fs::ChunkRecord> records) {
+    constexpr auto kPriority = ChunkRestorer::Priority::background;
+    auto outcome = co_await restorer_.restore_chunks(records, kPriority);
+    for (int count = 0; count < kScrubRetryCount && !outcome.unavailable.empty(); ++count) {
+      co_await environment_.runtime.sleep_for(kScrubRetryInterval);
+      auto retried = co_await restorer_.restore_chunks(outcome.unavailable, kPriority);
+      retried.fetched_count += outcome.fetched_count;
+      outcome = std::move(retried);
+    }
+    co_return outcome;
+  }
+
   Task<Status> scrub_table(ScrubProgress& progress) {
     const Txid txid = table_.observe_txid();
     co_await backfiller_.wait_until_examined(txid);
@@ -172,8 +187,7 @@ class FullChunkReplica final : public MasterChunkReplica {
       if (records.empty()) co_return {};
       first = chunk::get_next_id(records.back().chunk);
       std::erase_if(records, [&](const auto& record) { return record.birth_txid > txid; });
-      const auto outcome =
-          co_await restorer_.restore_chunks(records, ChunkRestorer::Priority::background);
+      const auto outcome = co_await restore_with_retries(records);
       progress.chunk_count += records.size();
       for (const fs::ChunkRecord& record : records)
         progress.chunk_bytes += record.chunk.stored_size;
