@@ -1,0 +1,34 @@
+# Following by polling, and choosing an upstream
+
+## Problem
+
+Forty read nodes must follow the masters without slowing a commit, and must leave a dead, frozen or
+isolated upstream within about 200 ms.
+
+## Options
+
+- **Push, with a queue per follower.** Lowest lag, but the apply path then does work per follower and
+  needs a rule for a full queue. Not built.
+- **Ship log entries.** Fewer bytes, but a cache cannot run an operation on a partial tree. Not built.
+- **Followers poll a ring of change sets.** Chosen. Publishing moves one object into a deque; the
+  first poll encodes it for all. The poll is also the heartbeat (75 ms) and the flow control. A
+  follower polls at most every 3 ms, which adds up to 3 ms of lag per hop. In the simulator, 10,000
+  transactions in one second cost the upstream fewer than 350 frames.
+
+Each answer carries the path of read nodes back to a master and whether that master has a quorum. A
+fixed order of nodes would also prevent cycles, but would override configured preferences.
+
+## Results
+
+Three masters, a slave and two caches as real processes, 1,000 operations/s with all reads through
+the read nodes, on a machine with a load average near 47. The slave was stopped for 2 s, and later
+killed together with a cache. No operation failed and the slowest read took 171 ms. One run.
+
+## What failed
+
+- A failover first only reset the request connection. That does nothing to a connection that is
+  still in its handshake, so the first miss after an upstream froze was still waiting when its
+  client gave up after 1 s. The channel is now destroyed, and the miss takes under 250 ms.
+- The route alone does not reveal an upstream that answers but whose disk has stalled. A candidate
+  must also have reached the highest txid that any node reported a second earlier, so that case
+  takes 1 to 2 s to leave.
