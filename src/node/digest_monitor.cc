@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxDigestCount = 65536;
 constexpr Duration kCompareInterval = 1s;
+constexpr int kMaxAttemptCount = 3;
 constexpr Duration kApplyTimeout = 500ms;
 
 struct GetDigestRequest {
@@ -34,6 +35,15 @@ void DigestMonitor::record_digest(Txid txid, Digest digest) {
   digests_.push_back(digest);
   last_txid_ = txid;
   digest_recorded_.notify_all();
+}
+
+Task<Status> DigestMonitor::confirm_digest() {
+  for (int attempt = 1;; ++attempt) {
+    // A master that has just restarted may not be connected yet.
+    const Status status = co_await compare_digests();
+    if (!status.has_error(ErrorCode::no_quorum) || attempt == kMaxAttemptCount) co_return status;
+    co_await runtime_.sleep_for(kCompareInterval);
+  }
 }
 
 Task<Status> DigestMonitor::compare_digests() {

@@ -18,10 +18,12 @@ class DigestMonitor {
   // Call it whenever the tree has changed.
   void record_digest(Txid txid, Digest digest);
 
-  // Compares the newest digest. Fails unless a majority, this master included, has the same.
-  Task<Status> compare_digests();
+  // Fails unless a majority, this master included, confirms the newest digest within a few
+  // attempts.
+  Task<Status> confirm_digest();
 
  private:
+  Task<Status> compare_digests();
   Task<Result<Digest>> wait_for_digest(Txid txid);
   Task<> compare_periodically();
 

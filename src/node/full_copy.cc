@@ -41,6 +41,7 @@ Task<Status> FullCopy::run_resync(std::vector<NodeDescriptor> sources, Txid mini
 void FullCopy::report_damage(const Error& error) {
   QFS_LOG(error, "the tree is damaged and will be copied from other nodes: {}", error);
   resync_.report_damage();
+  parts_.feed.report_damage();
   callbacks_.request_resync();
 }
 

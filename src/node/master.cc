@@ -240,7 +240,7 @@ void Master::run_maintenance(const fs::AppliedEntry& entry) {
 
 Task<Status> Master::run_scrub(ScrubProgress& progress) {
   QFS_CO_TRY(co_await full_copy_->run_scrub(progress));
-  co_return co_await digests_.compare_digests();
+  co_return co_await digests_.confirm_digest();
 }
 
 Task<> Master::checkpoint_when_log_fills() {

@@ -60,6 +60,7 @@ ChangeFeed::ChangeFeed(Runtime& runtime, RpcServer& server, uint64_t capacity,
 void ChangeFeed::reset_position(Txid txid, Digest root_digest) {
   slots_.clear();
   size_ = 0;
+  is_damaged_ = false;
   txid_ = txid;
   root_digest_ = root_digest;
   txid_changed_.notify_all();

@@ -34,6 +34,9 @@ class ChangeFeed {
   // Drops all entries and continues after `txid`. Call it at start and after each resync.
   void reset_position(Txid txid, Digest root_digest);
 
+  // Marks the position as damaged until the next reset_position.
+  void report_damage() { is_damaged_ = true; }
+
   // Appends the transaction after get_txid(). Copies and encodes nothing.
   void publish_entry(FeedEntry entry);
 
@@ -58,7 +61,7 @@ class ChangeFeed {
   };
 
   Txid get_base_txid() const { return txid_ - slots_.size(); }
-  FeedPosition get_position() const { return {txid_, root_digest_, get_route_()}; }
+  FeedPosition get_position() const { return {txid_, root_digest_, get_route_(), is_damaged_}; }
   Task<Result<FeedBatch>> handle_poll(PollFeedRequest request);
   FeedTransaction encode_transaction(Slot& slot, bool includes_chunks);
 
@@ -68,6 +71,7 @@ class ChangeFeed {
   std::function<void()> observer_;
   Txid txid_ = 0;
   Digest root_digest_;
+  bool is_damaged_ = false;
   std::deque<Slot> slots_;  // The transactions in (get_base_txid(), txid_].
   uint64_t size_ = 0;
   uint64_t sent_bytes_ = 0;

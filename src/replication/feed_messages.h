@@ -18,6 +18,7 @@ struct FeedPosition {
   Txid txid = 0;
   Digest root_digest;
   FeedRoute route;
+  bool is_damaged = false;  // The node's tree has an unreadable page.
 };
 
 struct GetFeedPositionRequest {

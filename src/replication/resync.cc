@@ -17,7 +17,11 @@ constexpr Duration kFinalPassDuration = 250ms;
 
 Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid) {
   minimum_txid_ = std::max({minimum_txid_, minimum_txid, tree_.get_txid()});
-  const absl::Cleanup release_receiver = [this] { receiver_.reset(); };
+  const absl::Cleanup release_receiver = [this, floor_txid = minimum_txid_] {
+    receiver_.reset();
+    // The only node that had reached an abandoned target may be gone.
+    minimum_txid_ = floor_txid;
+  };
   ResyncSources sources(runtime_, network_, nodes);
   co_return co_await run_passes(sources);
 }

@@ -17,7 +17,7 @@ class Resync {
       : runtime_(runtime), network_(network), tree_(tree), on_switch_(std::move(on_switch)) {}
 
   // Atomically switches to a recent root of `nodes`, at or after `minimum_txid` and every earlier
-  // target and txid of the tree. The result is durable after the next checkpoint. Nothing else may
+  // txid of the tree. The result is durable after the next checkpoint. Nothing else may
   // change the tree meanwhile. After an error the tree is unchanged, or empty if it was damaged.
   Task<Status> run(std::vector<NodeDescriptor> nodes, Txid minimum_txid);
 

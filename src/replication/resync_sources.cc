@@ -66,12 +66,16 @@ Task<Result<RootSummary>> ResyncSources::select_nodes(Txid minimum_txid) {
       [&](const FeedPosition& position) { return position.txid >= minimum_txid; });
   if (positions.empty()) co_return make_no_source_error(minimum_txid);
 
-  const bool has_live_node = std::ranges::any_of(
-      positions, [](const auto& response) { return response.second.route.is_live; });
+  const auto get_rank = [](const FeedPosition& position) {
+    return std::pair(!position.is_damaged, position.route.is_live);
+  };
+  auto best_rank = get_rank(positions.front().second);
+  for (const auto& [channel, position] : positions)
+    best_rank = std::max(best_rank, get_rank(position));
   RootSummary newest_root;
   selected_channels_.clear();
   for (const auto& [channel, position] : positions) {
-    if (has_live_node && !position.route.is_live) continue;
+    if (get_rank(position) < best_rank) continue;
     selected_channels_.push_back(channel);
     if (position.txid >= newest_root.txid) newest_root = {position.txid, position.root_digest};
   }

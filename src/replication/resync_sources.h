@@ -19,8 +19,8 @@ class ResyncSources {
   // Ignores the caches in `nodes`.
   ResyncSources(Runtime& runtime, Network& network, const std::vector<NodeDescriptor>& nodes);
 
-  // Selects the nodes that answer promptly and have reached `minimum_txid`, and of those only the
-  // ones with a live route if there are any. Returns their newest root. Fails with `unavailable`.
+  // Selects the nodes that answer promptly and have reached `minimum_txid`, preferring undamaged
+  // ones and then those with a live route. Returns their newest root. Fails with `unavailable`.
   Task<Result<RootSummary>> select_nodes(Txid minimum_txid);
 
   // Pins a root at or after `minimum_txid` on the selected nodes, and returns the one on which most
