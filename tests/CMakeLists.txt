@@ -20,3 +20,4 @@ foreach(layer base io protocol btree chunk consensus fs replication node client 
 endforeach()
 
 add_subdirectory(simulation)
+add_subdirectory(system)

@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, ClusterFactory, run_command
+from harness.disk import LoopDisk, get_data_directory
+from harness.network import RoutedCluster, enter_namespace
 
 # /var/tmp is on a disk even where /tmp is a tmpfs.
 SCRATCH_ROOT = os.environ.get("QUORUMFS_TEST_DIRECTORY", "/var/tmp")
@@ -44,3 +46,38 @@ def start_cluster(scratch_directory: Path) -> Iterator[ClusterFactory]:
 def cluster(start_cluster: ClusterFactory) -> Cluster:
     """Five masters, one slave and one cache."""
     return start_cluster()
+
+
+@pytest.fixture
+def routed_cluster(scratch_directory: Path) -> Iterator[RoutedCluster]:
+    """Like `cluster`, on a network that can be partitioned."""
+    if os.geteuid() != 0:
+        pytest.skip("network namespaces need root")
+    new_cluster = RoutedCluster(scratch_directory / "routed-cluster")
+    with enter_namespace(None), contextlib.closing(new_cluster):
+        new_cluster.deploy_nodes(**CLUSTER_OPTIONS)
+        yield new_cluster
+
+
+@pytest.fixture
+def disks(cluster: Cluster) -> Iterator[dict[str, LoopDisk]]:
+    """Moves each node of `cluster` to a disk that can stall, fill up and lose power."""
+    if os.geteuid() != 0 or not Path("/dev/loop-control").exists():
+        pytest.skip("disk faults need root and loop devices")
+    with contextlib.ExitStack() as cleanup:
+        cluster.stop_all_nodes()
+        disks_by_node = {}
+        for name in cluster.get_node_names():
+            disks_by_node[name] = LoopDisk(get_data_directory(cluster, name))
+            cleanup.callback(disks_by_node[name].close)
+        cluster.start_all_nodes()
+        yield disks_by_node
+
+
+@pytest.fixture
+def is_full_size(request: pytest.FixtureRequest) -> bool:
+    return bool(request.config.getoption("--full-size"))
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--full-size", action="store_true", help="use full data sizes and durations")

@@ -1,5 +1,6 @@
 """A local cluster, controlled through `quorumfs cluster` and signals."""
 
+import contextlib
 import dataclasses
 import json
 import os
@@ -67,6 +68,12 @@ class Cluster:
         """Returns once the process runs; see wait_until_serving."""
         self.run_cluster_command("start", name)
 
+    def recover_nodes(self, *names: str) -> None:
+        """Starts all of `names`, then waits until they serve."""
+        for name in names:
+            self.start_node(name)
+        self.wait_until_serving(*names)
+
     def stop_node(self, name: str) -> None:
         self.run_cluster_command("stop", name)
 
@@ -87,6 +94,11 @@ class Cluster:
         """Does not wait for paused nodes, unlike get_statuses."""
         return int(self.run_cluster_command("pid", name).stdout)
 
+    def get_peak_memory(self, name: str) -> int:
+        """Returns the highest resident set size of the node's process, in bytes."""
+        status = Path(f"/proc/{self.get_pid(name)}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+
     def get_statuses(self) -> dict[str, NodeStatus]:
         nodes = json.loads(self.run_cluster_command("status", "--json").stdout)["nodes"]
         return {node["name"]: NodeStatus.from_json(node) for node in nodes}
@@ -105,6 +117,11 @@ class Cluster:
             return names[0] if len(names) == 1 else None
 
         return wait_until(find_sequencer, "one master is the sequencer")
+
+    def rank_masters(self) -> list[str]:
+        """Returns the names of all masters, starting with the sequencer."""
+        sequencer = self.wait_for_sequencer()
+        return sorted(self.get_node_names("master"), key=lambda name: name != sequencer)
 
     def wait_until_serving(self, *names: str, timeout: float = 60) -> None:
         """Waits for the nodes in `names`, or for all nodes if it is empty."""
@@ -127,15 +144,20 @@ class Cluster:
 
         wait_until(have_converged, f"{names or 'all nodes'} have equal digests", timeout)
 
+    def enter_client_host(self, node: str | None) -> contextlib.AbstractContextManager[None]:
+        """Returns the context in which to start a client that prefers `node`."""
+        return contextlib.nullcontext()
+
     def mount_node(
         self, name: str | None = None, *options: str, config_path: Path | None = None
     ) -> Mount:
         """Mounts through the node `name`, with further `quorumfs mount` options."""
-        mount = Mount(
-            self.directory.with_name(f"{self.directory.name}-mount-{len(self.mounts)}"),
-            config_path or self.config_path,
-            [*(["--node", name] if name else []), *options],
-        )
+        with self.enter_client_host(name):
+            mount = Mount(
+                self.directory.with_name(f"{self.directory.name}-mount-{len(self.mounts)}"),
+                config_path or self.config_path,
+                [*(["--node", name] if name else []), *options],
+            )
         self.mounts.append(mount)
         mount.wait_until_mounted()
         return mount

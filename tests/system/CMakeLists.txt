@@ -1,0 +1,2 @@
+add_executable(library_driver library_driver.cc)
+target_link_libraries(library_driver quorumfs_client)

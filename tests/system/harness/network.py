@@ -1,0 +1,136 @@
+"""A cluster whose nodes and clients have their own network namespaces, joined by a router.
+
+The namespaces are anonymous and have no link to the machine's network. The test itself runs in the
+router's namespace, from which it reaches every node during any partition.
+"""
+
+import contextlib
+import ctypes
+import itertools
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.command import run_command, run_quorumfs
+
+CLONE_NEWNET = 0x40000000
+LIBC = ctypes.CDLL(None, use_errno=True)
+MASTERS = [f"master-{number}" for number in range(1, 6)]
+NODES = [*MASTERS, "slave-1", "cache-1"]
+
+
+def get_client_host(node: str) -> str:
+    """Returns the host of the clients that prefer `node`."""
+    return f"client-{node}"
+
+
+SUBNETS = {
+    host: f"10.0.{index}" for index, host in enumerate([*NODES, *map(get_client_host, NODES)])
+}
+
+
+def open_current_namespace() -> int:
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+@contextlib.contextmanager
+def enter_namespace(descriptor: int | None) -> Iterator[None]:
+    """Moves this thread, and so its new children, to a namespace. None creates one."""
+    original = open_current_namespace()
+    try:
+        status = LIBC.unshare(CLONE_NEWNET) if descriptor is None else LIBC.setns(descriptor, 0)
+        if status != 0:
+            raise OSError(ctypes.get_errno(), "cannot enter a network namespace")
+        yield
+    finally:
+        LIBC.setns(original, 0)
+        os.close(original)
+
+
+class RoutedCluster(Cluster):
+    """Five masters, a slave and a cache. Use it inside `enter_namespace(None)`, the router."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.namespaces: dict[str, int] = {}
+
+    def deploy_nodes(self, **settings: str | int) -> None:
+        """Creates the hosts, runs `init` with `settings` and waits until all nodes serve."""
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        for host in SUBNETS:
+            self._create_host(host)
+        lines = [f'{key} = "{value}"' for key, value in settings.items()]
+        lines += ['data_directory = "data"', 'runtime_directory = "runtime/counter"']
+        for index, name in enumerate(NODES):
+            lines += ["[[nodes]]", f'name = "{name}"', f'role = "{name.partition("-")[0]}"']
+            lines += [f'address = "{SUBNETS[name]}.2:7400"', f'rack = "rack-{index % 3 + 1}"']
+        self.directory.mkdir()
+        config_path = self.directory / "cluster.toml"
+        config_path.write_text("\n".join(lines))
+        run_quorumfs("init", "--config", config_path, "--output-directory", self.directory)
+        for name in ("client.toml", "credential"):  # For the `cluster` commands, which run `serve`.
+            (self.directory / name).symlink_to(f"clients/admin/{name}")
+        for name in NODES:
+            self.start_node(name)
+        self.wait_until_serving()
+
+    def start_node(self, name: str) -> None:
+        with enter_namespace(self.namespaces[name]):
+            super().start_node(name)
+
+    def enter_client_host(self, node: str | None) -> contextlib.AbstractContextManager[None]:
+        if node is None:
+            return contextlib.nullcontext()
+        return enter_namespace(self.namespaces[get_client_host(node)])
+
+    def drop_packets(self, links: Iterable[tuple[str, str]]) -> None:
+        """Atomically replaces the set of (source, destination) hosts whose packets are lost."""
+        commands = [
+            "add table ip faults",
+            "add chain ip faults links { type filter hook forward priority 0; }",
+            "flush chain ip faults links",
+        ]
+        for source, destination in links:
+            match = f"ip saddr {SUBNETS[source]}.2 ip daddr {SUBNETS[destination]}.2"
+            commands.append(f"add rule ip faults links {match} drop")
+        run_command("nft", "; ".join(commands))
+
+    def isolate_nodes(self, *names: str, includes_clients: bool = False) -> None:
+        """Partitions `names`, optionally with the clients that prefer them, from all others."""
+        side = {*names, *(map(get_client_host, names) if includes_clients else ())}
+        links = itertools.permutations(SUBNETS, 2)
+        self.drop_packets((a, b) for a, b in links if (a in side) != (b in side))
+
+    def heal_network(self) -> None:
+        self.drop_packets([])
+
+    def close(self) -> None:
+        try:
+            super().close()
+        finally:
+            for descriptor in self.namespaces.values():
+                os.close(descriptor)
+
+    def _create_host(self, host: str) -> None:
+        subnet, interface = SUBNETS[host], f"veth{len(self.namespaces)}"
+        with enter_namespace(None):
+            self.namespaces[host] = open_current_namespace()
+        namespace_path = f"/proc/{os.getpid()}/fd/{self.namespaces[host]}"
+        run_ip_commands(
+            f"link add {interface} type veth peer name eth0 netns {namespace_path}",
+            f"address add {subnet}.1/24 dev {interface}",
+            f"link set {interface} up",
+        )
+        with enter_namespace(self.namespaces[host]):
+            run_ip_commands(
+                f"address add {subnet}.2/24 dev eth0",
+                "link set lo up",
+                "link set eth0 up",
+                f"route add default via {subnet}.1",
+            )
+
+
+def run_ip_commands(*commands: str) -> None:
+    for command in commands:
+        run_command("ip", *command.split())

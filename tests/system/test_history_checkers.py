@@ -1,0 +1,173 @@
+"""Each checker accepts valid histories and rejects planted violations."""
+
+import itertools
+import math
+import random
+from collections.abc import Hashable
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness.history import checkers
+from harness.history.checkers import History
+from harness.history.contents import CORRUPT_PREFIX, decode_value, encode_value
+from harness.history.models import apply_operation
+from harness.history.operation import Operation, parse_history, record_call
+
+KEYS = {"read": "x", "write": "x", "put": "files", "append": "appends", "snapshot": ""}
+
+
+def make_call(client: str, kind: str, argument: object = None, **fields: Any) -> Operation:
+    fields = {"key": KEYS.get(kind, "directory"), "outcome": "ok", "worker": client} | fields
+    return Operation(client, kind=kind, argument=argument, is_lagging=client == "cache", **fields)
+
+
+def make_history(*calls: Operation) -> History:
+    """Call number N runs from time N to N + 0.5, unless it has an end time."""
+    return [
+        replace(
+            call,
+            start_time=index,
+            end_time=index + 0.5 if math.isinf(call.end_time) else call.end_time,
+        )
+        for index, call in enumerate(calls)
+    ]
+
+
+WRITE = make_call("A", "write", "new")
+WRITE_Y = make_call("A", "write", "later", key="y")
+SLOW_WRITE = replace(WRITE, end_time=9)
+READ_OLD = make_call("B", "read", result="initial")
+READ_NEW = make_call("C", "read", result="new")
+LAGGING_OLD = make_call("cache", "read", result="initial")
+LAGGING_NEW = make_call("cache", "read", result="new")
+LAGGING_Y = make_call("cache", "read", result="later", key="y", worker="other")
+CREATE = make_call("A", "create", "a", result=7)
+RENAME = make_call("A", "rename", ["a", "b"])
+UNKNOWN_CREATE = make_call("A", "create", "a", outcome="EIO")
+STAT = make_call("B", "stat", "a", result=7)
+SNAPSHOT = make_call("S", "snapshot", "s")
+SNAPSHOT_OLD = replace(READ_OLD, snapshot="s")
+SNAPSHOT_NEW = replace(READ_NEW, snapshot="s")
+SNAPSHOT_Y = replace(LAGGING_Y, snapshot="s")
+PUT = make_call("A", "put", "1")
+APPENDS = [make_call("A", "append", "1"), make_call("B", "append", "2")]
+
+
+def make_audit(key: str, *values: str) -> Operation:
+    return make_call("audit", "audit", key=key, result=list(values))
+
+
+VALID_HISTORIES = {
+    "concurrent read": [SLOW_WRITE, READ_OLD, READ_NEW],
+    "late unknown write": [replace(WRITE, outcome="EIO"), READ_OLD, READ_NEW],
+    "dropped unknown write": [replace(WRITE, outcome="pending"), READ_OLD],
+    "unknown create": [UNKNOWN_CREATE, STAT, RENAME, make_call("B", "list", result={"b": 7})],
+    "lag": [WRITE, LAGGING_OLD, LAGGING_NEW],
+    "snapshot": [SNAPSHOT, WRITE, SNAPSHOT_OLD],
+    "dropped unknown file": [replace(PUT, outcome="EIO"), make_audit("files")],
+    "appends": [*APPENDS, make_audit("appends", "1", "2")],
+}
+
+INVALID_HISTORIES = {
+    "linearizability: stale read": [WRITE, READ_OLD],
+    "linearizability: future read": [READ_NEW, WRITE],
+    "linearizability: reverted write": [SLOW_WRITE, READ_NEW, READ_OLD],
+    "linearizability: two creates": [CREATE, make_call("B", "create", "a", result=8)],
+    "linearizability: two renames": [CREATE, RENAME, replace(RENAME, worker="B")],
+    "linearizability: two inodes": [UNKNOWN_CREATE, STAT, replace(STAT, result=8)],
+    "linearizability: applied twice": [UNKNOWN_CREATE, make_call("B", "unlink", "a"), STAT],
+    "linearizability: refused create": [replace(CREATE, outcome="EROFS"), STAT],
+    "linearizability: lost create": [CREATE, replace(STAT, outcome="ENOENT")],
+    "lagging_views: backward step": [WRITE, LAGGING_NEW, LAGGING_OLD],
+    "lagging_views: reordered keys": [WRITE, WRITE_Y, LAGGING_Y, LAGGING_OLD],
+    "lagging_views: own write": [make_call("cache", "write", "new"), LAGGING_OLD],
+    "lagging_views: uncommitted value": [LAGGING_NEW],
+    "lagging_views: half a rename": [
+        CREATE,
+        RENAME,
+        make_call("cache", "list", result={"a": 7, "b": 7}),
+    ],
+    "snapshots: missing write": [WRITE, SNAPSHOT, SNAPSHOT_OLD],
+    "snapshots: later write": [SNAPSHOT, WRITE, SNAPSHOT_NEW],
+    "snapshots: change": [SLOW_WRITE, SNAPSHOT, SNAPSHOT_OLD, SNAPSHOT_NEW],
+    "snapshots: missing file": [SNAPSHOT, replace(SNAPSHOT_OLD, outcome="ENOENT")],
+    "snapshots: two instants": [
+        replace(SNAPSHOT, end_time=2.9),
+        WRITE,
+        WRITE_Y,
+        SNAPSHOT_Y,
+        SNAPSHOT_OLD,
+    ],
+    "durability: lost file": [PUT, make_audit("files")],
+    "durability: no audit": [PUT],
+    "durability: corrupt file": [make_audit("files", CORRUPT_PREFIX)],
+    "durability: duplicate": [*APPENDS, make_audit("appends", "1", "2", "2")],
+    "durability: order": [*APPENDS, make_audit("appends", "2", "1")],
+    "refusals: register": [replace(WRITE, outcome="EROFS"), LAGGING_NEW],
+    "refusals: file": [replace(PUT, outcome="EROFS"), make_audit("files", "1")],
+}
+
+
+@pytest.mark.parametrize("name", VALID_HISTORIES)
+def test_valid_history_is_accepted(name: str) -> None:
+    assert checkers.check_history(make_history(*VALID_HISTORIES[name])) == []
+
+
+@pytest.mark.parametrize("name", INVALID_HISTORIES)
+def test_planted_violation_is_reported_by_its_checker(name: str) -> None:
+    violations = checkers.check_history(make_history(*INVALID_HISTORIES[name]))
+    assert any(each.startswith(f"check_{name.partition(':')[0]}") for each in violations)
+
+
+def test_clock_uncertainty_excuses_only_a_read_within_it() -> None:
+    history = make_history(WRITE, READ_OLD)
+    assert checkers.check_history(history, clock_uncertainty=0.4)
+    assert not checkers.check_history(history, clock_uncertainty=0.6)
+
+
+def test_damaged_contents_are_detected() -> None:
+    data = encode_value("a", 600)
+    assert decode_value(data, 600) == "a"
+    for damaged in (b"", data[:-1], bytes(600), data[:300] + encode_value("b", 600)[300:]):
+        assert decode_value(damaged, 600).startswith(CORRUPT_PREFIX)
+
+
+def test_call_of_a_killed_recorder_is_indeterminate(tmp_path: Path) -> None:
+    with (tmp_path / "history").open("ab", buffering=0) as output:
+        record_call(output, Operation("A", "A", "write", "x", "new"), lambda: None)
+    invocation, completion = (tmp_path / "history").read_bytes().splitlines(True)
+    assert [each.is_acknowledged for each in parse_history([invocation, completion])] == [True]
+    assert parse_history([invocation, completion[:20]])[0].is_indeterminate
+
+
+def is_valid_order(order: tuple[Operation, ...]) -> bool:
+    """Indeterminate operations after the last result count as never applied."""
+    state: Hashable | None = frozenset()
+    for index, operation in enumerate(order):
+        end_times = [each.end_time for each in order[index:] if each.has_result]
+        if not end_times:
+            break
+        state = apply_operation(state, operation)
+        if state is None or operation.start_time > min(end_times):
+            return False
+    return True
+
+
+def test_search_agrees_with_trying_every_order() -> None:
+    generator = random.Random(0)
+    unlink = make_call("A", "unlink", "a")
+    calls = [CREATE, UNKNOWN_CREATE, RENAME, STAT, unlink, replace(unlink, outcome="EIO")]
+    calls += [replace(STAT, outcome="ENOENT"), replace(CREATE, outcome="EEXIST")]
+    valid_count = 0
+    for _ in range(500):
+        history = [
+            replace(call, worker=str(index), start_time=index, end_time=generator.uniform(index, 6))
+            for index, call in enumerate(generator.choices(calls, k=6))
+        ]
+        is_valid = any(map(is_valid_order, itertools.permutations(history)))
+        assert is_valid == (not list(checkers.check_linearizability(history))), history
+        valid_count += is_valid
+    assert 100 < valid_count < 400
