@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kCloseTimeout = 1s;
 constexpr uint32_t kListingPageSize = 4096;
 constexpr size_t kMaxListingRestartCount = 8;
+// A lagging listing of up to this size is read at once, so it cannot lose its view.
+constexpr size_t kLaggingReadAheadEntryCount = 32768;
 
 Status check_options(const ClientOptions& options) {
   if (std::ranges::count(options.nodes, NodeRole::master, &NodeDescriptor::role) == 0) {
@@ -97,14 +99,48 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
 
 Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDirectory page_query,
                                                    ListingView& view) {
-  if (page_query.after_offset == 0) view.retained_txid = 0;
+  if (page_query.after_offset == 0) {
+    co_return co_await read_first_pages(caller, std::move(page_query), view,
+                                        is_lagging() ? kLaggingReadAheadEntryCount : 0);
+  }
   const bool is_retained = view.retained_txid != 0;
   auto page = co_await read_retained_page(caller, page_query, view);
   if (is_retained && page.has_error(ErrorCode::txid_not_covered)) {
     view.retained_txid = 0;
     page = co_await read_retained_page(caller, page_query, view);
   }
+  if (page && is_lagging() && view.change_time && page->change_time != view.change_time) {
+    co_return make_error(ErrorCode::txid_not_covered,
+                         "the view of the listing is gone and the directory has changed: inode={}",
+                         page->directory);
+  }
   co_return page;
+}
+
+Task<Result<DirectoryPage>> Client::read_first_pages(const Caller& caller,
+                                                     query::ListDirectory page_query,
+                                                     ListingView& view, size_t entry_count) {
+  view.retained_txid = 0;
+  DirectoryPage joined;
+  for (size_t restart_count = 0;;) {
+    page_query.after_offset = joined.entries.empty() ? 0 : joined.entries.back().offset;
+    auto page = co_await read_retained_page(caller, page_query, view);
+    if (page.has_error(ErrorCode::txid_not_covered) && view.retained_txid != 0 &&
+        ++restart_count <= kMaxListingRestartCount) {
+      view.retained_txid = 0;
+      joined.entries.clear();
+      continue;
+    }
+    if (!page) co_return page;
+    view.change_time = page->change_time;
+    if (joined.entries.empty()) {
+      joined = std::move(*page);
+    } else {
+      joined.is_last = page->is_last;
+      std::ranges::move(page->entries, std::back_inserter(joined.entries));
+    }
+    if (joined.is_last || joined.entries.size() >= entry_count) co_return joined;
+  }
 }
 
 Task<Result<DirectoryPage>> Client::read_retained_page(const Caller& caller,
@@ -129,24 +165,9 @@ Task<Result<std::vector<DirectoryEntry>>> Client::list_directory(Caller caller, 
                                   .max_entry_count = kListingPageSize,
                                   .includes_attributes = includes_attributes};
   ListingView view{.snapshot_txid = view_txid};
-  std::vector<DirectoryEntry> entries;
-  for (size_t restart_count = 0;;) {
-    page_query.after_offset = entries.empty() ? 0 : entries.back().offset;
-    auto page = co_await read_retained_page(caller, page_query, view);
-    if (page.has_error(ErrorCode::txid_not_covered) && view.retained_txid != 0 &&
-        ++restart_count <= kMaxListingRestartCount) {
-      view.retained_txid = 0;
-      entries.clear();
-      continue;
-    }
-    if (!page) co_return page.error();
-    if (entries.empty()) {
-      entries = std::move(page->entries);
-    } else {
-      std::ranges::move(page->entries, std::back_inserter(entries));
-    }
-    if (page->is_last) co_return entries;
-  }
+  DirectoryPage listing =
+      QFS_CO_TRY(co_await read_first_pages(caller, std::move(page_query), view, SIZE_MAX));
+  co_return std::move(listing.entries);
 }
 
 }  // namespace quorumfs::client

@@ -15,7 +15,9 @@ namespace quorumfs::client {
 // Keeps the pages of one directory listing on one transaction. Use one for each open directory.
 struct ListingView {
   Txid snapshot_txid = 0;  // Zero selects the live tree.
-  Txid retained_txid = 0;  // Maintained by the client.
+  // Maintained by the client.
+  Txid retained_txid = 0;
+  std::optional<WallTime> change_time;  // Of the first page.
 };
 
 // One session with the cluster. It belongs to the thread of its Runtime and must outlive its tasks.
@@ -72,8 +74,9 @@ class Client {
                                   Txid view_txid = 0);
 
   // Returns one page. A listing starts at `after_offset` zero and stays on that page's transaction
-  // while the node retains it. Otherwise it continues on the newest, where each entry that was
-  // neither added nor removed still appears exactly once.
+  // while the node retains it. Otherwise a strict client continues on the newest, where each entry
+  // that was neither added nor removed still appears exactly once. A lagging client does so only if
+  // the directory is unchanged, and else fails with txid_not_covered.
   Task<Result<DirectoryPage>> read_directory(Caller caller, query::ListDirectory page_query,
                                              ListingView& view);
 
@@ -123,6 +126,10 @@ class Client {
   Task<Result<DirectoryPage>> read_retained_page(const Caller& caller,
                                                  const query::ListDirectory& page_query,
                                                  ListingView& view);
+  // Joins pages of one transaction until they hold `entry_count` entries or the directory ends.
+  Task<Result<DirectoryPage>> read_first_pages(const Caller& caller,
+                                               query::ListDirectory page_query, ListingView& view,
+                                               size_t entry_count);
   Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
                                                            query::GetAttributes check);
   Task<Status> wait_until_lockable(FileHandle& file, const FileLock& lock);

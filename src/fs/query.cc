@@ -40,7 +40,8 @@ class QueryRunner {
     const size_t max_count = std::clamp<uint32_t>(query.max_entry_count, 1, kMaxDirectoryPageSize);
     DirectoryPage page{.directory = inode.id,
                        .parent = inode.id == kRootInode ? kRootInode : inode.get_parent(),
-                       .is_last = true};
+                       .is_last = true,
+                       .change_time = inode.change_time};
     page.entries.reserve(std::min(max_count, inode.directory->entry_count));
     size_t name_bytes = 0;
     scan_entries(

@@ -23,6 +23,7 @@ struct DirectoryPage {
   InodeId parent{};
   std::vector<DirectoryEntry> entries;  // Without "." and "..".
   bool is_last = false;
+  WallTime change_time;  // Of the directory. Two pages with the same one show the same entries.
 };
 
 // Bytes of a file: `inline_data`, or `range` if that is empty.
