@@ -18,6 +18,7 @@ void add_all_commands(CLI::App& program) {
   add_status_command(program);
   add_top_command(program);
   add_snapshot_commands(program);
+  add_change_commands(program);
   add_usage_commands(program);
   add_scrub_command(program);
   add_node_commands(program);

@@ -6,6 +6,7 @@
 #include "cli/command_table.h"
 #include "cli/copy/tree_copier.h"
 #include "cli/progress_line.h"
+#include "cli/snapshot_access.h"
 #include "client/client_config.h"
 #include "client/client_thread.h"
 #include "client/path_access.h"
@@ -51,14 +52,6 @@ std::pair<std::string, std::string> split_path(std::string path) {
   while (path.size() > 1 && path.ends_with('/')) path.pop_back();
   const size_t name_offset = path.rfind('/') + 1;
   return {path.substr(0, name_offset) + ".", path.substr(name_offset)};
-}
-
-Task<Result<Txid>> find_snapshot(client::Client& client, const std::string& name) {
-  if (name.empty()) co_return 0;
-  const auto snapshots = QFS_CO_TRY(co_await client.query({}, query::ListSnapshots{}));
-  const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
-  if (snapshot != snapshots.end()) co_return snapshot->txid;
-  co_return make_error(ErrorCode::not_found, "no snapshot is named '{}'", escape_bytes(name));
 }
 
 // As with cp, an existing directory receives the source under the source's own name.
@@ -136,7 +129,10 @@ Result<T> name_operand(Result<T> result, const std::string& operand) {
 Task<Status> copy_operands(Runtime& runtime, client::Client& client, const CopyOptions& options) {
   const Operand from = parse_operand(options.source);
   const Operand to = parse_operand(options.destination);
-  const Txid snapshot_txid = QFS_CO_TRY(co_await find_snapshot(client, from.snapshot_name));
+  Txid snapshot_txid = 0;
+  if (!from.snapshot_name.empty()) {
+    snapshot_txid = QFS_CO_TRY(co_await find_snapshot(client, from.snapshot_name)).txid;
+  }
   const auto source_tree =
       from.is_in_cluster ? make_cluster_tree(client, snapshot_txid) : make_local_tree(runtime);
   const auto destination_tree =

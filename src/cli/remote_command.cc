@@ -1,8 +1,19 @@
 #include "cli/remote_command.h"
 
+#include "base/text.h"
+#include "client/path_access.h"
 #include "io/tls_network.h"
 
 namespace quorumfs::cli {
+
+Location parse_location(std::string_view path) {
+  if (path.starts_with(kClusterPrefix)) path.remove_prefix(kClusterPrefix.size());
+  return client::make_location(path);
+}
+
+Error add_path_to_error(const Error& error, std::string_view path) {
+  return make_error(error.code, "{}: {}", escape_bytes(path), error);
+}
 
 Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,
                                                        const client::ClientConfig& config) {

@@ -9,6 +9,11 @@
 
 namespace quorumfs::cli {
 
+// Parses an operand that can only be a cluster path, so that kClusterPrefix is optional.
+Location parse_location(std::string_view path);
+
+Error add_path_to_error(const Error& error, std::string_view path);
+
 Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,
                                                        const client::ClientConfig& config);
 

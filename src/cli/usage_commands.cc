@@ -22,16 +22,6 @@ struct QuotaOptions {
   uint64_t max_file_count = 0;
 };
 
-// The prefix is optional, because these commands take no local paths.
-Location parse_location(std::string_view path) {
-  if (path.starts_with(kClusterPrefix)) path.remove_prefix(kClusterPrefix.size());
-  return client::make_location(path);
-}
-
-Error add_path_to_error(const Error& error, std::string_view path) {
-  return make_error(error.code, "{}: {}", escape_bytes(path), error);
-}
-
 Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
   Json objects = Json::array();
   std::vector<TableRow> rows = {

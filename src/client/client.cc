@@ -63,6 +63,8 @@ Task<> Client::close_session() {
   co_await components_->runtime.wait_for(closed, kCloseTimeout);
 }
 
+Runtime& Client::get_runtime() const { return components_->runtime; }
+
 bool Client::is_lagging() const { return components_->router.is_lagging(); }
 
 bool Client::is_writable() const { return components_->check_writable().has_value(); }

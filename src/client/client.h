@@ -45,6 +45,7 @@ class Client {
   // Releases the session's locks, leases and open files. Gives up after at most a second.
   Task<> close_session();
 
+  Runtime& get_runtime() const;
   bool is_lagging() const;
   bool is_writable() const;
 

@@ -7,6 +7,10 @@ namespace quorumfs::fs {
 namespace {
 
 constexpr size_t kMaxInodeListSize = 4096;
+constexpr size_t kMaxScheduleNameSize = 128;  // Leaves room for a time in the snapshot's name.
+constexpr uint32_t kMaxKeepCount = 1024;
+constexpr Duration kMinSnapshotDuration = 1s;
+constexpr Duration kMaxSnapshotDuration = std::chrono::days(366);
 
 template <typename T, typename... Candidates>
 constexpr bool kIsOneOf = (std::same_as<T, Candidates> || ...);
@@ -87,7 +91,28 @@ Status check_snapshot_name(std::string_view name) {
   return check_path(name);
 }
 
+Status check_snapshot_duration(std::string_view name, Duration value) {
+  if (value >= kMinSnapshotDuration && value <= kMaxSnapshotDuration) return {};
+  return make_error(ErrorCode::invalid_argument, "{} of {} is not between {} and {}", name,
+                    format_duration(value), format_duration(kMinSnapshotDuration),
+                    format_duration(kMaxSnapshotDuration));
+}
+
+Status check_operation(const operation::SetSnapshotSchedule& update) {
+  QFS_TRY(check_limit("schedule_name_size", update.name.size(), kMaxScheduleNameSize));
+  QFS_TRY(check_limit("keep_count", update.keep_count, kMaxKeepCount));
+  if (update.keep_count == 0) return Error{ErrorCode::invalid_argument, "keep_count is zero"};
+  QFS_TRY(check_snapshot_duration("interval", update.interval));
+  return check_snapshot_name(update.name);
+}
+
+Status check_operation(const operation::DeleteSnapshotSchedule& removal) {
+  return check_snapshot_name(removal.name);
+}
+
 Status check_operation(const operation::CreateSnapshot& create) {
+  if (create.lifetime) QFS_TRY(check_snapshot_duration("lifetime", *create.lifetime));
+  QFS_TRY(check_limit("origin_size", create.origin.size(), kMaxNameSize));
   return check_snapshot_name(create.name);
 }
 
@@ -109,7 +134,8 @@ bool accepts_data(const Operation& operation) {
 template <typename T>
 CredentialRole get_required_role(const T& operation) {
   if constexpr (kIsOneOf<T, operation::SetQuota, operation::CreateSnapshot,
-                         operation::DeleteSnapshot>) {
+                         operation::DeleteSnapshot, operation::SetSnapshotSchedule,
+                         operation::DeleteSnapshotSchedule>) {
     return CredentialRole::admin;
   } else if constexpr (kIsOneOf<T, operation::OpenSession, operation::RenewSession,
                                 operation::CloseSession, operation::AcquireLease,

@@ -61,8 +61,12 @@ struct RaiseSemanticsVersion {
   uint32_t version = 0;
 };
 
-using CommandBody = std::variant<ClientMutation, SealSegment, ExpireLeases, ExpireSession,
-                                 SetCapacity, RunFollowUp, RaiseSemanticsVersion>;
+// Creates or deletes one snapshot, if that is due at the time of the transaction.
+struct RunSnapshotAction {};
+
+using CommandBody =
+    std::variant<ClientMutation, SealSegment, ExpireLeases, ExpireSession, SetCapacity, RunFollowUp,
+                 RaiseSemanticsVersion, RunSnapshotAction>;
 
 struct Command {
   uint64_t tag = 0;  // Returned with the result, so that the proposer can recognize it.

@@ -4,6 +4,7 @@
 #include "fs/extent_changes.h"
 #include "fs/orphans.h"
 #include "fs/sessions.h"
+#include "fs/snapshots.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -109,6 +110,11 @@ struct CommandRunner {
   OperationResult operator()(const RaiseSemanticsVersion& update) const {
     uint32_t& version = transaction.get_volume().semantics_version;
     version = std::max(version, update.version);
+    return make_result();
+  }
+
+  OperationResult operator()(const RunSnapshotAction&) const {
+    QFS_TRY(run_snapshot_action(transaction));
     return make_result();
   }
 

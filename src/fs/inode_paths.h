@@ -1,26 +1,17 @@
-// Translates changed records into files and paths. Call the reads through btree::run_read.
+// Translates inodes into paths. It checks no permission.
 #pragma once
 
-#include "btree/record_source.h"
-#include "protocol/file_types.h"
+#include "fs/reader.h"
 
 namespace quorumfs::fs {
 
-// The records of all inodes: attributes, directory entries, extents and xattrs.
-btree::KeyRange get_inode_key_range();
+// Renames can make a path longer than kMaxPathSize.
+constexpr size_t kMaxLinkPathSize = 64 * kKiB;
 
-// Returns the inode whose attribute record has `key`, or nullopt for any other key. Every change of
-// a file rewrites that record, and so does the removal or renaming of one of its names. Every
-// change of a directory entry rewrites the record of the directory.
-std::optional<InodeId> decode_inode_key(std::string_view key);
+// Returns all links of `inode`, sorted. An orphan has none, and the root has one.
+std::vector<Link> list_links(Reader& reader, const Inode& inode);
 
-struct InodePaths {
-  Attributes attributes;
-  std::vector<std::string> paths;  // Absolute; one for each link, so none for an orphan.
-};
-
-// Checks no permission. Fails with stale_inode if `inode` does not exist.
-Result<InodePaths> read_inode_paths(btree::RecordSource& source, InodeId inode,
-                                    size_t max_path_count);
+// Returns an absolute path. Fails with name_too_long above kMaxLinkPathSize.
+Result<std::string> read_link_path(Reader& reader, const Link& link);
 
 }  // namespace quorumfs::fs

@@ -14,12 +14,13 @@ namespace quorumfs::fs {
 
 enum class KeySpace : uint8_t {
   // Queries read these.
-  volume = 1,      // -> Volume
-  membership,      // part -> blob of consensus::Membership
-  snapshot,        // txid -> SnapshotInfo
-  snapshot_name,   // name -> txid
-  totals_journal,  // section, record number -> TotalsDelta list
-  inode = 16,      // inode, InodePart, ...
+  volume = 1,         // -> Volume
+  membership,         // part -> blob of consensus::Membership
+  snapshot,           // txid -> SnapshotInfo
+  snapshot_name,      // name -> txid
+  totals_journal,     // section, record number -> TotalsDelta list
+  snapshot_schedule,  // name -> SnapshotSchedule
+  inode = 16,         // inode, InodePart, ...
 
   // Only full copies need these.
   session = 32,  // session -> Session

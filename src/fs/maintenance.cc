@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "fs/reader.h"
+#include "fs/snapshots.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -27,11 +28,23 @@ constexpr Duration kFollowUpInterval = 2ms;
 constexpr uint32_t kMaxPendingFollowUpCount = 4;
 constexpr Duration kFollowUpTimeout = 500ms;
 
+// Limits the effect of a step of the wall clock.
+constexpr Duration kMaxSnapshotDelay = 1min;
+constexpr Duration kSnapshotRetryInterval = 250ms;
+
 Task<Result<bool>> has_follow_up_work(std::unique_ptr<btree::RecordSource> source, Txid watermark) {
   co_return co_await btree::run_read(*source, [&]() -> Result<bool> {
     Reader reader(*source);
     const std::vector<Txid> txids = reader.list_components<Txid>(Key(KeySpace::orphan), 1);
     return (!txids.empty() && txids[0] <= watermark) || reader.has_prefix(Key(KeySpace::job));
+  });
+}
+
+Task<Result<std::optional<SnapshotAction>>> read_snapshot_action(
+    std::unique_ptr<btree::RecordSource> source, WallTime now) {
+  co_return co_await btree::run_read(*source, [&]() -> Result<std::optional<SnapshotAction>> {
+    Reader reader(*source);
+    return find_next_snapshot_action(reader, now);
   });
 }
 
@@ -43,6 +56,7 @@ Maintenance::Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunc
       propose_(std::move(propose)),
       last_entry_time_(runtime.get_time()) {
   tasks_.spawn(run_timers());
+  tasks_.spawn(run_snapshot_timer());
 }
 
 void Maintenance::observe_entry(const AppliedEntry& entry) {
@@ -59,6 +73,10 @@ void Maintenance::observe_entry(const AppliedEntry& entry) {
     may_have_work_ = may_have_work_ || !select_changes(change_set, space).empty();
   }
   if (may_have_work_) work_changed_.notify_all();
+  for (const KeySpace space : {KeySpace::snapshot, KeySpace::snapshot_schedule}) {
+    have_snapshots_changed_ |= !select_changes(change_set, space).empty();
+  }
+  if (have_snapshots_changed_) snapshots_changed_.notify_all();
   if (entry.follow_up_count != 0) follow_up_applied_.notify_all();
   pending_follow_up_count_ -= std::min(pending_follow_up_count_, entry.follow_up_count);
 }
@@ -164,6 +182,21 @@ Task<> Maintenance::run_follow_ups() {
 // A session that opens after the observed transaction starts with a higher watermark.
 Txid Maintenance::get_orphan_watermark() const {
   return open_watermarks_.empty() ? observed_txid_ : *open_watermarks_.begin();
+}
+
+Task<> Maintenance::run_snapshot_timer() {
+  while (true) {
+    have_snapshots_changed_ = false;
+    const WallTime now = runtime_.get_wall_time();
+    const auto result = co_await read_snapshot_action(open_source_(kNewestRoot), now);
+    Duration delay = result.has_value() ? kMaxSnapshotDelay : kReadRetryInterval;
+    if (const std::optional<SnapshotAction> action = result.value_or(std::nullopt)) {
+      const bool is_due = action->due_time <= now;
+      if (is_due) propose_(RunSnapshotAction{});
+      delay = is_due ? kSnapshotRetryInterval : std::min(delay, action->due_time - now);
+    }
+    if (!have_snapshots_changed_) co_await runtime_.wait_for(snapshots_changed_, delay);
+  }
 }
 
 }  // namespace quorumfs::fs

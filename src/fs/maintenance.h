@@ -41,6 +41,7 @@ class Maintenance {
 
   Task<> run_follow_ups();
   Txid get_orphan_watermark() const;
+  Task<> run_snapshot_timer();
 
   Runtime& runtime_;
   SourceOpener open_source_;
@@ -59,6 +60,8 @@ class Maintenance {
   Notifier timers_changed_;
   Notifier work_changed_;
   Notifier follow_up_applied_;
+  bool have_snapshots_changed_ = false;
+  Notifier snapshots_changed_;
   TaskScope tasks_;
 };
 

@@ -51,6 +51,10 @@ OperationResult run_operation(const OperationContext& context,
                               const operation::CreateSnapshot& create);
 OperationResult run_operation(const OperationContext& context,
                               const operation::DeleteSnapshot& removal);
+OperationResult run_operation(const OperationContext& context,
+                              const operation::SetSnapshotSchedule& update);
+OperationResult run_operation(const OperationContext& context,
+                              const operation::DeleteSnapshotSchedule& removal);
 
 // sessions.cc
 OperationResult run_operation(const OperationContext& context, const operation::OpenSession& open);

@@ -100,14 +100,21 @@ class QueryRunner {
         .value_or(FileLock{.family = query.lock.family});
   }
 
-  Result<std::vector<SnapshotInfo>> operator()(const query::ListSnapshots&) {
-    std::vector<SnapshotInfo> snapshots;
-    reader_.scan_prefix(Key(KeySpace::snapshot), [&](KeyParser, std::string_view value) {
-      if (auto info = reader_.decode_value<SnapshotInfo>(value))
-        snapshots.push_back(std::move(*info));
-      return true;
+  Result<std::vector<SnapshotInfo>> operator()(const query::ListSnapshots& query) {
+    auto snapshots = reader_.list_values<SnapshotInfo>(KeySpace::snapshot);
+    std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
+      return snapshot.expiry_time && !query.includes_temporary;
     });
     return snapshots;
+  }
+
+  Result<std::vector<SnapshotSchedule>> operator()(const query::ListSnapshotSchedules&) {
+    return reader_.list_values<SnapshotSchedule>(KeySpace::snapshot_schedule);
+  }
+
+  // list_changes answers it for a snapshot.
+  Result<ChangePage> operator()(const query::ListChanges&) {
+    return Error{ErrorCode::invalid_argument, "the target of a diff must be a snapshot"};
   }
 
   Result<VolumeUsage> operator()(const query::GetVolumeUsage&) {

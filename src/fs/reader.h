@@ -64,6 +64,18 @@ class Reader {
     return components;
   }
 
+  // Returns all values of a small key space, in key order.
+  template <typename T>
+  std::vector<T> list_values(KeySpace space) {
+    std::vector<T> values;
+    const Key end(static_cast<KeySpace>(to_underlying(space) + 1));
+    source_.scan_records(Key(space), end, [&](const btree::RecordView& record) {
+      if (auto value = decode_value<T>(record.value)) values.push_back(std::move(*value));
+      return true;
+    });
+    return values;
+  }
+
   std::optional<std::string> find_blob(const Key& key);
 
   // Returns the initial values in an empty tree.

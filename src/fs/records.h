@@ -62,7 +62,7 @@ struct Link {
   InodeId directory{};
   uint64_t entry_offset = 0;
 
-  bool operator==(const Link&) const = default;
+  auto operator<=>(const Link&) const = default;
 };
 
 struct DirectoryState {

@@ -9,6 +9,13 @@ constexpr uint64_t kMaxAttachedSize = 256 * kKiB;
 // A slice holds whole blocks, so many tiny extents would make a response far larger than the read.
 constexpr size_t kMaxAttachedSliceCount = 16;
 
+Status authorize_query(const PeerIdentity& peer, const QueryRequest& request) {
+  if (!std::holds_alternative<query::ListChanges>(request.query)) return {};
+  if (kNodeAndAdminRoles.contains(peer.role) && request.caller.uid == 0) return {};
+  return Error{ErrorCode::unauthorized,
+               "listing changes needs an admin credential that allows root"};
+}
+
 }  // namespace
 
 QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
@@ -33,6 +40,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   const MonotonicTime start_time = runtime_.get_time();
   // A node forwards a caller that it has already squashed.
   if (!kNodeRoles.contains(peer.role)) squash_root(peer, request.caller);
+  QFS_CO_TRY(authorize_query(peer, request));
   QFS_CO_TRY(co_await wait_until_readable_(request));
   Result<QueryResponse> response = co_await executor_.run_query(request);
 

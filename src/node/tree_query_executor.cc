@@ -1,6 +1,7 @@
 #include "node/tree_query_executor.h"
 
 #include "btree/tree_reader.h"
+#include "fs/snapshot_diff.h"
 
 namespace quorumfs::node {
 namespace {
@@ -12,7 +13,8 @@ constexpr Duration kRetainedViewTerm = 5s;
 
 TreeQueryExecutor::TreeQueryExecutor(Runtime& runtime, btree::Tree& tree,
                                      replication::ReportDamage report_damage)
-    : tree_(tree),
+    : runtime_(runtime),
+      tree_(tree),
       report_damage_(std::move(report_damage)),
       retained_views_(runtime, kMaxRetainedViewCount, kRetainedViewTerm) {}
 
@@ -20,7 +22,10 @@ Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& req
   btree::PinnedRoot view;
   if (request.view_txid != 0) view = QFS_CO_TRY(find_view(request.view_txid));
   btree::TreeReader reader(tree_, std::move(view));
-  Result<QueryResponse> response = co_await read_answer(reader, request);
+  const auto* diff =
+      request.view_txid != 0 ? std::get_if<query::ListChanges>(&request.query) : nullptr;
+  Result<QueryResponse> response = co_await (
+      diff != nullptr ? list_changes(request.view_txid, *diff) : read_answer(reader, request));
 
   if (!response.has_value()) {
     if (response.has_error(ErrorCode::corruption)) report_damage_(response.error());
@@ -39,6 +44,17 @@ Result<btree::PinnedRoot> TreeQueryExecutor::find_view(Txid txid) {
   if (btree::PinnedRoot root = tree_.pin_snapshot(txid)) return root;
   if (btree::PinnedRoot root = retained_views_.find_root(txid)) return root;
   return make_error(ErrorCode::txid_not_covered, "no snapshot or retained view: txid={}", txid);
+}
+
+Task<Result<QueryResponse>> TreeQueryExecutor::list_changes(Txid target_txid,
+                                                            const query::ListChanges& query) {
+  Result<ChangePage> page = co_await fs::list_changes(runtime_, tree_, target_txid, query);
+  if (page) co_return QueryResponse{target_txid, QueryAnswer(std::move(*page))};
+  // Another node may be able to read its copy.
+  if (page.has_error(ErrorCode::corruption) || page.has_error(ErrorCode::io_error)) {
+    co_return page.error();
+  }
+  co_return QueryResponse{target_txid, page.error()};
 }
 
 }  // namespace quorumfs::node

@@ -17,7 +17,9 @@ class TreeQueryExecutor final : public QueryExecutor {
 
  private:
   Result<btree::PinnedRoot> find_view(Txid txid);
+  Task<Result<QueryResponse>> list_changes(Txid target_txid, const query::ListChanges& query);
 
+  Runtime& runtime_;
   btree::Tree& tree_;
   const replication::ReportDamage report_damage_;
   replication::RootLeases retained_views_;

@@ -119,9 +119,25 @@ struct SetQuota {
 // Retains the tree as it is at the end of this transaction. Admin only, as is DeleteSnapshot.
 struct CreateSnapshot {
   std::string name;
+  // Makes the snapshot temporary: it is hidden from users and deleted after this time.
+  std::optional<Duration> lifetime;
+  std::string origin;  // Identifies a received backup. The cluster only stores it.
 };
 
 struct DeleteSnapshot {
+  std::string name;
+};
+
+// Creates a snapshot at each multiple of `interval` since 1970, and deletes all but the newest
+// `keep_count` of those that a schedule of this name created. Admin only, as is the deletion.
+struct SetSnapshotSchedule {
+  std::string name;
+  Duration interval{};
+  uint32_t keep_count = 0;
+};
+
+// Keeps the schedule's snapshots.
+struct DeleteSnapshotSchedule {
   std::string name;
 };
 
@@ -165,7 +181,8 @@ using Operation =
                  operation::CloneRange, operation::SetXattr, operation::RemoveXattr,
                  operation::SetLock, operation::SetQuota, operation::CreateSnapshot,
                  operation::DeleteSnapshot, operation::OpenSession, operation::RenewSession,
-                 operation::CloseSession, operation::AcquireLease, operation::ReleaseLeases>;
+                 operation::CloseSession, operation::AcquireLease, operation::ReleaseLeases,
+                 operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule>;
 
 struct SessionGrant {
   SessionId session{};

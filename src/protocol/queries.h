@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/file_types.h"
+#include "protocol/path_changes.h"
 
 namespace quorumfs {
 
@@ -46,6 +47,16 @@ struct SnapshotInfo {
   std::string name;
   Txid txid = 0;
   WallTime create_time;
+  std::optional<WallTime> expiry_time;  // Set for a temporary snapshot.
+  std::string schedule_name;            // Set if a schedule created it.
+  std::string origin;                   // As given to CreateSnapshot.
+};
+
+struct SnapshotSchedule {
+  std::string name;
+  Duration interval{};
+  uint32_t keep_count = 0;
+  WallTime next_time;
 };
 
 struct VolumeUsage {
@@ -137,6 +148,23 @@ struct TestLock {
 // Sorted by txid.
 struct ListSnapshots {
   using Answer = std::vector<SnapshotInfo>;
+  bool includes_temporary = false;
+};
+
+struct ListSnapshotSchedules {
+  using Answer = std::vector<SnapshotSchedule>;
+};
+
+// Returns one page of the changes from the snapshot at `base_txid` to the snapshot that the request
+// selects. It shows all names, so it needs uid 0 and an admin credential.
+struct ListChanges {
+  using Answer = ChangePage;
+  Txid base_txid = 0;  // Zero makes every link an added one.
+  // Absolute and normalized. Selects the changes at or below it, and the renames of its ancestors.
+  std::string path = "/";
+  ChangeCursor cursor;
+  // Needs no snapshot at `base_txid`. Lists as added each link of each file that may have changed.
+  bool is_approximate = false;
 };
 
 struct GetVolumeUsage {
@@ -150,13 +178,15 @@ struct GetDirectoryTotals {
 
 }  // namespace query
 
-using Query = std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile,
-                           query::ReadSymlink, query::SeekExtent, query::GetXattr,
-                           query::ListXattrs, query::FindRealName, query::TestLock,
-                           query::ListSnapshots, query::GetVolumeUsage, query::GetDirectoryTotals>;
+using Query =
+    std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile, query::ReadSymlink,
+                 query::SeekExtent, query::GetXattr, query::ListXattrs, query::FindRealName,
+                 query::TestLock, query::ListSnapshots, query::GetVolumeUsage,
+                 query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges>;
 
-using QueryAnswer = std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
-                                 std::vector<std::string>, FileLock, std::vector<SnapshotInfo>,
-                                 VolumeUsage, DirectoryTotals>;
+using QueryAnswer =
+    std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
+                 std::vector<std::string>, FileLock, std::vector<SnapshotInfo>, VolumeUsage,
+                 DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage>;
 
 }  // namespace quorumfs

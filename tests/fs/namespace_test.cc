@@ -22,7 +22,14 @@ class NamespaceTest : public VolumeTest {
   }
 
   std::vector<std::string> get_paths(InodeId inode) {
-    return read_records([&](auto& source) { return read_inode_paths(source, inode, 8); })->paths;
+    return *read_records([&](auto& source) -> Result<std::vector<std::string>> {
+      Reader reader(source);
+      std::vector<std::string> paths;
+      for (const Link& link : list_links(reader, QFS_TRY(reader.get_inode(inode)))) {
+        paths.push_back(QFS_TRY(read_link_path(reader, link)));
+      }
+      return paths;
+    });
   }
 };
 

@@ -1,0 +1,259 @@
+// `diff` and `watch`. See journal/watch-cursors.md.
+#include <sys/stat.h>
+
+#include <deque>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "cli/command_table.h"
+#include "cli/output.h"
+#include "cli/remote_command.h"
+#include "cli/snapshot_access.h"
+
+namespace quorumfs::cli {
+namespace {
+
+constexpr Duration kDiffSnapshotLifetime = 1h;
+
+// A consumer may resume from any of the newest cursors.
+constexpr size_t kRetainedCursorCount = 16;
+
+// The cursor of an unchanged directory advances too, so that it retains little space.
+constexpr Duration kMaxCursorAge = 1min;
+
+struct DiffOptions {
+  std::string config_path;
+  std::string base_name;
+  std::string target_name;
+  std::string path = "/";
+  bool prints_json = false;
+};
+
+struct WatchOptions {
+  std::string config_path;
+  std::string path;
+  std::optional<Txid> since_txid;
+  Duration interval = 1s;
+  Duration retention = 1h;
+  bool allows_approximation = false;
+  bool runs_once = false;
+};
+
+std::string normalize_path(std::string_view path) {
+  const std::filesystem::path absolute_path = "/" + parse_location(path).path;
+  return "/" + parse_location(absolute_path.lexically_normal().native()).path;
+}
+
+std::string_view get_kind_name(ChangeKind kind) {
+  switch (kind) {
+    case ChangeKind::added:
+      return "added";
+    case ChangeKind::modified:
+      return "modified";
+    case ChangeKind::removed:
+      return "removed";
+    case ChangeKind::renamed:
+      return "renamed";
+  }
+  return "unknown";
+}
+
+std::string_view get_type_name(uint32_t mode) {
+  if (S_ISREG(mode)) return "file";
+  if (S_ISDIR(mode)) return "directory";
+  return S_ISLNK(mode) ? "symlink" : "special";
+}
+
+std::string escape_path(const PathChange& change) {
+  return escape_bytes(change.kind == ChangeKind::removed ? change.base_path : change.path);
+}
+
+Json describe_change(const PathChange& change) {
+  Json object = {{"event", get_kind_name(change.kind)},
+                 {"path", escape_path(change)},
+                 {"type", get_type_name(change.attributes.mode)},
+                 {"inode", change.attributes.inode},
+                 {"size", change.attributes.size}};
+  if (change.kind == ChangeKind::renamed) {
+    object["old_path"] = escape_bytes(change.base_path);
+    object["is_modified"] = change.is_modified;
+  }
+  return object;
+}
+
+std::string format_change(const PathChange& change) {
+  return fmt::format(
+      "{:<8} {}{}{}\n", get_kind_name(change.kind),
+      change.kind == ChangeKind::renamed ? escape_bytes(change.base_path) + " -> " : "",
+      escape_path(change), change.is_modified ? " (modified)" : "");
+}
+
+// A full pipe must not block the event loop, which renews the session.
+Task<Status> print_text(client::Client& client, std::string text) {
+  co_return co_await client.get_runtime().offload([text = std::move(text)]() -> Status {
+    if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return {};
+    return make_system_error(errno, "write to stdout");
+  });
+}
+
+Task<Status> print_diff(client::Client& client, const DiffOptions& options, Txid base_txid,
+                        Txid target_txid) {
+  // The JSON object is printed page by page, because a diff can exceed the memory.
+  std::string text;
+  if (options.prints_json) {
+    text = fmt::format(R"({{"base_txid":{},"target_txid":{},"changes":[)", base_txid, target_txid);
+  }
+  const char* separator = "\n";
+  QFS_CO_TRY(co_await visit_changes(
+      client, {base_txid, normalize_path(options.path)}, target_txid, [&](const auto& changes) {
+        for (const PathChange& change : changes) {
+          text += options.prints_json
+                      ? std::exchange(separator, ",\n") + describe_change(change).dump()
+                      : format_change(change);
+        }
+        return print_text(client, std::exchange(text, {}));
+      }));
+  co_return co_await print_text(client, options.prints_json ? text + "\n]}\n" : "");
+}
+
+Task<Status> run_diff(client::Client& client, const DiffOptions& options) {
+  const SnapshotInfo base = QFS_CO_TRY(co_await find_snapshot(client, options.base_name));
+  const bool is_live = options.target_name.empty();
+  const SnapshotInfo target = QFS_CO_TRY(
+      co_await (is_live ? create_temporary_snapshot(client, "diff", kDiffSnapshotLifetime)
+                        : find_snapshot(client, options.target_name)));
+  const Status status = co_await print_diff(client, options, base.txid, target.txid);
+  if (is_live) co_await release_temporary_snapshot(client, target.name);
+  co_return status;
+}
+
+// Prints the diffs between successive temporary snapshots, whose txids are the cursors.
+class Watcher {
+ public:
+  Watcher(client::Client& client, const WatchOptions& options)
+      : client_(client), options_(options), path_(normalize_path(options.path)) {}
+
+  Task<Status> print_events() {
+    Runtime& runtime = client_.get_runtime();
+    QFS_CO_TRY(co_await check_start());
+    while (true) {
+      const MonotonicTime deadline =
+          runtime.get_time() + std::min(kMaxCursorAge, options_.retention / 4);
+      QFS_CO_TRY(co_await advance_cursor());
+      if (options_.runs_once) co_return {};
+      for (bool is_due = false; !is_due;) {
+        co_await runtime.sleep_until(std::min(runtime.get_time() + options_.interval, deadline));
+        is_due = runtime.get_time() >= deadline || co_await may_have_changes(0);
+      }
+    }
+  }
+
+ private:
+  Task<Status> check_start() {
+    if (!options_.since_txid) {
+      const auto file = co_await client_.query({}, query::GetAttributes{parse_location(path_)});
+      co_return file ? Status() : add_path_to_error(file.error(), path_);
+    }
+    const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client_));
+    is_approximate_ =
+        cursor_ != 0 && std::ranges::count(snapshots, cursor_, &SnapshotInfo::txid) == 0;
+    if (!is_approximate_ || options_.allows_approximation) co_return {};
+    co_return make_error(ErrorCode::txid_not_covered,
+                         "txid {} is not covered: it is neither a retained cursor nor the txid of "
+                         "a snapshot; add --approximate to list the paths that changed after it",
+                         cursor_);
+  }
+
+  // Decides from the directory's totals, with no diff. A zero `view_txid` selects the live tree.
+  Task<bool> may_have_changes(Txid view_txid) {
+    if (cursor_ == 0 || is_approximate_) co_return true;
+    const query::GetAttributes lookup{parse_location(path_)};
+    const auto base = co_await client_.query({}, lookup, cursor_);
+    const auto target = co_await client_.query({}, lookup, view_txid);
+    if (base.has_error(ErrorCode::not_found)) co_return !target.has_error(ErrorCode::not_found);
+    if (!base || !target || *base != *target) co_return true;
+    if (!S_ISDIR(target->mode)) co_return false;
+    const auto totals =
+        co_await client_.query({}, query::GetDirectoryTotals{{target->inode}}, view_txid);
+    co_return !totals || totals->last_change_txid > cursor_;
+  }
+
+  Task<Status> advance_cursor() {
+    const SnapshotInfo snapshot =
+        QFS_CO_TRY(co_await create_temporary_snapshot(client_, "watch", options_.retention));
+    const bool has_cursor = options_.since_txid || !snapshot_names_.empty();
+    if (has_cursor && co_await may_have_changes(snapshot.txid)) {
+      QFS_CO_TRY(co_await visit_changes(
+          client_, {.base_txid = cursor_, .path = path_, .is_approximate = is_approximate_},
+          snapshot.txid, std::bind_front(&Watcher::print_changes, this)));
+    }
+    cursor_ = snapshot.txid;
+    is_approximate_ = false;
+    const Json event = {{"event", "cursor"}, {"txid", cursor_}};
+    QFS_CO_TRY(co_await print_text(client_, event.dump() + '\n'));
+
+    snapshot_names_.push_back(snapshot.name);
+    if (snapshot_names_.size() > kRetainedCursorCount) {
+      co_await release_temporary_snapshot(client_, snapshot_names_.front());
+      snapshot_names_.pop_front();
+    }
+    co_return {};
+  }
+
+  Task<Status> print_changes(const std::vector<PathChange>& changes) {
+    std::string text;
+    for (const PathChange& change : changes) {
+      Json event = describe_change(change);
+      if (is_approximate_) event["event"] = "changed";
+      text += event.dump() + '\n';
+    }
+    return print_text(client_, std::move(text));
+  }
+
+  client::Client& client_;
+  const WatchOptions& options_;
+  const std::string path_;
+  Txid cursor_ = options_.since_txid.value_or(0);
+  bool is_approximate_ = false;  // No snapshot exists at cursor_.
+  std::deque<std::string> snapshot_names_;
+};
+
+Task<Status> run_watch(client::Client& client, const WatchOptions& options) {
+  Watcher watcher(client, options);
+  co_return co_await watcher.print_events();
+}
+
+void add_diff_command(CLI::App& program) {
+  auto [parser, options] =
+      add_remote_command(program, "diff", "List the paths that changed since a snapshot", run_diff);
+  parser.add_option("SNAPSHOT", options.base_name, "The older snapshot")->required();
+  parser.add_option("TARGET", options.target_name, "The newer snapshot; default: the live tree");
+  parser.add_option("--path", options.path, "Only changes at or below this path")
+      ->type_name("PATH");
+  parser.add_flag("--json", options.prints_json, "Print JSON");
+}
+
+void add_watch_command(CLI::App& program) {
+  auto [parser, options] = add_remote_command(
+      program, "watch", "Follow the changes below a path, as JSON lines", run_watch);
+  parser.add_option("PATH", options.path, "A path in the cluster")->required();
+  parser
+      .add_option("--since", options.since_txid,
+                  "The txid of a cursor event or a snapshot, or 0 for all files; default: now")
+      ->type_name("TXID");
+  add_duration_option(parser, "--interval", options.interval, "Time between checks", 100ms);
+  add_duration_option(parser, "--retention", options.retention, "Lifetime of a cursor", 1s);
+  parser.add_flag("--approximate", options.allows_approximation,
+                  "If TXID is not covered, first list the existing paths that changed after it");
+  parser.add_flag("--once", options.runs_once, "Exit after the first cursor event");
+}
+
+}  // namespace
+
+void add_change_commands(CLI::App& program) {
+  add_diff_command(program);
+  add_watch_command(program);
+}
+
+}  // namespace quorumfs::cli

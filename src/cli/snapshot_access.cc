@@ -1,0 +1,41 @@
+#include "cli/snapshot_access.h"
+
+#include "base/text.h"
+
+namespace quorumfs::cli {
+
+Task<Result<std::vector<SnapshotInfo>>> list_all_snapshots(client::Client& client) {
+  return client.query({}, query::ListSnapshots{.includes_temporary = true});
+}
+
+Task<Result<SnapshotInfo>> find_snapshot(client::Client& client, std::string name) {
+  const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
+  const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
+  if (snapshot != snapshots.end()) co_return *snapshot;
+  co_return make_error(ErrorCode::not_found, R"(no snapshot is named "{}")", escape_bytes(name));
+}
+
+Task<Result<SnapshotInfo>> create_temporary_snapshot(client::Client& client,
+                                                     std::string_view purpose, Duration lifetime) {
+  const std::string name = fmt::format(".{}-{:016x}", purpose, client.get_runtime().get_random()());
+  const auto result = co_await client.mutate({}, operation::CreateSnapshot{name, lifetime});
+  if (result) co_return SnapshotInfo{name, result->txid};
+  co_return make_error(result.error().code, "cannot create a temporary snapshot: {}",
+                       result.error());
+}
+
+Task<> release_temporary_snapshot(client::Client& client, std::string name) {
+  std::ignore = co_await client.mutate({}, operation::DeleteSnapshot{std::move(name)});
+}
+
+Task<Status> visit_changes(client::Client& client, query::ListChanges page_query, Txid target_txid,
+                           ChangeVisitor visitor) {
+  while (true) {
+    const ChangePage page = QFS_CO_TRY(co_await client.query({}, page_query, target_txid));
+    if (!page.changes.empty()) QFS_CO_TRY(co_await visitor(page.changes));
+    if (!page.next_cursor) co_return {};
+    page_query.cursor = *page.next_cursor;
+  }
+}
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,28 @@
+// What the commands that work on snapshots share.
+#pragma once
+
+#include <functional>
+
+#include "client/client.h"
+
+namespace quorumfs::cli {
+
+// Includes the temporary ones.
+Task<Result<std::vector<SnapshotInfo>>> list_all_snapshots(client::Client& client);
+
+Task<Result<SnapshotInfo>> find_snapshot(client::Client& client, std::string name);
+
+// Returns the name and txid of a hidden snapshot that the cluster deletes after `lifetime`.
+Task<Result<SnapshotInfo>> create_temporary_snapshot(client::Client& client,
+                                                     std::string_view purpose, Duration lifetime);
+
+// Ignores a failure, because the snapshot expires.
+Task<> release_temporary_snapshot(client::Client& client, std::string name);
+
+using ChangeVisitor = std::function<Task<Status>(const std::vector<PathChange>&)>;
+
+// Calls `visitor` with each non-empty page of the diff that ends at the snapshot `target_txid`.
+Task<Status> visit_changes(client::Client& client, query::ListChanges page_query, Txid target_txid,
+                           ChangeVisitor visitor);
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,265 @@
+// Every change of a file or of one of its links rewrites or deletes its attribute record. The
+// tree's diff finds those records, and a comparison of each file's links in both snapshots gives
+// the paths.
+#include "fs/snapshot_diff.h"
+
+#include "btree/diff_producer.h"
+#include "btree/range_digest.h"
+#include "btree/tree_reader.h"
+#include "fs/inode_paths.h"
+
+namespace quorumfs::fs {
+namespace {
+
+// The limits of one page. Links count whether or not they are reported.
+constexpr size_t kMaxLinkCount = 1024;
+constexpr size_t kMaxPathBytes = 512 * kKiB;
+constexpr size_t kMaxBaseRecordCount = 16'384;
+
+// Links that are compared between two yields.
+constexpr size_t kSliceLinkCount = 16;
+
+struct FileVersion {
+  Attributes attributes;
+  std::vector<Link> links;  // Empty if the file has no name in this snapshot.
+};
+
+struct ChangedFile {
+  InodeId inode{};
+  FileVersion base;
+  FileVersion target;
+};
+
+struct LinkPair {
+  std::optional<Link> base;
+  std::optional<Link> target;
+};
+
+std::optional<InodeId> decode_attribute_key(std::string_view key) {
+  const auto inode = parse_key(key).read_integer<InodeId>();
+  if (key != make_key(inode, InodePart::attributes)) return std::nullopt;
+  return inode;
+}
+
+// Pairs equal links, and then the remaining ones in order.
+std::vector<LinkPair> pair_links(const ChangedFile& file) {
+  // A lease rewrites the record of a directory but none of its attributes.
+  if (file.base.attributes == file.target.attributes) return {};
+  std::vector<Link> added_links;
+  std::ranges::set_difference(file.target.links, file.base.links, std::back_inserter(added_links));
+  auto added_link = added_links.begin();
+  std::vector<LinkPair> pairs;
+  for (const Link& link : file.base.links) {
+    LinkPair& pair = pairs.emplace_back(link);
+    if (std::ranges::binary_search(file.target.links, link)) {
+      pair.target = link;
+    } else if (added_link != added_links.end()) {
+      pair.target = *added_link++;
+    }
+  }
+  for (; added_link != added_links.end(); ++added_link) pairs.push_back({.target = *added_link});
+  return pairs;
+}
+
+bool is_at_or_below(std::string_view path, std::string_view directory) {
+  return !directory.empty() && path.starts_with(directory) &&
+         (directory == "/" || path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+bool affects_path(const PathChange& change, const query::ListChanges& query) {
+  const bool may_be_rename = change.kind == ChangeKind::renamed || query.is_approximate;
+  const auto is_selected = [&](std::string_view path) {
+    return is_at_or_below(path, query.path) || (may_be_rename && is_at_or_below(query.path, path));
+  };
+  return is_selected(change.path) ||
+         (change.kind != ChangeKind::added && is_selected(change.base_path));
+}
+
+class PageBuilder {
+ public:
+  // A null `base` has no files.
+  PageBuilder(Runtime& runtime, btree::Tree& tree, btree::PinnedRoot base, btree::PinnedRoot target,
+              const query::ListChanges& query)
+      : runtime_(runtime),
+        tree_(tree),
+        base_(std::move(base)),
+        target_(std::move(target)),
+        query_(query) {}
+
+  Task<Result<ChangePage>> build_page() {
+    btree::KeyRange range = make_key_range(KeySpace::inode, KeySpace::inode);
+    range.begin = std::max(range.begin, query_.cursor.key);
+    btree::DiffProducer producer(tree_, target_, {query_.base_txid, range});
+    const btree::DiffBatch batch = QFS_CO_TRY(co_await producer.produce_batch());
+    for (const btree::DiffRange& diff : batch.ranges) {
+      QFS_CO_TRY(co_await add_range(diff));
+      if (page_.next_cursor) co_return std::move(page_);
+    }
+    if (!batch.is_last) page_.next_cursor = {batch.covered_range.end};
+    co_return std::move(page_);
+  }
+
+ private:
+  struct DeletedInodes {
+    std::vector<InodeId> inodes;
+    size_t record_count = 0;
+    std::optional<std::string> stop_key;  // Set if the scan ended early, before this key.
+  };
+
+  template <typename Function, typename T = std::invoke_result_t<Function, Reader&>>
+  Task<T> read_root(const btree::PinnedRoot& root, Function function) {
+    btree::TreeReader source(tree_, root);
+    co_return co_await btree::run_read(source, [&]() -> T {
+      Reader reader(source);
+      T result = function(reader);
+      QFS_TRY(reader.get_status());
+      return result;
+    });
+  }
+
+  // One leaf of the target can cover any number of records of the base.
+  Result<DeletedInodes> find_deleted_inodes(Reader& base, const btree::DiffRange& diff) const {
+    DeletedInodes deleted;
+    base.get_source().scan_records(
+        diff.range.begin, diff.range.end, [&](const btree::RecordView& record) {
+          if (base_record_count_ + ++deleted.record_count > kMaxBaseRecordCount) {
+            deleted.stop_key = record.key;
+            return false;
+          }
+          const std::optional<InodeId> inode = decode_attribute_key(record.key);
+          if (inode && !std::ranges::binary_search(diff.surviving_keys, record.key) &&
+              !std::ranges::binary_search(diff.records, record.key, {}, &btree::DiffRecord::key)) {
+            deleted.inodes.push_back(*inode);
+          }
+          return true;
+        });
+    return deleted;
+  }
+
+  // This and add_file set next_cursor if they stop early.
+  Task<Status> add_range(const btree::DiffRange& diff) {
+    DeletedInodes deleted;
+    if (base_ && diff.lists_all_keys) {
+      deleted = QFS_CO_TRY(co_await read_root(
+          base_, [&](Reader& reader) { return find_deleted_inodes(reader, diff); }));
+      base_record_count_ += deleted.record_count;
+    }
+    std::vector<InodeId> inodes = std::move(deleted.inodes);
+    for (const btree::DiffRecord& record : diff.records) {
+      if (deleted.stop_key && record.key >= *deleted.stop_key) break;
+      if (const auto inode = decode_attribute_key(record.key)) inodes.push_back(*inode);
+    }
+    std::ranges::sort(inodes);
+    for (const InodeId inode : inodes) {
+      QFS_CO_TRY(co_await add_file(inode));
+      if (page_.next_cursor) co_return {};
+    }
+    if (deleted.stop_key) page_.next_cursor = {*deleted.stop_key};
+    co_return {};
+  }
+
+  Task<Result<FileVersion>> read_version(const btree::PinnedRoot& root, InodeId id) {
+    if (!root) co_return FileVersion();
+    co_return co_await read_root(root, [id](Reader& reader) -> Result<FileVersion> {
+      const Result<Inode> inode = reader.get_inode(id);
+      if (!inode) return FileVersion();
+      return FileVersion{inode->get_attributes(), list_links(reader, *inode)};
+    });
+  }
+
+  Task<Status> add_file(InodeId inode) {
+    ChangedFile file{inode};
+    file.base = QFS_CO_TRY(co_await read_version(base_, inode));
+    file.target = QFS_CO_TRY(co_await read_version(target_, inode));
+    const std::vector<LinkPair> pairs = pair_links(file);
+    const std::string key(make_key(inode, InodePart::attributes));
+    if (pairs.empty()) co_await count_link();
+    for (size_t index = key == query_.cursor.key ? query_.cursor.link_index : 0;
+         index < pairs.size(); ++index) {
+      if (link_count_ >= kMaxLinkCount || path_bytes_ >= kMaxPathBytes) {
+        page_.next_cursor = {key, index};
+        break;
+      }
+      PathChange change = QFS_CO_TRY(co_await describe_change(file, pairs[index]));
+      path_bytes_ += change.path.size() + change.base_path.size();
+      if (affects_path(change, query_)) page_.changes.push_back(std::move(change));
+      co_await count_link();
+    }
+    co_return {};
+  }
+
+  Task<> count_link() {
+    if (++link_count_ % kSliceLinkCount == 0) co_await runtime_.yield();
+  }
+
+  Task<Result<std::string>> read_path(const btree::PinnedRoot& root, Link link) {
+    return read_root(root, [link](Reader& reader) { return read_link_path(reader, link); });
+  }
+
+  Task<Result<PathChange>> describe_change(const ChangedFile& file, const LinkPair& links) {
+    PathChange change{.attributes = (links.target ? file.target : file.base).attributes};
+    if (!file.base.links.empty()) {
+      change.base_path =
+          QFS_CO_TRY(co_await read_path(base_, links.base.value_or(file.base.links.front())));
+    }
+    if (links.target) {
+      change.path = QFS_CO_TRY(co_await read_path(target_, *links.target));
+      change.directory = links.target->directory;
+    }
+    if (!links.base || !links.target) {
+      change.kind = links.target ? ChangeKind::added : ChangeKind::removed;
+    } else if (links.base->directory == change.directory &&
+               get_file_name(change.base_path) == get_file_name(change.path)) {
+      change.kind = ChangeKind::modified;
+    } else {
+      change.kind = ChangeKind::renamed;
+      change.is_modified = QFS_CO_TRY(co_await is_modified(file));
+    }
+    co_return change;
+  }
+
+  // The attributes alone would miss an xattr, and a write whose modification time was set back.
+  Task<Result<bool>> is_modified(const ChangedFile& file) {
+    Attributes attributes = file.base.attributes;
+    attributes.link_count = file.target.attributes.link_count;
+    attributes.change_time = file.target.attributes.change_time;
+    if (attributes != file.target.attributes) co_return true;
+    const InodePart last_part = S_ISDIR(attributes.mode) ? InodePart::xattr : InodePart::extent;
+    const btree::KeyRange range{std::string(make_key(file.inode, InodePart::xattr)),
+                                std::string(make_key(file.inode, last_part).get_prefix_end())};
+    const Digest digest = QFS_CO_TRY(co_await btree::compute_range_digest(tree_, base_, range));
+    co_return digest != QFS_CO_TRY(co_await btree::compute_range_digest(tree_, target_, range));
+  }
+
+  Runtime& runtime_;
+  btree::Tree& tree_;
+  const btree::PinnedRoot base_;
+  const btree::PinnedRoot target_;
+  const query::ListChanges& query_;
+  ChangePage page_;
+  size_t link_count_ = 0;
+  size_t path_bytes_ = 0;
+  size_t base_record_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<ChangePage>> list_changes(Runtime& runtime, btree::Tree& tree, Txid target_txid,
+                                      const query::ListChanges& query) {
+  if (query.base_txid > target_txid) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the base is newer than the target: base_txid={} target_txid={}",
+                         query.base_txid, target_txid);
+  }
+  const btree::PinnedRoot base = tree.pin_snapshot(query.base_txid);
+  const btree::PinnedRoot target = tree.pin_snapshot(target_txid);
+  const bool uses_base = query.base_txid != 0 && !query.is_approximate;
+  if (!target || (uses_base && !base)) {
+    co_return make_error(ErrorCode::txid_not_covered, "no snapshot has this txid: txid={}",
+                         target ? query.base_txid : target_txid);
+  }
+  PageBuilder builder(runtime, tree, uses_base ? base : nullptr, target, query);
+  co_return co_await builder.build_page();
+}
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,96 @@
+"""`quorumfs watch`."""
+
+import contextlib
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from typing import Any
+
+from harness import BINARY, Cluster, wait_until
+
+Event = dict[str, Any]
+
+
+@contextlib.contextmanager
+def start_watch(cluster: Cluster, path: str) -> Iterator[Iterator[Event]]:
+    command = [str(BINARY), "watch", path, "--interval=100ms", f"--config={cluster.config_path}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        try:
+            yield map(json.loads, process.stdout)
+        finally:
+            process.kill()
+
+
+def watch_once(cluster: Cluster, *arguments: str | int) -> tuple[set[tuple[str, str]], int]:
+    """Returns the event and path of each change, and the cursor."""
+    output = cluster.run_client_command("watch", "--once", *arguments).stdout
+    *changes, cursor = map(json.loads, output.splitlines())
+    return {(change["event"], change["path"]) for change in changes}, cursor["txid"]
+
+
+def test_each_event_arrives_once_while_masters_fail(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    (root / "watched/deep").mkdir(parents=True)
+    with start_watch(cluster, "/watched") as events:
+        assert next(events)["event"] == "cursor"
+        added_paths = (event["path"] for event in events if event["event"] == "added")
+        for master in cluster.get_node_names("master"):
+            paths = [f"/watched/deep/{master}-{index}" for index in range(10)]
+            for index, path in enumerate(paths):
+                if index == 5:
+                    cluster.kill_nodes(master)
+                (root / path[1:]).touch()
+                (root / os.path.basename(path)).touch()
+            assert sorted(next(added_paths) for _ in paths) == paths
+            cluster.start_node(master)
+            cluster.wait_until_serving(master)
+
+
+def test_cursor_survives_a_restart_of_all_nodes(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    for name in ["current", "next"]:
+        (root / name / "watched").mkdir(parents=True)
+    (root / "current/watched/file").touch()
+    _, cursor = watch_once(cluster, "/current/watched")
+    (root / "current/watched/file").unlink()
+    cluster.stop_all_nodes()
+    cluster.start_all_nodes()
+
+    changes, cursor = watch_once(cluster, "/current/watched", "--since", cursor)
+    assert changes == {("removed", "/current/watched/file"), ("modified", "/current/watched")}
+    assert not watch_once(cluster, "/current/watched", "--since", cursor)[0]
+    (root / "current").rename(root / "previous")
+    (root / "next").rename(root / "current")
+    changes, _ = watch_once(cluster, "/current/watched", "--since", cursor)
+    assert changes == {("renamed", "/previous"), ("renamed", "/current")}
+    assert not os.listdir(root / ".snapshots")
+
+
+def test_expired_cursor_is_refused_unless_approximation_is_allowed(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    (root / "old").touch()
+    _, cursor = watch_once(cluster, "/", "--retention", "1s")
+    (root / "new").touch()
+    wait_until(
+        lambda: ".watch" not in cluster.run_client_command("snapshot", "list", "--all").stdout,
+        "the cursor has expired",
+    )
+    result = cluster.run_client_command("watch", "/", "--since", cursor, check=False)
+    assert result.returncode == 1
+    assert f"txid {cursor} is not covered" in result.stderr
+    changes, _ = watch_once(cluster, "/", "--since", cursor, "--approximate")
+    assert changes == {("changed", "/"), ("changed", "/new")}
+    changes, _ = watch_once(cluster, "/", "--since", 0)
+    assert changes == {("added", "/"), ("added", "/old"), ("added", "/new")}
+
+
+def test_watcher_releases_its_old_cursors(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    with start_watch(cluster, "/") as events:
+        for index in range(24):
+            next(event for event in events if event["event"] == "cursor")
+            (root / str(index)).mkdir()
+    report = cluster.run_client_command("snapshot", "list", "--all").stdout
+    assert 16 <= report.count(".watch") <= 17
