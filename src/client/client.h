@@ -133,6 +133,7 @@ class Client {
                                                size_t entry_count);
   Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
                                                            query::GetAttributes check);
+  Task<Status> acquire_queued_lock(FileHandle& file, FileLock lock);
   Task<Status> wait_until_lockable(FileHandle& file, const FileLock& lock);
   Task<Status> write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
                             uint64_t& started_size);

@@ -60,15 +60,28 @@ struct LockManager::Change {
   Notifier state_changed;
 };
 
+std::shared_ptr<LockManager::Change> LockManager::start_change(std::shared_ptr<Session> session,
+                                                               Caller caller, InodeId inode,
+                                                               FileLock lock) {
+  ++owners_[{session->get_id(), inode, lock.family, lock.owner}].change_count;
+  auto change = std::make_shared<Change>(std::move(session), std::move(caller), inode, lock);
+  tasks_.spawn(run_change(change));
+  return change;
+}
+
+void LockManager::cancel_wait(std::shared_ptr<Session> session, Caller caller, InodeId inode,
+                              FileLock lock) {
+  lock.type = LockType::unlocked;
+  start_change(std::move(session), std::move(caller), inode, lock);
+}
+
 Task<Status> LockManager::set_lock(std::shared_ptr<Session> session, Caller caller, InodeId inode,
                                    FileLock lock) {
-  ++owners_[{session->get_id(), inode, lock.family, lock.owner}].change_count;
-  const auto change = std::make_shared<Change>(std::move(session), std::move(caller), inode, lock);
+  const auto change = start_change(std::move(session), std::move(caller), inode, lock);
   const absl::Cleanup stop_waiting = [&] {
     change->is_awaited = false;
     change->state_changed.notify_all();
   };
-  tasks_.spawn(run_change(change));
 
   WaitTimer timer(router_.get_runtime());
   while (!change->result) {
@@ -100,7 +113,8 @@ Task<> LockManager::apply_change(Change& change, Owner& owner) {
   const auto result = co_await change.submit_step(change.lock);
   change.result = result ? Status() : Status(result.error());
   change.state_changed.notify_all();
-  if (!result) co_return;
+  const bool had_wait_id = std::exchange(change.lock.wait_id, 0) != 0;
+  if (!result || (had_wait_id && !acquires)) co_return;
   queries_.observe_txid(result->txid);  // A lagging client must see the last holder's writes.
 
   while (acquires && change.is_awaited) co_await change.state_changed.wait();

@@ -19,6 +19,11 @@ class LockManager {
   Task<Status> set_lock(std::shared_ptr<Session> session, Caller caller, InodeId inode,
                         FileLock lock);
 
+  uint64_t allocate_wait_id() { return ++last_wait_id_; }
+
+  // Removes the waiter `lock.wait_id` from the cluster's queue, in the background.
+  void cancel_wait(std::shared_ptr<Session> session, Caller caller, InodeId inode, FileLock lock);
+
   // Returns true if the owner of `lock` holds or is acquiring any lock of that family on `inode`.
   bool has_locks(const Session& session, InodeId inode, const FileLock& lock) const {
     return owners_.contains({session.get_id(), inode, lock.family, lock.owner});
@@ -35,12 +40,15 @@ class LockManager {
 
   struct Change;
 
+  std::shared_ptr<Change> start_change(std::shared_ptr<Session> session, Caller caller,
+                                       InodeId inode, FileLock lock);
   Task<> run_change(std::shared_ptr<Change> change);
   Task<> apply_change(Change& change, Owner& owner);
 
   Router& router_;
   QuerySender& queries_;
   std::map<OwnerKey, Owner> owners_;
+  uint64_t last_wait_id_ = 0;
   TaskScope tasks_;
 };
 

@@ -7,8 +7,10 @@ namespace {
 
 constexpr size_t kMaxLockCount = 8192;        // On one inode.
 constexpr size_t kMaxRemovedLockCount = 128;  // In one step.
+constexpr uint8_t kWaiterTag = UINT8_MAX;     // Replaces the LockFamily in the key of a waiter.
 
 Key make_lock_key(InodeId inode, SessionId session, const FileLock& lock) {
+  if (lock.wait_id != 0) return Key(KeySpace::lock, inode, session, kWaiterTag, lock.wait_id);
   return Key(KeySpace::lock, inode, session, lock.family, lock.owner, lock.begin);
 }
 
@@ -21,9 +23,59 @@ std::vector<FileLock> list_locks(Reader& reader, const Key& prefix, size_t max_c
   return locks;
 }
 
-bool are_incompatible(const FileLock& left, const FileLock& right) {
+struct SessionLock {
+  SessionId session{};
+  FileLock lock;
+};
+
+bool are_incompatible(const SessionLock& first, const SessionLock& second) {
+  const FileLock& left = first.lock;
+  const FileLock& right = second.lock;
+  if (first.session == second.session && left.owner == right.owner) return false;
   return left.family == right.family && left.begin < right.end && right.begin < left.end &&
          (left.type == LockType::exclusive || right.type == LockType::exclusive);
+}
+
+const FileLock* find_holder(Reader& reader, const std::vector<SessionLock>& holders,
+                            const SessionLock& request) {
+  for (const SessionLock& holder : holders) {
+    if (are_incompatible(holder, request) && reader.find_session(holder.session)) {
+      return &holder.lock;
+    }
+  }
+  return nullptr;
+}
+
+// Removes the waiter of `request`, if it has one, and all later ones.
+void keep_earlier_waiters(std::vector<SessionLock>& waiters, const SessionLock& request) {
+  const auto own = std::ranges::find_if(waiters, [&](const SessionLock& waiter) {
+    return waiter.session == request.session && waiter.lock.wait_id == request.lock.wait_id;
+  });
+  if (own == waiters.end()) return;
+  std::erase_if(waiters, [own_index = own->lock.queue_index](const SessionLock& waiter) {
+    return waiter.lock.queue_index >= own_index;
+  });
+}
+
+void update_session_index(Transaction& transaction, InodeId inode, SessionId session) {
+  const Key index_key = make_key(session, SessionPart::locked_inode, inode);
+  transaction.has_prefix(Key(KeySpace::lock, inode, session)) ? transaction.put_key(index_key)
+                                                              : transaction.erase_record(index_key);
+}
+
+// Returns false if the inode has too many locks.
+bool enqueue_waiter(Transaction& transaction, InodeId inode, SessionId session, FileLock lock) {
+  const Key key = make_lock_key(inode, session, lock);
+  if (transaction.has_record(key)) return true;
+  const std::vector<FileLock> locks = list_locks(transaction, Key(KeySpace::lock, inode), SIZE_MAX);
+  if (locks.size() >= kMaxLockCount) return false;
+  lock.queue_index = 0;
+  for (const FileLock& other : locks) {
+    lock.queue_index = std::max(lock.queue_index, other.queue_index + 1);
+  }
+  transaction.put_value(key, lock);
+  update_session_index(transaction, inode, session);
+  return true;
 }
 
 // Gives the range of `lock` its type, splitting and merging the other locks of its owner.
@@ -51,10 +103,7 @@ void replace_range(Transaction& transaction, InodeId inode, SessionId session,
     }
   }
   put_range(lock, merged_begin, merged_end);
-
-  const Key index_key = make_key(session, SessionPart::locked_inode, inode);
-  transaction.has_prefix(session_prefix) ? transaction.put_key(index_key)
-                                         : transaction.erase_record(index_key);
+  update_session_index(transaction, inode, session);
 }
 
 size_t count_locks(Reader& reader, InodeId inode) {
@@ -65,16 +114,31 @@ size_t count_locks(Reader& reader, InodeId inode) {
 
 std::optional<FileLock> find_conflicting_lock(Reader& reader, InodeId inode, SessionId session,
                                               const FileLock& lock) {
-  std::optional<FileLock> conflict;
-  if (lock.type == LockType::unlocked) return conflict;
+  if (lock.type == LockType::unlocked) return std::nullopt;
+  std::vector<SessionLock> holders;
+  std::vector<SessionLock> waiters;
   reader.scan_prefix(Key(KeySpace::lock, inode), [&](KeyParser key, std::string_view value) {
-    const auto holder = key.read_integer<SessionId>();
-    const auto held = reader.decode_value<FileLock>(value);
-    if (!held || (holder == session && held->owner == lock.owner)) return true;
-    if (are_incompatible(*held, lock) && reader.find_session(holder)) conflict = held;
-    return !conflict;
+    if (const auto other = reader.decode_value<FileLock>(value)) {
+      (other->wait_id == 0 ? holders : waiters).push_back({key.read_integer<SessionId>(), *other});
+    }
+    return true;
   });
-  return conflict;
+  const SessionLock request{session, lock};
+  keep_earlier_waiters(waiters, request);
+
+  const FileLock* conflict = find_holder(reader, holders, request);
+  for (const SessionLock& waiter : waiters) {
+    if (conflict != nullptr) break;
+    // Yielding to a waiter that is itself blocked could deadlock a correct program.
+    if (are_incompatible(waiter, request) && reader.find_session(waiter.session) &&
+        find_holder(reader, holders, waiter) == nullptr) {
+      conflict = &waiter.lock;
+    }
+  }
+  if (conflict == nullptr) return std::nullopt;
+  FileLock result = *conflict;
+  result.queue_index = waiters.size();
+  return result;
 }
 
 bool remove_session_locks(Transaction& transaction, SessionId session) {
@@ -92,17 +156,31 @@ bool remove_session_locks(Transaction& transaction, SessionId session) {
 OperationResult run_operation(const OperationContext& context, const operation::SetLock& update) {
   Transaction& transaction = context.transaction;
   FileLock lock = update.lock;
+  lock.queue_index = 0;
   if (lock.family == LockFamily::flock) {
     lock.begin = 0;
     lock.end = UINT64_MAX;
   }
   if (lock.type != LockType::unlocked) QFS_TRY(transaction.get_inode(update.inode));
   if (find_conflicting_lock(transaction, update.inode, context.session, lock)) {
-    if (lock.family == LockFamily::fcntl) return ErrorCode::would_block;
+    if (lock.wait_id != 0 && !enqueue_waiter(transaction, update.inode, context.session, lock)) {
+      return ErrorCode::no_locks;
+    }
     // A failed conversion drops the old lock, as in Linux; else two upgrades would deadlock.
-    lock.type = LockType::unlocked;
-    replace_range(transaction, update.inode, context.session, lock);
+    if (lock.family == LockFamily::flock) {
+      replace_range(transaction, update.inode, context.session,
+                    {.family = lock.family, .owner = lock.owner});
+    }
     return transaction.fail_with_changes(ErrorCode::would_block);
+  }
+  if (lock.wait_id != 0) {
+    const Key waiter_key = make_lock_key(update.inode, context.session, lock);
+    if (transaction.has_record(waiter_key)) transaction.erase_record(waiter_key);
+    lock.wait_id = 0;
+    if (lock.type == LockType::unlocked) {
+      update_session_index(transaction, update.inode, context.session);
+      return MutationResult();
+    }
   }
   replace_range(transaction, update.inode, context.session, lock);
   if (count_locks(transaction, update.inode) > kMaxLockCount) return ErrorCode::no_locks;

@@ -5,7 +5,8 @@
 
 namespace quorumfs::fs {
 
-// Returns a lock on `inode` that prevents `session` from taking `lock`.
+// Returns a lock on `inode` that prevents `session` from taking `lock`. An earlier waiter that no
+// held lock blocks counts as holding its lock, so that it cannot starve.
 std::optional<FileLock> find_conflicting_lock(Reader& reader, InodeId inode, SessionId session,
                                               const FileLock& lock);
 

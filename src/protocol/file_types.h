@@ -23,6 +23,8 @@ constexpr uint32_t kNobodyId = 65534;
 
 // Reserved in every directory. Clients present the snapshots under it.
 constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
+// The subdirectory of .snapshots that names snapshots by creation time. No snapshot has this name.
+constexpr std::string_view kSnapshotsByTimeName = ".by-time";
 
 // The POSIX identity on whose behalf a request runs.
 struct Caller {
@@ -103,6 +105,10 @@ struct FileLock {
   uint64_t begin = 0;
   uint64_t end = UINT64_MAX;  // Exclusive.
   uint32_t pid = 0;
+  // Identifies a blocking request among those of its session, or is zero. See operation::SetLock.
+  uint64_t wait_id = 0;
+  // Orders the waiters of an inode. In an answer to TestLock: the number of earlier waiters.
+  uint64_t queue_index = 0;
 };
 
 // What other sessions cannot change while a session holds a lease on a directory. Any number of

@@ -104,6 +104,8 @@ struct RemoveXattr {
 };
 
 // Fails with would_block on a conflict.
+// With a wait_id, a conflict also queues the request until it is repeated with success, or
+// cancelled by the type `unlocked`.
 struct SetLock {
   InodeId inode{};
   FileLock lock;
