@@ -19,15 +19,15 @@ constexpr size_t kFrameOverhead = 256;  // Bounds the number of tiny frames.
 
 struct BulkThreads::IoThread {
   ~IoThread() {
-    loop.stop();
+    loop->stop();
     thread.join();
   }
 
-  EventLoop loop;
+  std::unique_ptr<EventLoop> loop;
   size_t connection_count = 0;
   std::thread thread{[this] {
     pthread_setname_np(pthread_self(), "bulk-io");
-    loop.run();
+    loop->run();
   }};
 };
 
@@ -126,7 +126,7 @@ class BulkThreads::BulkConnection final : public Connection {
   BulkConnection(EventLoop& loop, IoThread& thread, std::unique_ptr<TlsStream> stream)
       : thread_(thread),
         peer_(stream->get_peer()),
-        state_(std::make_shared<SharedState>(loop, thread.loop)) {
+        state_(std::make_shared<SharedState>(loop, *thread.loop)) {
     ++thread_.connection_count;
     state_->open(std::move(stream));
   }
@@ -152,16 +152,24 @@ BulkThreads::BulkThreads(EventLoop& loop) : loop_(loop) {}
 
 BulkThreads::~BulkThreads() = default;
 
-std::unique_ptr<Connection> BulkThreads::create_connection(std::unique_ptr<TlsStream> stream) {
-  return std::make_unique<BulkConnection>(loop_, select_thread(), std::move(stream));
+Result<std::unique_ptr<Connection>> BulkThreads::create_connection(
+    std::unique_ptr<TlsStream> stream) {
+  IoThread* thread = QFS_TRY(select_thread());
+  return std::make_unique<BulkConnection>(loop_, *thread, std::move(stream));
 }
 
-BulkThreads::IoThread& BulkThreads::select_thread() {
+Result<BulkThreads::IoThread*> BulkThreads::select_thread() {
   const auto best = std::ranges::min_element(
       threads_, {}, [](const auto& thread) { return thread->connection_count; });
   const bool is_at_limit = threads_.size() >= std::min(get_core_count(), kMaxThreadCount);
-  if (best != threads_.end() && ((*best)->connection_count == 0 || is_at_limit)) return **best;
-  return *threads_.emplace_back(std::make_unique<IoThread>());
+  if (best != threads_.end() && ((*best)->connection_count == 0 || is_at_limit)) {
+    return best->get();
+  }
+  auto loop = EventLoop::create();
+  if (loop) return threads_.emplace_back(std::make_unique<IoThread>(loop.take_value())).get();
+  // At the descriptor limit, the connection shares a thread if there is one.
+  if (best == threads_.end()) return loop.error();
+  return best->get();
 }
 
 }  // namespace quorumfs

@@ -12,14 +12,14 @@ class BulkThreads {
   ~BulkThreads();
 
   // Moves `stream` to the thread with the fewest connections, starting a thread if all have some.
-  std::unique_ptr<Connection> create_connection(std::unique_ptr<TlsStream> stream);
+  Result<std::unique_ptr<Connection>> create_connection(std::unique_ptr<TlsStream> stream);
 
  private:
   struct IoThread;
   class SharedState;
   class BulkConnection;
 
-  IoThread& select_thread();
+  Result<IoThread*> select_thread();
 
   EventLoop& loop_;
   std::vector<std::unique_ptr<IoThread>> threads_;

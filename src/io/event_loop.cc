@@ -70,10 +70,25 @@ void DeferredCall::schedule() {
   if (!is_linked()) loop_.deferred_calls_.push_back(*this);
 }
 
-EventLoop::EventLoop()
+Result<EventLoop::Descriptors> EventLoop::open_descriptors() {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll.is_open()) return make_system_error(errno, "epoll_create1 failed");
+  FileDescriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wake_event.is_open()) return make_system_error(errno, "eventfd failed");
+  return Descriptors{std::move(epoll), std::move(wake_event)};
+}
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create() {
+  Descriptors descriptors = QFS_TRY(open_descriptors());
+  return std::unique_ptr<EventLoop>(new EventLoop(std::move(descriptors)));
+}
+
+EventLoop::EventLoop() : EventLoop(open_descriptors().value()) {}
+
+EventLoop::EventLoop(Descriptors descriptors)
     : random_(generate_seed()),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      epoll_(std::move(descriptors.epoll)),
+      wake_event_(std::move(descriptors.wake_event)),
       // Edge-triggered, so the counter never has to be read.
       wake_watch_(*this, wake_event_.get(), EPOLLIN | EPOLLET, [](uint32_t) {}),
       workers_("worker", std::clamp<size_t>(get_core_count(), 2, kMaxWorkerCount)) {}

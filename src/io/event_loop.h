@@ -64,7 +64,10 @@ class EventLoop final : public Runtime {
  public:
   using Runtime::Callback;
 
+  // Aborts at the descriptor limit, so a running process uses create instead.
   EventLoop();
+
+  static Result<std::unique_ptr<EventLoop>> create();
 
   // Handles events until stop is called.
   void run();
@@ -115,6 +118,14 @@ class EventLoop final : public Runtime {
   friend class DescriptorWatch;
 
   static constexpr size_t kMaxEventCount = 128;
+
+  struct Descriptors {
+    FileDescriptor epoll;
+    FileDescriptor wake_event;
+  };
+
+  static Result<Descriptors> open_descriptors();
+  explicit EventLoop(Descriptors descriptors);
 
   template <typename T>
   Task<> store_result_and_stop(Task<T> task, TaskResultStorage<T>& result) {

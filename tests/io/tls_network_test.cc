@@ -1,6 +1,8 @@
 #include "io/tls_network.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "io/tls_stream.h"
 #include "support/loopback_address.h"
@@ -122,6 +124,25 @@ TEST_P(TlsNetworkTest, ReportsAClosedPeerAndDropsLaterFrames) {
   run_until([&] { return receiver.is_closed; });
   connection->send_frame({make_frame(10)});
   run_until([&] { return connection->get_queued_size() == 0; });
+}
+
+TEST_P(TlsNetworkTest, SurvivesTheDescriptorLimit) {
+  run_until([] { return true; });  // The loop opens a descriptor when it first runs.
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_NOFILE, &original_limit); };
+  const rlimit low_limit{256, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  std::vector<FileDescriptor> descriptors;
+  while (descriptors.emplace_back(dup(STDERR_FILENO)).is_open()) {
+  }
+  descriptors.resize(descriptors.size() - 3);  // The failed one, and one for each socket.
+
+  // Each attempt reaches the limit one descriptor later.
+  while (!connect(*client)) {
+    ASSERT_FALSE(descriptors.empty());
+    descriptors.pop_back();
+  }
 }
 
 TEST_P(TlsNetworkTest, AcceptsManyClientsAtOnce) {
