@@ -86,16 +86,10 @@ std::optional<uint32_t> get_required_access(const std::vector<uint64_t>& call) {
 
 }  // namespace
 
-Caller GroupCache::get_caller(pid_t thread_id, uid_t uid, gid_t gid, Duration max_age) {
+Caller GroupReader::get_caller(pid_t thread_id, uid_t uid, gid_t gid) {
   if (uid == 0) return {uid, gid};
   Entry& entry = entries_[thread_id % entries_.size()];
-  const MonotonicTime now = runtime_.get_time();
   const bool is_same_thread = std::exchange(entry.thread_id, thread_id) == thread_id;
-  if (is_same_thread && entry.caller.uid == uid && entry.caller.gid == gid &&
-      now - entry.read_time < max_age) {
-    return entry.caller;
-  }
-
   Buffer status = is_same_thread ? read_proc_file(entry.status_file) : Buffer();
   if (status.empty()) {
     entry.status_file = open_proc_file(thread_id, "status");
@@ -103,9 +97,7 @@ Caller GroupCache::get_caller(pid_t thread_id, uid_t uid, gid_t gid, Duration ma
   }
   std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);
   groups.resize(std::min(groups.size(), kMaxGroupCount));
-  entry.caller = {uid, gid, {groups.begin(), groups.end()}};
-  entry.read_time = now;
-  return entry.caller;
+  return {uid, gid, {groups.begin(), groups.end()}};
 }
 
 bool has_interrupting_signal(pid_t thread_id) {

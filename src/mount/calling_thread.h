@@ -12,22 +12,17 @@
 namespace quorumfs::mount {
 
 // Finds the supplementary groups of callers. Uid 0 and threads that /proc does not show have none.
-class GroupCache {
+// Nothing reports a setgroups(2), so only the descriptors are cached and each call reads afresh.
+class GroupReader {
  public:
-  explicit GroupCache(Runtime& runtime) : runtime_(runtime) {}
-
-  // Reuses groups that were read less than `max_age` ago for the same thread, uid and gid.
-  Caller get_caller(pid_t thread_id, uid_t uid, gid_t gid, Duration max_age);
+  Caller get_caller(pid_t thread_id, uid_t uid, gid_t gid);
 
  private:
   struct Entry {
     pid_t thread_id = 0;
     FileDescriptor status_file;
-    Caller caller;
-    MonotonicTime read_time;
   };
 
-  Runtime& runtime_;
   std::array<Entry, 256> entries_;  // Indexed by thread ID; a collision evicts.
 };
 

@@ -4,20 +4,6 @@
 namespace quorumfs::mount {
 namespace {
 
-// The components of a path share one read of /proc. See journal/mount-permissions.md.
-constexpr Duration kMaxGroupAge = 10ms;
-
-Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
-  client::Client& client = request.mount.client;
-  const Node& parent = request.node;
-  auto attributes = co_await client.lookup(request.get_caller(kMaxGroupAge), parent.inode, name,
-                                           parent.view_txid);
-  if (attributes.has_error(ErrorCode::access_denied)) {
-    attributes = co_await client.lookup(request.get_caller(), parent.inode, name, parent.view_txid);
-  }
-  co_return convert_stale_directory(std::move(attributes));
-}
-
 bool is_special_file(uint32_t mode) { return !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode); }
 
 // The kernel opens FIFOs, sockets and devices by itself, and checks their mode only with
@@ -34,7 +20,8 @@ Task<Status> check_special_file_access(Request& request, const Attributes& file)
 }
 
 EntryTask look_up_file(Request& request, const char* name) {
-  auto result = co_await resolve_name(request, name);
+  auto result = convert_stale_directory(co_await request.mount.client.lookup(
+      request.get_caller(), request.node.inode, name, request.node.view_txid));
   if (result.has_error(ErrorCode::not_found) && request.node.has_cacheable_entries) {
     co_return fuse_entry_out{.nodeid = 0, .entry_valid = kSnapshotCacheSeconds};
   }

@@ -52,7 +52,7 @@ struct MountState {
   client::Client& client;
   NodeTable nodes;
   bool kernel_checks_permissions = false;  // The default_permissions option.
-  GroupCache groups{runtime};
+  GroupReader groups;
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;
 

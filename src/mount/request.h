@@ -7,9 +7,8 @@ namespace quorumfs::mount {
 
 // One call from the kernel, about `node`.
 struct Request {
-  // By default the supplementary groups are read afresh.
-  Caller get_caller(Duration max_group_age = {}) const {
-    return mount.groups.get_caller(context.pid, context.uid, context.gid, max_group_age);
+  Caller get_caller() const {
+    return mount.groups.get_caller(context.pid, context.uid, context.gid);
   }
 
   // Runs a query in the view of `node`.

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 
-#include "io/event_loop.h"
+#include <thread>
 
 namespace quorumfs::mount {
 namespace {
@@ -17,19 +17,17 @@ bool set_thread_groups(const std::vector<gid_t>& groups) {
   return syscall(SYS_setgroups, groups.size(), groups.data()) == 0;
 }
 
-TEST(GroupCacheTest, ReusesGroupsOnlyWithinTheAgeLimitAndForTheSameIdentity) {
+TEST(GroupReaderTest, SeesEachChangeOfTheGroups) {
   if (geteuid() != 0) GTEST_SKIP() << "setgroups needs root";
   const std::jthread thread([] {
-    EventLoop loop;
-    GroupCache cache(loop);
+    GroupReader reader;
     ASSERT_TRUE(set_thread_groups({5, 4'000'000'000}));
-    EXPECT_THAT(cache.get_caller(gettid(), 100, 100, 1h).groups, ElementsAre(5, 4'000'000'000));
+    EXPECT_THAT(reader.get_caller(gettid(), 100, 100).groups, ElementsAre(5, 4'000'000'000));
     ASSERT_TRUE(set_thread_groups({6}));
-    EXPECT_THAT(cache.get_caller(gettid(), 100, 100, 1h).groups, ElementsAre(5, 4'000'000'000));
-    EXPECT_THAT(cache.get_caller(gettid(), 100, 100, 0s).groups, ElementsAre(6));
+    EXPECT_THAT(reader.get_caller(gettid(), 100, 100).groups, ElementsAre(6));
     ASSERT_TRUE(set_thread_groups({}));
-    EXPECT_THAT(cache.get_caller(gettid(), 101, 100, 1h).groups, IsEmpty());
-    EXPECT_THAT(cache.get_caller(/*thread_id=*/0, 101, 100, 0s).groups, IsEmpty());
+    EXPECT_THAT(reader.get_caller(gettid(), 100, 100).groups, IsEmpty());
+    EXPECT_THAT(reader.get_caller(/*thread_id=*/0, 100, 100).groups, IsEmpty());
   });
 }
 
