@@ -113,6 +113,10 @@ Status check_operation(const operation::DeleteSnapshotSchedule& removal) {
 Status check_operation(const operation::CreateSnapshot& create) {
   if (create.lifetime) QFS_TRY(check_snapshot_duration("lifetime", *create.lifetime));
   QFS_TRY(check_limit("origin_size", create.origin.size(), kMaxNameSize));
+  if (create.name == kSnapshotsByTimeName) {
+    return make_error(ErrorCode::invalid_argument, "the snapshot name is reserved: name={}",
+                      create.name);
+  }
   return check_snapshot_name(create.name);
 }
 

@@ -15,7 +15,9 @@ struct Node {
   Location get_location() const { return {.base = inode}; }
 
   // Returns the node of another file in the same view.
-  Node with_inode(InodeId other_inode) const { return {other_inode, view_txid, anchor}; }
+  Node with_inode(InodeId other_inode) const {
+    return {other_inode, view_txid, anchor, uses_time_names};
+  }
 
   // Returns st_ino. It differs between views, or cp would refuse to restore a file onto "itself".
   uint64_t get_inode_number() const;
@@ -27,6 +29,7 @@ struct Node {
   // The live directory through whose .snapshots the node was reached. It keeps the paths to one
   // snapshot directory apart, because the kernel allows a directory only one name.
   InodeId anchor{};
+  bool uses_time_names = false;  // Reached through .snapshots/.by-time.
   // A directory in a snapshot that every user may search. Only then may the kernel cache its
   // entries, since a cached entry is used without a permission check.
   bool has_cacheable_entries = false;

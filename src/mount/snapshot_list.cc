@@ -1,5 +1,7 @@
 #include "mount/snapshot_list.h"
 
+#include <fmt/chrono.h>
+
 #include <span>
 
 namespace quorumfs::mount {
@@ -30,10 +32,30 @@ Task<Result<size_t>> find_first_snapshot(Request& request,
   co_return begin;
 }
 
+// Gives the snapshots the names that Samba's shadow_copy2 module expects. Of those created in one
+// second it keeps the oldest, so that a new snapshot never takes over a name.
+std::vector<SnapshotInfo> rename_by_time(const std::vector<SnapshotInfo>& snapshots) {
+  std::vector<SnapshotInfo> renamed;
+  std::set<time_t> times;
+  for (const SnapshotInfo& snapshot : snapshots) {
+    const time_t time = snapshot.create_time.time_since_epoch() / 1s;
+    if (!times.insert(time).second) continue;
+    renamed.push_back({fmt::format("@GMT-{:%Y.%m.%d-%H.%M.%S}", fmt::gmtime(time)), snapshot.txid});
+  }
+  return renamed;
+}
+
+Task<Result<std::vector<SnapshotInfo>>> fetch_snapshots(client::Client& client,
+                                                        bool uses_time_names) {
+  auto snapshots = QFS_CO_TRY(co_await client.query({}, query::ListSnapshots{}));
+  co_return uses_time_names ? rename_by_time(snapshots) : std::move(snapshots);
+}
+
 }  // namespace
 
-Task<Result<Txid>> find_snapshot(client::Client& client, std::string_view name) {
-  const auto snapshots = QFS_CO_TRY(co_await client.query({}, query::ListSnapshots{}));
+Task<Result<Txid>> find_snapshot(client::Client& client, std::string_view name,
+                                 bool uses_time_names) {
+  const auto snapshots = QFS_CO_TRY(co_await fetch_snapshots(client, uses_time_names));
   const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
   if (snapshot == snapshots.end()) {
     co_return make_error(ErrorCode::not_found, "no snapshot is named '{}'", name);
@@ -56,15 +78,21 @@ EntryTask look_up_snapshot_list(Request& request) {
 
 EntryTask look_up_snapshot(Request& request, const char* name) {
   Node view = request.node;
-  view.view_txid = QFS_CO_TRY(co_await find_snapshot(request.mount.client, name));
-  const Attributes attributes =
+  if (name == kSnapshotsByTimeName && !view.uses_time_names) {
+    view.uses_time_names = true;
+  } else {
+    view.view_txid =
+        QFS_CO_TRY(co_await find_snapshot(request.mount.client, name, view.uses_time_names));
+  }
+  Attributes attributes =
       QFS_CO_TRY(convert_stale_directory(co_await get_anchor_attributes(request, view.view_txid)));
+  if (view.is_snapshot_list()) attributes = make_snapshot_list_attributes(attributes);
   co_return make_entry_reply(request, make_node(view, attributes), attributes);
 }
 
 Task<Result<DirectoryPage>> list_snapshots(Request& request) {
   const auto snapshots =
-      QFS_CO_TRY(co_await request.run_unrestricted_query(query::ListSnapshots{}));
+      QFS_CO_TRY(co_await fetch_snapshots(request.mount.client, request.node.uses_time_names));
   const size_t first_index = QFS_CO_TRY(co_await find_first_snapshot(request, snapshots));
   const InodeId anchor = request.node.anchor;
   DirectoryPage page{.directory = anchor, .parent = anchor, .is_last = true};

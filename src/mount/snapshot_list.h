@@ -5,8 +5,9 @@
 
 namespace quorumfs::mount {
 
-// Fails with not_found if no snapshot has that name.
-Task<Result<Txid>> find_snapshot(client::Client& client, std::string_view name);
+// Fails with not_found if no snapshot has that name. `uses_time_names` is as in Node.
+Task<Result<Txid>> find_snapshot(client::Client& client, std::string_view name,
+                                 bool uses_time_names = false);
 
 // Returns the attributes of the .snapshots directory in the directory with `anchor_attributes`.
 Attributes make_snapshot_list_attributes(Attributes anchor_attributes);
