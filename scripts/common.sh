@@ -9,8 +9,8 @@ print_heading() {
 }
 
 # install_packages GROUP...: installs the missing Debian packages of scripts/packages/GROUP.txt.
-install_packages() {
-  local group missing_packages sudo_command=()
+install_packages() (
+  sudo_command=()
   mapfile -t missing_packages < <(
     for group in "$@"; do cat "scripts/packages/$group.txt"; done |
       grep -vxFf <(dpkg-query -Wf '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p')
@@ -19,9 +19,18 @@ install_packages() {
   print_heading "Installing ${missing_packages[*]}"
   ((EUID == 0)) || sudo_command=(sudo)
   "${sudo_command[@]}" apt-get update -qq
+  # The tests start their own smbd. This policy keeps a package from starting its services.
+  policy_path=/usr/sbin/policy-rc.d
+  if [[ ! -e $policy_path ]]; then
+    trap '"${sudo_command[@]}" rm -f "$policy_path"' EXIT
+    printf '#!/bin/sh\nexit 101\n' | "${sudo_command[@]}" install /dev/stdin "$policy_path"
+  fi
   "${sudo_command[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y \
     --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing_packages[@]}"
-}
+  if [[ " ${missing_packages[*]} " == *" samba "* && -d /run/systemd/system ]]; then
+    "${sudo_command[@]}" systemctl disable --quiet smbd nmbd samba-ad-dc
+  fi
+)
 
 # configure_build BUILD_DIRECTORY [CMAKE_OPTION...]
 configure_build() {

@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import os
+import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -13,6 +14,25 @@ from harness import Cluster
 
 def mount_two_masters(cluster: Cluster) -> tuple[Path, Path]:
     return cluster.mount_node("master-1").path, cluster.mount_node("master-2").path
+
+
+def sum_metrics(cluster: Cluster, *names: str) -> int:
+    """Sums the metrics `names` over all nodes."""
+    nodes = cluster.get_statuses().values()
+    return int(sum(node.metrics.get(name, 0) for node in nodes for name in names))
+
+
+def read_process_counter(pid: int, file_name: str, label: str) -> int:
+    """Returns the number after `label` in /proc/`pid`/`file_name`."""
+    text = Path(f"/proc/{pid}/{file_name}").read_text()
+    return int(re.findall(rf"^{label}:\s+(\d+)", text, re.MULTILINE)[0])
+
+
+def kill_sequencer_and_first_master(cluster: Cluster) -> set[str]:
+    """Forces a takeover, and a failover of the mounts of master-1. Returns the killed nodes."""
+    names = {cluster.wait_for_sequencer(), "master-1"}
+    cluster.kill_nodes(*names)
+    return names
 
 
 @contextlib.contextmanager

@@ -8,8 +8,17 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import Cluster, run_command
-from mount_support import expect_errno, mount_two_masters, open_descriptor, run_in_processes
+import pytest
+
+from harness import Cluster, run_command, wait_until
+from mount_support import (
+    expect_errno,
+    kill_sequencer_and_first_master,
+    mount_two_masters,
+    open_descriptor,
+    run_in_processes,
+    sum_metrics,
+)
 
 MIB = 1 << 20
 
@@ -38,12 +47,50 @@ def test_sendfile_is_current_after_fstat(cluster: Cluster) -> None:
             assert read_with_sendfile(reader, os.fstat(reader).st_size) == data
 
 
+def test_sendfile_is_current_after_open_despite_an_unchanged_mtime(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    for data in (b"old", b"new", b"longer"):
+        (first / "file").write_bytes(data)
+        os.utime(first / "file", (0, 0))
+        with open_descriptor(second / "file") as reader:
+            assert read_with_sendfile(reader, 100) == data
+
+
 def test_sendfile_is_always_current_with_o_direct(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     with open_descriptor(second / "file", os.O_RDONLY | os.O_CREAT | os.O_DIRECT) as reader:
         for data in (b"old", b"new", b"longer"):
             (first / "file").write_bytes(data)
             assert read_with_sendfile(reader, 100) == data
+
+
+def test_second_descriptor_sees_each_append_before_close(cluster: Cluster) -> None:
+    path = cluster.mount_node().path / "file"
+    with open_descriptor(path) as reader, path.open("ab", buffering=0) as writer:
+        for offset in range(0, 100_000, 200):
+            record = os.urandom(200)
+            writer.write(record)
+            assert os.pread(reader, 1000, offset) == record
+            assert os.fstat(reader).st_size == offset + len(record)
+
+
+def test_write_costs_one_request(cluster: Cluster) -> None:
+    """The kernel must not ask for security.capability before each write."""
+    write_count = 10_000
+    with open_descriptor(cluster.mount_node().path / "file") as descriptor:
+        for _ in range(write_count):
+            os.write(descriptor, os.urandom(4096))
+    assert sum_metrics(cluster, "queries_total") < write_count / 100
+    assert sum_metrics(cluster, "mutations_total") < write_count * 1.5  # Allows for hedging.
+
+
+def test_alternating_appends_keep_their_order(cluster: Cluster) -> None:
+    roots = mount_two_masters(cluster)
+    lines = [f"{index}\n" for index in range(2000)]
+    for index, line in enumerate(lines):
+        with (roots[index % 2] / "log").open("a") as log:
+            log.write(line)
+    assert all((root / "log").read_text() == "".join(lines) for root in roots)
 
 
 def test_concurrent_appends_stay_intact(cluster: Cluster) -> None:
@@ -97,6 +144,32 @@ def test_file_unlinked_by_another_mount_stays_usable(cluster: Cluster) -> None:
         assert status.st_nlink == 0
         assert (status.st_atime_ns, status.st_mtime_ns) == (-1_500_000_001, 2_000_000_002)
         assert os.pread(descriptor, 100, 0) == b"cont"
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_removed_file_survives_failover_until_closed(cluster: Cluster, is_replaced: bool) -> None:
+    first, second = mount_two_masters(cluster)
+    data = os.urandom(8 * MIB)
+
+    def get_used_size() -> int:
+        usage = os.statvfs(second)
+        return (usage.f_blocks - usage.f_bfree) * usage.f_frsize
+
+    (second / "unused").write_bytes(data)
+    (second / "new").touch()
+    with open_descriptor(first / "file") as descriptor:
+        os.write(descriptor, data)
+        if is_replaced:
+            (second / "new").rename(second / "file")
+        else:
+            (second / "file").unlink()
+        kill_sequencer_and_first_master(cluster)
+        (second / "unused").unlink()
+        wait_until(lambda: get_used_size() < len(data) + MIB, "a later removal is reclaimed")
+        os.ftruncate(descriptor, len(data) - 1)
+        assert os.fstat(descriptor).st_nlink == 0
+        assert os.pread(descriptor, len(data), 0) == data[:-1]
+    wait_until(lambda: get_used_size() < MIB, "the closed file is reclaimed")
 
 
 def test_sparse_file_of_one_tebibyte(cluster: Cluster) -> None:

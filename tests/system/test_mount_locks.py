@@ -7,13 +7,20 @@ import functools
 import os
 import signal
 import struct
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, run_command
-from mount_support import expect_errno, mount_two_masters, open_descriptor, run_in_processes
+from harness import Cluster, run_command, wait_until
+from mount_support import (
+    expect_errno,
+    kill_sequencer_and_first_master,
+    mount_two_masters,
+    open_descriptor,
+    run_in_processes,
+)
 
 LockFunction = Callable[[int, int], object]
 TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
@@ -60,6 +67,58 @@ def test_signal_interrupts_a_lock_wait(cluster: Cluster, set_lock: LockFunction)
     with open_descriptor(first / "file") as holder:
         set_lock(holder, fcntl.LOCK_EX)
         run_in_processes(wait_for_lock)
+        set_lock(holder, fcntl.LOCK_UN)
+        set_lock(holder, fcntl.LOCK_EX)  # Blocks if the interrupted waiter is still queued.
+
+
+@with_both_lock_families
+def test_relocking_holder_does_not_starve_waiters(cluster: Cluster, set_lock: LockFunction) -> None:
+    first, second = mount_two_masters(cluster)
+    waiter_count = 7
+    (first / "file").touch()
+
+    def relock_repeatedly() -> None:
+        with open_descriptor(first / "file") as descriptor:
+            set_lock(descriptor, fcntl.LOCK_EX)
+            (first / "waiters").mkdir()
+            wait_until(lambda: len(os.listdir(first / "waiters")) == waiter_count, "all wait")
+            for _ in range(50):
+                time.sleep(0.1)
+                set_lock(descriptor, fcntl.LOCK_UN)
+                set_lock(descriptor, fcntl.LOCK_EX)
+                if os.fstat(descriptor).st_size == waiter_count:
+                    break
+            assert os.fstat(descriptor).st_size == waiter_count
+
+    def lock_once() -> None:
+        with open_descriptor(second / "file", os.O_WRONLY | os.O_APPEND) as descriptor:
+            wait_until((second / "waiters").exists, "the lock is held")
+            (second / f"waiters/{os.getpid()}").touch()
+            set_lock(descriptor, fcntl.LOCK_EX)
+            os.write(descriptor, b"x")
+
+    run_in_processes(relock_repeatedly, *[lock_once] * waiter_count)
+
+
+@with_both_lock_families
+def test_lock_wait_outlasts_timeout_and_takeover(cluster: Cluster, set_lock: LockFunction) -> None:
+    first, second = mount_two_masters(cluster)
+
+    def hold_lock() -> None:
+        with open_descriptor(second / "file") as descriptor:
+            set_lock(descriptor, fcntl.LOCK_EX)
+            (second / "locked").touch()
+            time.sleep(11)  # The client's request timeout is 10 s.
+            kill_sequencer_and_first_master(cluster)
+            os.write(descriptor, b"finished")
+
+    def wait_for_lock() -> None:
+        wait_until((first / "locked").exists, "the lock is held")
+        with open_descriptor(first / "file") as descriptor:
+            set_lock(descriptor, fcntl.LOCK_EX)
+            assert os.read(descriptor, 100) == b"finished"
+
+    run_in_processes(hold_lock, wait_for_lock)
 
 
 def test_closing_any_descriptor_releases_range_locks(cluster: Cluster) -> None:

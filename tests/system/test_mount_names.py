@@ -3,10 +3,19 @@
 import ctypes
 import errno
 import os
+import struct
+from collections.abc import Iterator
 from pathlib import Path
 
-from harness import Cluster
-from mount_support import expect_errno, mount_two_masters, open_descriptor
+import pytest
+
+from harness import Cluster, wait_until
+from mount_support import (
+    expect_errno,
+    kill_sequencer_and_first_master,
+    mount_two_masters,
+    open_descriptor,
+)
 
 AT_FDCWD = -100
 RENAME_NOREPLACE = 1
@@ -17,6 +26,22 @@ def rename_with_flags(source: Path, destination: Path, flags: int) -> None:
     libc = ctypes.CDLL(None, use_errno=True)
     if libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(destination), flags) != 0:
         raise OSError(ctypes.get_errno(), "renameat2 failed")
+
+
+def read_entries(descriptor: int) -> Iterator[tuple[str, int]]:
+    """Yields each name with the offset after it, using a getdents buffer of 4 KiB."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    header = struct.Struct("QqHB")
+    buffer = ctypes.create_string_buffer(4096)
+    while size := libc.getdents64(descriptor, buffer, len(buffer)):
+        assert size > 0, os.strerror(ctypes.get_errno())
+        records = buffer.raw[:size]
+        while records:
+            _, offset, record_size, _ = header.unpack_from(records)
+            name = records[header.size : record_size].partition(b"\0")[0].decode()
+            if name not in (".", ".."):
+                yield name, offset
+            records = records[record_size:]
 
 
 def test_links_and_renames_are_visible_at_once(cluster: Cluster) -> None:
@@ -63,6 +88,32 @@ def test_listing_returns_each_entry_once_while_entries_are_removed(cluster: Clus
     with os.scandir(directory) as entries:
         for entry in entries:
             os.unlink(entry.path)
+    directory.rmdir()
+
+
+@pytest.mark.slow
+def test_listing_offsets_are_valid_on_every_node_and_after_failover(cluster: Cluster) -> None:
+    directory = cluster.mount_node("master-1").path / "directory"
+    directory.mkdir()
+    for index in range(10_000):
+        os.mknod(directory / f"file-{index}")
+    with open_descriptor(directory, os.O_RDONLY) as descriptor:
+        entries = list(read_entries(descriptor))
+    middle_index = len(entries) // 2
+    directory.with_name("marker").touch()
+    for node_name in ("master-2", "slave-1", "cache-1"):
+        root = cluster.mount_node(node_name).path
+        wait_until((root / "marker").exists, f"{node_name} shows all files")
+        with open_descriptor(root / "directory", os.O_RDONLY) as descriptor:
+            os.lseek(descriptor, entries[middle_index][1], os.SEEK_SET)
+            assert list(read_entries(descriptor)) == entries[middle_index + 1 :]
+
+    with open_descriptor(directory, os.O_RDONLY) as descriptor:
+        for index, entry in enumerate(read_entries(descriptor)):
+            assert entry == entries[index]
+            os.unlink(entry[0], dir_fd=descriptor)
+            if index == middle_index:
+                kill_sequencer_and_first_master(cluster)
     directory.rmdir()
 
 

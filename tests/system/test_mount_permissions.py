@@ -8,7 +8,7 @@ import stat
 import pytest
 
 from harness import Cluster
-from mount_support import expect_errno, open_descriptor, switch_user
+from mount_support import expect_errno, mount_two_masters, open_descriptor, switch_user
 
 USER = 1001
 GROUP = 2001
@@ -40,6 +40,32 @@ def test_change_of_supplementary_groups_applies_at_once(cluster: Cluster) -> Non
         with switch_user(USER, GROUP):
             os.mknod(directory / str(index))
     assert (directory / "0").stat().st_gid == GROUP
+
+
+@pytest.mark.parametrize("mode", [0o710, 0o701])
+def test_each_lookup_uses_the_current_groups(cluster: Cluster, mode: int) -> None:
+    path = cluster.mount_node().path / "team/file"
+    with switch_user(USER + 1, GROUP):
+        path.parent.mkdir(mode)
+        os.chown(path.parent, -1, GROUP)
+        path.touch()
+    allowed_group, denied_group = (GROUP, GROUP + 1) if mode & stat.S_IXGRP else (GROUP + 1, GROUP)
+    for _ in range(100):
+        with switch_user(USER, allowed_group):
+            path.stat()
+        with switch_user(USER, denied_group), expect_errno(errno.EACCES):
+            path.stat()
+
+
+def test_only_the_owner_removes_from_a_sticky_directory(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    assert first.stat().st_mode & stat.S_ISVTX
+    with switch_user(USER):
+        (first / "file").touch()
+    with switch_user(USER + 1), expect_errno(errno.EPERM):
+        (second / "file").unlink()
+    with switch_user(USER):
+        (second / "file").unlink()
 
 
 def test_write_by_another_user_clears_setuid(cluster: Cluster) -> None:

@@ -38,6 +38,19 @@ def test_every_directory_shows_its_snapshots(cluster: Cluster) -> None:
     assert (root / "a/b/file").read_bytes() == data
 
 
+def test_snapshots_are_also_named_by_time(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    for name in ("first", "second", "third"):
+        (root / "file").write_text(name)
+        cluster.run_client_command("snapshot", "create", name)
+    paths = list((root / ".snapshots/.by-time").iterdir())
+    assert paths == sorted(set(paths))
+    assert (paths[0] / "file").read_text() == "first"
+    assert not paths[0].samefile(root / ".snapshots/first")
+    result = cluster.run_client_command("snapshot", "create", ".by-time", check=False)
+    assert "reserved" in result.stderr
+
+
 def test_snapshot_mount(cluster: Cluster) -> None:
     live_root = cluster.mount_node().path
     (live_root / "file").write_text("old")

@@ -1,0 +1,158 @@
+"""The share of examples/smb.conf, served by a private smbd on a loopback port."""
+
+import dataclasses
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import REPOSITORY_ROOT, Cluster, Mount, run_command, wait_until
+from mount_support import read_process_counter
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="smbd needs root to switch users")
+
+# The kernel limits the name of an extended attribute to 255 bytes.
+MAX_NAME_SIZE = 255 - len("glusterfs.get_real_filename:")
+
+GLOBAL_SECTION = """
+[global]
+interfaces = 127.0.0.1
+bind interfaces only = yes
+smb ports = {port}
+disable netbios = yes
+multicast dns register = no
+load printers = no
+disable spoolss = yes
+map to guest = bad user
+guest ok = yes
+log file = {directory}/log
+cache directory = {directory}
+lock directory = {directory}
+ncalrpc dir = {directory}/ncalrpc
+pid directory = {directory}
+private dir = {directory}
+state directory = {directory}
+"""
+
+
+@dataclasses.dataclass(frozen=True)
+class Share:
+    mount: Mount
+    local_directory: Path  # Holds smb.conf, and is the working directory of smbclient.
+    port: int
+
+    def run_client(self, commands: str) -> str:
+        options = ["-s", "smb.conf", "-U", "guest%", "-p", str(self.port), "-c", commands]
+        result = run_command("smbclient", "//127.0.0.1/studio", *options, cwd=self.local_directory)
+        # The exit status reflects only the last command.
+        assert "NT_STATUS" not in result.stdout + result.stderr
+        return result.stdout
+
+    def write_file(self, name: str, data: bytes) -> None:
+        (self.local_directory / "upload").write_bytes(data)
+        self.run_client(f'put upload "{name}"')
+
+    def read_file(self, name: str) -> bytes:
+        self.run_client(f'get "{name}" download')
+        return (self.local_directory / "download").read_bytes()
+
+
+def is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+@pytest.fixture
+def reserved_port() -> Iterator[int]:
+    """Stays bound without listening, so that only a server that names the port can get it."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
+
+
+@pytest.fixture
+def share(cluster: Cluster, scratch_directory: Path, reserved_port: int) -> Iterator[Share]:
+    mount = cluster.mount_node("master-1")
+    directory = scratch_directory / "samba"
+    directory.mkdir()
+    share_section = (REPOSITORY_ROOT / "examples/smb.conf").read_text()
+    (directory / "smb.conf").write_text(
+        GLOBAL_SECTION.format(port=reserved_port, directory=directory)
+        + share_section.replace("/mnt/studio", str(mount.path))
+    )
+    command = ["/usr/sbin/smbd", "--foreground", "--no-process-group", "--debug-stdout"]
+    command += [f"--configfile={directory}/smb.conf", f"--log-basename={directory}"]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True) as server:
+        try:
+            wait_until(lambda: is_listening(reserved_port), "smbd listens")
+            yield Share(mount, directory, reserved_port)
+        finally:
+            os.killpg(server.pid, signal.SIGKILL)
+
+
+def test_put_overwrite_rename_and_delete(cluster: Cluster, share: Share) -> None:
+    directory = cluster.mount_node("master-2").path / "maps"
+    share.run_client("mkdir maps")
+    for size in (9_000_000, 10):
+        data = os.urandom(size)
+        share.write_file("maps/draft", data)
+        assert (directory / "draft").read_bytes() == data
+    share.write_file("maps/draft:Zone.Identifier", b"stream")
+    share.run_client("rename maps/draft maps/final")
+    assert os.listdir(directory) == ["final"]
+    assert share.read_file("maps/final:Zone.Identifier") == b"stream"
+    (directory / "final").write_bytes(b"from another mount")
+    assert share.read_file("maps/final") == b"from another mount"
+    share.run_client("del maps/final; rmdir maps")
+    assert not directory.exists()
+
+
+@pytest.mark.parametrize("name", ["Wall.png", "Décor-Стена", "n" * MAX_NAME_SIZE], ids=len)
+def test_names_match_in_another_letter_case(share: Share, name: str) -> None:
+    share.run_client("mkdir Textures")
+    share.write_file(f"Textures/{name}", b"old")
+    share.write_file(f"TEXTURES/{name.upper()}", b"new")
+    assert os.listdir(share.mount.path / "Textures") == [name]
+    assert share.read_file(f"textures/{name.lower()}") == b"new"
+
+
+def test_snapshots_are_previous_versions(cluster: Cluster, share: Share) -> None:
+    names = ["before the demo", "alpha"]
+    share.run_client("mkdir Maps")
+    for name in names:
+        share.write_file("Maps/Level", name.encode())
+        cluster.run_client_command("snapshot", "create", name)
+        time.sleep(1)  # SMB identifies a version by its time in seconds.
+    share.write_file("Maps/Level", b"damaged")
+    versions = sorted(set(re.findall(r"@GMT-\S+", share.run_client("allinfo Maps/Level"))))
+    assert [share.read_file(f"{version}/Maps/Level").decode() for version in versions] == names
+    assert share.read_file(f"{versions[0]}/MAPS/level").decode() == names[0]
+    share.run_client("del Maps/Level")
+    assert "Level" in share.run_client(f"ls {versions[0]}/Maps/*")
+    assert share.read_file(f"{versions[0]}/Maps/Level").decode() == names[0]
+    share.run_client("rmdir Maps")
+    assert share.read_file(f".snapshots/{names[0]}/Maps/Level").decode() == names[0]
+
+
+@pytest.mark.slow
+def test_cost_of_a_create_does_not_grow_with_the_directory(share: Share) -> None:
+    batch_count, batch_size = 10, 2000
+    reply_counts = [0]
+    for batch_index in range(batch_count):
+        batch_directory = share.local_directory / f"batch-{batch_index}"
+        batch_directory.mkdir()
+        for index in range(batch_size):
+            (batch_directory / f"frame-{batch_index}-{index}").touch()
+        share.run_client(f"lcd {batch_directory.name}; prompt; mput *")
+        # The daemon answers each FUSE request with one writev.
+        reply_counts.append(read_process_counter(share.mount.daemon.pid, "io", "syscw"))
+        assert batch_size < reply_counts[-1] - reply_counts[-2] < 1.2 * reply_counts[1]
+    print(f"{reply_counts=}")
+    assert len(os.listdir(share.mount.path)) == batch_count * batch_size
