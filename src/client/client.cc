@@ -172,4 +172,17 @@ Task<Result<std::vector<DirectoryEntry>>> Client::list_directory(Caller caller, 
   co_return std::move(listing.entries);
 }
 
+Task<Result<std::vector<Xattr>>> Client::read_xattrs(Caller caller, Location location,
+                                                     Txid view_txid) {
+  const auto names = QFS_CO_TRY(co_await query(caller, query::ListXattrs{location}, view_txid));
+  std::vector<Xattr> xattrs;
+  for (const std::string& name : names) {
+    auto value = co_await query(caller, query::GetXattr{location, name}, view_txid);
+    if (value.has_error(ErrorCode::no_attribute)) continue;
+    if (!value) co_return value.error();
+    xattrs.push_back({name, std::move(*value)});
+  }
+  co_return xattrs;
+}
+
 }  // namespace quorumfs::client

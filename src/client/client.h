@@ -86,6 +86,10 @@ class Client {
                                                            bool includes_attributes = false,
                                                            Txid view_txid = 0);
 
+  // Returns the xattrs that `caller` can list.
+  Task<Result<std::vector<Xattr>>> read_xattrs(Caller caller, Location location,
+                                               Txid view_txid = 0);
+
   // Checks `access_mask` (R_OK, W_OK, X_OK) with one query and no transaction.
   Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
                                                       uint32_t access_mask, Txid view_txid = 0);

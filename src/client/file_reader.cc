@@ -18,14 +18,10 @@ constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
 constexpr size_t kMaxRestartCount = 16;
 constexpr Duration kMissingChunkRetryInterval = 50ms;
 
-uint64_t get_size(const FileExtent& extent) {
-  return extent.inline_data.empty() ? extent.range.size : extent.inline_data.size();
-}
-
 // Returns the part of the extent's range that lies before the file offset `end`.
 ChunkRange clip_range(const FileExtent& extent, uint64_t end) {
   ChunkRange range = extent.range;
-  range.size = std::min(get_size(extent), end - extent.file_offset);
+  range.size = std::min(extent.get_size(), end - extent.file_offset);
   return range;
 }
 
@@ -34,7 +30,7 @@ Status check_extents(const FileContents& contents, uint64_t offset) {
   for (const FileExtent& extent : contents.extents) {
     if (extent.inline_data.empty()) QFS_TRY(chunk::check_range(extent.range));
     is_valid &= extent.file_offset >= offset && extent.file_offset < contents.end_offset;
-    offset = extent.file_offset + get_size(extent);
+    offset = extent.file_offset + extent.get_size();
   }
   if (is_valid) return {};
   return make_error(ErrorCode::corruption, "malformed extent list: inode={} end_offset={}",

@@ -57,6 +57,11 @@ struct Attributes {
   bool operator==(const Attributes&) const = default;
 };
 
+struct Xattr {
+  std::string name;
+  std::string value;
+};
+
 // The name of an immutable chunk, equal on every node and never reused.
 struct ChunkId {
   SegmentId segment{};
@@ -85,6 +90,8 @@ struct ChunkRange {
   ChunkReference chunk;
   uint32_t offset = 0;
   uint32_t size = 0;
+
+  bool operator==(const ChunkRange&) const = default;
 };
 
 // The part of an encoded chunk from which one ChunkRange can be verified and decoded.

@@ -33,6 +33,8 @@ struct FileExtent {
   Buffer inline_data;
   ChunkRange range;
   std::optional<ChunkSlice> slice;  // Attached by the server to save a round trip.
+
+  uint64_t get_size() const { return inline_data.empty() ? range.size : inline_data.size(); }
 };
 
 struct FileContents {

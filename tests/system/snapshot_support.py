@@ -80,7 +80,15 @@ def change_tree_once(generator: random.Random, root: Path) -> None:
     is_directory = stat.S_ISDIR(modes[path])
     directories = [each for each, mode in modes.items() if stat.S_ISDIR(mode)]
     new_path = generator.choice(directories) / generator.choice(NAMES)
-    weights = {"create": 3, "mkdir": 2, "special": 1, "link": 2, "rename": 4, "remove": 2, "edit": 6}
+    weights = {
+        "create": 3,
+        "mkdir": 2,
+        "special": 1,
+        "link": 2,
+        "rename": 4,
+        "remove": 2,
+        "edit": 6,
+    }
     match generator.choices(list(weights), list(weights.values()))[0]:
         case "create":
             with new_path.open("xb") as file:

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
+from snapshot_support import read_xattrs
 
 MIB = 1 << 20
 
@@ -16,7 +17,8 @@ def describe_tree(root: Path) -> dict[Path, tuple[object, ...]]:
         status = path.lstat()
         contents = path.read_bytes() if stat.S_ISREG(status.st_mode) else None
         target = path.readlink() if path.is_symlink() else None
-        return status.st_mode, status.st_mtime_ns, status.st_nlink, contents, target
+        xattrs = read_xattrs(path)
+        return status.st_mode, status.st_mtime_ns, status.st_nlink, contents, target, xattrs
 
     return {path.relative_to(root): describe_file(path) for path in [root, *root.rglob("*")]}
 
@@ -28,6 +30,9 @@ def source(scratch_directory: Path) -> Path:
     for size in [0, 1, 5000, MIB, 70 * MIB + 1]:
         (root / f"size-{size}").write_bytes(os.urandom(size))
     (root / os.fsdecode(b"\xff\n name")).write_bytes(b"text")
+    for name in [".", "directory", "size-1"]:
+        os.setxattr(root / name, "user.empty", b"")
+        os.setxattr(root / name, "user.binary", os.urandom(100))
     (root / "size-1").chmod(0o4511)
     (root / "directory/hard-link").hardlink_to(root / "size-5000")
     (root / "dangling").symlink_to("../absent")

@@ -41,6 +41,10 @@ class ClusterTree final : public FileTree {
     co_return flatten_chain(pieces);
   }
 
+  Task<Result<std::vector<Xattr>>> read_xattrs(const TreeFile& file) override {
+    return client_.read_xattrs(caller_, locate_file(file), view_txid_);
+  }
+
   Task<Result<ByteRange>> find_data(const TreeFile& file, uint64_t offset) override {
     const uint64_t begin =
         QFS_CO_TRY(co_await run_query(query::SeekExtent{locate_file(file), offset}));
@@ -79,7 +83,8 @@ class ClusterTree final : public FileTree {
     return run_mutation(operation::SetAttributes{.location = locate_file(file), .size = size});
   }
 
-  Task<Status> copy_attributes(const TreeFile& file, const Attributes& model) override {
+  Task<Status> copy_attributes(const TreeFile& file, const Attributes& model,
+                               const std::vector<Xattr>& xattrs) override {
     operation::SetAttributes update{.location = locate_file(file),
                                     .mode = model.mode & ALLPERMS,
                                     .access_time = model.access_time,
@@ -89,6 +94,11 @@ class ClusterTree final : public FileTree {
           .location = update.location, .uid = model.uid, .gid = model.gid});
       if (!status && !status.has_error(ErrorCode::not_permitted)) co_return status;
       if (!status) *update.mode &= ~(S_ISUID | S_ISGID);
+    }
+    for (const auto& [name, value] : xattrs) {
+      const Status status =
+          co_await run_mutation(operation::SetXattr{update.location, name, value});
+      if (!is_xattr_refused(status)) QFS_CO_TRY(status);
     }
     if (S_ISLNK(model.mode)) update.mode.reset();
     co_return co_await run_mutation(std::move(update));

@@ -1,7 +1,10 @@
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <filesystem>
 
 #include "cli/copy/file_tree.h"
@@ -62,6 +65,21 @@ Result<ByteRange> find_data_in_path(const std::string& path, uint64_t offset) {
   return ByteRange{begin, QFS_TRY(file.seek_from(begin, SEEK_HOLE))};
 }
 
+Result<std::vector<Xattr>> read_path_xattrs(const std::string& path) {
+  char names[XATTR_LIST_MAX];
+  char value[XATTR_SIZE_MAX];
+  const ssize_t list_size = llistxattr(path.c_str(), names, sizeof names);
+  if (list_size < 0 && errno == ENOTSUP) return {};
+  QFS_TRY(check_system_call(list_size, "llistxattr", path));
+  std::vector<Xattr> xattrs;
+  for (const char* name = names; name < names + list_size; name += std::strlen(name) + 1) {
+    const ssize_t size = lgetxattr(path.c_str(), name, value, sizeof value);
+    QFS_TRY(check_system_call(size, "lgetxattr", path));
+    xattrs.push_back({name, std::string(value, size)});
+  }
+  return xattrs;
+}
+
 Status write_path(const std::string& path, int flags, uint64_t offset, const Buffer& data) {
   PosixFile file = QFS_TRY(PosixFile::open(path, O_WRONLY | O_NOFOLLOW | flags, 0600));
   QFS_TRY(file.write_at(offset, data.view()));
@@ -96,11 +114,19 @@ Status truncate_path(const std::string& path, uint64_t size) {
   return check_system_call(truncate(path.c_str(), static_cast<off_t>(size)), "truncate", path);
 }
 
-Status apply_attributes(const std::string& path, const Attributes& model) {
+Status apply_attributes(const std::string& path, const Attributes& model,
+                        const std::vector<Xattr>& xattrs) {
   mode_t mode = model.mode & ALLPERMS;
   if (lchown(path.c_str(), model.uid, model.gid) != 0) {
     if (errno != EPERM && errno != EINVAL) return check_system_call(-1, "lchown", path);
     mode &= ~(S_ISUID | S_ISGID);
+  }
+  for (const auto& [name, value] : xattrs) {
+    const Status status = check_system_call(
+        lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0), "lsetxattr", path);
+    // ext4 reports a large value as ENOSPC, which must not end the whole copy.
+    if (!status && !is_xattr_refused(status))
+      return Error{ErrorCode::io_error, status.error().message};
   }
   if (!S_ISLNK(model.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
   const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
@@ -124,6 +150,9 @@ class LocalTree final : public FileTree {
   Task<Result<Buffer>> read_range(const TreeFile& file, ByteRange range) override {
     return run_blocking(read_path, file.path, range);
   }
+  Task<Result<std::vector<Xattr>>> read_xattrs(const TreeFile& file) override {
+    return run_blocking(read_path_xattrs, file.path);
+  }
   Task<Result<ByteRange>> find_data(const TreeFile& file, uint64_t offset) override {
     return run_blocking(find_data_in_path, file.path, offset);
   }
@@ -144,8 +173,9 @@ class LocalTree final : public FileTree {
   Task<Status> set_size(const TreeFile& file, uint64_t size) override {
     return run_blocking(truncate_path, file.path, size);
   }
-  Task<Status> copy_attributes(const TreeFile& file, const Attributes& model) override {
-    return run_blocking(apply_attributes, file.path, model);
+  Task<Status> copy_attributes(const TreeFile& file, const Attributes& model,
+                               const std::vector<Xattr>& xattrs) override {
+    return run_blocking(apply_attributes, file.path, model, xattrs);
   }
 
  private:

@@ -73,8 +73,8 @@ Task<Status> TreeCopier::copy_directory(const Job& job) {
   // The directory counts as an entry of its parent until it is finished, and as one of its own
   // until all others are queued.
   ++job.directory->unfinished_count;
-  const auto directory = std::make_shared<Directory>(job.directory, std::move(*copy),
-                                                     job.source.attributes, children.size() + 1);
+  const auto directory =
+      std::make_shared<Directory>(job.directory, std::move(*copy), job.source, children.size() + 1);
   for (TreeFile& child : children) {
     std::string name = child.path.substr(child.path.rfind('/') + 1);
     jobs_.push_back({std::move(child), directory, std::move(name)});
@@ -88,9 +88,14 @@ Task<Status> TreeCopier::copy_directory(const Job& job) {
 Task<> TreeCopier::finish_entry(std::shared_ptr<Directory> directory) {
   for (; directory->parent && --directory->unfinished_count == 0 && status_;
        directory = directory->parent) {
-    const Status status = co_await destination_.copy_attributes(directory->copy, directory->model);
+    const Status status = co_await copy_metadata(directory->source, directory->copy);
     if (!status) record_failure(directory->copy.path, status.error());
   }
+}
+
+Task<Status> TreeCopier::copy_metadata(const TreeFile& source, const TreeFile& copy) {
+  const std::vector<Xattr> xattrs = QFS_CO_TRY(co_await source_.read_xattrs(source));
+  co_return co_await destination_.copy_attributes(copy, source.attributes, xattrs);
 }
 
 Task<Status> TreeCopier::copy_or_link_file(const Job& job) {
@@ -123,7 +128,7 @@ Task<Result<TreeFile>> TreeCopier::copy_file(const Job& job) {
     QFS_CO_TRY(co_await (clone_data_ ? clone_contents(job.source, copy)
                                      : copy_contents(job.source, copy)));
   }
-  QFS_CO_TRY(co_await destination_.copy_attributes(copy, model));
+  QFS_CO_TRY(co_await copy_metadata(job.source, copy));
   co_return copy;
 }
 

@@ -35,7 +35,7 @@ class TreeCopier {
   struct Directory {
     std::shared_ptr<Directory> parent;  // Null for the existing directory that receives the copy.
     TreeFile copy;
-    Attributes model;
+    TreeFile source;
     size_t unfinished_count = 0;
   };
 
@@ -60,6 +60,7 @@ class TreeCopier {
   Task<Status> clone_contents(const TreeFile& source, const TreeFile& copy);
   Task<Status> copy_contents(const TreeFile& source, const TreeFile& copy);
   Task<Status> copy_pieces(const TreeFile& source, const TreeFile& copy, ByteRange& remainder);
+  Task<Status> copy_metadata(const TreeFile& source, const TreeFile& copy);
   Task<> finish_entry(std::shared_ptr<Directory> directory);
   void record_failure(const std::string& path, const Error& error);
 
