@@ -1,2 +1,5 @@
 add_executable(library_driver library_driver.cc)
 target_link_libraries(library_driver quorumfs_client)
+
+add_executable(blocking_client_test blocking_client_test.cc)
+target_link_libraries(blocking_client_test quorumfs_client GTest::gtest_main)
