@@ -4,6 +4,7 @@
 #include <deque>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "base/text.h"
 #include "cli/command_table.h"
@@ -15,6 +16,8 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr Duration kDiffSnapshotLifetime = 1h;
+
+constexpr std::string_view kWatchPrefix = ".watch-";
 
 // A consumer may resume from any of the newest cursors.
 constexpr size_t kRetainedCursorCount = 16;
@@ -121,7 +124,7 @@ Task<Status> run_diff(client::Client& client, const DiffOptions& options) {
   const SnapshotInfo base = QFS_CO_TRY(co_await find_snapshot(client, options.base_name));
   const bool is_live = options.target_name.empty();
   const SnapshotInfo target = QFS_CO_TRY(
-      co_await (is_live ? create_temporary_snapshot(client, "diff", kDiffSnapshotLifetime)
+      co_await (is_live ? create_temporary_snapshot(client, ".diff", kDiffSnapshotLifetime)
                         : find_snapshot(client, options.target_name)));
   const Status status = co_await print_diff(client, options, base.txid, target.txid);
   if (is_live) co_await release_temporary_snapshot(client, target.name);
@@ -156,13 +159,26 @@ class Watcher {
       co_return file ? Status() : add_path_to_error(file.error(), path_);
     }
     const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client_));
-    is_approximate_ =
-        cursor_ != 0 && std::ranges::count(snapshots, cursor_, &SnapshotInfo::txid) == 0;
+    const auto base = std::ranges::find(snapshots, cursor_, &SnapshotInfo::txid);
+    if (base != snapshots.end()) adopt_cursors({snapshots.begin(), base + 1});
+    is_approximate_ = cursor_ != 0 && base == snapshots.end();
     if (!is_approximate_ || options_.allows_approximation) co_return {};
     co_return make_error(ErrorCode::txid_not_covered,
                          "txid {} is not covered: it is neither a retained cursor nor the txid of "
                          "a snapshot; add --approximate to list the paths that changed after it",
                          cursor_);
+  }
+
+  // Continues the series of the last of `snapshots`, so that restarts do not accumulate cursors.
+  void adopt_cursors(std::span<const SnapshotInfo> snapshots) {
+    const std::string& name = snapshots.back().name;
+    if (!snapshots.back().expiry_time || !name.starts_with(kWatchPrefix)) return;
+    name_prefix_ = name.substr(0, name_prefix_.size());
+    for (const SnapshotInfo& snapshot : snapshots) {
+      if (snapshot.expiry_time && snapshot.name.starts_with(name_prefix_)) {
+        snapshot_names_.push_back(snapshot.name);
+      }
+    }
   }
 
   // Decides from the directory's totals, with no diff. A zero `view_txid` selects the live tree.
@@ -181,7 +197,7 @@ class Watcher {
 
   Task<Status> advance_cursor() {
     const SnapshotInfo snapshot =
-        QFS_CO_TRY(co_await create_temporary_snapshot(client_, "watch", options_.retention));
+        QFS_CO_TRY(co_await create_temporary_snapshot(client_, name_prefix_, options_.retention));
     const bool has_cursor = options_.since_txid || !snapshot_names_.empty();
     if (has_cursor && co_await may_have_changes(snapshot.txid)) {
       QFS_CO_TRY(co_await visit_changes(
@@ -216,6 +232,8 @@ class Watcher {
   const std::string path_;
   Txid cursor_ = options_.since_txid.value_or(0);
   bool is_approximate_ = false;  // No snapshot exists at cursor_.
+  std::string name_prefix_ =
+      fmt::format("{}{:016x}", kWatchPrefix, client_.get_runtime().get_random()());
   std::deque<std::string> snapshot_names_;
 };
 

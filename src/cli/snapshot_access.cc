@@ -16,8 +16,10 @@ Task<Result<SnapshotInfo>> find_snapshot(client::Client& client, std::string nam
 }
 
 Task<Result<SnapshotInfo>> create_temporary_snapshot(client::Client& client,
-                                                     std::string_view purpose, Duration lifetime) {
-  const std::string name = fmt::format(".{}-{:016x}", purpose, client.get_runtime().get_random()());
+                                                     std::string_view name_prefix,
+                                                     Duration lifetime) {
+  const std::string name =
+      fmt::format("{}-{:016x}", name_prefix, client.get_runtime().get_random()());
   const auto result = co_await client.mutate({}, operation::CreateSnapshot{name, lifetime});
   if (result) co_return SnapshotInfo{name, result->txid};
   co_return make_error(result.error().code, "cannot create a temporary snapshot: {}",

@@ -11,6 +11,7 @@ namespace quorumfs::fs {
 namespace {
 
 constexpr uint64_t kMaxSnapshotCount = 4096;
+constexpr uint64_t kReservedSnapshotCount = 256;  // Not available to temporary snapshots.
 constexpr size_t kMaxScheduleCount = 64;
 
 // A schedule restarts if the clock is set back by more than this.
@@ -23,7 +24,9 @@ Status create_snapshot(Transaction& transaction, SnapshotInfo snapshot) {
   const Key txid_key(KeySpace::snapshot, snapshot.txid);
   if (transaction.has_record(name_key)) return ErrorCode::already_exists;
   if (transaction.has_record(txid_key)) return ErrorCode::retry;  // A txid names one snapshot.
-  if (transaction.get_volume().snapshot_count >= kMaxSnapshotCount) return ErrorCode::no_space;
+  const uint64_t max_count =
+      kMaxSnapshotCount - (snapshot.expiry_time ? kReservedSnapshotCount : 0);
+  if (transaction.get_volume().snapshot_count >= max_count) return ErrorCode::no_space;
   transaction.put_value(name_key, snapshot.txid);
   transaction.put_value(txid_key, snapshot);
   ++transaction.get_volume().snapshot_count;

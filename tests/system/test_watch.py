@@ -3,11 +3,13 @@
 import contextlib
 import json
 import os
+import random
 import subprocess
 from collections.abc import Iterator
 from typing import Any
 
 from harness import BINARY, Cluster, wait_until
+from snapshot_support import change_tree
 
 Event = dict[str, Any]
 
@@ -86,11 +88,21 @@ def test_expired_cursor_is_refused_unless_approximation_is_allowed(cluster: Clus
     assert changes == {("added", "/"), ("added", "/old"), ("added", "/new")}
 
 
-def test_watcher_releases_its_old_cursors(cluster: Cluster) -> None:
-    root = cluster.mount_node().path
-    with start_watch(cluster, "/") as events:
-        for index in range(24):
-            next(event for event in events if event["event"] == "cursor")
-            (root / str(index)).mkdir()
-    report = cluster.run_client_command("snapshot", "list", "--all").stdout
-    assert 16 <= report.count(".watch") <= 17
+def test_resumed_watch_skips_no_change_and_releases_old_cursors(cluster: Cluster) -> None:
+    def list_cursor_names() -> list[str]:
+        report = json.loads(
+            cluster.run_client_command("snapshot", "list", "--all", "--json").stdout
+        )
+        return [snapshot["name"] for snapshot in report["snapshots"]]
+
+    generator = random.Random(0)
+    directory = cluster.mount_node().path / "watched"
+    directory.mkdir()
+    change_tree(generator, directory, 60)
+    _, cursor = watch_once(cluster, "/watched")
+    for _ in range(24):
+        change_tree(generator, directory, 1)
+        changes, cursor = watch_once(cluster, "/watched", "--since", cursor)
+        report = cluster.run_client_command("diff", "--json", *list_cursor_names()[-2:]).stdout
+        assert changes == {(each["event"], each["path"]) for each in json.loads(report)["changes"]}
+    assert len(list_cursor_names()) == 16
