@@ -19,6 +19,8 @@ void add_all_commands(CLI::App& program) {
   add_top_command(program);
   add_snapshot_commands(program);
   add_change_commands(program);
+  add_backup_commands(program);
+  add_cache_command(program);
   add_usage_commands(program);
   add_scrub_command(program);
   add_node_commands(program);

@@ -23,6 +23,8 @@ void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);
 void add_snapshot_commands(CLI::App& program);
 void add_change_commands(CLI::App& program);
+void add_backup_commands(CLI::App& program);
+void add_cache_command(CLI::App& program);
 void add_usage_commands(CLI::App& program);
 void add_scrub_command(CLI::App& program);
 void add_node_commands(CLI::App& program);

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cli/backup/backup_stream.h"
+#include "client/client.h"
+
+namespace quorumfs::cli {
+
+// Applies the records after `header` to the directory `destination`, compares its totals with the
+// sender's, and creates the snapshot `snapshot_name`, which is the base of the next stream. It
+// changes nothing if `destination` is not exactly the stream's base.
+Task<Status> receive_backup(client::Client& client, const backup::Header& header,
+                            BackupStream& stream, Location destination, std::string snapshot_name);
+
+}  // namespace quorumfs::cli

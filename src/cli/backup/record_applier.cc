@@ -1,0 +1,212 @@
+#include "cli/backup/record_applier.h"
+
+#include <sys/stat.h>
+
+#include <ranges>
+
+#include "base/task_scope.h"
+#include "base/text.h"
+#include "client/path_access.h"
+
+namespace quorumfs::cli {
+namespace {
+
+// Only root has access to a file until it gets its metadata.
+constexpr uint32_t kInitialMode = 0700;
+
+Status check_name(std::string_view name) {
+  if (!name.empty() && name != "." && name != ".." && get_file_name(name) == name) return {};
+  return make_error(ErrorCode::corruption, R"(the backup stream has an invalid name: name="{}")",
+                    escape_bytes(name));
+}
+
+}  // namespace
+
+RecordApplier::RecordApplier(client::Client& client, InodeId root, Txid base_txid)
+    : client_(client),
+      root_(root),
+      base_txid_(base_txid),
+      staging_location_{root, fmt::format(".receive-{:016x}", client.get_runtime().get_random()())},
+      directories_{{kRootInode, root}} {}
+
+Task<Status> RecordApplier::create_staging_directory() {
+  staging_directory_ =
+      QFS_CO_TRY(co_await create_file({staging_location_, S_IFDIR | kInitialMode}));
+  co_return {};
+}
+
+Task<Status> RecordApplier::remove_staging_directory() {
+  for (DirectoryPage page; !page.is_last;) {
+    page = QFS_CO_TRY(co_await client_.query({}, query::ListDirectory{{staging_directory_}}));
+    std::vector<Task<Status>> removals;
+    removals.reserve(page.entries.size());
+    for (const DirectoryEntry& entry : page.entries) {
+      removals.push_back(
+          run_mutation(operation::RemoveDirectory{{staging_directory_, entry.name}}));
+    }
+    QFS_CO_TRY(co_await run_concurrently(std::move(removals)));
+  }
+  co_return co_await run_mutation(operation::RemoveDirectory{staging_location_});
+}
+
+Task<Status> RecordApplier::apply_record(const backup::Record& record, Selection& selection) {
+  const auto run_alternative = [&](const auto& alternative) -> Task<Status> {
+    if constexpr (requires { this->run_record(alternative, selection); }) {
+      co_return co_await run_record(alternative, selection);
+    } else if constexpr (requires { this->run_record(alternative); }) {
+      co_return co_await run_record(alternative);
+    } else {
+      co_return make_error(ErrorCode::corruption,
+                           "the backup stream has an unexpected record: type={}", record.index());
+    }
+  };
+  co_return co_await std::visit(run_alternative, record);
+}
+
+Task<Status> RecordApplier::run_record(const backup::DeclareDirectory& declaration) {
+  const InodeId inode = QFS_CO_TRY(co_await (
+      declaration.base_path.empty()
+          ? create_file({locate_staged_directory(declaration.inode), S_IFDIR | kInitialMode})
+          : find_base_inode(declaration.base_path)));
+  directories_.emplace(declaration.inode, inode);
+  co_return {};
+}
+
+Task<Status> RecordApplier::run_record(const backup::RemoveLink& removal) {
+  const Location location = QFS_CO_TRY(co_await locate_base_link(removal.base_path));
+  co_return co_await run_mutation(operation::Unlink{location});
+}
+
+Task<Status> RecordApplier::run_record(const backup::DetachLink& detachment) {
+  const Location location = QFS_CO_TRY(co_await locate_base_link(detachment.base_path));
+  co_return co_await run_mutation(operation::Rename{
+      location, locate_staged_link(detachment.base_path), operation::RenameMode::no_replace});
+}
+
+Task<Status> RecordApplier::run_record(const backup::MoveLink& link) {
+  const Location location = QFS_CO_TRY(locate_link(link.directory, link.name));
+  co_return co_await run_mutation(operation::Rename{locate_staged_link(link.base_path), location,
+                                                    operation::RenameMode::no_replace});
+}
+
+Task<Status> RecordApplier::run_record(const backup::SelectFile& file, Selection& selection) {
+  selection = {file};
+  if (S_ISDIR(file.attributes.mode)) {
+    selection.inode = QFS_CO_TRY(find_directory(file.attributes.inode));
+  } else if (!file.base_path.empty()) {
+    selection.inode = QFS_CO_TRY(co_await find_base_inode(file.base_path));
+  }
+  co_return {};
+}
+
+Task<Status> RecordApplier::run_record(const backup::AddLink& link, Selection& selection) {
+  const Location location = QFS_CO_TRY(locate_link(link.directory, link.name));
+  const Attributes& model = selection.file.attributes;
+  if (S_ISDIR(model.mode)) {
+    co_return co_await run_mutation(operation::Rename{locate_staged_directory(model.inode),
+                                                      location, operation::RenameMode::no_replace});
+  }
+  if (selection.inode != InodeId{}) {
+    co_return co_await run_mutation(operation::Link{{selection.inode}, location});
+  }
+  selection.inode =
+      QFS_CO_TRY(co_await create_file({.location = location,
+                                       .mode = (model.mode & S_IFMT) | kInitialMode,
+                                       .symlink_target = selection.file.symlink_target,
+                                       .device = model.device}));
+  co_return {};
+}
+
+Task<Status> RecordApplier::run_record(const backup::WriteData& write, Selection& selection) {
+  return run_mutation(operation::Write{{selection.inode}, write.offset}, write.data);
+}
+
+Task<Status> RecordApplier::run_record(const backup::PunchHole& hole, Selection& selection) {
+  return run_mutation(operation::Allocate{.location = {selection.inode},
+                                          .offset = hole.offset,
+                                          .size = hole.size,
+                                          .keeps_size = true,
+                                          .punches_hole = true});
+}
+
+// The xattrs come last, because a change of the owner or size removes security.capability.
+Task<Status> RecordApplier::run_record(const backup::SetMetadata& metadata, Selection& selection) {
+  const Location location{selection.inode};
+  const Attributes& model = selection.file.attributes;
+  operation::SetAttributes update{.location = location,
+                                  .uid = model.uid,
+                                  .gid = model.gid,
+                                  .access_time = model.access_time,
+                                  .modify_time = model.modify_time};
+  if (!S_ISLNK(model.mode)) update.mode = model.mode & ALLPERMS;
+  if (S_ISREG(model.mode)) update.size = model.size;
+  QFS_CO_TRY(co_await run_mutation(std::move(update)));
+
+  if (S_ISDIR(model.mode) || !selection.file.base_path.empty()) {
+    const auto names = QFS_CO_TRY(co_await client_.query({}, query::ListXattrs{location}));
+    for (const std::string& name : names) {
+      QFS_CO_TRY(co_await run_mutation(operation::RemoveXattr{location, name}));
+    }
+  }
+  for (const Xattr& xattr : metadata.xattrs) {
+    QFS_CO_TRY(co_await run_mutation(operation::SetXattr{location, xattr.name, xattr.value}));
+  }
+  co_return {};
+}
+
+Result<InodeId> RecordApplier::find_directory(InodeId sender_inode) const {
+  const auto directory = directories_.find(sender_inode);
+  if (directory != directories_.end()) return directory->second;
+  return make_error(ErrorCode::corruption,
+                    "the backup stream uses an undeclared directory: inode={}", sender_inode);
+}
+
+Result<Location> RecordApplier::locate_link(InodeId sender_directory,
+                                            const std::string& name) const {
+  QFS_TRY(check_name(name));
+  return Location{QFS_TRY(find_directory(sender_directory)), name};
+}
+
+Task<Result<Location>> RecordApplier::locate_base_link(std::string_view base_path) {
+  const std::string name(get_file_name(base_path));
+  QFS_CO_TRY(check_name(name));
+  base_path.remove_suffix(name.size());
+  const InodeId directory = QFS_CO_TRY(co_await find_base_inode(base_path));
+  co_return Location{directory, name};
+}
+
+// A path can exceed kMaxPathSize, so it may take several queries.
+Task<Result<InodeId>> RecordApplier::find_base_inode(std::string_view base_path) {
+  query::GetAttributes lookup{{root_}};
+  for (const auto component : std::views::split(base_path, '/')) {
+    const std::string_view name(component.begin(), component.end());
+    if (name.empty()) continue;
+    QFS_CO_TRY(check_name(name));
+    if (lookup.location.path.size() + name.size() >= kMaxPathSize) {
+      const Attributes directory = QFS_CO_TRY(co_await client_.query({}, lookup, base_txid_));
+      lookup.location = {directory.inode};
+    }
+    lookup.location = client::join_location(std::move(lookup.location), name);
+  }
+  co_return QFS_CO_TRY(co_await client_.query({}, lookup, base_txid_)).inode;
+}
+
+Location RecordApplier::locate_staged_link(std::string_view base_path) const {
+  return {staging_directory_, to_string(compute_digest(base_path))};
+}
+
+Location RecordApplier::locate_staged_directory(InodeId sender_inode) const {
+  return {staging_directory_, std::to_string(to_underlying(sender_inode))};
+}
+
+Task<Result<InodeId>> RecordApplier::create_file(operation::Create create) {
+  const auto result = co_await client_.mutate({}, std::move(create));
+  co_return QFS_CO_TRY(client::get_result_attributes(result)).inode;
+}
+
+Task<Status> RecordApplier::run_mutation(Operation operation, Buffer data) {
+  QFS_CO_TRY(co_await client_.mutate({}, std::move(operation), std::move(data)));
+  co_return {};
+}
+
+}  // namespace quorumfs::cli

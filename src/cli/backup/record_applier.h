@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cli/backup/backup_stream.h"
+#include "client/client.h"
+
+namespace quorumfs::cli {
+
+// Turns the records of a backup stream into mutations below one directory. Detached links and new
+// directories wait in a staging directory, so that renames need no particular order.
+class RecordApplier {
+ public:
+  // The state of the records that follow one SelectFile.
+  struct Selection {
+    backup::SelectFile file;
+    InodeId inode{};  // The receiver's. Zero until a new file has its first link.
+  };
+
+  // `base_txid` is the receiver's snapshot of the base, or zero for a full stream.
+  RecordApplier(client::Client& client, InodeId root, Txid base_txid);
+
+  Task<Status> create_staging_directory();
+  Task<Status> remove_staging_directory();
+
+  // `record` may be untrusted: it cannot affect a file outside the root.
+  Task<Status> apply_record(const backup::Record& record, Selection& selection);
+
+ private:
+  Task<Status> run_record(const backup::DeclareDirectory& declaration);
+  Task<Status> run_record(const backup::RemoveLink& removal);
+  Task<Status> run_record(const backup::DetachLink& detachment);
+  Task<Status> run_record(const backup::MoveLink& link);
+  Task<Status> run_record(const backup::SelectFile& file, Selection& selection);
+  Task<Status> run_record(const backup::AddLink& link, Selection& selection);
+  Task<Status> run_record(const backup::WriteData& write, Selection& selection);
+  Task<Status> run_record(const backup::PunchHole& hole, Selection& selection);
+  Task<Status> run_record(const backup::SetMetadata& metadata, Selection& selection);
+
+  Result<InodeId> find_directory(InodeId sender_inode) const;
+  Result<Location> locate_link(InodeId sender_directory, const std::string& name) const;
+  Task<Result<Location>> locate_base_link(std::string_view base_path);
+  Task<Result<InodeId>> find_base_inode(std::string_view base_path);
+  Location locate_staged_link(std::string_view base_path) const;
+  Location locate_staged_directory(InodeId sender_inode) const;
+  Task<Result<InodeId>> create_file(operation::Create create);
+  Task<Status> run_mutation(Operation operation, Buffer data = {});
+
+  client::Client& client_;
+  const InodeId root_;
+  const Txid base_txid_;
+  const Location staging_location_;
+  InodeId staging_directory_{};
+  absl::flat_hash_map<InodeId, InodeId> directories_;  // By the sender's inode.
+};
+
+}  // namespace quorumfs::cli

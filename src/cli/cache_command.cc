@@ -1,0 +1,183 @@
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "base/semaphore.h"
+#include "base/text.h"
+#include "cli/command_table.h"
+#include "cli/progress_line.h"
+#include "cli/remote_command.h"
+#include "client/path_access.h"
+
+namespace quorumfs::cli {
+namespace {
+
+constexpr Duration kRequestTimeout = 30s;
+constexpr Duration kProgressInterval = 250ms;
+
+// For each cache.
+constexpr size_t kMaxConcurrentDirectoryCount = 16;
+constexpr uint64_t kMaxConcurrentFileCount = 64;
+constexpr uint64_t kMaxFetchSize = 16 * kMiB;
+
+struct WarmOptions {
+  std::string config_path;
+  std::string path;
+  std::vector<std::string> node_names;
+};
+
+// Reads a tree through one cache. Unlike client::Client it never fails over to another node.
+class CacheWarmer {
+ public:
+  CacheWarmer(RpcChannel& channel, Txid minimum_txid)
+      : channel_(channel), minimum_txid_(minimum_txid) {}
+
+  uint64_t get_byte_count() const { return byte_count_; }
+
+  // Prints the result.
+  Task<Status> warm_path(const std::string& path) {
+    const std::string& name = channel_.get_node().name;
+    const Status status = co_await warm_tree(parse_location(path));
+    fmt::print("{}: {}: {} files, {}\n", name, status ? "warmed" : "FAILED", file_count_,
+               format_size(byte_count_));
+    if (status) co_return {};
+    co_return make_error(status.error().code, "cannot warm {} in {}: {}", escape_bytes(path), name,
+                         status.error());
+  }
+
+ private:
+  template <typename TypedQuery>
+  Task<Result<typename TypedQuery::Answer>> run_query(TypedQuery typed_query) {
+    const QueryRequest request{caller_, std::move(typed_query), minimum_txid_};
+    co_return client::take_answer<typename TypedQuery::Answer>(
+        co_await channel_.call(request, kRequestTimeout));
+  }
+
+  Task<Status> warm_tree(Location location) {
+    const Attributes root =
+        QFS_CO_TRY(co_await run_query(query::GetAttributes{std::move(location)}));
+    QFS_CO_TRY(co_await warm_file(root.inode, root.mode));
+    while (!directories_.empty()) {
+      std::vector<Task<Status>> tasks;
+      for (; !directories_.empty() && tasks.size() < kMaxConcurrentDirectoryCount;
+           directories_.pop_back()) {
+        tasks.push_back(ignore_removal(warm_directory(directories_.back())));
+      }
+      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+    }
+    co_return {};
+  }
+
+  // A file or chunk may be removed during the walk.
+  static Task<Status> ignore_removal(Task<Status> task) {
+    const Status status = co_await task;
+    if (status.has_error(ErrorCode::stale_inode) || status.has_error(ErrorCode::not_found)) {
+      co_return {};
+    }
+    co_return status;
+  }
+
+  Task<Status> warm_directory(InodeId inode) {
+    query::ListDirectory listing{.location = {inode}, .includes_attributes = true};
+    for (DirectoryPage page; !page.is_last;) {
+      page = QFS_CO_TRY(co_await run_query(listing));
+      std::vector<Task<Status>> tasks;
+      for (const DirectoryEntry& entry : page.entries) {
+        tasks.push_back(ignore_removal(warm_file(entry.inode, entry.file_type)));
+        listing.after_offset = entry.offset;
+      }
+      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+    }
+    co_return {};
+  }
+
+  Task<Status> warm_file(InodeId inode, uint32_t mode) {
+    if (S_ISDIR(mode)) directories_.push_back(inode);
+    const Semaphore::Permit permit = co_await open_files_.acquire();
+    if (S_ISLNK(mode)) QFS_CO_TRY(co_await run_query(query::ReadSymlink{{inode}}));
+    if (!S_ISREG(mode)) co_return {};
+    FileContents contents;
+    do {
+      contents = QFS_CO_TRY(
+          co_await run_query(query::ReadFile{{inode}, contents.end_offset, kMaxFileSize}));
+      std::vector<Task<Status>> tasks;
+      tasks.reserve(contents.extents.size());
+      for (const FileExtent& extent : contents.extents) tasks.push_back(warm_extent(extent));
+      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+    } while (contents.end_offset < contents.attributes.size);
+    ++file_count_;
+    co_return {};
+  }
+
+  // A cache fetches the whole chunk to serve one byte, so the data does not travel to this process.
+  Task<Status> warm_extent(const FileExtent& extent) {
+    if (const ChunkReference& chunk = extent.range.chunk; extent.inline_data.empty()) {
+      const Semaphore::Permit permit = co_await fetched_bytes_.acquire(chunk.stored_size);
+      QFS_CO_TRY(co_await channel_.call(ReadChunkRequest{{chunk, 0, 1}}, kRequestTimeout));
+    }
+    byte_count_ += extent.get_size();
+    co_return {};
+  }
+
+  RpcChannel& channel_;
+  const Txid minimum_txid_;
+  const Caller caller_ = client::get_process_caller();
+  std::vector<InodeId> directories_;  // Not yet listed.
+  Semaphore open_files_{kMaxConcurrentFileCount};
+  Semaphore fetched_bytes_{kMaxFetchSize};
+  uint64_t file_count_ = 0;
+  uint64_t byte_count_ = 0;
+};
+
+Task<> show_progress(Runtime& runtime, const std::deque<CacheWarmer>& warmers) {
+  ProgressLine progress;
+  while (true) {
+    co_await runtime.sleep_for(kProgressInterval);
+    const auto slowest = std::ranges::min_element(warmers, {}, &CacheWarmer::get_byte_count);
+    progress.show_text("Warming: " + format_size(slowest->get_byte_count()));
+  }
+}
+
+Result<std::vector<NodeDescriptor>> select_caches(const AdminClient& admin,
+                                                  const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (QFS_TRY(admin.find_node(name)).role == NodeRole::cache) continue;
+    return make_error(ErrorCode::invalid_argument, "{} is not a cache", name);
+  }
+  std::vector<NodeDescriptor> nodes = admin.get_nodes();
+  std::erase_if(nodes, [&](const NodeDescriptor& node) {
+    return node.role != NodeRole::cache ||
+           (!names.empty() && std::ranges::count(names, node.name) == 0);
+  });
+  if (nodes.empty()) return Error{ErrorCode::not_found, "the cluster has no cache"};
+  return nodes;
+}
+
+Task<Status> warm_caches(AdminClient& admin, const WarmOptions& options) {
+  // A lagging cache must not miss files that were just published.
+  const ClusterStatus cluster = co_await admin.fetch_cluster_status();
+  const Txid txid = std::ranges::max(cluster.nodes, {}, &NodeStatus::applied_txid).applied_txid;
+  std::deque<CacheWarmer> warmers;
+  std::vector<Task<Status>> tasks;
+  for (const NodeDescriptor& node : QFS_CO_TRY(select_caches(admin, options.node_names))) {
+    CacheWarmer& warmer = warmers.emplace_back(admin.get_channel(node), txid);
+    tasks.push_back(warmer.warm_path(options.path));
+  }
+  TaskScope progress;
+  progress.spawn(show_progress(admin.get_runtime(), warmers));
+  co_return co_await run_concurrently(std::move(tasks));
+}
+
+}  // namespace
+
+void add_cache_command(CLI::App& program) {
+  CLI::App& group = add_command_group(program, "cache", "Manage the cache nodes");
+  auto [parser, options] =
+      add_remote_command(group, "warm", "Preload a file or tree into caches", warm_caches);
+  parser.add_option("PATH", options.path, "A path in the cluster")->required();
+  parser.add_option("--node", options.node_names, "A cache to warm; repeatable; default: all")
+      ->type_name("NODE")
+      ->allow_extra_args(false);
+}
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,121 @@
+"""`quorumfs backup`."""
+
+import os
+import random
+from pathlib import Path
+
+import pytest
+
+from harness import BINARY, Cluster, ClusterFactory, run_command, run_quorumfs
+from mount_support import open_descriptor
+from snapshot_support import change_tree, describe_file, walk_tree
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def source(start_cluster: ClusterFactory) -> Cluster:
+    return start_cluster(masters=3, slaves=0, caches=0)
+
+
+@pytest.fixture
+def destination(start_cluster: ClusterFactory) -> Cluster:
+    return start_cluster(masters=3, slaves=0, caches=0)
+
+
+def describe_tree(root: Path) -> dict[Path, dict[str, object]]:
+    first_links: dict[int, Path] = {}
+    return {
+        path.relative_to(root): describe_file(path, status)
+        | {"first_link": first_links.setdefault(status.st_ino, path.relative_to(root))}
+        for path, status in walk_tree(root)
+    }
+
+
+def send_new_snapshot(cluster: Cluster, name: str, base_name: str = "") -> Path:
+    path = cluster.directory / f"{name}.backup"
+    cluster.run_client_command("snapshot", "create", name)
+    cluster.run_client_command("backup", "send", name, "--base", base_name, "--file", path)
+    return path
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_streams_reproduce_random_trees(source: Cluster, destination: Cluster, seed: int) -> None:
+    generator = random.Random(seed)
+    root, copy = source.mount_node().path, destination.mount_node().path
+    base_name = ""
+    for index, change_count in enumerate([80, 0, 5, 40, 40, 40]):
+        change_tree(generator, root, change_count)
+        name = f"snapshot-{index}"
+        stream = send_new_snapshot(source, name, base_name)
+        destination.run_client_command("backup", "receive", "--file", stream)
+        assert describe_tree(copy / ".snapshots" / name) == describe_tree(root)
+        base_name = name
+    destination.run_client_command("scrub")
+
+
+def test_incremental_stream_holds_only_the_change(source: Cluster, destination: Cluster) -> None:
+    root = source.mount_node().path
+    (root / "outer/inner").mkdir(parents=True)
+    (root / "outer/inner/large").write_bytes(os.urandom(70 * MIB))
+    (root / "small").write_text("contents")
+    full_stream = send_new_snapshot(source, "first")
+
+    (root / "outer/inner").rename(root / "inner")
+    (root / "outer").rename(root / "inner/outer")
+    (root / "inner/large").rename(root / "large")
+    (root / "small").rename(root / "inner/large")
+    (root / "inner/outer/link").hardlink_to(root / "large")
+    with open_descriptor(root / "large") as descriptor:
+        os.pwrite(descriptor, b"edited", 5 * MIB + 1)
+    run_command("fallocate", "--punch-hole", "-o", 9 * MIB + 5, "-l", 3 * MIB - 5, root / "large")
+    stream = send_new_snapshot(source, "second", "first")
+    assert stream.stat().st_size < MIB + 4096
+
+    for path in [full_stream, stream]:
+        script = 'cat "$1" | "$0" backup receive /copy --config "$2"'
+        run_command("sh", "-c", script, BINARY, path, destination.config_path)
+    assert describe_tree(destination.mount_node().path / "copy") == describe_tree(root)
+
+
+def test_bad_streams_and_wrong_bases_change_nothing(source: Cluster, destination: Cluster) -> None:
+    root, copy = source.mount_node().path, destination.mount_node().path
+
+    def check_refusal(path: Path, expected_message: str, *options: str) -> None:
+        expected_tree = describe_tree(copy)
+        result = destination.run_client_command(
+            "backup", "receive", "--file", path, *options, check=False
+        )
+        assert result.returncode == 1
+        assert expected_message in result.stderr
+        assert describe_tree(copy) == expected_tree
+
+    (root / "file").write_bytes(os.urandom(5000))
+    first = send_new_snapshot(source, "first")
+    (root / "file").rename(root / "renamed")
+    second = send_new_snapshot(source, "second", "first")
+    third = send_new_snapshot(source, "third", "second")
+    assert 'base "first"' in run_quorumfs("backup", "verify", "--file", second).stdout
+
+    contents, damaged = first.read_bytes(), first.with_name("damaged")
+    for damaged_contents, expected_message in [
+        (b"", "truncated"),
+        (contents[:3000], "truncated"),
+        (contents[:-1], "truncated"),
+        (contents + b"x", "bytes follow the trailer"),
+        (contents[:3000] + bytes([contents[3000] ^ 1]) + contents[3001:], "checksum mismatch"),
+        (contents[:8] + b"\x02" + contents[9:], "version=2"),
+        (bytes(100), "not a backup stream"),
+    ]:
+        damaged.write_bytes(damaged_contents)
+        check_refusal(damaged, expected_message)
+        assert run_quorumfs("backup", "verify", "--file", damaged, check=False).returncode == 1
+
+    destination.run_client_command("snapshot", "create", "first")
+    check_refusal(second, "wrong base")
+    check_refusal(first, "File exists")
+    destination.run_client_command("backup", "receive", "--file", first, "--name", "received")
+    check_refusal(first, "needs an empty directory", "--name", "again")
+    check_refusal(third, 'needs the received snapshot "second"')
+    (copy / "file").write_text("edited")
+    check_refusal(second, 'has changed since snapshot "received"')

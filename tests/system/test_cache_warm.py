@@ -1,0 +1,41 @@
+"""`quorumfs cache warm`."""
+
+import os
+
+from harness import ClusterFactory
+
+
+def test_warm_cache_serves_a_tree_without_fetching(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=3, slaves=0, caches=2)
+
+    def get_fetch_counts(name: str) -> tuple[float, float]:
+        metrics = cluster.get_statuses()[name].metrics
+        return metrics["chunk_fetched_bytes_total"], metrics["cache_fetched_ranges_total"]
+
+    root = cluster.mount_node().path
+    (root / "build/data").mkdir(parents=True)
+    (root / "build/link").symlink_to("data")
+    files = {f"build/data/{size}": os.urandom(size) for size in [0, 10, 50_000, 5_000_000]}
+    for path, contents in files.items():
+        (root / path).write_bytes(contents)
+
+    output = cluster.run_client_command("cache", "warm", "--node", "cache-1", "/build").stdout
+    assert output.startswith("cache-1: warmed: 4 files")
+    assert get_fetch_counts("cache-2")[0] == 0
+    cluster.run_client_command("cache", "warm", "/build")
+    for name in ["cache-1", "cache-2"]:
+        cached_root = cluster.mount_node(name).path
+        fetch_counts = get_fetch_counts(name)
+        assert fetch_counts[0] >= 5_050_000
+        assert all((cached_root / path).read_bytes() == files[path] for path in files)
+        assert get_fetch_counts(name) == fetch_counts
+
+    cluster.stop_node("cache-2")
+    for arguments, expected_message in [
+        (["/absent", "--node", "cache-1"], "No such file"),
+        (["/build", "--node", "master-1"], "is not a cache"),
+        (["/build"], "cannot warm /build in cache-2"),
+    ]:
+        result = cluster.run_client_command("cache", "warm", *arguments, check=False)
+        assert result.returncode == 1
+        assert expected_message in result.stderr
