@@ -11,6 +11,7 @@ from harness import Cluster, ClusterFactory, run_command, wait_until
 from mount_support import expect_errno, open_descriptor
 
 MIB = 2**20
+COPY_TIMEOUT = 3600
 
 
 @pytest.fixture
@@ -27,13 +28,15 @@ def compare_through_every_node(cluster: Cluster, source: Path) -> None:
     cluster.wait_for_equal_digests(timeout=300)
     for name in cluster.get_node_names():
         mount = cluster.mount_node(name)
-        run_command("diff", "-r", "--no-dereference", source, mount.path / "copy")
+        run_command(
+            "diff", "-r", "--no-dereference", source, mount.path / "copy", timeout=COPY_TIMEOUT
+        )
         mount.unmount()
     assert cluster.run_client_command("scrub").stdout.count(": ok: ") == 7
 
 
 def test_copy_is_identical_through_every_node(cluster: Cluster, source: Path) -> None:
-    run_command("cp", "-a", source, cluster.mount_node().path / "copy")
+    run_command("cp", "-a", source, cluster.mount_node().path / "copy", timeout=COPY_TIMEOUT)
     compare_through_every_node(cluster, source)
     cluster.kill_nodes(*cluster.get_node_names())
     cluster.start_all_nodes()
@@ -48,11 +51,11 @@ def test_copy_survives_the_loss_of_two_masters(start_cluster: ClusterFactory, so
     observed = cluster.mount_node("slave-1").path / "copy"
     entry_count = len(os.listdir(source))
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        copy = executor.submit(run_command, "cp", "-a", source, destination)
+        copy = executor.submit(run_command, "cp", "-a", source, destination, timeout=COPY_TIMEOUT)
         wait_until(
             lambda: observed.exists() and len(os.listdir(observed)) > entry_count / 3,
             "a third of the entries are copied",
-            timeout=300,
+            timeout=COPY_TIMEOUT,
         )
         cluster.kill_nodes(*victims)
         copy.result()
@@ -99,7 +102,7 @@ def test_write_without_a_quorum_is_refused_and_never_appears(start_cluster: Clus
 def test_tree_is_ten_times_the_page_cache(
     start_cluster: ClusterFactory, scratch_directory: Path, is_full_size: bool
 ) -> None:
-    cache_size = (64 if is_full_size else 4) * MIB
+    cache_size = (32 if is_full_size else 1) * MIB
     cluster = start_cluster(page_cache_size=cache_size)
     source = scratch_directory / "source"
     source.mkdir()

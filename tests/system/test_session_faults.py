@@ -1,5 +1,6 @@
 """Locks, open files and listings when a master or a mount daemon fails."""
 
+import concurrent.futures
 import errno
 import fcntl
 import os
@@ -154,3 +155,26 @@ def test_open_unlinked_file_survives_a_failover(cluster: Cluster) -> None:
         os.utime(descriptor, (1, 2))
         assert os.fstat(descriptor).st_nlink == 0
         assert os.pread(descriptor, len(data), 0) == data[:2_000_000]
+
+
+def test_paused_daemon_does_not_answer_from_expired_leases(cluster: Cluster) -> None:
+    holder, other = cluster.mount_node("master-1"), cluster.mount_node("master-2").path
+    paths = [holder.path / name / "file" for name in ("replaced", "overwritten")]
+    for path in paths:
+        path.parent.mkdir()
+        path.write_text("old")
+    for path in 100 * paths:
+        assert path.read_text() == "old"
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        holder.daemon.send_signal(signal.SIGSTOP)
+        try:
+            (other / "replaced").rename(other / "renamed")
+            (other / "replaced").mkdir()
+            for path in paths:
+                (other / path.relative_to(holder.path)).write_text("new")
+            contents = executor.map(Path.read_text, paths)
+            time.sleep(0.1)  # The reads reach the daemon before its timers run.
+        finally:
+            holder.daemon.send_signal(signal.SIGCONT)
+        assert list(contents) == ["new", "new"]

@@ -120,7 +120,8 @@ class Load:
     def _add_mount(self, node: str, mount_options: list[str], *options: Argument) -> None:
         mount = self.cluster.mount_node(node, *mount_options)
         self.daemon_pids[f"mount-{node}"] = mount.daemon.pid
-        self._start_recorder(f"mount-{node}", "record", "--mount", mount.path, *options)
+        with self.cluster.enter_client_host(node):
+            self._start_recorder(f"mount-{node}", "record", "--mount", mount.path, *options)
 
     def _add_library(self, node: str, *options: Argument) -> None:
         access = f"--config={self.cluster.config_path}", f"--node={node}"

@@ -14,6 +14,8 @@ from typing import NamedTuple
 from harness.history.models import apply_operation, get_initial_state
 from harness.history.operation import Operation
 
+MAX_DESCRIPTION_LINE_COUNT = 20
+
 
 class Prefix(NamedTuple):
     """The start of a sequential order."""
@@ -60,8 +62,17 @@ class Search:
             for successor in self._extend_prefix(prefix):
                 priority = successor.indeterminate_mask.bit_count()
                 heapq.heappush(queue, (priority, -next(serial_numbers), successor))
-        candidates = "".join(f"\n  {head}" for head in self._get_heads(longest).values())
-        return f"no operation can follow state={longest.state}:{candidates}"
+        return self._describe_prefix(longest)
+
+    def _describe_prefix(self, prefix: Prefix) -> str:
+        blocked = min(self._get_heads(prefix).values(), key=lambda head: head.end_time)
+        lines = [f"state={prefix.state} contradicts {blocked}", "concurrent mutations:"]
+        for operation in itertools.chain(*self.sequences, self.indeterminate):
+            is_finished = operation.has_result and operation.end_time < blocked.start_time
+            may_change = operation.is_acknowledged or operation.is_indeterminate
+            if may_change and not is_finished and operation.start_time <= blocked.end_time:
+                lines.append(str(operation))
+        return "\n  ".join(lines[:MAX_DESCRIPTION_LINE_COUNT])
 
     def _get_heads(self, prefix: Prefix) -> dict[int, Operation]:
         """Returns the operations that real time allows next, by the index of their worker."""

@@ -1,0 +1,40 @@
+"""Races between mounts that involve the kernel, which the simulator does not have."""
+
+import collections
+import concurrent.futures
+import contextlib
+import os
+import random
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, run_command
+
+ROUND_COUNT = 500
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_directory", [False, True], ids=["file", "directory"])
+def test_one_of_several_equal_renames_succeeds(cluster: Cluster, is_directory: bool) -> None:
+    roots = [cluster.mount_node(name).path for name in cluster.get_node_names("master")]
+    run_command("mkdir" if is_directory else "touch", roots[0] / "0")
+    barrier = threading.Barrier(len(roots), timeout=60)
+
+    def list_successful_rounds(root: Path) -> list[int]:
+        indexes = []
+        for index in range(ROUND_COUNT):
+            barrier.wait()
+            time.sleep(random.uniform(0, 0.003))
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(root / str(index), root / str(index + 1))
+                indexes.append(index)
+        return indexes
+
+    success_counts = collections.Counter[int]()
+    with concurrent.futures.ThreadPoolExecutor(len(roots)) as executor:
+        for indexes in executor.map(list_successful_rounds, roots):
+            success_counts.update(indexes)
+    assert [index for index in range(ROUND_COUNT) if success_counts[index] != 1] == []
