@@ -20,6 +20,9 @@ class Driver {
   virtual size_t get_group_count() const = 0;
   size_t get_group(size_t client_index) const { return client_index % get_group_count(); }
 
+  // True if the tasks of a group share an event loop, and false if each has a thread of its own.
+  virtual bool has_event_loops() const = 0;
+
   virtual std::future<Status> start_task(size_t group, Task<Status> task) = 0;
 };
 

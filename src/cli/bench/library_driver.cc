@@ -180,6 +180,7 @@ class LibraryDriver final : public Driver {
   size_t get_client_count() const override { return clients_.size(); }
   FileAccess& get_client(size_t client_index) override { return *clients_[client_index]; }
   size_t get_group_count() const override { return threads_.size(); }
+  bool has_event_loops() const override { return true; }
 
   std::future<Status> start_task(size_t group, Task<Status> task) override {
     return threads_[group]->submit_task(std::move(task));

@@ -8,6 +8,8 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/semaphore.h"
+#include "base/task_scope.h"
 #include "client/path_access.h"
 
 namespace quorumfs::cli::bench {
@@ -143,6 +145,11 @@ class LoadGenerator {
     for (size_t group = 0; group < schedules_.size(); ++group) {
       const double share = schedules_[group].get_rate() / options_.rate;
       const size_t worker_count = std::max(std::lround(share * options_.concurrency), 1L);
+      if (driver_.has_event_loops()) {
+        workers.push_back(driver_.start_task(
+            group, dispatch_arrivals(schedules_[group], get_shard(group, 0), worker_count)));
+        continue;
+      }
       for (size_t index = 0; index < worker_count; ++index) {
         workers.push_back(
             driver_.start_task(group, run_open_loop(schedules_[group], get_shard(group, index))));
@@ -170,21 +177,45 @@ class LoadGenerator {
   }
 
   Task<Status> run_open_loop(ArrivalSchedule& schedule, Shard& shard) {
+    while (const std::optional<Arrival> arrival = take_arrival(schedule, shard)) {
+      co_await sleep_until(arrival->client_index, arrival->time);
+      co_await run_arrival(schedule, shard, *arrival, std::nullopt);
+    }
+    co_return {};
+  }
+
+  // Equivalent to `worker_count` tasks of run_open_loop, whose timers and frames would not fit in
+  // the CPU cache.
+  Task<Status> dispatch_arrivals(ArrivalSchedule& schedule, Shard& shard, size_t worker_count) {
+    Semaphore slots(worker_count);
+    TaskScope operations;
+    while (const std::optional<Arrival> arrival = take_arrival(schedule, shard)) {
+      co_await sleep_until(arrival->client_index, arrival->time);
+      operations.spawn(run_arrival(schedule, shard, *arrival, co_await slots.acquire()));
+    }
+    co_await operations.join_all();
+    co_return {};
+  }
+
+  // Returns nothing once the run has ended.
+  std::optional<Arrival> take_arrival(ArrivalSchedule& schedule, Shard& shard) const {
     while (true) {
-      const auto [time, client_index] = schedule.take_arrival();
-      if (time >= end_time_) co_return {};
-      if (Clock::now() > end_time_ + kDrainTimeout) {
-        const std::lock_guard lock(shard.mutex);
-        ++shard.measurements.dropped_count;
-        continue;
-      }
-      co_await sleep_until(client_index, time);
-      std::unique_ptr<Actor> actor = schedule.take_idle_actor(client_index);
-      if (!actor) actor = create_actor(client_index);
-      const Outcome outcome = co_await actor->run_operation();
-      record_outcome(shard, outcome, time);
-      if (outcome.status && !actor->is_finished())
-        schedule.add_idle_actor(client_index, std::move(actor));
+      const Arrival arrival = schedule.take_arrival();
+      if (arrival.time >= end_time_) return std::nullopt;
+      if (Clock::now() <= end_time_ + kDrainTimeout) return arrival;
+      const std::lock_guard lock(shard.mutex);
+      ++shard.measurements.dropped_count;
+    }
+  }
+
+  Task<> run_arrival(ArrivalSchedule& schedule, Shard& shard, Arrival arrival,
+                     std::optional<Semaphore::Permit> /*permit*/) {
+    std::unique_ptr<Actor> actor = schedule.take_idle_actor(arrival.client_index);
+    if (!actor) actor = create_actor(arrival.client_index);
+    const Outcome outcome = co_await actor->run_operation();
+    record_outcome(shard, outcome, arrival.time);
+    if (outcome.status && !actor->is_finished()) {
+      schedule.add_idle_actor(arrival.client_index, std::move(actor));
     }
   }
 

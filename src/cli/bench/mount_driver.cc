@@ -113,6 +113,7 @@ class MountDriver final : public Driver {
   size_t get_client_count() const override { return clients_.size(); }
   FileAccess& get_client(size_t client_index) override { return clients_[client_index]; }
   size_t get_group_count() const override { return 1; }
+  bool has_event_loops() const override { return false; }
 
   std::future<Status> start_task(size_t, Task<Status> task) override {
     return std::async(std::launch::async, run_blocking_task, std::move(task));
