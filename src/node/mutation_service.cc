@@ -14,11 +14,11 @@ constexpr size_t kMaxEmbeddedChunkSize = 33 * kKiB;
 // A client that needs longer sends the request again.
 constexpr Duration kRequestTimeout = 5s;
 
-// Above half of either limit, only sessions with few requests in progress are admitted, so that one
-// busy client cannot exclude the others.
-constexpr size_t kMaxRequestCount = 16384;
-constexpr size_t kMaxRequestBytes = 512 * kMiB;
-constexpr uint32_t kFairRequestCount = 8;
+// A busy client must keep its session, and other clients wait for its leases.
+bool is_urgent(const Operation& operation) {
+  return std::holds_alternative<operation::RenewSession>(operation) ||
+         std::holds_alternative<operation::ReleaseLeases>(operation);
+}
 
 }  // namespace
 
@@ -43,27 +43,22 @@ void MutationService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back({"mutations_total", static_cast<double>(mutation_count_)});
   metrics.push_back({"mutation_seconds_total", to_seconds(total_latency_)});
   metrics.push_back({"written_bytes_total", static_cast<double>(written_bytes_)});
-  metrics.push_back({"pending_mutations", static_cast<double>(request_count_)});
+  metrics.push_back({"pending_mutations", static_cast<double>(admission_.get_request_count())});
 }
 
 Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity& peer,
                                                              MutateRequest request) {
   const size_t data_size = request.encoded_chunk.size();
-  const SessionId session = request.id.session;
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
   QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
-  QFS_CO_TRY(check_admission(session, data_size));
+  QFS_CO_TRY(admission_.check_capacity(peer, data_size));
   squash_root(peer, request.caller);
 
   const MonotonicTime start_time = runtime_.get_time();
-  ++request_counts_[session];
-  ++request_count_;
-  request_bytes_ += data_size;
+  AdmissionQueue::Ticket ticket(admission_, peer, data_size);
+  if (is_urgent(request.operation)) ticket.skip_queue();
+  co_await ticket;
   const absl::Cleanup finish_request = [&] {
-    const auto entry = request_counts_.find(session);
-    if (--entry->second == 0) request_counts_.erase(entry);
-    --request_count_;
-    request_bytes_ -= data_size;
     ++mutation_count_;
     written_bytes_ += data_size;
     total_latency_ += runtime_.get_time() - start_time;
@@ -73,7 +68,7 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
                                                  .caller = std::move(request.caller),
                                                  .owner = fs::compute_owner(peer.name),
                                                  .operation = std::move(request.operation)}};
-  const MonotonicTime deadline = start_time + kRequestTimeout;
+  const MonotonicTime deadline = runtime_.get_time() + kRequestTimeout;
   if (data_size > kMaxEmbeddedChunkSize) {
     co_return co_await commit_with_stored_chunk(command, std::move(request.encoded_chunk),
                                                 deadline);
@@ -81,18 +76,6 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
   if (data_size > 0) QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
   std::get<fs::ClientMutation>(command.body).data = std::move(request.encoded_chunk);
   co_return co_await commit_command(command, deadline);
-}
-
-Status MutationService::check_admission(SessionId session, size_t data_size) const {
-  const size_t total_bytes = request_bytes_ + data_size;
-  if (request_count_ < kMaxRequestCount / 2 && total_bytes < kMaxRequestBytes / 2) return {};
-  const auto entry = request_counts_.find(session);
-  const bool is_below_share = entry == request_counts_.end() || entry->second < kFairRequestCount;
-  if (is_below_share && request_count_ < kMaxRequestCount && total_bytes <= kMaxRequestBytes) {
-    return {};
-  }
-  return make_error(ErrorCode::overloaded, "too many mutations in progress: count={} bytes={}",
-                    request_count_, request_bytes_);
 }
 
 Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Command& command,

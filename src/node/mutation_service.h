@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "consensus/replicated_log.h"
+#include "node/admission_queue.h"
 #include "replication/chunk_service.h"
 
 namespace quorumfs::node {
@@ -26,7 +27,6 @@ class MutationService {
   };
 
   Task<Result<MutationResult>> handle_request(const PeerIdentity& peer, MutateRequest request);
-  Status check_admission(SessionId session, size_t data_size) const;
   Task<Result<MutationResult>> commit_with_stored_chunk(fs::Command& command, Buffer encoded_chunk,
                                                         MonotonicTime deadline);
   Task<Result<MutationResult>> commit_command(fs::Command& command, MonotonicTime deadline);
@@ -38,9 +38,7 @@ class MutationService {
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;
-  absl::flat_hash_map<SessionId, uint32_t> request_counts_;
-  size_t request_count_ = 0;
-  size_t request_bytes_ = 0;
+  AdmissionQueue admission_;
   uint64_t mutation_count_ = 0;
   uint64_t written_bytes_ = 0;
   Duration total_latency_{};

@@ -38,6 +38,9 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
                                                          QueryRequest request) {
   const MonotonicTime start_time = runtime_.get_time();
+  QFS_CO_TRY(admission_.check_capacity(peer));
+  AdmissionQueue::Ticket ticket(admission_, peer);
+  co_await ticket;
   // A node forwards a caller that it has already squashed.
   if (!kNodeRoles.contains(peer.role)) squash_root(peer, request.caller);
   QFS_CO_TRY(authorize_query(peer, request));

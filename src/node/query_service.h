@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "node/admission_queue.h"
 #include "node/query_executor.h"
 #include "replication/chunk_service.h"
 
@@ -27,6 +28,7 @@ class QueryService {
   QueryExecutor& executor_;
   replication::ChunkService& chunks_;
   const WaitUntilReadable wait_until_readable_;
+  AdmissionQueue admission_;
   uint64_t query_count_ = 0;
   Duration total_latency_{};
 };

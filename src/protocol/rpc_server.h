@@ -47,7 +47,7 @@ class RpcServer {
 
   // Registers `Task<Result<Request::Response>> handler(const PeerIdentity&, Request)`. Handlers
   // start in arrival order and run concurrently, to completion even if their connection closes.
-  // The PeerIdentity outlives the task.
+  // Each connection has one PeerIdentity, which outlives its tasks.
   template <typename Request, typename Handler>
   void add_request_handler(RoleSet roles, Handler handler) {
     add_route(
