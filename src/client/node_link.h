@@ -15,7 +15,22 @@ class NodeLink {
         : rpc(runtime, network, node, traffic_class) {}
 
     RpcChannel rpc;
-    size_t call_count = 0;  // In progress; maintained by the callers.
+    size_t call_count = 0;
+  };
+
+  // Counts as one call of its channel for as long as it exists.
+  class ChannelUse {
+   public:
+    explicit ChannelUse(Channel& channel) : channel_(&channel) { ++channel.call_count; }
+    ChannelUse(ChannelUse&& other) noexcept : channel_(std::exchange(other.channel_, nullptr)) {}
+    ~ChannelUse() {
+      if (channel_ != nullptr) --channel_->call_count;
+    }
+
+    RpcChannel& get_rpc() const { return channel_->rpc; }
+
+   private:
+    Channel* channel_;
   };
 
   NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/semaphore.h"
 #include "client/router.h"
 #include "protocol/client_messages.h"
 
@@ -19,6 +20,7 @@ class QuerySender {
 
  private:
   Router& router_;
+  Semaphore call_slots_{kMaxConcurrentCallCount};
   Txid observed_txid_ = 0;
 };
 

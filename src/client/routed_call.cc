@@ -7,8 +7,9 @@ namespace {
 constexpr Duration kMaxSameNodeRetryTime = 5ms;
 constexpr size_t kMaxViableCopyCount = 3;
 constexpr size_t kMaxRejectionCount = 3;
-// Beyond this many large writes on one master, the next master takes some.
+// Beyond this many large writes or other requests on one master, the next master takes some.
 constexpr size_t kBusyMasterWriteCount = 4;
+constexpr size_t kBusyMasterCallCount = 16;
 constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMinOverloadDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 200ms;
@@ -96,12 +97,19 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
   copies_.erase(std::ranges::remove(copies_, false, &Copy::is_in_flight).begin(), copies_.end());
   rejection_count_ = 0;
   has_transient_failure_ = false;
+  prefers_masters_ = false;
   delay_next_copy(now, kMinRetryDelay);
   return nullptr;
 }
 
 NodeLink* RoutedCall::select_link(MonotonicTime now) {
-  const std::vector<NodeLink*>& links = router_.get_links(route_.destination);
+  NodeLink* master = prefers_masters_ ? select_link_from(Destination::master, now) : nullptr;
+  if (master != nullptr && !master->is_demoted(now)) return master;
+  return select_link_from(route_.destination, now);
+}
+
+NodeLink* RoutedCall::select_link_from(Destination destination, MonotonicTime now) {
+  const std::vector<NodeLink*>& links = router_.get_links(destination);
   NodeLink* least_busy = nullptr;
   NodeLink* first_demoted = nullptr;
   for (size_t index = 0; index < links.size(); ++index) {
@@ -112,21 +120,30 @@ NodeLink* RoutedCall::select_link(MonotonicTime now) {
       if (first_demoted == nullptr) first_demoted = link;
       continue;
     }
-    if (route_.request_class != RequestClass::bulk_write) return link;
-    const size_t call_count = link->get_bulk_call_count();
-    if (call_count < kBusyMasterWriteCount) return link;
-    if (least_busy == nullptr || call_count < least_busy->get_bulk_call_count()) least_busy = link;
+    const size_t excess_count = get_excess_call_count(*link);
+    if (least_busy != nullptr && !link->is_master()) continue;
+    if (excess_count == 0) return link;
+    if (least_busy == nullptr || excess_count < get_excess_call_count(*least_busy)) {
+      least_busy = link;
+    }
   }
   return least_busy != nullptr ? least_busy : first_demoted;
 }
 
-NodeLink::Channel& RoutedCall::begin_copy(NodeLink& link) {
+// Returns by how many calls `link` would exceed its share if it took this one.
+size_t RoutedCall::get_excess_call_count(NodeLink& link) const {
+  if (!route_.is_balanced || !link.is_master()) return 0;
+  const bool is_bulk = route_.request_class == RequestClass::bulk_write;
+  const size_t limit = is_bulk ? kBusyMasterWriteCount : kBusyMasterCallCount;
+  const size_t count = is_bulk ? link.get_bulk_call_count() : link.get_control_channel().call_count;
+  return std::max(count + 1, limit) - limit;
+}
+
+NodeLink::ChannelUse RoutedCall::begin_copy(NodeLink& link) {
   const bool is_bulk = route_.request_class == RequestClass::bulk_read ||
                        route_.request_class == RequestClass::bulk_write;
-  NodeLink::Channel& channel = is_bulk ? link.select_bulk_channel() : link.get_control_channel();
-  ++channel.call_count;
   router_.start_monitoring(link);
-  return channel;
+  return NodeLink::ChannelUse(is_bulk ? link.select_bulk_channel() : link.get_control_channel());
 }
 
 void RoutedCall::record_success(NodeLink& link) {
@@ -156,6 +173,8 @@ void RoutedCall::record_failure(NodeLink& link, Error error) {
   has_transient_failure_ |= kind == FailureKind::node || kind == FailureKind::back_off;
   if (kind == FailureKind::transport) router_.mark_silent(link, error);
   if (kind == FailureKind::node) router_.demote_node(link);
+  // The other read nodes may follow the same stalled master.
+  prefers_masters_ |= kind == FailureKind::node && route_.request_class == RequestClass::query;
   if (kind == FailureKind::back_off) {
     delay_next_copy(now, error.code == ErrorCode::overloaded ? kMinOverloadDelay : kMinRetryDelay);
     if (timer_.get_elapsed() < kMaxSameNodeRetryTime) copies_.erase(copy);

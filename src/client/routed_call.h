@@ -1,8 +1,6 @@
 // Sends one request to the cluster, as copies to several nodes if necessary.
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
 #include "client/router.h"
 #include "client/wait_timer.h"
 
@@ -11,8 +9,9 @@ namespace quorumfs::client {
 struct Route {
   Destination destination = Destination::master;
   RequestClass request_class = RequestClass::query;
-  size_t first_rank = 0;    // Starts further down the ranking, to get another node's answer.
-  bool has_timeout = true;  // If false, the call continues until its outcome is known.
+  size_t first_rank = 0;     // Starts further down the ranking, to get another node's answer.
+  bool has_timeout = true;   // If false, the call continues until its outcome is known.
+  bool is_balanced = false;  // Another master may take it if this client keeps the first one busy.
 };
 
 // Decides when and where the copies of one request go. A new copy is sent:
@@ -32,8 +31,7 @@ class RoutedCall {
   // Waits until plan_copy has something new to consider.
   TimedAwaiter wait_for_event() { return timer_.wait_until(observer_.notifier, wake_time_); }
 
-  // Returns the channel for a copy. The caller decrements its call_count when the copy ends.
-  NodeLink::Channel& begin_copy(NodeLink& link);
+  NodeLink::ChannelUse begin_copy(NodeLink& link);
   void record_success(NodeLink& link);
   void record_failure(NodeLink& link, Error error);
 
@@ -54,6 +52,8 @@ class RoutedCall {
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
   NodeLink* select_link(MonotonicTime now);
+  NodeLink* select_link_from(Destination destination, MonotonicTime now);
+  size_t get_excess_call_count(NodeLink& link) const;
   Copy* find_copy(const NodeLink& link);
   void delay_next_copy(MonotonicTime now, Duration minimum_delay);
   void finish_without_result(bool is_rejected);
@@ -70,6 +70,7 @@ class RoutedCall {
   absl::InlinedVector<Copy, 2> copies_;
   size_t rejection_count_ = 0;
   bool has_transient_failure_ = false;
+  bool prefers_masters_ = false;
 
   bool is_finished_ = false;
   bool may_have_run_ = false;
@@ -78,11 +79,9 @@ class RoutedCall {
 };
 
 template <typename Request>
-Task<> send_copy(RoutedCall& call, NodeLink& link, const Request& request,
-                 std::optional<typename Request::Response>& response) {
-  NodeLink::Channel& channel = call.begin_copy(link);
-  const absl::Cleanup end_call = [&] { --channel.call_count; };
-  auto result = co_await channel.rpc.call(request, RoutedCall::kCopyTimeout);
+Task<> send_copy(RoutedCall& call, NodeLink& link, NodeLink::ChannelUse channel,
+                 const Request& request, std::optional<typename Request::Response>& response) {
+  auto result = co_await channel.get_rpc().call(request, RoutedCall::kCopyTimeout);
   if (call.is_finished()) co_return;
   if (!result) co_return call.record_failure(link, std::move(result.error()));
   response = std::move(*result);
@@ -98,7 +97,9 @@ Task<Result<typename Request::Response>> call_cluster(Router& router, const Requ
   std::optional<typename Request::Response> response;
   TaskScope copies;
   while (!call.is_finished()) {
-    if (NodeLink* link = call.plan_copy()) copies.spawn(send_copy(call, *link, request, response));
+    if (NodeLink* link = call.plan_copy()) {
+      copies.spawn(send_copy(call, *link, call.begin_copy(*link), request, response));
+    }
     if (!call.is_finished()) co_await call.wait_for_event();
   }
   if (!response) co_return call.take_error();

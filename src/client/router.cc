@@ -135,16 +135,19 @@ Task<> Router::probe_node(NodeLink& link) {
   link.end_probe(now);
 }
 
+// Runs for as long as the probe does, because a node may answer an earlier request and then stop.
 Task<> Router::detect_silence(NodeLink& link) {
-  const uint64_t response_count = link.get_response_count();
-  Duration timeout = kMinSilenceTimeout + 3 * probe_latency_;
-  if (!link.get_control_channel().rpc.is_connected()) timeout += kHandshakeAllowance;
-  co_await runtime_.sleep_for(timeout);
-  // If this process was the one that stalled, the probe may have left only now.
-  co_await runtime_.sleep_for(1ms);
-  if (link.is_silent() || link.get_response_count() != response_count) co_return;
-  mark_silent(link, make_error(ErrorCode::timeout, "no response to a probe within {:.0f} ms",
-                               to_milliseconds(timeout)));
+  while (true) {
+    const uint64_t response_count = link.get_response_count();
+    Duration timeout = kMinSilenceTimeout + 3 * probe_latency_;
+    if (!link.get_control_channel().rpc.is_connected()) timeout += kHandshakeAllowance;
+    co_await runtime_.sleep_for(timeout);
+    // If this process was the one that stalled, the probe may have left only now.
+    co_await runtime_.sleep_for(1ms);
+    if (link.is_silent() || link.get_response_count() != response_count) continue;
+    mark_silent(link, make_error(ErrorCode::timeout, "no response to a probe within {:.0f} ms",
+                                 to_milliseconds(timeout)));
+  }
 }
 
 void Router::record_response(NodeLink& link, MonotonicTime now, Duration latency) {

@@ -115,6 +115,8 @@ Task<Status> Session::wait_for_heartbeat(uint64_t heartbeat_number) {
 }
 
 Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_timeout) {
+  std::optional<Semaphore::Permit> permit;
+  if (has_timeout) permit.emplace(co_await call_slots_.acquire());
   if (has_ended()) co_return make_expiry_error();
   PendingSequence pending{.sequence = next_sequence_++};
   pending_sequences_.push_back(pending);
@@ -126,7 +128,8 @@ Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_tim
   auto result = co_await call_cluster(
       router_, request,
       {.request_class = is_bulk ? RequestClass::bulk_write : RequestClass::mutation,
-       .has_timeout = has_timeout});
+       .has_timeout = has_timeout,
+       .is_balanced = true});
   if (result.has_error(ErrorCode::session_expired)) {
     if (!has_ended()) QFS_LOG(warning, "{}", make_expiry_error());
     set_state(State::ended);

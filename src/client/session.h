@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/semaphore.h"
 #include "client/lease_cache.h"
 #include "client/open_set.h"
 #include "client/router.h"
@@ -67,6 +68,7 @@ class Session {
   Duration timeout_{};
   Notifier state_changed_;
 
+  Semaphore call_slots_{kMaxConcurrentCallCount};
   uint64_t next_sequence_ = 1;
   AutoUnlinkList<PendingSequence> pending_sequences_;  // Ascending.
 

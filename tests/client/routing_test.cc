@@ -56,6 +56,39 @@ TEST_F(RoutingTest, FailsOverBeyondTheHedgeBudgetFromAnyTwoStoppedMasters) {
   }
 }
 
+TEST_F(RoutingTest, SpreadsManyConcurrentRequestsOverTheSurvivingMasters) {
+  start_client();
+  for (Node& node : nodes) node.delay = 2ms;
+  for (const size_t index : {0, 1}) kill_node(index);
+  for (int round = 0; round < 2; ++round) {
+    for (Node& node : nodes) node.request_count = 0;
+    std::deque<BackgroundCall<Result<MutationResult>>> calls;
+    for (int index = 0; index < 300; ++index) calls.emplace_back(unlink_file());
+    simulation.run_for(20ms);
+  }
+  for (const size_t index : {2, 3, 4}) EXPECT_EQ(nodes[index].request_count, 100);
+}
+
+TEST_F(RoutingTest, DetectsAMasterThatStopsBetweenAResponseAndAProbe) {
+  // The first probe leaves after 5 ms, and one of these responses crosses it.
+  for (Duration delay = 4500us; delay < 5500us; delay += 20us) {
+    start_client();
+    simulation.run_for(100ms);
+    for (Node& node : nodes) node.delay = 1s;
+    nodes[0].delay = delay;
+    const BackgroundCall answered_call(unlink_file());
+    simulation.run_for(1ms);
+    nodes[0].delay = 1s;
+    const BackgroundCall unanswered_call(unlink_file());
+    simulation.run_for(4ms);
+    nodes[0].machine->set_paused(true);
+    simulation.run_for(60ms);
+    for (Node& node : nodes) node.delay = {};
+    EXPECT_LT(measure_mutation(), 1ms);
+    nodes[0].machine->set_paused(false);
+  }
+}
+
 TEST_F(RoutingTest, ReturnsToThePreferredNode) {
   start_client();
   nodes[0].machine->set_paused(true);
