@@ -62,7 +62,7 @@ void HeadPath::make_writable(size_t last_depth) {
       state_.cache.mark_dirty(*frame);
     } else {
       Frame& copy = state_.history.create_page();
-      std::memcpy(copy.bytes.mutable_data(), frame->bytes.data(), get_page_size());
+      std::memcpy(copy.get_bytes(), frame->get_bytes(), get_page_size());
       state_.history.release_page(pointer);
       frame = &copy;
     }

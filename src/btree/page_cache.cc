@@ -9,19 +9,14 @@ constexpr size_t kMaxConcurrentReadCount = 64;
 // stops. Without a limit one eviction could sweep the whole cache.
 constexpr size_t kMaxSkippedFrameCount = 256;
 
-std::shared_ptr<Frame> make_frame(PageNumber page_number, Generation birth_generation) {
-  auto frame = std::make_shared<Frame>();
-  frame->page_number = page_number;
-  frame->birth_generation = birth_generation;
-  return frame;
-}
-
 }  // namespace
 
 PageCache::PageCache(std::shared_ptr<File> file, size_t page_size, uint64_t cache_size)
     : file_(std::move(file)),
       page_size_(page_size),
       frame_limit_(std::max(cache_size / page_size, kMinFrameLimit)),
+      frame_pool_(sizeof(Frame) + page_size),
+      lookaside_table_(std::bit_ceil(frame_limit_)),
       read_slots_(kMaxConcurrentReadCount) {
   frames_.reserve(frame_limit_);
 }
@@ -52,7 +47,6 @@ Task<Result<Buffer>> PageCache::read_page(PageNumber page_number, Generation bir
 Frame& PageCache::create_frame(PageNumber page_number, Generation birth_generation) {
   discard_frame(page_number);
   Frame& frame = *(frames_[page_number] = make_frame(page_number, birth_generation));
-  frame.bytes = Buffer::allocate_aligned(page_size_);
   mark_dirty(frame);
   return frame;
 }
@@ -72,12 +66,14 @@ void PageCache::discard_frame(PageNumber page_number) {
   if (iterator->second->state == Frame::State::dirty) --dirty_count_;
   iterator->second->unlink();
   frames_.erase(iterator);
+  get_lookaside_entry(page_number) = {};
 }
 
 void PageCache::discard_all_frames() {
   clean_frames_.clear();
   dirty_frames_.clear();
   frames_.clear();
+  std::ranges::fill(lookaside_table_, LookasideEntry());
   dirty_count_ = 0;
 }
 
@@ -118,6 +114,24 @@ void PageCache::finish_write(Frame& frame) {
   clean_frames_.push_back(frame);
 }
 
+Frame* PageCache::fill_lookaside_entry(PageNumber page_number) {
+  const auto iterator = frames_.find(page_number);
+  if (iterator == frames_.end() || !iterator->second->is_loaded()) return nullptr;
+  get_lookaside_entry(page_number) = {page_number, iterator->second.get()};
+  return iterator->second.get();
+}
+
+std::shared_ptr<Frame> PageCache::make_frame(PageNumber page_number, Generation birth_generation) {
+  auto* const frame = new (frame_pool_.allocate_block()) Frame();
+  frame->page_number = page_number;
+  frame->birth_generation = birth_generation;
+  frame->page_size = page_size_;
+  return {frame, [this](Frame* released_frame) {
+            std::destroy_at(released_frame);
+            frame_pool_.free_block(released_frame);
+          }};
+}
+
 bool PageCache::contains_frame(const Frame& frame) const {
   const auto iterator = frames_.find(frame.page_number);
   return iterator != frames_.end() && iterator->second.get() == &frame;
@@ -134,7 +148,7 @@ Task<> PageCache::load_frame(std::shared_ptr<Frame> frame) {
     discard_frame(frame->page_number);
     co_return;
   }
-  frame->bytes = bytes.take_value();
+  std::memcpy(frame->get_bytes(), bytes->data(), page_size_);
   frame->state = Frame::State::clean;
   clean_frames_.push_back(*frame);
   evict_frames();

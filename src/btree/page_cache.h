@@ -4,6 +4,7 @@
 
 #include "base/semaphore.h"
 #include "base/task_scope.h"
+#include "btree/block_pool.h"
 #include "btree/page.h"
 #include "btree/tree_options.h"
 #include "io/disk.h"
@@ -13,21 +14,25 @@ namespace quorumfs::btree {
 // The superblocks precede page 0 in the page file.
 constexpr uint64_t kFirstPageOffset = kMaxPageSize;
 
-// One page in memory. The cache does not evict a frame that has another owner.
+// One page in memory. Its bytes directly follow this object. The cache does not evict a frame that
+// has another owner.
 struct Frame : AutoUnlinkHook {
   enum class State : uint8_t { loading, failed, clean, dirty, writing };
 
   bool is_loaded() const { return state >= State::clean; }
-  Page get_page() { return {bytes.mutable_data(), bytes.size()}; }
+  char* get_bytes() { return reinterpret_cast<char*>(this + 1); }
+  Page get_page() { return {get_bytes(), page_size}; }
 
-  Buffer bytes;
-  State state = State::loading;
-  bool is_referenced = false;
-  PageNumber page_number = 0;
-  Generation birth_generation = 0;
-  uint64_t dirty_sequence = 0;  // Orders frames by the time at which they became dirty.
   Status load_status;
   Notifier load_finished;
+  uint64_t dirty_sequence = 0;  // Orders frames by the time at which they became dirty.
+
+  // Every access needs these, so they are next to the page's header.
+  PageNumber page_number = 0;
+  Generation birth_generation = 0;
+  uint32_t page_size = 0;
+  State state = State::loading;
+  bool is_referenced = false;
 };
 
 // Maps page numbers to frames, reads absent pages and evicts clean ones by the CLOCK algorithm.
@@ -48,10 +53,9 @@ class PageCache {
   uint64_t get_write_count() const { return write_count_; }
 
   // Returns nullptr unless the page is loaded.
-  Frame* find_frame(PageNumber page_number) const {
-    const auto iterator = frames_.find(page_number);
-    return iterator != frames_.end() && iterator->second->is_loaded() ? iterator->second.get()
-                                                                      : nullptr;
+  Frame* find_frame(PageNumber page_number) {
+    const LookasideEntry& entry = get_lookaside_entry(page_number);
+    return entry.page_number == page_number ? entry.frame : fill_lookaside_entry(page_number);
   }
 
   // Returns the page's frame, and starts to load it if it is absent.
@@ -77,15 +81,28 @@ class PageCache {
   void finish_write(Frame& frame);
 
  private:
+  struct LookasideEntry {
+    PageNumber page_number = UINT64_MAX;
+    Frame* frame = nullptr;
+  };
+
+  LookasideEntry& get_lookaside_entry(PageNumber page_number) {
+    return lookaside_table_[page_number & (lookaside_table_.size() - 1)];
+  }
+  Frame* fill_lookaside_entry(PageNumber page_number);
+  std::shared_ptr<Frame> make_frame(PageNumber page_number, Generation birth_generation);
   bool contains_frame(const Frame& frame) const;
   Task<> load_frame(std::shared_ptr<Frame> frame);
 
   const std::shared_ptr<File> file_;
   const size_t page_size_;
   const size_t frame_limit_;
+  BlockPool frame_pool_;
   AutoUnlinkList<Frame> clean_frames_;
   AutoUnlinkList<Frame> dirty_frames_;
   absl::flat_hash_map<PageNumber, std::shared_ptr<Frame>> frames_;
+  // A direct-mapped index of loaded frames. Page numbers are dense, so it needs few cache lines.
+  std::vector<LookasideEntry> lookaside_table_;
   size_t dirty_count_ = 0;
   uint64_t next_dirty_sequence_ = 0;
   uint64_t read_count_ = 0;

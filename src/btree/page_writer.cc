@@ -93,7 +93,7 @@ Task<> PageWriter::write_run(std::span<const std::shared_ptr<Frame>> frames) {
   Buffer images = Buffer::allocate_aligned(frames.size() * page_size);
   char* image = images.mutable_data();
   for (const std::shared_ptr<Frame>& frame : frames) {
-    std::memcpy(image, frame->bytes.data(), page_size);
+    std::memcpy(image, frame->get_bytes(), page_size);
     Page(image, page_size).store_checksum(frame->page_number, frame->birth_generation);
     image += page_size;
   }
