@@ -3,23 +3,53 @@
 #include <algorithm>
 
 #include "btree/key_order.h"
+#include "btree/tree_options.h"
 
 namespace quorumfs::btree {
 namespace {
 
-using PayloadSize = uint16_t;
-constexpr size_t kHeadSize = sizeof(uint32_t);
+constexpr size_t kHeadSize = 6;
+constexpr uint64_t kCellOffsetMask = 0xffff;
 
-uint32_t extract_head(std::string_view suffix) {
-  uint32_t head = 0;
-  if (suffix.size() >= kHeadSize) {
-    std::memcpy(&head, suffix.data(), kHeadSize);
-    return __builtin_bswap32(head);
+// Compaction must leave this fraction of the page free, or it would soon be needed again.
+constexpr size_t kCompactionSlackDivisor = 32;
+
+uint64_t load_big_endian_32(const char* data) {
+  uint32_t value = 0;
+  std::memcpy(&value, data, sizeof value);
+  return __builtin_bswap32(value);
+}
+
+// Returns the slot of `suffix` with a cell offset of zero.
+uint64_t extract_head(std::string_view suffix) {
+  const size_t size = std::min(suffix.size(), kHeadSize);
+  if (size >= 4) {  // The two loads overlap.
+    return load_big_endian_32(suffix.data()) << 32 | load_big_endian_32(suffix.data() + size - 4)
+                                                         << (64 - 8 * size);
   }
-  for (size_t index = 0; index < suffix.size(); ++index) {
-    head |= uint32_t{static_cast<uint8_t>(suffix[index])} << (24 - 8 * index);
+  uint64_t head = 0;
+  for (size_t index = 0; index < size; ++index) {
+    head |= uint64_t{static_cast<uint8_t>(suffix[index])} << (56 - 8 * index);
   }
   return head;
+}
+
+// Returns the number of the sorted `slots` below `bound`. An 8-ary search: unlike those of a binary
+// search, the loads of one round miss the CPU cache in parallel, and no branch depends on them.
+size_t count_slots_below(std::span<const uint64_t> slots, uint64_t bound) {
+  constexpr size_t kArity = 8;
+  const uint64_t* first = slots.data();
+  size_t size = slots.size();
+  while (size >= kArity) {
+    const size_t step = size / kArity;
+    size_t step_count = 0;
+    for (size_t pivot = 1; pivot < kArity; ++pivot)
+      step_count += first[pivot * step - 1] < bound ? 1 : 0;
+    first += step_count * step;
+    size -= (kArity - 1) * step;
+  }
+  return first - slots.data() +
+         std::count_if(first, first + size, [&](uint64_t slot) { return slot < bound; });
 }
 
 size_t get_tail_size(size_t suffix_size) { return std::max(suffix_size, kHeadSize) - kHeadSize; }
@@ -27,10 +57,6 @@ size_t get_tail_size(size_t suffix_size) { return std::max(suffix_size, kHeadSiz
 std::string_view extract_tail(std::string_view suffix) {
   suffix.remove_prefix(std::min(suffix.size(), kHeadSize));
   return suffix;
-}
-
-size_t get_cell_size(size_t suffix_size, size_t payload_size) {
-  return sizeof(PayloadSize) + get_tail_size(suffix_size) + payload_size;
 }
 
 char* append_bytes(char* output, std::string_view bytes) {
@@ -79,10 +105,20 @@ size_t get_common_prefix_size(std::string_view left, std::string_view right) {
   return std::ranges::mismatch(left, right).in1 - left.begin();
 }
 
+std::string_view Page::Cell::get_tail() { return {get_tail_data(), get_tail_size(suffix_size)}; }
+
+std::string_view Page::Cell::get_bytes() {
+  return {reinterpret_cast<char*>(this), get_cell_size(suffix_size, payload_size)};
+}
+
+size_t Page::get_cell_size(size_t suffix_size, size_t payload_size) {
+  return sizeof(Cell) + get_tail_size(suffix_size) + payload_size;
+}
+
 size_t Page::compute_used_size(std::span<const PageEntry> entries) {
   if (entries.empty()) return sizeof(Header);
   const size_t prefix_size = get_common_prefix_size(entries.front().key, entries.back().key);
-  size_t size = sizeof(Header) + prefix_size + entries.size() * sizeof(Slot);
+  size_t size = get_slots_offset(prefix_size) + entries.size() * sizeof(Slot);
   for (const PageEntry& entry : entries) {
     size += get_cell_size(entry.key.size() - prefix_size, entry.payload.size());
   }
@@ -95,16 +131,22 @@ Page::SearchResult Page::search_key(std::string_view key) const {
     return {.index = order < 0 ? 0 : get_entry_count()};
   }
   key.remove_prefix(prefix.size());
-  const uint32_t head = extract_head(key);
+  const uint64_t head = extract_head(key);
   const std::string_view tail = extract_tail(key);
-  size_t begin = 0;
-  size_t end = get_entry_count();
+  const std::span<const Slot> slots(get_slots(), get_entry_count());
+  const auto has_equal_head = [&](size_t index) {
+    return index < slots.size() && (slots[index] & ~kCellOffsetMask) == head;
+  };
+
+  size_t begin = count_slots_below(slots, head);
+  if (!has_equal_head(begin)) return {.index = begin};
+  size_t end =
+      has_equal_head(begin + 1) ? count_slots_below(slots, head | kCellOffsetMask) : begin + 1;
   while (begin < end) {
     const size_t middle = (begin + end) / 2;
-    const Slot& slot = get_slots()[middle];
-    std::strong_ordering order = slot.head <=> head;
-    if (order == 0) order = compare_keys(get_tail(slot), tail);
-    if (order == 0) order = size_t{slot.suffix_size} <=> key.size();
+    Cell& cell = get_cell(slots[middle]);
+    std::strong_ordering order = compare_keys(cell.get_tail(), tail);
+    if (order == 0) order = size_t{cell.suffix_size} <=> key.size();
     if (order == 0) return {.index = middle, .is_match = true};
     if (order < 0) {
       begin = middle + 1;
@@ -116,10 +158,12 @@ Page::SearchResult Page::search_key(std::string_view key) const {
 }
 
 std::string_view Page::read_key(size_t index, KeyBuffer& buffer) const {
-  const Slot& slot = get_slots()[index];
+  const Slot slot = get_slots()[index];
+  Cell& cell = get_cell(slot);
   char* const suffix = append_bytes(buffer.data(), get_prefix());
-  append_bytes(append_integer(suffix, __builtin_bswap32(slot.head)), get_tail(slot));
-  return {buffer.data(), suffix + slot.suffix_size};
+  append_integer(suffix, __builtin_bswap64(slot));
+  append_bytes(suffix + kHeadSize, cell.get_tail());
+  return {buffer.data(), suffix + cell.suffix_size};
 }
 
 std::string Page::copy_key(size_t index) const {
@@ -128,10 +172,8 @@ std::string Page::copy_key(size_t index) const {
 }
 
 std::string_view Page::get_payload(size_t index) const {
-  const Slot& slot = get_slots()[index];
-  PayloadSize size = 0;
-  std::memcpy(&size, data_ + slot.cell_offset, sizeof size);
-  return {data_ + slot.cell_offset + get_cell_size(slot.suffix_size, 0), size};
+  Cell& cell = get_cell(get_slots()[index]);
+  return {cell.get_tail_data() + get_tail_size(cell.suffix_size), cell.payload_size};
 }
 
 void Page::assign_entries(size_t level, std::span<const PageEntry> entries) {
@@ -145,8 +187,8 @@ void Page::assign_entries(size_t level, std::span<const PageEntry> entries) {
   Header& header = get_header();
   header.level = level;
   header.prefix_size = prefix.size();
-  header.heap_offset = size_ - prefix.size();
-  append_bytes(data_ + header.heap_offset, prefix);
+  header.heap_offset = size_;
+  append_bytes(data_ + sizeof(Header), prefix);
   for (size_t index = 0; index < entries.size(); ++index) {
     write_entry(index, entries[index].key.substr(prefix.size()), entries[index].payload);
   }
@@ -156,9 +198,12 @@ bool Page::insert_entry(size_t index, const PageEntry& entry) {
   const std::string_view prefix = get_prefix();
   if (compare_keys(entry.key.substr(0, prefix.size()), prefix) != 0) return false;
   const std::string_view suffix = entry.key.substr(prefix.size());
-  if (sizeof(Slot) + get_cell_size(suffix.size(), entry.payload.size()) > get_gap_size()) {
-    return false;
+  const size_t entry_size = sizeof(Slot) + get_cell_size(suffix.size(), entry.payload.size());
+  if (entry_size > get_gap_size()) {
+    if (get_used_size() + entry_size > size_ - size_ / kCompactionSlackDivisor) return false;
+    compact_cells();
   }
+
   Slot* const slots_end = get_slots() + get_entry_count();
   std::copy_backward(get_slots() + index, slots_end, slots_end + 1);
   write_entry(index, suffix, entry.payload);
@@ -166,15 +211,15 @@ bool Page::insert_entry(size_t index, const PageEntry& entry) {
 }
 
 void Page::overwrite_payload(size_t index, std::string_view payload) {
-  const Slot& slot = get_slots()[index];
-  get_header().garbage_size += get_payload(index).size() - payload.size();
-  char* const tail = append_integer<PayloadSize>(data_ + slot.cell_offset, payload.size());
-  append_bytes(tail + get_tail_size(slot.suffix_size), payload);
+  Cell& cell = get_cell(get_slots()[index]);
+  get_header().garbage_size += cell.payload_size - payload.size();
+  cell.payload_size = payload.size();
+  append_bytes(cell.get_tail_data() + get_tail_size(cell.suffix_size), payload);
 }
 
 void Page::erase_entry(size_t index) {
   Slot* const slots = get_slots();
-  get_header().garbage_size += get_cell_size(slots[index].suffix_size, get_payload(index).size());
+  get_header().garbage_size += get_cell(slots[index]).get_bytes().size();
   std::copy(slots + index + 1, slots + get_entry_count(), slots + index);
   --get_header().entry_count;
 }
@@ -192,12 +237,18 @@ bool Page::is_intact(PageNumber page_number, Generation birth_generation) const 
          header.checksum == compute_page_checksum();
 }
 
-std::string_view Page::get_prefix() const {
-  return {data_ + size_ - get_header().prefix_size, data_ + size_};
-}
-
-std::string_view Page::get_tail(const Slot& slot) const {
-  return {data_ + slot.cell_offset + sizeof(PayloadSize), get_tail_size(slot.suffix_size)};
+void Page::compact_cells() {
+  char heap[kMaxPageSize];
+  size_t offset = size_;
+  for (Slot& slot : std::span(get_slots(), get_entry_count())) {
+    const std::string_view cell = get_cell(slot).get_bytes();
+    offset -= cell.size();
+    append_bytes(heap + offset, cell);
+    slot = (slot & ~kCellOffsetMask) | offset;
+  }
+  append_bytes(data_ + offset, {heap + offset, heap + size_});
+  get_header().heap_offset = offset;
+  get_header().garbage_size = 0;
 }
 
 Checksum Page::compute_page_checksum() const {
@@ -208,11 +259,9 @@ void Page::write_entry(size_t index, std::string_view suffix, std::string_view p
   Header& header = get_header();
   ++header.entry_count;
   header.heap_offset -= get_cell_size(suffix.size(), payload.size());
-  get_slots()[index] = {.head = extract_head(suffix),
-                        .suffix_size = static_cast<uint16_t>(suffix.size()),
-                        .cell_offset = header.heap_offset};
-  char* const tail = append_integer<PayloadSize>(data_ + header.heap_offset, payload.size());
-  append_bytes(append_bytes(tail, extract_tail(suffix)), payload);
+  Cell& cell = get_cell(get_slots()[index] = extract_head(suffix) | header.heap_offset);
+  cell = {static_cast<uint32_t>(payload.size()), static_cast<uint32_t>(suffix.size())};
+  append_bytes(append_bytes(cell.get_tail_data(), extract_tail(suffix)), payload);
 }
 
 }  // namespace quorumfs::btree

@@ -6,13 +6,14 @@
 #include <span>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "btree/pinned_root.h"
 #include "btree/record.h"
 
 namespace quorumfs::btree {
 
 // Has room for a slot's zero-padded head after the longest prefix.
-using KeyBuffer = std::array<char, kMaxKeySize + sizeof(uint32_t)>;
+using KeyBuffer = std::array<char, kMaxKeySize + sizeof(uint64_t)>;
 // Has room for a varint txid before the longest value.
 using PayloadBuffer = std::array<char, kMaxValueSize + 10>;
 
@@ -74,7 +75,7 @@ class Page {
   // Formats the page. The entries must be sorted, fit, and lie outside this page.
   void assign_entries(size_t level, std::span<const PageEntry> entries);
 
-  // Returns false if the contiguous free space is too small or the key lacks the page's prefix.
+  // Returns false if the free space is too small or the key lacks the page's prefix.
   [[nodiscard]] bool insert_entry(size_t index, const PageEntry& entry);
 
   // `payload` must not be longer than the current one.
@@ -93,26 +94,46 @@ class Page {
     Generation birth_generation;
     uint16_t level;
     uint16_t entry_count;
-    uint16_t prefix_size;   // The prefix of all keys is stored once, at the end of the page.
-    uint16_t heap_offset;   // Cells grow down from the prefix.
+    uint16_t prefix_size;   // The prefix of all keys is stored once, between header and slots.
+    uint16_t heap_offset;   // Cells grow down from the end of the page.
     uint16_t garbage_size;  // Bytes of the heap that no slot refers to.
   };
 
-  // A key is the page's prefix, then `head`, then a tail in the cell. Most comparisons of a binary
-  // search are decided by the heads and touch no cell.
-  struct Slot {
-    uint32_t head;  // Zero-padded, as a big-endian number.
-    uint16_t suffix_size;
-    uint16_t cell_offset;  // The cell is the payload size, the key tail and the payload.
+  // A key is the page's prefix, then a head of up to 6 bytes, then a tail. A slot holds the head,
+  // zero-padded and as a big-endian number, above the 16-bit offset of its cell. Slots thus sort as
+  // integers, and most searches read only the cell that they find.
+  using Slot = uint64_t;
+
+  // The key's tail and the payload follow it.
+  struct [[gnu::packed, gnu::may_alias]] Cell {
+    char* get_tail_data() { return reinterpret_cast<char*>(this + 1); }
+    std::string_view get_tail();
+    std::string_view get_bytes();
+
+    uint32_t payload_size : 12;
+    uint32_t suffix_size : 12;  // Of the head and the tail.
   };
-  static_assert(sizeof(Header) == 40 && sizeof(Slot) == 8 && sizeof(PagePointer) == 48);
+  static_assert(sizeof(Header) == 40 && sizeof(Cell) == 3 && sizeof(PagePointer) == 48);
+  static_assert(sizeof(PayloadBuffer) < 1 << 12);
+
+  static size_t get_cell_size(size_t suffix_size, size_t payload_size);
+  static size_t get_slots_offset(size_t prefix_size) {
+    return sizeof(Header) + align_up(prefix_size, sizeof(Slot));
+  }
 
   Header& get_header() const { return *reinterpret_cast<Header*>(data_); }
-  Slot* get_slots() const { return reinterpret_cast<Slot*>(data_ + sizeof(Header)); }
-  size_t get_slots_end() const { return sizeof(Header) + get_entry_count() * sizeof(Slot); }
+  Slot* get_slots() const {
+    return reinterpret_cast<Slot*>(data_ + get_slots_offset(get_header().prefix_size));
+  }
+  Cell& get_cell(Slot slot) const {
+    return *reinterpret_cast<Cell*>(data_ + static_cast<uint16_t>(slot));
+  }
+  size_t get_slots_end() const {
+    return get_slots_offset(get_header().prefix_size) + get_entry_count() * sizeof(Slot);
+  }
   size_t get_gap_size() const { return get_header().heap_offset - get_slots_end(); }
-  std::string_view get_prefix() const;
-  std::string_view get_tail(const Slot& slot) const;
+  std::string_view get_prefix() const { return {data_ + sizeof(Header), get_header().prefix_size}; }
+  void compact_cells();
   Checksum compute_page_checksum() const;
   void write_entry(size_t index, std::string_view suffix, std::string_view payload);
 
