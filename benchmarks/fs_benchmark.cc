@@ -72,11 +72,14 @@ class BenchmarkVolume {
 
   QueryAnswer answer_query(const Query& query) {
     btree::TreeReader reader(*tree_);
-    return run_query(reader, {1000, 1000}, query).value();
+    return run_query(reader, {1000, 1000}, query, &applier_.get_path_cache()).value();
   }
 
   uint64_t get_tree_size() const { return tree_->get_statistics().used_bytes; }
-  void reset_costs() { applier_time_ = tree_time_ = {}; change_count_ = 0; }
+  void reset_costs() {
+    applier_time_ = tree_time_ = {};
+    change_count_ = 0;
+  }
 
   // Reports the changed records and the CPU time per file, and resets them.
   void report_costs(benchmark::State& state, const std::string& phase) {

@@ -97,8 +97,8 @@ Task<Result<std::vector<CommandResult>>> run_commands(Runtime& runtime, Transact
 
 struct Applier::Caches {
   size_t get_record_count() const {
-    return records.directories.get_size() + records.subdirectories.size() +
-           records.sessions.get_size() + results.get_session_count();
+    return records.directories.get_size() + records.sessions.get_size() +
+           results.get_session_count();
   }
 
   Txid txid = 0;  // The transaction whose outcome they show.
@@ -114,6 +114,7 @@ Applier::~Applier() = default;
 Task<Result<consensus::AppliedState>> Applier::load_applied_state() {
   caches_.reset();
   const auto source = open_source_(kNewestRoot);
+  path_cache_.reset_txid(source->get_txid());
   co_return co_await btree::run_read(*source, [&] { return read_applied_state(*source); });
 }
 
@@ -124,11 +125,12 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   // The caches hold uncommitted writes until the end, so a failure must destroy them.
   std::unique_ptr<Caches> caches = std::move(caches_);
   if (!caches || caches->txid != source->get_txid()) caches = std::make_unique<Caches>();
+  if (path_cache_.get_txid() != source->get_txid()) path_cache_.reset_txid(source->get_txid());
 
   const Volume volume =
       QFS_CO_TRY(co_await btree::run_read(*source, [&] { return read_supported_volume(*source); }));
   Overlay overlay(*source);
-  Transaction transaction(overlay, caches->records, volume, open_source_);
+  Transaction transaction(overlay, caches->records, path_cache_, volume, open_source_);
   QFS_CO_TRY(co_await btree::run_read(overlay, [&] {
     transaction.roll_back();
     return begin_entry(transaction, entry);
@@ -147,6 +149,7 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   applied.follow_up_count = std::ranges::count_if(commands, [](const Command& command) {
     return std::holds_alternative<RunFollowUp>(command.body);
   });
+  path_cache_.advance_txid();
   caches->txid = entry.position.txid;
   if (caches->get_record_count() <= kMaxCachedRecordCount) caches_ = std::move(caches);
   co_return applied;

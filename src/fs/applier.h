@@ -5,6 +5,7 @@
 #include "consensus/log_entry.h"
 #include "fs/applied_entry.h"
 #include "fs/command.h"
+#include "fs/path_cache.h"
 #include "fs/source_opener.h"
 #include "io/runtime.h"
 
@@ -28,12 +29,16 @@ class Applier {
   // that the volume needs a newer build.
   Task<Result<AppliedEntry>> apply_entry(const consensus::LogEntry& entry);
 
+  // For queries of the same tree.
+  PathCache& get_path_cache() { return path_cache_; }
+
  private:
   struct Caches;
 
   Runtime& runtime_;
   SourceOpener open_source_;
   std::unique_ptr<Caches> caches_;
+  PathCache path_cache_;
 };
 
 }  // namespace quorumfs::fs

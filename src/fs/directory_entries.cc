@@ -16,7 +16,15 @@ uint64_t hash_name(std::string_view name) {
       {reinterpret_cast<const char*>(folded.data()), folded.size() * sizeof(char16_t)});
   // Never zero, which leaves the lowest offsets to "." and "..".
   const uint64_t folded_hash = std::max<uint64_t>(folded_checksum >> (64 - kFoldedHashBits), 1);
-  return folded_hash << kExactHashBits | compute_checksum(name) >> (64 - kExactHashBits);
+  return folded_hash << kExactHashBits | hash_exact_name(name);
+}
+
+uint64_t hash_exact_name(std::string_view name) {
+  return compute_checksum(name) >> (64 - kExactHashBits);
+}
+
+uint64_t get_exact_name_hash(const Link& link) {
+  return link.entry_offset / kBucketSlotCount % (uint64_t{1} << kExactHashBits);
 }
 
 EntryBucket read_bucket(Reader& reader, InodeId directory, uint64_t name_hash) {

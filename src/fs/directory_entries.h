@@ -23,6 +23,10 @@ using EntryBucket = absl::InlinedVector<StoredEntry, 1>;
 
 uint64_t hash_name(std::string_view name);
 
+// Both return the bits of a name hash that come from the exact name.
+uint64_t hash_exact_name(std::string_view name);
+uint64_t get_exact_name_hash(const Link& link);
+
 EntryBucket read_bucket(Reader& reader, InodeId directory, uint64_t name_hash);
 
 std::optional<StoredEntry> find_linked_entry(Reader& reader, const Link& link);

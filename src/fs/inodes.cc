@@ -68,11 +68,14 @@ Key make_link_key(const Inode& inode, const Link& link) {
   return make_key(inode.id, InodePart::link, link.directory, link.entry_offset);
 }
 
-// Accounts in `directory` for an entry that was added (+1) or removed (-1).
-Status count_entry(Transaction& transaction, InodeId directory, uint8_t file_type, int change) {
-  Inode parent = QFS_TRY(transaction.get_inode(directory));
+// Accounts in its directory for the entry of `link`, which was added (+1) or removed (-1).
+Status count_entry(Transaction& transaction, const Link& link, uint8_t file_type, int change) {
+  Inode parent = QFS_TRY(transaction.get_inode(link.directory));
   parent.directory->entry_count += change;
-  if (file_type == DT_DIR) parent.link_count += change;
+  if (file_type == DT_DIR) {
+    parent.link_count += change;
+    transaction.invalidate_binding(link);
+  }
   parent.modify_time = parent.change_time = transaction.get_time();
   transaction.put_inode(parent);
   return {};
@@ -87,8 +90,9 @@ Result<Link> insert_entry(Transaction& transaction, const ResolvedName& name, co
   if (entry.slot >= kBucketSlotCount) return ErrorCode::no_space;
   bucket.insert(bucket.begin() + entry.slot, entry);
   transaction.put_value(make_key(directory, InodePart::entry, name_hash), bucket);
-  QFS_TRY(count_entry(transaction, directory, entry.file_type, +1));
-  return Link{directory, entry.get_offset(name_hash)};
+  const Link link{directory, entry.get_offset(name_hash)};
+  QFS_TRY(count_entry(transaction, link, entry.file_type, +1));
+  return link;
 }
 
 void add_secondary_link(Transaction& transaction, const Inode& inode, const Link& link) {
@@ -174,10 +178,10 @@ Result<Link> detach_link(Transaction& transaction, const ResolvedName& name) {
 
   const Key key = make_key(directory, InodePart::entry, name_hash);
   bucket.empty() ? transaction.erase_record(key) : transaction.put_value(key, bucket);
-  if (entry.file_type == DT_DIR) transaction.invalidate_subdirectory(directory, name.name);
-  QFS_TRY(count_entry(transaction, directory, entry.file_type, -1));
+  const Link link{directory, entry.get_offset(name_hash)};
+  QFS_TRY(count_entry(transaction, link, entry.file_type, -1));
   transaction.add_totals_delta(directory, {});
-  return Link{directory, entry.get_offset(name_hash)};
+  return link;
 }
 
 Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& inode,
@@ -195,6 +199,7 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
 
 Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
   store_changed_inode(transaction, inode);
+  if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link);
   if (inode.is_orphan() || inode.is_directory()) return {};
   return charge_directory(transaction, inode.get_parent(),
                           {.byte_count = static_cast<int64_t>(inode.size - previous.size)});

@@ -26,6 +26,21 @@ Result<Inode> resolve_component(Reader& reader, const Caller& caller, const Inod
   return reader.get_child(parent.id, name);
 }
 
+// Removes the leading components of `path` that are cached and that `caller` may reach, but not the
+// last component. Returns the directory that they lead to from `base`.
+InodeId skip_cached_components(Reader& reader, const Caller& caller, const Inode& base,
+                               std::string_view& path) {
+  DirectoryBinding directory{base.id, base.get_permissions()};
+  for (std::string_view remainder = path;; path = remainder) {
+    const std::string_view name = take_component(remainder);
+    if (remainder.empty() || !has_access(caller, directory.permissions, X_OK)) break;
+    const auto child = reader.find_cached_binding(directory.inode, name);
+    if (!child) break;
+    directory = *child;
+  }
+  return directory.inode;
+}
+
 }  // namespace
 
 Result<Inode> resolve_location(Reader& reader, const Caller& caller, const Location& location) {
@@ -40,6 +55,9 @@ Result<ResolvedName> resolve_name(Reader& reader, const Caller& caller, const Lo
   if (path.size() > kMaxPathSize) return ErrorCode::name_too_long;
   Inode parent = QFS_TRY(reader.get_inode(location.base));
   while (true) {
+    const InodeId directory = skip_cached_components(reader, caller, parent, path);
+    if (directory != parent.id) parent = QFS_TRY(reader.get_inode(directory));
+
     const std::string_view name = take_component(path);
     const Result<Inode> child = resolve_component(reader, caller, parent, name);
     if (path.empty() && child.has_error(ErrorCode::not_found)) return ResolvedName{parent, name};

@@ -5,14 +5,15 @@
 namespace quorumfs::fs {
 namespace {
 
-uint32_t get_granted_mask(const Caller& caller, const Inode& inode) {
+uint32_t get_granted_mask(const Caller& caller, const Permissions& permissions) {
+  const auto [mode, uid, gid] = permissions;
   if (is_superuser(caller)) {
-    const bool is_executable = (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    return R_OK | W_OK | (is_executable || inode.is_directory() ? X_OK : 0);
+    const bool is_executable = (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+    return R_OK | W_OK | (is_executable || S_ISDIR(mode) ? X_OK : 0);
   }
-  if (caller.uid == inode.uid) return (inode.mode & S_IRWXU) >> 6;
-  if (is_member_or_superuser(caller, inode.gid)) return (inode.mode & S_IRWXG) >> 3;
-  return inode.mode & S_IRWXO;
+  if (caller.uid == uid) return (mode & S_IRWXU) >> 6;
+  if (is_member_or_superuser(caller, gid)) return (mode & S_IRWXG) >> 3;
+  return mode & S_IRWXO;
 }
 
 }  // namespace
@@ -21,8 +22,12 @@ bool is_member_or_superuser(const Caller& caller, uint32_t gid) {
   return caller.gid == gid || is_superuser(caller) || absl::c_linear_search(caller.groups, gid);
 }
 
+bool has_access(const Caller& caller, const Permissions& permissions, uint32_t access_mask) {
+  return (access_mask & ~get_granted_mask(caller, permissions)) == 0;
+}
+
 Status check_access(const Caller& caller, const Inode& inode, uint32_t access_mask) {
-  if ((access_mask & ~get_granted_mask(caller, inode)) != 0) return ErrorCode::access_denied;
+  if (!has_access(caller, inode.get_permissions(), access_mask)) return ErrorCode::access_denied;
   return {};
 }
 

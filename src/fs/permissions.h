@@ -16,6 +16,7 @@ inline bool is_owner_or_superuser(const Caller& caller, const Inode& inode) {
 bool is_member_or_superuser(const Caller& caller, uint32_t gid);
 
 // `access_mask` holds R_OK, W_OK and X_OK.
+bool has_access(const Caller& caller, const Permissions& permissions, uint32_t access_mask);
 Status check_access(const Caller& caller, const Inode& inode, uint32_t access_mask);
 
 // Checks that `file` is regular and, unless it `is_open`, that `caller` has access.

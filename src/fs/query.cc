@@ -169,13 +169,13 @@ class QueryRunner {
 
 }  // namespace
 
-Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller,
-                              const Query& query) {
+Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
+                              PathCache* path_cache) {
   if (caller.groups.size() > kMaxGroupCount) {
     return make_error(ErrorCode::invalid_argument, "limit exceeded: group_count={} limit={}",
                       caller.groups.size(), kMaxGroupCount);
   }
-  Reader reader(source);
+  Reader reader(source, path_cache, source.get_txid());
   return std::visit(
       [&]<typename T>(const T& alternative) -> Result<QueryAnswer> {
         Result<typename T::Answer> answer = QueryRunner(reader, caller)(alternative);

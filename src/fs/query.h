@@ -4,6 +4,7 @@
 
 #include "btree/record_source.h"
 #include "consensus/log_entry.h"
+#include "fs/path_cache.h"
 #include "protocol/queries.h"
 
 namespace quorumfs::fs {
@@ -11,9 +12,10 @@ namespace quorumfs::fs {
 constexpr uint32_t kMaxDirectoryPageSize = 4096;  // Entries in a DirectoryPage.
 constexpr uint32_t kMaxExtentCount = 512;         // Extents in a FileContents.
 
-// `caller` and `query` may be untrusted. Attaches no chunk slices.
-Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller,
-                              const Query& query);
+// `caller` and `query` may be untrusted. Attaches no chunk slices. `path_cache` is that of the
+// Applier of the tree, if it has one.
+Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
+                              PathCache* path_cache = nullptr);
 
 // The keys that queries read. Only TestLock reads others, so it needs a full copy of the tree.
 btree::KeyRange get_query_key_range();

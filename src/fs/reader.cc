@@ -34,7 +34,12 @@ Result<Inode> Reader::get_inode(InodeId id) {
 
 Result<Inode> Reader::get_child(InodeId directory, std::string_view name) {
   for (const StoredEntry& entry : read_bucket(*this, directory, hash_name(name))) {
-    if (entry.name == name) return get_inode(entry.inode);
+    if (entry.name != name) continue;
+    Result<Inode> child = get_inode(entry.inode);
+    if (path_cache_ != nullptr && child && child->is_directory()) {
+      path_cache_->add_binding(committed_txid_, name, *child);
+    }
+    return child;
   }
   return ErrorCode::not_found;
 }

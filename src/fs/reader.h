@@ -4,6 +4,7 @@
 
 #include "btree/record_source.h"
 #include "fs/key.h"
+#include "fs/path_cache.h"
 #include "fs/records.h"
 
 namespace quorumfs::fs {
@@ -20,6 +21,11 @@ class Reader {
   using Visitor = absl::FunctionRef<bool(KeyParser, std::string_view)>;
 
   explicit Reader(btree::RecordSource& source) : source_(source) {}
+
+  // `source` holds the records of `committed_txid`, and possibly the writes of its successor.
+  Reader(btree::RecordSource& source, PathCache* path_cache, Txid committed_txid)
+      : source_(source), path_cache_(path_cache), committed_txid_(committed_txid) {}
+
   virtual ~Reader() = default;
 
   const Status& get_status() const { return status_; }
@@ -85,12 +91,20 @@ class Reader {
   virtual Result<Inode> get_inode(InodeId id);
 
   // Returns the file that `name` refers to in `directory`. Fails with not_found.
-  virtual Result<Inode> get_child(InodeId directory, std::string_view name);
+  Result<Inode> get_child(InodeId directory, std::string_view name);
+
+  // Reads no record. Only a subdirectory that get_child has returned can be cached.
+  std::optional<DirectoryBinding> find_cached_binding(InodeId directory, std::string_view name) {
+    if (path_cache_ == nullptr) return std::nullopt;
+    return path_cache_->find_binding(committed_txid_, directory, name);
+  }
 
   virtual std::optional<Session> find_session(SessionId id);
 
  private:
   btree::RecordSource& source_;
+  PathCache* path_cache_ = nullptr;
+  Txid committed_txid_ = 0;
   Status status_;
 };
 

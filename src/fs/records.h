@@ -79,6 +79,12 @@ struct DirectoryState {
   WallTime entries_recall_time;
 };
 
+struct Permissions {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 struct Inode {
   InodeId id{};
   uint32_t mode = 0;
@@ -101,6 +107,7 @@ struct Inode {
   bool is_regular() const { return S_ISREG(mode); }
   bool is_orphan() const { return link_count == 0; }
   InodeId get_parent() const { return primary_link.directory; }  // Zero for the root.
+  Permissions get_permissions() const { return {mode, uid, gid}; }
   Attributes get_attributes() const;
 };
 

@@ -18,11 +18,12 @@ void derive_snapshot_changes(btree::ChangeSet& change_set) {
 
 }  // namespace
 
-Transaction::Transaction(Overlay& overlay, DecodedRecords& decoded, const Volume& volume,
-                         const SourceOpener& open_source)
-    : Reader(overlay),
+Transaction::Transaction(Overlay& overlay, DecodedRecords& decoded, PathCache& path_cache,
+                         const Volume& volume, const SourceOpener& open_source)
+    : Reader(overlay, &path_cache, overlay.get_txid() - 1),
       overlay_(overlay),
       decoded_(decoded),
+      path_cache_(path_cache),
       open_source_(open_source),
       volume_(volume),
       savepoint_{volume} {}
@@ -35,20 +36,6 @@ Result<Inode> Transaction::get_inode(InodeId id) {
   Result<Inode> inode = Reader::get_inode(id);
   if (inode && inode->is_directory()) decoded_.directories.add_clean_value(id, *inode);
   return inode;
-}
-
-Result<Inode> Transaction::get_child(InodeId directory, std::string_view name) {
-  const std::pair key(directory, compute_checksum(name));
-  const auto cached = decoded_.subdirectories.find(key);
-  if (cached != decoded_.subdirectories.end() && cached->second.name == name) {
-    return get_inode(cached->second.inode);
-  }
-  Result<Inode> child = Reader::get_child(directory, name);
-  // An entry that the running command wrote could still be rolled back.
-  if (child && child->is_directory() && get_write_count() == 0) {
-    decoded_.subdirectories[key] = {std::string(name), child->id};
-  }
-  return child;
 }
 
 std::optional<Session> Transaction::find_session(SessionId id) {
@@ -91,10 +78,6 @@ void Transaction::put_session(SessionId id, const Session& session) {
 }
 
 void Transaction::erase_session(SessionId id) { decoded_.sessions.write_value(id, std::nullopt); }
-
-void Transaction::invalidate_subdirectory(InodeId directory, std::string_view name) {
-  decoded_.subdirectories.erase(std::pair(directory, compute_checksum(name)));
-}
 
 void Transaction::add_totals_delta(InodeId directory, Totals change) {
   change.last_change_txid = get_txid();

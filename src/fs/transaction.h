@@ -12,30 +12,22 @@ namespace quorumfs::fs {
 
 // What successive transactions share. It changes their speed, never their outcome.
 struct DecodedRecords {
-  struct Subdirectory {
-    std::string name;
-    InodeId inode{};
-  };
-
   RecordCache<InodeId, Inode> directories;
   RecordCache<SessionId, Session> sessions;
-  // By parent and checksum of the name.
-  absl::flat_hash_map<std::pair<InodeId, Checksum>, Subdirectory> subdirectories;
 };
 
 // The state of the filesystem while the commands of one log entry run. Each command ends with
 // set_savepoint or roll_back, so an operation may fail after it has begun to write.
 class Transaction final : public Reader {
  public:
-  Transaction(Overlay& overlay, DecodedRecords& decoded, const Volume& volume,
-              const SourceOpener& open_source);
+  Transaction(Overlay& overlay, DecodedRecords& decoded, PathCache& path_cache,
+              const Volume& volume, const SourceOpener& open_source);
 
   Txid get_txid() const { return overlay_.get_txid(); }
   WallTime get_time() const { return volume_.time; }
   Volume& get_volume() { return volume_; }
 
   Result<Inode> get_inode(InodeId id) override;
-  Result<Inode> get_child(InodeId directory, std::string_view name) override;
   std::optional<Session> find_session(SessionId id) override;
   std::optional<uint64_t> find_session_owner(SessionId id);
 
@@ -55,8 +47,8 @@ class Transaction final : public Reader {
   void put_session(SessionId id, const Session& session);
   void erase_session(SessionId id);
 
-  // Must accompany the removal of a subdirectory's entry.
-  void invalidate_subdirectory(InodeId directory, std::string_view name);
+  // Must accompany each change of the link or the permissions of a directory.
+  void invalidate_binding(const Link& link) { path_cache_.invalidate_binding(link); }
 
   void add_totals_delta(InodeId directory, Totals change);
   std::vector<TotalsDelta>& get_totals_deltas() { return totals_deltas_; }
@@ -92,6 +84,7 @@ class Transaction final : public Reader {
 
   Overlay& overlay_;
   DecodedRecords& decoded_;
+  PathCache& path_cache_;
   const SourceOpener& open_source_;
   std::map<Txid, std::unique_ptr<btree::RecordSource>> snapshots_;
   Encoder encoder_;

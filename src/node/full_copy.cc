@@ -15,7 +15,8 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
       resync_(runtime_, environment.network, parts.tree, [this] { record_resync(); }),
       tree_service_(runtime_, parts.server, parts.tree, parts.feed,
                     std::bind_front(&FullCopy::report_damage, this)),
-      executor_(runtime_, parts.tree, std::bind_front(&FullCopy::report_damage, this)),
+      executor_(runtime_, parts.tree, parts.path_cache,
+                std::bind_front(&FullCopy::report_damage, this)),
       checkpointer_(runtime_, parts.tree, parts.chunks, checkpoint_interval,
                     callbacks_.on_checkpoint) {
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());

@@ -17,6 +17,7 @@ class FullCopy {
     btree::Tree& tree;
     replication::ChunkReplica& chunks;
     replication::ChangeFeed& feed;
+    fs::PathCache* path_cache = nullptr;  // Only a master has one.
   };
 
   struct Callbacks {

@@ -188,7 +188,8 @@ Task<Status> Master::open_full_copy() {
            [this] { return !log_ || log_->get_status().disk_state == consensus::DiskState::stale; },
        .propose_command = std::bind_front(&Master::propose_command, this)}));
 
-  full_copy_.emplace(environment_, FullCopy::Parts{server_, *tree_, *chunks_, feed_},
+  full_copy_.emplace(environment_,
+                     FullCopy::Parts{server_, *tree_, *chunks_, feed_, &applier_.get_path_cache()},
                      options_.checkpoint_interval,
                      FullCopy::Callbacks{.request_resync =
                                              [this] {

@@ -16,9 +16,11 @@ class QueryExecutor {
 
 // Answers `request` from `source`. Fails if `source` cannot be read.
 inline Task<Result<QueryResponse>> read_answer(btree::RecordSource& source,
-                                               const QueryRequest& request) {
-  return btree::run_read(source, [&source, &request]() -> Result<QueryResponse> {
-    return QueryResponse{source.get_txid(), fs::run_query(source, request.caller, request.query)};
+                                               const QueryRequest& request,
+                                               fs::PathCache* path_cache = nullptr) {
+  return btree::run_read(source, [&source, &request, path_cache]() -> Result<QueryResponse> {
+    return QueryResponse{source.get_txid(),
+                         fs::run_query(source, request.caller, request.query, path_cache)};
   });
 }
 

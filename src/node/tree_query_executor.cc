@@ -11,10 +11,11 @@ constexpr Duration kRetainedViewTerm = 5s;
 
 }  // namespace
 
-TreeQueryExecutor::TreeQueryExecutor(Runtime& runtime, btree::Tree& tree,
+TreeQueryExecutor::TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, fs::PathCache* path_cache,
                                      replication::ReportDamage report_damage)
     : runtime_(runtime),
       tree_(tree),
+      path_cache_(path_cache),
       report_damage_(std::move(report_damage)),
       retained_views_(runtime, kMaxRetainedViewCount, kRetainedViewTerm) {}
 
@@ -24,8 +25,9 @@ Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& req
   btree::TreeReader reader(tree_, std::move(view));
   const auto* diff =
       request.view_txid != 0 ? std::get_if<query::ListChanges>(&request.query) : nullptr;
-  Result<QueryResponse> response = co_await (
-      diff != nullptr ? list_changes(request.view_txid, *diff) : read_answer(reader, request));
+  Result<QueryResponse> response =
+      co_await (diff != nullptr ? list_changes(request.view_txid, *diff)
+                                : read_answer(reader, request, path_cache_));
 
   if (!response.has_value()) {
     if (response.has_error(ErrorCode::corruption)) report_damage_(response.error());

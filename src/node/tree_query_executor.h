@@ -11,7 +11,8 @@ namespace quorumfs::node {
 // retained for a listing. If the tree cannot be read, a query fails with `unavailable`.
 class TreeQueryExecutor final : public QueryExecutor {
  public:
-  TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, replication::ReportDamage report_damage);
+  TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, fs::PathCache* path_cache,
+                    replication::ReportDamage report_damage);
 
   Task<Result<QueryResponse>> run_query(const QueryRequest& request) override;
 
@@ -21,6 +22,7 @@ class TreeQueryExecutor final : public QueryExecutor {
 
   Runtime& runtime_;
   btree::Tree& tree_;
+  fs::PathCache* const path_cache_;
   const replication::ReportDamage report_damage_;
   replication::RootLeases retained_views_;
 };

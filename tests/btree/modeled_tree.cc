@@ -21,7 +21,8 @@ class StructureChecker {
     PageLoader loader(cache_);
     Buffer bytes;
     QFS_CO_TRY(co_await loader.run_until_loaded([&] {
-      if (Frame* frame = loader.find_frame(pointer)) bytes = Buffer::copy_from(frame->bytes.view());
+      if (Frame* frame = loader.find_frame(pointer))
+        bytes = Buffer::copy_from({frame->get_bytes(), frame->page_size});
     }));
     const Page page(bytes.mutable_data(), bytes.size());
     Digest digest;

@@ -58,7 +58,10 @@ class TestVolume {
   Result<typename T::Answer> answer_query(const T& query, const Caller& caller = {},
                                           Txid snapshot = kNewestRoot) {
     return std::get<typename T::Answer>(QFS_TRY(read_records(
-        [&](btree::RecordSource& source) { return run_query(source, caller, query); }, snapshot)));
+        [&](btree::RecordSource& source) {
+          return run_query(source, caller, query, &applier.get_path_cache());
+        },
+        snapshot)));
   }
 
   InodeId create_directory(const std::string& path, uint32_t permissions = 0755);

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "btree/huge_page_region.h"
+#include "fs/records.h"
+
+namespace quorumfs::fs {
+
+// What path resolution needs to pass through a directory.
+struct DirectoryBinding {
+  InodeId inode{};
+  Permissions permissions;
+};
+
+// A direct-mapped cache of the bindings of subdirectories, by parent and name. The Applier keeps it
+// coherent, and queries share it. It changes their speed, never their outcome.
+//
+// Each slot has the txid of the last transaction that may have changed a binding that maps to it.
+// Only readers of that txid or of a later one use or fill the slot. A running transaction reads as
+// its predecessor, so the cache never holds an uncommitted binding and needs no rollback.
+class PathCache {
+ public:
+  // Readers of later txids bypass the cache.
+  Txid get_txid() const { return max_txid_; }
+
+  // Call when the transaction get_txid() + 1 has made all its invalidations.
+  void advance_txid() { ++max_txid_; }
+
+  // Drops all bindings. Call when the tree has reached `txid` in another way.
+  void reset_txid(Txid txid);
+
+  // Call when the transaction get_txid() + 1 adds or removes `link` of a directory, or changes the
+  // permissions of the directory that has it.
+  void invalidate_binding(const Link& link);
+
+  // In both, `txid` is that of the caller's committed records.
+  std::optional<DirectoryBinding> find_binding(Txid txid, InodeId parent, std::string_view name);
+  void add_binding(Txid txid, std::string_view name, const Inode& directory);
+
+ private:
+  // Names of up to 23 bytes need only the first cache line. Those that do not fit are not cached.
+  struct Slot {
+    Txid min_txid;
+    InodeId parent;  // Zero in an empty slot.
+    DirectoryBinding binding;
+    uint8_t name_size;
+    char name[87];
+  };
+  static_assert(sizeof(Slot) == 128);
+
+  static constexpr int kSlotIndexBits = 16;
+  static constexpr size_t kTableSize = sizeof(Slot) << kSlotIndexBits;
+
+  Slot& get_slot(InodeId parent, uint64_t exact_name_hash);
+  Slot* find_usable_slot(Txid txid, InodeId parent, std::string_view name);
+
+  btree::HugePageRegion table_{kTableSize};
+  Txid min_txid_ = 0;
+  Txid max_txid_ = 0;
+};
+
+}  // namespace quorumfs::fs
