@@ -20,18 +20,31 @@ constexpr int kInterruptingSignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGABRT, SIGK
                                         SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
 
 // The calls that resolve a path without opening the file.
-constexpr uint64_t kMetadataCalls[] = {
-    SYS_newfstatat, SYS_statx,     SYS_statfs,     SYS_faccessat, SYS_faccessat2,
-    SYS_readlinkat, SYS_fchmodat,  SYS_fchownat,   SYS_utimensat, SYS_truncate,
-    SYS_chdir,      SYS_unlinkat,  SYS_renameat,   SYS_renameat2, SYS_linkat,
-    SYS_symlinkat,  SYS_mkdirat,   SYS_mknodat,    SYS_bind,      SYS_getxattr,
-    SYS_lgetxattr,  SYS_listxattr, SYS_llistxattr, SYS_setxattr,  SYS_lsetxattr,
+constexpr uint64_t kQueryCalls[] = {
+    SYS_newfstatat, SYS_statx,    SYS_statfs,    SYS_faccessat, SYS_faccessat2, SYS_readlinkat,
+    SYS_chdir,      SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr,
 #if defined(__x86_64__)
-    SYS_stat,       SYS_lstat,     SYS_access,     SYS_readlink,  SYS_chmod,
-    SYS_chown,      SYS_lchown,    SYS_unlink,     SYS_rmdir,     SYS_rename,
-    SYS_link,       SYS_symlink,   SYS_mkdir,      SYS_mknod,
+    SYS_stat,       SYS_lstat,    SYS_access,    SYS_readlink,
 #endif
 };
+constexpr uint64_t kChangeCalls[] = {
+    SYS_fchmodat,  SYS_fchownat, SYS_utimensat, SYS_truncate, SYS_unlinkat, SYS_linkat,
+    SYS_symlinkat, SYS_mkdirat,  SYS_mknodat,   SYS_bind,     SYS_setxattr, SYS_lsetxattr,
+#if defined(__x86_64__)
+    SYS_chmod,     SYS_chown,    SYS_lchown,    SYS_unlink,   SYS_rmdir,    SYS_link,
+    SYS_symlink,   SYS_mkdir,    SYS_mknod,
+#endif
+};
+constexpr uint64_t kRenameCalls[] = {
+    SYS_renameat,
+    SYS_renameat2,
+#if defined(__x86_64__)
+    SYS_rename,
+#endif
+};
+
+// The number and the six arguments, or empty if the call is unknown.
+using SystemCall = std::vector<uint64_t>;
 
 FileDescriptor open_proc_file(pid_t thread_id, std::string_view name) {
   const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
@@ -64,10 +77,26 @@ std::vector<uint64_t> parse_status_field(const Buffer& status, std::string_view 
   return parse_numbers(status.view().substr(index + label.size()), base);
 }
 
-// `call` holds the system call number and the six arguments.
-std::optional<uint32_t> get_required_access(const std::vector<uint64_t>& call) {
-  if (call.size() < 7) return std::nullopt;
-  if (absl::c_linear_search(kMetadataCalls, call[0])) return 0;
+Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
+  const FileDescriptor file = open_proc_file(thread_id, "syscall");
+  for (int read_count = 0; read_count < kMaxSystemCallReadCount; ++read_count) {
+    const Buffer text = read_proc_file(file);
+    SystemCall call = parse_numbers(text.view(), 10);
+    if (call.size() >= 7) co_return call;
+    if (text.view() != "running\n") break;
+    co_await runtime.sleep_for(1ms);  // The thread was preempted before it began to wait.
+  }
+  co_return {};
+}
+
+bool is_metadata_change(uint64_t call_number) {
+  return absl::c_linear_search(kChangeCalls, call_number) ||
+         absl::c_linear_search(kRenameCalls, call_number);
+}
+
+std::optional<uint32_t> get_required_access(const SystemCall& call) {
+  if (call.empty()) return std::nullopt;
+  if (absl::c_linear_search(kQueryCalls, call[0]) || is_metadata_change(call[0])) return 0;
   switch (call[0]) {
 #if defined(__x86_64__)
     case SYS_open:
@@ -114,13 +143,18 @@ bool has_interrupting_signal(pid_t thread_id) {
 }
 
 Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id) {
-  const FileDescriptor file = open_proc_file(thread_id, "syscall");
-  for (int read_count = 0; read_count < kMaxSystemCallReadCount; ++read_count) {
-    const Buffer text = read_proc_file(file);
-    if (text.view() != "running\n") co_return get_required_access(parse_numbers(text.view(), 10));
-    co_await runtime.sleep_for(1ms);  // The thread was preempted before it began to wait.
-  }
-  co_return std::nullopt;
+  co_return get_required_access(co_await read_system_call(runtime, thread_id));
+}
+
+Task<bool> may_be_renaming(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  co_return call.empty() || absl::c_linear_search(kRenameCalls, call[0]);
+}
+
+Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty()) co_return false;
+  co_return is_metadata_change(call[0]) || (get_required_access(call).value_or(0) & W_OK) != 0;
 }
 
 uint32_t to_access_mask(int open_flags) {

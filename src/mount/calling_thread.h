@@ -34,6 +34,12 @@ bool has_interrupting_signal(pid_t thread_id);
 // FIFO, socket or device at its path, or nullopt if the call is unknown.
 Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id);
 
+// Returns true if the thread is blocked in a rename, or if its system call is unknown.
+Task<bool> may_be_renaming(Runtime& runtime, pid_t thread_id);
+
+// Returns true if the thread is blocked in a call that changes a path or opens it for writing.
+Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);
+
 // Returns the access (R_OK, W_OK, X_OK) that open(2) needs with `open_flags`.
 uint32_t to_access_mask(int open_flags);
 

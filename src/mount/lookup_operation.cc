@@ -19,9 +19,33 @@ Task<Status> check_special_file_access(Request& request, const Attributes& file)
   co_return {};
 }
 
+// If both names of a rename resolve to one kernel inode, the kernel reports success by itself. That
+// is wrong if another client renamed the file between the two lookups. So the second name gets
+// another kernel inode than the first, and the masters decide.
+Task<bool> choose_alias(Request& request, std::string_view name, InodeId inode) {
+  const pid_t thread_id = request.context.pid;
+  LookupHistory& history = request.mount.lookups;
+  auto& [previous, current] = history.get_lookups(thread_id);
+  const size_t entry_hash = absl::HashOf(request.node.inode, name);
+  // The kernel repeats a lookup whose result differs from its cached entry.
+  if (current.entry_hash != entry_hash) previous = current;
+  current = {entry_hash, inode};
+  if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;
+
+  const bool is_renaming = co_await may_be_renaming(request.mount.runtime, thread_id);
+  LookupHistory::Lookups& lookups = history.get_lookups(thread_id);
+  (is_renaming ? lookups.current : lookups.previous).inode = {};
+  co_return is_renaming;
+}
+
 EntryTask look_up_file(Request& request, const char* name) {
   auto result = convert_stale_directory(co_await request.mount.client.lookup(
       request.get_caller(), request.node.inode, name, request.node.view_txid));
+  if (result.has_error(ErrorCode::timeout) &&
+      co_await is_changing_path(request.mount.runtime, request.context.pid)) {
+    co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", result.error());
+  }
+  const bool is_alias = co_await choose_alias(request, name, result ? result->inode : InodeId{});
   if (result.has_error(ErrorCode::not_found) && request.node.has_cacheable_entries) {
     co_return fuse_entry_out{.nodeid = 0, .entry_valid = kSnapshotCacheSeconds};
   }
@@ -29,7 +53,9 @@ EntryTask look_up_file(Request& request, const char* name) {
   if (is_special_file(attributes.mode) && !request.mount.kernel_checks_permissions) {
     QFS_CO_TRY(co_await check_special_file_access(request, attributes));
   }
-  co_return make_entry_reply(request, make_node(request.node, attributes), attributes);
+  Node node = make_node(request.node, attributes);
+  node.is_alias = is_alias;
+  co_return make_entry_reply(request, node, attributes);
 }
 
 }  // namespace

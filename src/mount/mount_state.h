@@ -7,6 +7,7 @@
 #include "base/semaphore.h"
 #include "client/client.h"
 #include "mount/calling_thread.h"
+#include "mount/lookup_history.h"
 #include "mount/node_table.h"
 
 namespace quorumfs::mount {
@@ -53,6 +54,7 @@ struct MountState {
   NodeTable nodes;
   bool kernel_checks_permissions = false;  // The default_permissions option.
   GroupReader groups;
+  LookupHistory lookups;
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;
 

@@ -65,6 +65,7 @@ Task<Status> remove_directory(Request& request, const char* name) {
 
 Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
                          const char* new_name, unsigned flags) {
+  request.mount.lookups.get_lookups(request.context.pid) = {};  // Avoids a needless alias.
   const operation::RenameMode mode = QFS_CO_TRY(to_rename_mode(flags));
   const Node new_parent = request.mount.nodes.get_node(new_parent_id);
   if (!new_parent.is_live()) co_return ErrorCode::read_only;
