@@ -14,9 +14,15 @@ A request carries one gid. The other groups are in `/proc`, and nothing reports 
 | Cache by thread for a fixed time | A thread that dropped a group can still create files with it |
 | Read for every request | Right, but costs a read for each path component |
 
-Chosen: read afresh, through a descriptor that stays open, for every request that opens or changes
-something. Lookups reuse a read for 10 ms if the thread, uid and gid are equal, and read again before
-they report EACCES. Reads, writes, GETATTR and all requests of root need no groups.
+The first version read afresh for every request that opens or changes something, but let lookups reuse
+a read for 10 ms if the thread, uid and gid were equal. That never denied wrongly, but it granted
+wrongly: a thread that changed only its groups could `stat` below a directory of mode 0710, or below one
+of mode 0701 that excludes the group. `test_each_lookup_uses_the_current_groups` showed both.
+
+Chosen: read afresh for lookups too, through a descriptor that stays open. One read costs 12 µs of CPU
+time on a loaded machine. Reads, writes, GETATTR and all requests of root need no groups. If the cost
+shows, the safe saving is to skip the read when a leased parent's mode gives the group and others the
+same search bit.
 
 ## FIFOs, sockets and devices
 

@@ -2,7 +2,7 @@
 
 // Read by jemalloc. With an arena for each thread, freed chunk buffers multiply the resident
 // memory. The shards keep small allocations from contending. See journal/posix-conformance.md.
-extern "C" const char* const malloc_conf =
-    "narenas:1,bin_shards:1-14336:8";  // NOLINT(readability-identifier-naming)
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" const char* const malloc_conf = "narenas:1,bin_shards:1-14336:8";
 
 int main(int argc, char** argv) { return quorumfs::cli::run_command_line({argv, argv + argc}); }

@@ -1,0 +1,85 @@
+# Real programs on the mount
+
+**Problem.** Tests written with the code share its assumptions, so the mount was run under other
+people's test suites and programs. All runs used five masters, a slave and a cache on one 32-core
+machine with Linux 7.3, at a load average of 40 to 160. No duration here is a benchmark.
+
+## External suites
+
+They were built outside the repository: pjdfstest at 85a8aea, fsx and fsstress from xfstests at 51346b3c.
+
+| Command | Result |
+| --- | --- |
+| `prove -r pjdfstest/tests`, mounted with `-o dev,suid` | All 8,798 checks pass |
+| `fsx -N 125000 -S SEED FILE`, seeds 1 to 8 at once | 1,000,000 operations, no mismatch |
+| `fsx -N 2000 -S 11 -l 16m -o 3m FILE`, nodes on tmpfs | No mismatch |
+| `fsx -N 5000 -S 12 -Z -r 4096 -w 4096 -t 4096 FILE`, nodes on tmpfs | No mismatch |
+| `fsstress -d DIRECTORY -n 10000 -p 4 -s SEED`, seeds 1 and 2 at once, in one directory through two mounts | Both exit 0, and `quorumfs scrub` is clean |
+| `quorumfs cp` of 1,000,000 files in one directory, then `ls -f` on a mount | Each name once, and `quorumfs scrub` is clean |
+| `env -i mount -T FSTAB -a`, then `mount -T FSTAB -a` and `umount` | Mounted once, and unmounted |
+
+fsx's count includes the operations that it skips because they are unsupported, such as collapsing a
+range. The million operations and fsstress ran before the fixes below, none of which is in the data path.
+
+## Faults found
+
+The suites found none. Tests aimed at the design found five:
+
+| Fault | Fix |
+| --- | --- |
+| A holder that relocked at once starved all waiters | [lock-queue.md](lock-queue.md) |
+| Cached groups granted a lookup wrongly | [mount-permissions.md](mount-permissions.md) |
+| Starting a bulk I/O thread at the descriptor limit aborted the process | The connection shares a running thread, or fails if there is none |
+| Previous Versions was empty | See below |
+| The daemon peaked at 202 and 240 MB with `memory_limit` at 64 MiB | See below |
+
+## Resident memory
+
+The first guess was that queued FUSE writes escaped the limit. It was the allocator: chunk buffers are
+allocated on many threads, and each of jemalloc's arenas kept its own freed pages. With 32 threads that
+each write 8 MiB and read it twice, one run each:
+
+| jemalloc options | Peak (MiB) | Page faults | CPU (s) |
+| --- | --- | --- | --- |
+| Default | 124, still rising | 32,358 | 1.84 |
+| `dirty_decay_ms:0` | 67 | 286,198 | 2.63 |
+| `oversize_threshold:262144` | 71 | 282,363 | 2.86 |
+| `narenas:1` (chosen) | 74 | 39,772 | 1.67 |
+
+`bin_shards` was added against contention on small allocations. The effect of both options on a
+saturated master has not been measured.
+
+## Samba
+
+`shadow_copy2` parses a snapshot's time from its directory name. Requiring such names would leave out
+every snapshot that a person names, and listing each snapshot twice in `.snapshots` would double a
+`find` there. So an unlisted subdirectory, `.by-time`, has the derived names.
+
+Each batch of 2,000 creates in one directory took 48,020 to 48,030 FUSE requests, up to 20,000 files.
+As a control, a create in a directory of 20,000 files, one level deeper, took 27 requests with
+`glusterfs_fuse` and 68 without.
+
+Two limits are outside the daemon. A name of 250 bytes failed: the module puts it behind a prefix of
+28 bytes in an attribute name, which the kernel limits to 255. A previous version below a deleted
+directory cannot be opened with Samba 4.17, and the same happens on a local filesystem.
+
+## sendfile
+
+For a `FOPEN_DIRECT_IO` file, the kernel's `fuse_splice_read` calls `filemap_splice_read`. That stops at
+the cached size and takes cached pages, with no request. A patch of May 2026, "fuse: use
+copy_splice_read() for FOPEN_DIRECT_IO splice read", would fix it, but the kernel tested here still
+returned stale bytes.
+
+| Option in the daemon | Why it is not enough |
+| --- | --- |
+| Invalidate the pages after each READ | The cached size still ends the call early, and read-ahead pages race with the invalidation |
+| Recall a lease and invalidate before another mount's write commits | Pages never expire, so those of a paused daemon stay readable after its lease ends |
+| Passthrough | Needs a backing file, and bypasses the daemon too |
+
+So the exception stays, and docs/posix.md states its scope. One case was new: `fstat` does not refresh
+the pages if the writer kept the size and restored the modification time, but `open` does.
+
+## A false alarm
+
+dbench printed "failed to create barrier semaphore" on its first run. It does the same on a local
+filesystem in a new IPC namespace, so the test ignores that line.
