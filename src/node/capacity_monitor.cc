@@ -52,9 +52,11 @@ Task<Result<VolumeUsage>> CapacityMonitor::read_usage() {
 }
 
 Task<Status> CapacityMonitor::measure_local_capacity() {
-  local_capacity_.reset();
   disk_space_ = QFS_CO_TRY(co_await environment_.data_disk.get_space());
-  if (log_.get_availability() != consensus::Availability::serving) co_return ErrorCode::unavailable;
+  if (log_.get_availability() != consensus::Availability::serving) {
+    local_capacity_.reset();
+    co_return ErrorCode::unavailable;
+  }
   const uint64_t usable_bytes =
       get_used_bytes(QFS_CO_TRY(co_await read_usage())) + disk_space_.available_bytes;
   const uint64_t reserved_bytes = disk_space_.total_bytes / kReserveDivisor;
@@ -73,6 +75,9 @@ Task<Status> CapacityMonitor::update_capacity() {
     const auto responses = co_await peers_.call_all(GetCapacityRequest(), kUpdateInterval / 2);
     for (const auto& [name, capacity] : responses) capacities.push_back(capacity);
     if (capacities.size() < peers_.get_majority_size()) co_return ErrorCode::no_quorum;
+    // A missing response must not let a minority of full disks decide.
+    capacities.resize(std::max(capacities.size(), 2 * peers_.get_majority_size() - 1),
+                      usage.capacity_bytes);
     std::ranges::sort(capacities, std::greater());
     const uint64_t capacity = capacities[peers_.get_majority_size() - 1];
 

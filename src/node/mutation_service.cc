@@ -81,6 +81,10 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
 Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Command& command,
                                                                        Buffer encoded_chunk,
                                                                        MonotonicTime deadline) {
+  // A late refusal would miss the client's timeout, which turns EROFS into EIO.
+  if (log_.get_availability() == consensus::Availability::no_quorum) {
+    co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
+  }
   QFS_CO_TRY(co_await runtime_.offload(
       [encoded_chunk] { return chunk::validate_chunk(encoded_chunk.view()); }));
   std::get<fs::ClientMutation>(command.body).data =

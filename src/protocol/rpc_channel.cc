@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kConnectTimeout = 3s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 300ms;
+// TCP's exponential back-off can keep a connection silent after a partition for as long as the
+// partition lasted. So a call that times out after this much silence replaces the connection.
+constexpr Duration kMaxSilence = 1s;
 
 Status check_peer_identity(const NodeDescriptor& node, const PeerIdentity& peer) {
   const CredentialRole expected_role =
@@ -76,8 +79,10 @@ Task<Result<Buffer>> RpcChannel::exchange_frames(uint64_t call_id, BufferChain f
   };
   if (is_connected()) send_call(call);
 
+  const uint64_t frame_count = received_frame_count_;
   co_await runtime_.wait_for(call.completed, timeout);
   if (call.response) co_return std::move(*call.response);
+  if (timeout >= kMaxSilence && frame_count == received_frame_count_) reset_connection();
   co_return make_error(call.unsent_frame.empty() ? ErrorCode::timeout : ErrorCode::unreachable,
                        "no response from {} at {}: timeout_ms={:.0f}", node_.name, node_.address,
                        to_milliseconds(timeout));
@@ -99,6 +104,7 @@ Task<> RpcChannel::run_connection() {
       .on_frame =
           [this, is_first = true](Buffer frame) mutable {
             if (!is_connected()) return;
+            ++received_frame_count_;
             if (!std::exchange(is_first, false)) return handle_frame(std::move(frame));
             if (const Status versions = check_peer_versions(frame); !versions) {
               return close_connection(versions.error());

@@ -84,6 +84,7 @@ class RpcChannel {
   Notifier state_changed_;
   std::unique_ptr<Connection> connection_;
   Error connect_error_;
+  uint64_t received_frame_count_ = 0;
   Duration backoff_{};
   MonotonicTime next_connect_time_;
   uint64_t next_call_id_ = 1;
