@@ -17,7 +17,8 @@ class LogStore {
 
   // Reads or creates the log, and persists its disk state. `log_size` and `bootstraps` apply only
   // to an empty disk. Call it once, before any other method.
-  Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps);
+  Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps,
+                                         bool has_new_data_disk = false);
 
   // Replaces the entries after batch.previous, or all entries if the log lacks that position.
   // Requires has_space() and a batch within LogLimits::batch_size.

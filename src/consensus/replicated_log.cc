@@ -265,8 +265,8 @@ class LogDriver final : public ReplicatedLog {
 Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment environment,
                                                                  LogOptions options) {
   auto store = std::make_unique<LogStore>(environment.runtime, environment.runtime_counter);
-  RecoveredLog recovered = QFS_CO_TRY(
-      co_await store->recover_log(environment.disk, options.log_size, options.bootstraps));
+  RecoveredLog recovered = QFS_CO_TRY(co_await store->recover_log(
+      environment.disk, options.log_size, options.bootstraps, options.has_new_data_disk));
   co_return std::make_unique<LogDriver>(environment, options, std::move(store),
                                         std::move(recovered));
 }

@@ -27,6 +27,8 @@ struct LogOptions {
   // If true, an empty disk starts a new cluster of `seeds`. Otherwise an empty disk is stale.
   bool bootstraps = false;
   uint64_t log_size = 256 * kMiB;  // An existing log keeps its size.
+  // True if no log was ever opened together with the state machine's disk.
+  bool has_new_data_disk = false;
 };
 
 // One master's part in ordering and committing commands. It applies each committed entry to the

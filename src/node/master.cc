@@ -19,6 +19,9 @@ using consensus::Availability;
 
 constexpr Duration kReadBarrierTimeout = 2s;
 
+// An empty file. Without it the data directory is new, even if a separate log directory is not.
+constexpr const char* kMarkerPath = "initialized";
+
 NodeState to_node_state(Availability availability) {
   if (availability == Availability::serving) return NodeState::serving;
   return availability == Availability::catching_up ? NodeState::catching_up : NodeState::no_quorum;
@@ -112,6 +115,7 @@ Task<Status> Master::open_and_serve() {
         co_return get_status();
       });
   tasks_.spawn(checkpoint_when_log_fills());
+  QFS_CO_TRY(co_await environment_.data_disk.open_file(kMarkerPath, {.create = true}));
   co_return server_.listen(options_.listen_address);
 }
 
@@ -206,10 +210,12 @@ Task<Status> Master::open_full_copy() {
 Task<Status> Master::open_log() {
   std::vector<NodeDescriptor> seeds = options_.nodes;
   std::erase_if(seeds, [](const NodeDescriptor& node) { return node.role != NodeRole::master; });
+  const auto marker = co_await environment_.data_disk.open_file(kMarkerPath, {});
+  if (!marker.has_error(ErrorCode::not_found)) QFS_CO_TRY(marker);
   log_ = QFS_CO_TRY(co_await consensus::open_replicated_log(
       {runtime_, environment_.network, server_, environment_.log_disk, environment_.runtime_counter,
        *this},
-      {options_.self, std::move(seeds), options_.bootstraps, options_.log_size}));
+      {options_.self, std::move(seeds), options_.bootstraps, options_.log_size, !marker}));
   co_return {};
 }
 
