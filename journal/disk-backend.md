@@ -17,5 +17,5 @@ Containers often block io_uring, so the pool is needed in any case.
 
 Threads start on demand, up to 32 in a pool.
 
-The price is one wake-up for each log flush. If it shows in a profile, let the log's worker poll
-briefly for its next job. `io_benchmark --benchmark_filter=disk` gives the latencies.
+The price was one wake-up for each log flush. Log writes later moved to io_uring too: see
+[commit-latency.md](commit-latency.md).

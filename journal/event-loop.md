@@ -3,8 +3,8 @@
 **Problem.** A commit crosses the network four to six times, and a cross-core wake-up costs about
 30 µs on the development machine. Wake-ups and system calls per hop therefore set the latency.
 
-Nothing here has been timed yet: the machine was saturated by builds when it was written. The choices
-rest on counting system calls. `build/bin/io_benchmark` measures the result.
+The choices below rest on counting system calls. The polling parameters were measured later, and all
+three first guesses were wrong: see [commit-latency.md](commit-latency.md).
 
 ## epoll, not Asio
 

@@ -27,6 +27,7 @@ struct BulkThreads::IoThread {
   size_t connection_count = 0;
   std::thread thread{[this] {
     pthread_setname_np(pthread_self(), "bulk-io");
+    loop->disable_polling();
     loop->run();
   }};
 };

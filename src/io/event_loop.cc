@@ -152,7 +152,7 @@ void EventLoop::wait_for_events() {
     fetch_events(start_time, 0ns);
     return;
   }
-  if (!poll_briefly(start_time, deadline)) block_until(deadline);
+  if (!allows_polling_ || !poll_briefly(start_time, deadline)) block_until(deadline);
   polling_policy_.record_idle_period(get_time() - start_time);
 }
 
@@ -168,6 +168,8 @@ bool EventLoop::poll_briefly(MonotonicTime start_time, std::optional<MonotonicTi
                                           deadline.value_or(MonotonicTime::max()));
   for (MonotonicTime now = start_time; now < end_time; now = get_time()) {
     if (fetch_events(now, 0ns) || has_posted_callbacks_) return true;
+    // The thread that will produce the event may be waiting for this core.
+    sched_yield();
   }
   return false;
 }

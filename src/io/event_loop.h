@@ -69,6 +69,9 @@ class EventLoop final : public Runtime {
 
   static Result<std::unique_ptr<EventLoop>> create();
 
+  // For a loop whose events take much longer to handle than a wake-up.
+  void disable_polling() { allows_polling_ = false; }
+
   // Handles events until stop is called.
   void run();
 
@@ -162,6 +165,7 @@ class EventLoop final : public Runtime {
   size_t sweep_event_count_ = 0;
   MonotonicTime timer_expiry_time_;
 
+  bool allows_polling_ = true;
   PollingPolicy polling_policy_;
   FileDescriptor scheduler_statistics_;
 

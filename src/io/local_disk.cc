@@ -11,7 +11,7 @@
 
 #include "base/log.h"
 #include "io/blocking_io.h"
-#include "io/read_ring.h"
+#include "io/io_ring.h"
 
 namespace quorumfs {
 namespace {
@@ -31,7 +31,7 @@ struct FileExecutors {
   EventLoop& loop;
   WorkerPool& write_pool;
   WorkerPool& read_pool;
-  ReadRing* read_ring;  // Null if io_uring is blocked.
+  IoRing* ring;  // Null if io_uring is blocked.
 };
 
 class LocalFile final : public File, public std::enable_shared_from_this<LocalFile> {
@@ -46,7 +46,7 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
 
   Future<Result<Buffer>> read(uint64_t offset, size_t size) override {
     Future<Result<Buffer>> future;
-    if (file_->is_direct && executors_.read_ring != nullptr) {
+    if (can_use_ring()) {
       read_through_ring(future, offset, size);
     } else {
       read_on_thread(future, offset, size);
@@ -59,6 +59,7 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   }
 
   Future<Status> write_durably(uint64_t offset, BufferChain data) override {
+    if (can_use_ring() && data.size() == 1) return write_through_ring(offset, std::move(data[0]));
     return write_with_flags(offset, std::move(data), RWF_DSYNC);
   }
 
@@ -87,6 +88,24 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   }
 
  private:
+  bool can_use_ring() const { return file_->is_direct && executors_.ring != nullptr; }
+
+  Future<Status> write_through_ring(uint64_t offset, Buffer data) {
+    Future<Status> future;
+    auto on_completion = [=, self = shared_from_this()](int result) {
+      if (std::cmp_equal(result, data.size())) return future.set_value({});
+      // A direct write is short only if the disk fills during it.
+      future.set_value(make_system_error(result < 0 ? -result : ENOSPC,
+                                         "write failed: path=" + self->file_->path.native()));
+    };
+    executors_.ring->start_request({.descriptor = file_->descriptor.get(),
+                                    .offset = offset,
+                                    .bytes = {data.mutable_data(), data.size()},
+                                    .is_durable_write = true,
+                                    .on_completion = std::move(on_completion)});
+    return future;
+  }
+
   void read_through_ring(Future<Result<Buffer>> future, uint64_t offset, size_t size) {
     Buffer buffer = Buffer::allocate_aligned(size);
     const std::span output(buffer.mutable_data(), size);
@@ -97,8 +116,10 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
         self->read_on_thread(future, offset, size);  // Finds the end of the file or the error.
       }
     };
-    executors_.read_ring->start_read(
-        {file_->descriptor.get(), offset, output, std::move(on_completion)});
+    executors_.ring->start_request({.descriptor = file_->descriptor.get(),
+                                    .offset = offset,
+                                    .bytes = output,
+                                    .on_completion = std::move(on_completion)});
   }
 
   void read_on_thread(Future<Result<Buffer>> future, uint64_t offset, size_t size) {
@@ -162,11 +183,8 @@ Result<std::vector<std::string>> read_sorted_names(const Path& directory) {
 
 class LocalDisk final : public Disk {
  public:
-  LocalDisk(EventLoop& loop, Path root, FileDescriptor lock, std::unique_ptr<ReadRing> read_ring)
-      : loop_(loop),
-        root_(std::move(root)),
-        lock_(std::move(lock)),
-        read_ring_(std::move(read_ring)) {}
+  LocalDisk(EventLoop& loop, Path root, FileDescriptor lock, std::unique_ptr<IoRing> ring)
+      : loop_(loop), root_(std::move(root)), lock_(std::move(lock)), ring_(std::move(ring)) {}
 
   Future<Result<std::shared_ptr<File>>> open_file(std::string path, OpenOptions options) override {
     WorkerPool& pool = get_write_pool(path);
@@ -213,7 +231,7 @@ class LocalDisk final : public Disk {
                    Future<Result<std::shared_ptr<File>>> output) {
     Result<OpenFile> file = co_await opened_file;
     if (!file) co_return output.set_value(file.error());
-    const FileExecutors executors{loop_, write_pool, read_pool_, read_ring_.get()};
+    const FileExecutors executors{loop_, write_pool, read_pool_, ring_.get()};
     output.set_value(std::make_shared<LocalFile>(executors, file.take_value()));
   }
 
@@ -222,7 +240,7 @@ class LocalDisk final : public Disk {
   const FileDescriptor lock_;
   std::map<std::string, WorkerPool> write_pools_;  // By subdirectory.
   WorkerPool read_pool_{"disk-read", kMaxThreadsPerPool};
-  std::unique_ptr<ReadRing> read_ring_;
+  std::unique_ptr<IoRing> ring_;
   TaskScope tasks_;
 };
 
@@ -237,8 +255,8 @@ Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const Path& direc
                       directory.native());
   }
   QFS_TRY(status);
-  auto ring = ReadRing::create(loop);
-  if (!ring) QFS_LOG(info, "reading on threads: {}", ring.error());
+  auto ring = IoRing::create(loop);
+  if (!ring) QFS_LOG(info, "using threads for direct I/O: {}", ring.error());
   return std::make_unique<LocalDisk>(loop, directory, std::move(lock),
                                      ring ? ring.take_value() : nullptr);
 }

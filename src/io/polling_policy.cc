@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kMissPenalty = 2;
 // The cores are oversubscribed if the thread waits for one during this fraction of the time.
-constexpr double kMaxRunDelayRatio = 0.1;
+constexpr double kMaxRunDelayRatio = 0.4;
 constexpr Duration kMinimumSuspension = 2 * PollingPolicy::kSampleInterval;
 constexpr Duration kMaximumSuspension = 1s;
 

@@ -8,7 +8,7 @@ namespace quorumfs {
 // only if the next event comes soon and no other thread needs the core. See journal/event-loop.md.
 class PollingPolicy {
  public:
-  static constexpr Duration kMaxPollDuration = 200us;
+  static constexpr Duration kMaxPollDuration = 1ms;
   static constexpr Duration kSampleInterval = 10ms;
 
   bool should_poll(MonotonicTime now) const {

@@ -1,4 +1,4 @@
-#include "io/read_ring.h"
+#include "io/io_ring.h"
 
 #include <liburing.h>
 
@@ -6,19 +6,19 @@
 
 namespace quorumfs {
 
-Result<std::unique_ptr<ReadRing>> ReadRing::create(EventLoop& loop) {
+Result<std::unique_ptr<IoRing>> IoRing::create(EventLoop& loop) {
   auto ring = std::make_unique<io_uring>();
   const int result = io_uring_queue_init(kQueueDepth, ring.get(), 0);
   if (result < 0) return make_system_error(-result, "io_uring_setup failed");
-  return std::unique_ptr<ReadRing>(new ReadRing(loop, std::move(ring)));
+  return std::unique_ptr<IoRing>(new IoRing(loop, std::move(ring)));
 }
 
-ReadRing::ReadRing(EventLoop& loop, std::unique_ptr<io_uring> ring)
+IoRing::IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring)
     : ring_(std::move(ring)), submission_(loop, [this] { submit_requests(); }) {
   watch_.emplace(loop, ring_->ring_fd, EPOLLIN, [this](uint32_t) { handle_completions(); });
 }
 
-ReadRing::~ReadRing() {
+IoRing::~IoRing() {
   while (running_count_ > 0 || !waiting_requests_.empty()) {
     submit_requests();
     io_uring_submit_and_wait(ring_.get(), 1);
@@ -28,18 +28,20 @@ ReadRing::~ReadRing() {
   io_uring_queue_exit(ring_.get());
 }
 
-void ReadRing::start_read(Request request) {
+void IoRing::start_request(Request request) {
   waiting_requests_.push_back(std::make_unique<Request>(std::move(request)));
   submission_.schedule();
 }
 
-void ReadRing::submit_requests() {
+void IoRing::submit_requests() {
   for (; running_count_ < kQueueDepth && !waiting_requests_.empty(); ++running_count_) {
     Request* request = waiting_requests_.front().release();
     waiting_requests_.pop_front();
     io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-    io_uring_prep_read(entry, request->descriptor, request->output.data(), request->output.size(),
-                       request->offset);
+    io_uring_prep_rw(request->is_durable_write ? IORING_OP_WRITE : IORING_OP_READ, entry,
+                     request->descriptor, request->bytes.data(), request->bytes.size(),
+                     request->offset);
+    if (request->is_durable_write) entry->rw_flags = RWF_DSYNC;
     // An inline attempt would block this thread if the filesystem had to read an extent block.
     io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     io_uring_sqe_set_data(entry, request);
@@ -50,7 +52,7 @@ void ReadRing::submit_requests() {
   }
 }
 
-void ReadRing::handle_completions() {
+void IoRing::handle_completions() {
   io_uring_cqe* completion = nullptr;
   while (io_uring_peek_cqe(ring_.get(), &completion) == 0) {
     const std::unique_ptr<Request> request(

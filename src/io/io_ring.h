@@ -10,28 +10,29 @@ struct io_uring;  // NOLINT(readability-identifier-naming)
 
 namespace quorumfs {
 
-// Submits the reads of one loop iteration to io_uring with one system call. Direct reads reach a
-// high queue depth this way without a thread each. The destructor waits for all reads.
-class ReadRing {
+// Submits the direct I/O of one loop iteration to io_uring with one system call. Reads reach a high
+// queue depth this way without a thread each. The destructor waits for all requests.
+class IoRing {
  public:
   struct Request {
     int descriptor = -1;
     uint64_t offset = 0;
-    std::span<char> output;
-    // Receives a byte count or a negated errno. It keeps `descriptor` and `output` alive.
+    std::span<char> bytes;
+    bool is_durable_write = false;
+    // Receives a byte count or a negated errno. It keeps `descriptor` and `bytes` alive.
     absl::AnyInvocable<void(int result)> on_completion;
   };
 
   // Fails if the kernel does not allow io_uring.
-  static Result<std::unique_ptr<ReadRing>> create(EventLoop& loop);
-  ~ReadRing();
+  static Result<std::unique_ptr<IoRing>> create(EventLoop& loop);
+  ~IoRing();
 
-  void start_read(Request request);
+  void start_request(Request request);
 
  private:
   static constexpr unsigned kQueueDepth = 256;
 
-  ReadRing(EventLoop& loop, std::unique_ptr<io_uring> ring);
+  IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring);
 
   void submit_requests();
   void handle_completions();
