@@ -16,6 +16,8 @@ constexpr size_t kMaxLinkCount = 1024;
 constexpr size_t kMaxPathBytes = 512 * kKiB;
 constexpr size_t kMaxBaseRecordCount = 16'384;
 
+constexpr size_t kPrefetchFileCount = 32;
+
 // Links that are compared between two yields.
 constexpr size_t kSliceLinkCount = 16;
 
@@ -91,19 +93,26 @@ class PageBuilder {
     range.begin = std::max(range.begin, query_.cursor.key);
     btree::DiffProducer producer(tree_, target_, {query_.base_txid, range});
     const btree::DiffBatch batch = QFS_CO_TRY(co_await producer.produce_batch());
-    for (const btree::DiffRange& diff : batch.ranges) {
-      QFS_CO_TRY(co_await add_range(diff));
-      if (page_.next_cursor) co_return std::move(page_);
+    const InodeList changed = QFS_CO_TRY(co_await find_changed_inodes(batch));
+    for (std::span inodes(changed.inodes); !inodes.empty();) {
+      const std::span group = inodes.first(std::min(inodes.size(), kPrefetchFileCount));
+      inodes = inodes.subspan(group.size());
+      QFS_CO_TRY(co_await prefetch_paths(target_, group));
+      if (base_) QFS_CO_TRY(co_await prefetch_paths(base_, group));
+      for (const InodeId inode : group) {
+        QFS_CO_TRY(co_await add_file(inode));
+        if (page_.next_cursor) co_return std::move(page_);
+      }
     }
-    if (!batch.is_last) page_.next_cursor = {batch.covered_range.end};
+    if (changed.stop_key) page_.next_cursor = {*changed.stop_key};
     co_return std::move(page_);
   }
 
  private:
-  struct DeletedInodes {
+  struct InodeList {
     std::vector<InodeId> inodes;
     size_t record_count = 0;
-    std::optional<std::string> stop_key;  // Set if the scan ended early, before this key.
+    std::optional<std::string> stop_key;  // Set if more may follow, from this key on.
   };
 
   template <typename Function, typename T = std::invoke_result_t<Function, Reader&>>
@@ -118,8 +127,8 @@ class PageBuilder {
   }
 
   // One leaf of the target can cover any number of records of the base.
-  Result<DeletedInodes> find_deleted_inodes(Reader& base, const btree::DiffRange& diff) const {
-    DeletedInodes deleted;
+  Result<InodeList> find_deleted_inodes(Reader& base, const btree::DiffRange& diff) const {
+    InodeList deleted;
     base.get_source().scan_records(
         diff.range.begin, diff.range.end, [&](const btree::RecordView& record) {
           if (base_record_count_ + ++deleted.record_count > kMaxBaseRecordCount) {
@@ -136,26 +145,47 @@ class PageBuilder {
     return deleted;
   }
 
-  // This and add_file set next_cursor if they stop early.
-  Task<Status> add_range(const btree::DiffRange& diff) {
-    DeletedInodes deleted;
-    if (base_ && diff.lists_all_keys) {
-      deleted = QFS_CO_TRY(co_await read_root(
-          base_, [&](Reader& reader) { return find_deleted_inodes(reader, diff); }));
-      base_record_count_ += deleted.record_count;
+  Task<Result<InodeList>> find_changed_inodes(const btree::DiffBatch& batch) {
+    if (base_) QFS_CO_TRY(co_await prefetch_base_leaves(batch));
+    InodeList changed;
+    if (!batch.is_last) changed.stop_key = batch.covered_range.end;
+    for (const btree::DiffRange& diff : batch.ranges) {
+      InodeList deleted;
+      if (base_ && diff.lists_all_keys) {
+        deleted = QFS_CO_TRY(co_await read_root(
+            base_, [&](Reader& reader) { return find_deleted_inodes(reader, diff); }));
+        base_record_count_ += deleted.record_count;
+        std::ranges::copy(deleted.inodes, std::back_inserter(changed.inodes));
+      }
+      for (const btree::DiffRecord& record : diff.records) {
+        if (deleted.stop_key && record.key >= *deleted.stop_key) break;
+        if (const auto inode = decode_attribute_key(record.key)) changed.inodes.push_back(*inode);
+      }
+      if (deleted.stop_key) {
+        changed.stop_key = deleted.stop_key;
+        break;
+      }
     }
-    std::vector<InodeId> inodes = std::move(deleted.inodes);
-    for (const btree::DiffRecord& record : diff.records) {
-      if (deleted.stop_key && record.key >= *deleted.stop_key) break;
-      if (const auto inode = decode_attribute_key(record.key)) inodes.push_back(*inode);
-    }
-    std::ranges::sort(inodes);
-    for (const InodeId inode : inodes) {
-      QFS_CO_TRY(co_await add_file(inode));
-      if (page_.next_cursor) co_return {};
-    }
-    if (deleted.stop_key) page_.next_cursor = {*deleted.stop_key};
-    co_return {};
+    std::ranges::sort(changed.inodes);
+    co_return changed;
+  }
+
+  // The misses of one read load concurrently, so these two save a disk round trip for each page.
+  Task<Status> prefetch_base_leaves(const btree::DiffBatch& batch) {
+    return read_root(base_, [&batch](Reader& reader) {
+      for (const auto& diff : batch.ranges) reader.get_source().find_record(diff.range.begin);
+      return Status();
+    });
+  }
+
+  Task<Status> prefetch_paths(const btree::PinnedRoot& root, std::span<const InodeId> inodes) {
+    return read_root(root, [inodes](Reader& reader) {
+      for (const InodeId id : inodes) {
+        const Result<Inode> inode = reader.get_inode(id);
+        if (inode && !inode->is_orphan()) std::ignore = read_link_path(reader, inode->primary_link);
+      }
+      return Status();
+    });
   }
 
   Task<Result<FileVersion>> read_version(const btree::PinnedRoot& root, InodeId id) {

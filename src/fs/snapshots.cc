@@ -55,7 +55,7 @@ void advance_schedule(Transaction& transaction, SnapshotSchedule schedule) {
 Status run_schedule(Transaction& transaction, const SnapshotSchedule& schedule) {
   std::string time = format_time(transaction.get_time());
   std::erase(time, ':');  // SMB clients cannot open such a name.
-  const Status status = create_snapshot(
+  Status status = create_snapshot(
       transaction, {.name = schedule.name + "-" + time, .schedule_name = schedule.name});
   if (status.has_error(ErrorCode::retry)) return status;
   if (!status && !transaction.has_misses()) {

@@ -2,6 +2,7 @@
 
 import os
 import random
+import stat
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,28 @@ def test_incremental_stream_holds_only_the_change(source: Cluster, destination: 
         script = 'cat "$1" | "$0" backup receive /copy --config "$2"'
         run_command("sh", "-c", script, BINARY, path, destination.config_path)
     assert describe_tree(destination.mount_node().path / "copy") == describe_tree(root)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="devices and these xattrs need root")
+def test_devices_privileged_xattrs_and_long_paths(source: Cluster, destination: Cluster) -> None:
+    root, copy = source.mount_node().path, destination.mount_node().path
+
+    def run_in_deep_directory(directory: Path, command: str) -> str:
+        script = f'for _ in $(seq 20); do mkdir -p "$0" && cd -P "$0"; done; {command}'
+        return run_command("bash", "-ec", script, "d" * 250, cwd=directory).stdout
+
+    os.mknod(root / "device", stat.S_IFCHR | 0o600, os.makedev(1, 3))
+    (root / "program").write_text("contents")
+    os.setxattr(root / "program", "security.capability", b"\1\0\0\2\0\x20" + bytes(14))
+    os.setxattr(root / "program", "trusted.large", os.urandom(65536))
+    destination.run_client_command("backup", "receive", "--file", send_new_snapshot(source, "0"))
+    assert describe_tree(copy) == describe_tree(root)
+
+    for index, command in enumerate(["echo one > old", "mv old new; echo two >> new"]):
+        run_in_deep_directory(root, command)
+        stream = send_new_snapshot(source, str(index + 1), str(index))
+        destination.run_client_command("backup", "receive", "--file", stream)
+    assert run_in_deep_directory(copy, "ls; cat new").split() == ["new", "one", "two"]
 
 
 def test_bad_streams_and_wrong_bases_change_nothing(source: Cluster, destination: Cluster) -> None:

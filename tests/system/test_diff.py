@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -104,12 +105,14 @@ def test_path_selects_a_subtree_and_renames_of_its_ancestors(cluster: Cluster) -
 @pytest.mark.slow
 def test_large_changes_span_pages(cluster: Cluster, scratch_directory: Path) -> None:
     source = scratch_directory / "tree"
-    source.mkdir()
-    for index in range(9000):
-        (source / f"file-{index}").write_text("contents")
-    for index in range(2500):
-        (source / f"link-{index}").hardlink_to(source / "file-0")
-    expected_paths = sorted(["/tree", *(f"/tree/{name}" for name in os.listdir(source))])
+    directories = [source / str(index) for index in range(30)]
+    for directory in directories:
+        directory.mkdir(parents=True)
+        for index in range(300):
+            (directory / f"file-{index}").write_text("contents")
+        for index in range(80):
+            (directory / f"link-{index}").hardlink_to(source / "0/file-0")
+    expected_paths = sorted(f"/{path.relative_to(source.parent)}" for path, _ in walk_tree(source))
 
     def list_paths(event: str, *arguments: str) -> list[str]:
         changes = run_diff(cluster, *arguments)
@@ -121,7 +124,9 @@ def test_large_changes_span_pages(cluster: Cluster, scratch_directory: Path) -> 
     assert list_paths("added", "empty", "full") == expected_paths
 
     root = cluster.mount_node().path
-    shutil.rmtree(root / "tree")
+    with ThreadPoolExecutor(len(directories)) as executor:
+        list(executor.map(shutil.rmtree, (root / "tree").iterdir()))
+    (root / "tree").rmdir()
     wait_until(
         lambda: (usage := os.statvfs(root)).f_files - usage.f_ffree == 1, "the inodes are freed"
     )

@@ -1,0 +1,29 @@
+# What a watch cursor is
+
+A change feed must name removed files, resume on any node, and cost nothing while nobody watches. The
+options were compared by reasoning; only the last two were built.
+
+| Option | Fault |
+| --- | --- |
+| Decode the change sets that read nodes follow | A deleted entry is only a name hash, and old values would cost every commit. The feed is bounded memory that a restart empties. |
+| Pin recent roots on the serving node | No other node has them, so a failure loses events. |
+| Pin a root each second on all nodes | Copies pages and holds space with no watcher. |
+| Use the records' txids alone | Works from any txid, but cannot name a removed file. This is `--approximate`. |
+| **Each cursor is a hidden snapshot that expires** | Two commits for each batch, changes within a batch are merged, and only a snapshot's txid is an exact starting point. |
+
+The servers keep nothing else for a watcher, and a cursor survives a restart of all nodes. The watcher
+polls the directory's `last_change_txid`, so an unchanged directory costs no diff and one snapshot a
+minute. A changed one costs a diff of the whole volume since the last cursor. Many watchers on a busy
+volume have not been measured.
+
+The first version let each process delete only the cursors that it created. A loop of `watch --once`
+every second would then hold 3,600 of the 4,096 snapshots. A resumed watch now adopts the earlier
+cursors of its series, and temporary snapshots cannot use the last 256.
+
+## Expiry and schedules
+
+Both are records in the tree. The sequencer proposes `RunSnapshotAction` when its clock says that
+something is due, and apply decides what, from the transaction's time. A duplicate from an old sequencer
+is therefore harmless. A snapshot records the schedule that made it, because retention by name pattern
+could delete a user's snapshot. Retention is by count, because retention by age would delete every
+snapshot after a long outage.
