@@ -161,8 +161,9 @@ def check_history(history: History, clock_uncertainty: float = 0) -> list[str]:
 
 def summarize_history(history: History) -> str:
     outcomes = collections.Counter(operation.outcome for operation in history)
-    latencies = (each.end_time - each.start_time for each in history if each.kind in MODELED_KINDS)
-    return (
-        f"operation_count={len(history)} outcomes={dict(outcomes)} "
-        f"max_latency={max(latencies, default=0):.3f}s"
-    )
+    summary = f"operation_count={len(history)} outcomes={dict(outcomes)}"
+    modeled = (operation for operation in history if operation.kind in MODELED_KINDS)
+    for is_lagging, group in group_operations(modeled, lambda each: each.is_lagging).items():
+        latency = max(operation.end_time - operation.start_time for operation in group)
+        summary += f" max_{'lagging' if is_lagging else 'strict'}_latency={latency:.3f}s"
+    return summary

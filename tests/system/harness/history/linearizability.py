@@ -65,7 +65,8 @@ class Search:
         return self._describe_prefix(longest)
 
     def _describe_prefix(self, prefix: Prefix) -> str:
-        blocked = min(self._get_heads(prefix).values(), key=lambda head: head.end_time)
+        remaining = (sequence[index:] for sequence, index in zip(self.sequences, prefix.indexes))
+        blocked = min(itertools.chain(*remaining), key=lambda operation: operation.end_time)
         lines = [f"state={prefix.state} contradicts {blocked}", "concurrent mutations:"]
         for operation in itertools.chain(*self.sequences, self.indeterminate):
             is_finished = operation.has_result and operation.end_time < blocked.start_time
