@@ -38,6 +38,7 @@ class NodeLink {
   const NodeDescriptor& get_node() const { return control_.rpc.get_node(); }
   bool is_master() const { return get_node().role == NodeRole::master; }
 
+  bool is_connected() const { return control_.rpc.is_connected(); }
   Channel& get_control_channel() { return control_; }
 
   // Returns the least loaded bulk channel. It adds channels under load, because TLS limits each

@@ -5,6 +5,8 @@ namespace {
 
 // A shorter wait, as for a lease recall, does not justify connecting to more nodes.
 constexpr Duration kMaxSameNodeRetryTime = 5ms;
+// A handshake costs as much as hundreds of requests, so an earlier hedge opens no connection.
+constexpr Duration kMinConnectingHedgeTime = 250ms;
 constexpr size_t kMaxViableCopyCount = 3;
 constexpr size_t kMaxRejectionCount = 3;
 // Beyond this many large writes or other requests on one master, the next master takes some.
@@ -63,7 +65,7 @@ NodeLink* RoutedCall::plan_copy() {
     }
     return nullptr;
   }
-  router_.refresh_links(now);
+  router_.refresh_links(route_.destination, now);
   NodeLink* link =
       std::ranges::any_of(copies_, &Copy::is_viable) ? plan_hedge(now) : plan_failover(now);
   if (link != nullptr) copies_.push_back({link, now, link->get_demotion_count()});
@@ -80,7 +82,8 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
     return nullptr;
   }
   const size_t viable_count = std::ranges::count_if(copies_, &Copy::is_viable);
-  NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now) : nullptr;
+  const bool may_connect = timer_.get_elapsed() >= kMinConnectingHedgeTime;
+  NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now, may_connect) : nullptr;
   return link != nullptr && policy.take_token(now) ? link : nullptr;
 }
 
@@ -88,7 +91,7 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
   if (now < next_send_time_) return nullptr;
   const bool is_rejected = rejection_count_ > 0 && !has_transient_failure_;
   if (!is_rejected || rejection_count_ < kMaxRejectionCount) {
-    if (NodeLink* link = select_link(now)) return link;
+    if (NodeLink* link = select_link(now, true)) return link;
   }
   if (is_rejected || rejection_count_ >= kMaxRejectionCount) {
     finish_without_result(true);
@@ -102,13 +105,15 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
   return nullptr;
 }
 
-NodeLink* RoutedCall::select_link(MonotonicTime now) {
-  NodeLink* master = prefers_masters_ ? select_link_from(Destination::master, now) : nullptr;
+NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
+  NodeLink* master =
+      prefers_masters_ ? select_link_from(Destination::master, now, may_connect) : nullptr;
   if (master != nullptr && !master->is_demoted(now)) return master;
-  return select_link_from(route_.destination, now);
+  return select_link_from(route_.destination, now, may_connect);
 }
 
-NodeLink* RoutedCall::select_link_from(Destination destination, MonotonicTime now) {
+NodeLink* RoutedCall::select_link_from(Destination destination, MonotonicTime now,
+                                       bool may_connect) {
   const std::vector<NodeLink*>& links = router_.get_links(destination);
   NodeLink* least_busy = nullptr;
   NodeLink* first_demoted = nullptr;
@@ -116,6 +121,7 @@ NodeLink* RoutedCall::select_link_from(Destination destination, MonotonicTime no
     NodeLink* link = links[(route_.first_rank + index) % links.size()];
     if (link->is_silent()) router_.start_probe(*link, now);
     if (link->is_silent() || find_copy(*link) != nullptr) continue;
+    if (!may_connect && !link->is_connected()) continue;
     if (link->is_demoted(now)) {
       if (first_demoted == nullptr) first_demoted = link;
       continue;

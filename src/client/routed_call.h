@@ -51,8 +51,8 @@ class RoutedCall {
 
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
-  NodeLink* select_link(MonotonicTime now);
-  NodeLink* select_link_from(Destination destination, MonotonicTime now);
+  NodeLink* select_link(MonotonicTime now, bool may_connect);
+  NodeLink* select_link_from(Destination destination, MonotonicTime now, bool may_connect);
   size_t get_excess_call_count(NodeLink& link) const;
   Copy* find_copy(const NodeLink& link);
   void delay_next_copy(MonotonicTime now, Duration minimum_delay);

@@ -13,10 +13,13 @@ constexpr size_t kConnectedLinkCount = 2;
 // A lagging client tries this many read nodes before the masters, and the others after them.
 constexpr size_t kPreferredReadNodeCount = 4;
 constexpr Duration kRefreshInterval = 10s;
+// The clients of a failed node replace their standby connections over this time, so that those
+// handshakes do not delay the ones for which a request waits.
+constexpr Duration kMaxStandbyDelay = 5s;
 constexpr Duration kMinMonitorInterval = 5ms;
 constexpr Duration kMaxMonitorInterval = 50ms;
 constexpr Duration kMinSilenceTimeout = 15ms;
-constexpr Duration kHandshakeAllowance = 25ms;
+constexpr Duration kMinHandshakeAllowance = 25ms;
 // A slower probe measures a pause of the node, and not the network or the load.
 constexpr Duration kMaxProbeSample = 250ms;
 constexpr Duration kConnectionResetTimeout = 3s;
@@ -83,15 +86,18 @@ void Router::merge_topology(const std::vector<NodeDescriptor>& nodes) {
   }
 }
 
-void Router::refresh_links(MonotonicTime now) {
-  if (now < next_refresh_time_) return;
-  next_refresh_time_ =
-      now + runtime_.get_random().draw_duration(kRefreshInterval / 2, kRefreshInterval);
-  size_t connected_count = 0;
-  for (NodeLink* link : get_links(Destination::reader)) {
+void Router::refresh_links(Destination destination, MonotonicTime now) {
+  MonotonicTime& refresh_time = next_refresh_times_[to_underlying(destination)];
+  if (now < refresh_time) return;
+  refresh_time = now + runtime_.get_random().draw_duration(kRefreshInterval / 2, kRefreshInterval);
+  probe_best_links(destination, kConnectedLinkCount, now);
+}
+
+void Router::probe_best_links(Destination destination, size_t count, MonotonicTime now) {
+  for (NodeLink* link : get_links(destination)) {
     if (link->is_silent()) continue;
     start_probe(*link, now);
-    if (++connected_count == kConnectedLinkCount) break;
+    if (--count == 0) break;
   }
 }
 
@@ -140,7 +146,7 @@ Task<> Router::detect_silence(NodeLink& link) {
   while (true) {
     const uint64_t response_count = link.get_response_count();
     Duration timeout = kMinSilenceTimeout + 3 * probe_latency_;
-    if (!link.get_control_channel().rpc.is_connected()) timeout += kHandshakeAllowance;
+    if (!link.is_connected()) timeout += get_handshake_allowance();
     co_await runtime_.sleep_for(timeout);
     // If this process was the one that stalled, the probe may have left only now.
     co_await runtime_.sleep_for(1ms);
@@ -148,6 +154,17 @@ Task<> Router::detect_silence(NodeLink& link) {
     mark_silent(link, make_error(ErrorCode::timeout, "no response to a probe within {:.0f} ms",
                                  to_milliseconds(timeout)));
   }
+}
+
+// When handshakes are slow on all nodes, as in a reconnection storm, more would only add to that.
+Duration Router::get_handshake_allowance() const {
+  Duration allowance = kMinHandshakeAllowance;
+  for (const NodeLink& link : links_) {
+    const bool is_overdue = link.is_silent() && !link.is_connected() &&
+                            link.get_silence_reason().code == ErrorCode::timeout;
+    if (is_overdue) allowance = std::min(4 * allowance, kConnectionResetTimeout);
+  }
+  return allowance;
 }
 
 void Router::record_response(NodeLink& link, MonotonicTime now, Duration latency) {
@@ -168,12 +185,19 @@ void Router::demote_node(NodeLink& link) {
 }
 
 void Router::mark_silent(NodeLink& link, Error reason) {
-  if (!link.is_silent()) {
-    QFS_LOG(info, "failing over: node={} reason=\"{}\"", link.get_node().name, reason);
-    next_refresh_time_ = {};  // The standby takes over, so check it and connect to the next node.
-    notify_observers();
-  }
-  link.mark_silent(runtime_.get_time(), std::move(reason));
+  const MonotonicTime now = runtime_.get_time();
+  const bool was_silent = link.is_silent();
+  link.mark_silent(now, std::move(reason));
+  if (was_silent) return;
+  QFS_LOG(info, "failing over: node={} reason=\"{}\"", link.get_node().name,
+          link.get_silence_reason());
+  notify_observers();
+
+  // The standby takes over, and may have failed too.
+  probe_best_links(link.is_master() ? Destination::master : Destination::reader, 1, now);
+  const MonotonicTime standby_time =
+      now + runtime_.get_random().draw_duration(0s, kMaxStandbyDelay);
+  for (MonotonicTime& time : next_refresh_times_) time = std::min(time, standby_time);
 }
 
 void Router::notify_observers() {

@@ -45,9 +45,9 @@ class Router {
 
   void add_observer(Observer& observer) { observers_.push_back(observer); }
 
-  // Periodically probes the best two nodes. That refreshes the topology and keeps a standby
-  // connection open.
-  void refresh_links(MonotonicTime now);
+  // Periodically probes the best two nodes for `destination`. That refreshes the topology and keeps
+  // a standby connection open.
+  void refresh_links(Destination destination, MonotonicTime now);
 
   // Probes the node whenever it stops responding, for as long as it has calls in progress.
   void start_monitoring(NodeLink& link) {
@@ -62,9 +62,11 @@ class Router {
  private:
   std::vector<NodeLink*> rank_links(bool selects_masters, const NodeDescriptor* preferred);
   void merge_topology(const std::vector<NodeDescriptor>& nodes);
+  void probe_best_links(Destination destination, size_t count, MonotonicTime now);
   Task<> monitor_node(NodeLink& link);
   Task<> probe_node(NodeLink& link);
   Task<> detect_silence(NodeLink& link);
+  Duration get_handshake_allowance() const;
   void notify_observers();
 
   Runtime& runtime_;
@@ -74,8 +76,8 @@ class Router {
   std::list<NodeLink> links_;  // Never erased, because calls in progress point to them.
   std::array<std::vector<NodeLink*>, 3> rankings_;  // By Destination.
   HedgePolicy hedge_policy_;
-  Duration probe_latency_{};  // A moving average.
-  MonotonicTime next_refresh_time_;
+  Duration probe_latency_{};                         // A moving average.
+  std::array<MonotonicTime, 3> next_refresh_times_;  // By Destination.
   AutoUnlinkList<Observer> observers_;
   TaskScope tasks_;
 };
