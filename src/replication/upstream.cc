@@ -9,7 +9,10 @@ namespace {
 
 // Bounds what one follower costs its upstream node, however high the transaction rate is.
 constexpr Duration kPollInterval = 3ms;
-constexpr Duration kHeartbeatInterval = 75ms;
+// The interval is shortest while transactions arrive, which is when a frozen upstream delays
+// clients.
+constexpr Duration kMinHeartbeatInterval = 10ms;
+constexpr Duration kMaxHeartbeatInterval = 75ms;
 constexpr Duration kMaxResponseTimeout = 5s;
 constexpr Duration kProbeInterval = 1s;
 // How long a node without an upstream waits for a better candidate than one that has answered.
@@ -21,7 +24,10 @@ Upstream::Candidate::Candidate(Runtime& runtime, Network& network, const NodeDes
     : feed_channel(runtime, network, node, TrafficClass::bulk) {}
 
 Upstream::Upstream(Runtime& runtime, Network& network, NodeId self)
-    : runtime_(runtime), network_(network), self_(self) {
+    : runtime_(runtime),
+      network_(network),
+      self_(self),
+      heartbeat_interval_(kMaxHeartbeatInterval) {
   adopt_route({});
   tasks_.spawn(run_selection());
 }
@@ -52,13 +58,16 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunk
   const std::shared_ptr<Candidate> candidate = selected_;
   next_poll_time_ = runtime_.get_time() + kPollInterval;
   Result<FeedBatch> batch = co_await candidate->feed_channel.call(
-      PollFeedRequest{after_txid, kHeartbeatInterval, includes_chunks},
-      kHeartbeatInterval + response_timeout_);
+      PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks},
+      heartbeat_interval_ + response_timeout_);
 
   if (batch.has_value()) {
     record_position(batch->position);
     if (batch->position.txid > after_txid + batch->transactions.size()) next_poll_time_ = {};
-    response_timeout_ = std::max(kMinResponseTimeout, response_timeout_ * 15 / 16);
+    heartbeat_interval_ = batch->transactions.empty()
+                              ? std::min(2 * heartbeat_interval_, kMaxHeartbeatInterval)
+                              : kMinHeartbeatInterval;
+    response_timeout_ = std::max(kMinResponseTimeout, response_timeout_ * 255 / 256);
   } else if (batch.has_error(ErrorCode::timeout)) {
     // On a slow link a full batch may need longer than the minimum.
     response_timeout_ = std::min(kMaxResponseTimeout, response_timeout_ * 2);

@@ -58,7 +58,7 @@ class Upstream {
  private:
   static constexpr Duration kCallTimeout = 2s;
   static constexpr Duration kRetryInterval = 50ms;
-  static constexpr Duration kMinResponseTimeout = 100ms;
+  static constexpr Duration kMinResponseTimeout = 50ms;
 
   struct Candidate {
     Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node);
@@ -90,6 +90,7 @@ class Upstream {
   std::optional<Txid> highest_txid_;
   Txid required_txid_ = 0;  // A candidate below it lags the others by a probe interval or more.
   bool needs_selection_ = true;
+  Duration heartbeat_interval_;
   Duration response_timeout_ = kMinResponseTimeout;
   MonotonicTime next_poll_time_;
   uint64_t change_count_ = 0;

@@ -113,6 +113,14 @@ TEST_F(UpstreamTest, LeavesFrozenNodeAndReturnsLater) {
   EXPECT_TRUE(wait_for_upstream(first, 5s));
 }
 
+TEST_F(UpstreamTest, LeavesFrozenNodeSoonerWhileTransactionsArrive) {
+  start_following();
+  for (FeedServer* server : {&first, &second}) server->publish_transactions(1);
+  simulation.run_for(5ms);
+  first.machine.set_paused(true);
+  EXPECT_TRUE(wait_for_upstream(second, 90ms));
+}
+
 TEST_F(UpstreamTest, LeavesNodeWithoutQuorum) {
   start_following();
   first.route.is_live = false;
