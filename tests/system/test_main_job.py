@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, run_command, wait_until
+from harness import Cluster, ClusterFactory, Mount, run_command, wait_until
 from mount_support import expect_errno, open_descriptor
 
 MIB = 2**20
@@ -25,13 +25,16 @@ def source(scratch_directory: Path, is_full_size: bool) -> Path:
 
 
 def compare_through_every_node(cluster: Cluster, source: Path) -> None:
-    cluster.wait_for_equal_digests(timeout=300)
-    for name in cluster.get_node_names():
-        mount = cluster.mount_node(name)
+    def compare_and_unmount(mount: Mount) -> None:
         run_command(
             "diff", "-r", "--no-dereference", source, mount.path / "copy", timeout=COPY_TIMEOUT
         )
         mount.unmount()
+
+    cluster.wait_for_equal_digests(timeout=300)
+    mounts = [cluster.mount_node(name) for name in cluster.get_node_names()]
+    with concurrent.futures.ThreadPoolExecutor(len(mounts)) as executor:
+        list(executor.map(compare_and_unmount, mounts))
     assert cluster.run_client_command("scrub").stdout.count(": ok: ") == 7
 
 
