@@ -23,6 +23,23 @@ A cache keeps no old versions. Snapshot queries and listings of several pages go
 their file data is still cached. If many clients build from a snapshot, the slaves take that
 metadata load; a range cache per snapshot would remove it.
 
+## A forked upstream
+
+A cache cannot compute a root digest, so it adopted its upstream's with each transaction and compared
+digests only while idle. Records from a forked node therefore survived a change of upstream under load,
+a gap in the feed and a restart: no later transaction touches them, so their stamps pass revalidation.
+`ForkedUpstreamTest` covers the three cases.
+
+Revalidating everything at each change of upstream would fix that, but would make every failover cost
+one request per cached range. Instead each step is checked where it happens:
+
+- A feed batch carries the root digest from which it continues.
+- A fill carries the root digest at its txid, which must equal that of the cache's feed.
+- Revalidation compares the sum of the record hashes besides the stamps. So a repair is now the same as
+  a gap, and keeps the ranges that are right.
+
+A forked master still answers until its next digest comparison, for about one second.
+
 ## Evidence
 
 `ReadNodeRandomTest` compares every answer with a model at the answer's txid, under pauses,

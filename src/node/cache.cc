@@ -68,8 +68,7 @@ NodeStatus Cache::get_status() {
 }
 
 Task<Status> Cache::apply_entry(replication::FeedEntry entry) {
-  ranges_.apply_changes(entry.changes.change_set);
-  get_feed().publish_entry(std::move(entry));
+  filler_.apply_entry(std::move(entry));
   co_return {};
 }
 
@@ -80,10 +79,7 @@ Task<Status> Cache::catch_up() {
     co_return make_error(ErrorCode::unavailable, "upstream is behind: upstream_txid={} txid={}",
                          position.txid, ranges_.get_txid());
   }
-  if (needs_repair()) ranges_.drop_all_ranges();
-  ranges_.skip_to_txid(position.txid);
-  get_feed().reset_position(position.txid, position.root_digest);
-  filler_.start_revalidation();
+  filler_.skip_to_position(position.txid, position.root_digest);
   co_return {};
 }
 

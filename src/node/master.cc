@@ -57,6 +57,7 @@ class Master final : public Node, private consensus::StateMachine {
   const std::unique_ptr<btree::Tree> tree_;
   RpcServer server_;
   consensus::AppliedState applied_state_;
+  bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
   fs::Applier applier_;
   replication::ChangeFeed feed_;
   PeerChannels peers_;
@@ -86,6 +87,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       digests_(runtime_, server_, peers_,
                [this](const Error& error) {
                  QFS_LOG(error, "{}", error);
+                 has_forked_ = true;
                  if (log_) log_->request_resync();
                }),
       recalls_(runtime_, server_, *tree_),
@@ -162,10 +164,11 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
 Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
   maintenance_.reset();
   for (const NodeDescriptor& node : options_.nodes) {
-    if (node.role == NodeRole::slave) sources.push_back(node);
+    if (node.role == NodeRole::slave && !has_forked_) sources.push_back(node);
   }
   QFS_CO_TRY(co_await full_copy_->run_resync(std::move(sources),
                                              std::max(minimum_txid, applied_state_.position.txid)));
+  has_forked_ = false;
   co_await full_copy_->wait_for_checkpoint();
   if (const Status status = co_await load_applied_state(); !status) {
     co_return co_await handle_read_error(status.error());

@@ -140,6 +140,11 @@ Task<Status> ReadNode::follow_feed() {
 }
 
 Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
+  if (batch.base_digest.has_value() && *batch.base_digest != feed_.get_root_digest()) {
+    // A node that is not live may be repairing a fork of its own.
+    if (!batch.position.route.is_live) co_return {};
+    co_return report_digest_mismatch(*batch.base_digest);
+  }
   size_t change_count = 0;
   for (replication::FeedTransaction& transaction : batch.transactions) {
     replication::FeedEntry entry =
@@ -150,11 +155,6 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
       change_count = 0;
       co_await environment_.runtime.yield();
     }
-  }
-  const replication::FeedPosition& position = batch.position;
-  if (position.route.is_live && position.txid == feed_.get_txid() &&
-      position.root_digest != feed_.get_root_digest()) {
-    co_return report_digest_mismatch(position.root_digest);
   }
   co_return {};
 }

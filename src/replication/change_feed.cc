@@ -62,7 +62,7 @@ void ChangeFeed::reset_position(Txid txid, Digest root_digest) {
   size_ = 0;
   is_damaged_ = false;
   txid_ = txid;
-  root_digest_ = root_digest;
+  root_digest_ = base_digest_ = root_digest;
   txid_changed_.notify_all();
 }
 
@@ -72,6 +72,7 @@ void ChangeFeed::publish_entry(FeedEntry entry) {
   const uint64_t size = estimate_memory_size(entry);
   while (!slots_.empty() && size_ + size > capacity_) {
     size_ -= slots_.front().size;
+    base_digest_ = slots_.front().entry.root_digest;
     slots_.pop_front();
   }
   ++txid_;
@@ -80,6 +81,12 @@ void ChangeFeed::publish_entry(FeedEntry entry) {
   slots_.push_back({std::move(entry), size});
   txid_changed_.notify_all();
   if (observer_) observer_();
+}
+
+std::optional<Digest> ChangeFeed::find_root_digest(Txid txid) const {
+  if (txid < get_base_txid() || txid > txid_) return std::nullopt;
+  if (txid == get_base_txid()) return base_digest_;
+  return slots_[txid - get_base_txid() - 1].entry.root_digest;
 }
 
 const btree::ChangeSet* ChangeFeed::find_changes(Txid txid) const {
@@ -113,7 +120,7 @@ Task<Result<FeedBatch>> ChangeFeed::handle_poll(PollFeedRequest request) {
                          "feed no longer covers the txid: after_txid={} base_txid={}",
                          request.after_txid, get_base_txid());
   }
-  FeedBatch batch{.position = get_position()};
+  FeedBatch batch{.position = get_position(), .base_digest = find_root_digest(request.after_txid)};
   uint64_t size = 0;
   for (Txid txid = request.after_txid; txid < txid_ && size < kMaxFeedBatchSize; ++txid) {
     const FeedTransaction& transaction = batch.transactions.emplace_back(

@@ -46,6 +46,9 @@ class ChangeFeed {
   Txid get_txid() const { return txid_; }
   Digest get_root_digest() const { return root_digest_; }
 
+  // Returns nullopt unless `txid` is that of an entry, or precedes the first one.
+  std::optional<Digest> find_root_digest(Txid txid) const;
+
   // Returns null unless the feed holds `txid`. Valid until the caller next suspends.
   const btree::ChangeSet* find_changes(Txid txid) const;
 
@@ -71,6 +74,7 @@ class ChangeFeed {
   std::function<void()> observer_;
   Txid txid_ = 0;
   Digest root_digest_;
+  Digest base_digest_;  // At get_base_txid().
   bool is_damaged_ = false;
   std::deque<Slot> slots_;  // The transactions in (get_base_txid(), txid_].
   uint64_t size_ = 0;

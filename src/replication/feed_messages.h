@@ -38,6 +38,7 @@ constexpr size_t kMaxFeedBatchSize = kMiB;
 struct FeedBatch {
   FeedPosition position;  // The newest one, which may lie after the last of `transactions`.
   std::vector<FeedTransaction> transactions;
+  std::optional<Digest> base_digest;  // At the request's `after_txid`, if the node has reached it.
 };
 
 // Returns the transactions that follow `after_txid`, waiting up to `timeout` for the first one.

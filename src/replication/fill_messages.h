@@ -10,6 +10,7 @@ namespace quorumfs::replication {
 struct StaleRange {
   btree::KeyRange keys;
   Txid txid = 0;
+  Digest digest;  // Of its records. Stamps do not reveal that they came from a forked node.
 
   bool operator==(const StaleRange&) const = default;
 };
@@ -17,6 +18,7 @@ struct StaleRange {
 struct FillResponse {
   Txid txid = 0;
   std::optional<RecordRange> range;  // Absent if the stale range is still valid at `txid`.
+  Digest root_digest;                // At `txid`.
 };
 
 // Returns a range around `key` from the newest transaction. Fails with `unavailable` if the node

@@ -89,12 +89,6 @@ void RangeCache::skip_to_txid(Txid txid) {
   txid_ = txid;
 }
 
-void RangeCache::drop_all_ranges() {
-  entries_.clear();
-  size_ = 0;
-  ++version_;
-}
-
 void RangeCache::add_pin(Pin& pin) {
   pin.first_use_number = next_use_number_;
   pins_.push_back(pin);

@@ -61,7 +61,6 @@ class RangeCache {
   // Moves to `txid` without the transactions in between, which makes every range stale.
   void skip_to_txid(Txid txid);
 
-  void drop_all_ranges();
   void add_pin(Pin& pin);
 
  private:

@@ -11,8 +11,9 @@ using State = RangeCache::State;
 
 constexpr size_t kMaxConcurrentFills = 128;
 constexpr size_t kMaxFillsPerRound = 32;
+constexpr size_t kMaxEarlyFillDigestCount = 65536;
 constexpr size_t kRevalidationTaskCount = 8;
-// A fill is discarded only after a gap in the feed or an eviction.
+// A fill is discarded only after a gap in the feed, an eviction or a fork.
 constexpr int kMaxLoadAttempts = 8;
 constexpr Duration kRetryInterval = 500ms;
 
@@ -74,7 +75,20 @@ Task<Status> RangeFiller::load_ranges(std::vector<std::string> keys) {
   co_return {};
 }
 
-void RangeFiller::start_revalidation() {
+void RangeFiller::apply_entry(FeedEntry entry) {
+  const Txid txid = entry.changes.change_set.txid;
+  const auto early_fill = early_fill_digests_.extract(txid);
+  if (early_fill && early_fill.mapped() != entry.root_digest) {
+    return skip_to_position(txid, entry.root_digest);
+  }
+  cache_.apply_changes(entry.changes.change_set);
+  feed_.publish_entry(std::move(entry));
+}
+
+void RangeFiller::skip_to_position(Txid txid, Digest root_digest) {
+  early_fill_digests_.clear();
+  cache_.skip_to_txid(txid);
+  feed_.reset_position(txid, root_digest);
   revalidation_tasks_.cancel_all();
   revalidation_cursor_.clear();
   for (size_t index = 0; index < kRevalidationTaskCount; ++index) {
@@ -103,7 +117,7 @@ void RangeFiller::append_metrics(std::vector<Metric>& metrics) const {
 std::optional<StaleRange> RangeFiller::find_stale_range(std::string_view key) {
   const auto [state, range] = cache_.find_range(key);
   if (state != State::stale || range->txid > cache_.get_txid()) return std::nullopt;
-  return StaleRange{range->keys, range->txid};
+  return StaleRange{range->keys, range->txid, sum_record_hashes(range->records)};
 }
 
 Task<> RangeFiller::run_fill(std::string key, std::shared_ptr<Fill> fill) {
@@ -117,7 +131,7 @@ Task<Status> RangeFiller::fetch_range(std::string key) {
   if (cache_.find_range(key).state == State::readable) co_return {};
   const FillRequest request{key, cache_.get_txid(), find_stale_range(key)};
   FillResponse response = QFS_CO_TRY(co_await request_fill(request));
-  install_range(request, std::move(response));
+  if (accept_root_digest(response)) install_range(request, std::move(response));
   co_return {};
 }
 
@@ -130,6 +144,14 @@ Task<Result<FillResponse>> RangeFiller::request_fill(const FillRequest& request)
   }
   if (range.has_value()) QFS_CO_TRY(validate_range(*range));
   co_return response;
+}
+
+// apply_entry compares the digest of a fill that is ahead of the cache.
+bool RangeFiller::accept_root_digest(const FillResponse& response) {
+  const Digest digest = response.root_digest;
+  if (response.txid <= cache_.get_txid()) return feed_.find_root_digest(response.txid) == digest;
+  return early_fill_digests_.size() < kMaxEarlyFillDigestCount &&
+         early_fill_digests_.try_emplace(response.txid, digest).first->second == digest;
 }
 
 void RangeFiller::install_range(const FillRequest& request, FillResponse response) {
@@ -196,10 +218,12 @@ Task<Result<FillResponse>> RangeFiller::handle_fill(FillRequest request) {
   const RecordRange& range = *cache_.find_range(request.key).range;
   const std::optional<StaleRange>& stale = request.stale_range;
   if (stale.has_value() && range.change_txid <= stale->txid &&
-      btree::intersect_ranges(range.keys, stale->keys) == stale->keys) {
-    co_return FillResponse{cache_.get_txid()};
+      btree::intersect_ranges(range.keys, stale->keys) == stale->keys &&
+      sum_record_hashes(select_records(range, stale->keys)) == stale->digest) {
+    co_return FillResponse{cache_.get_txid(), {}, feed_.get_root_digest()};
   }
-  co_return FillResponse{cache_.get_txid(), cache_.copy_range(request.key)};
+  co_return FillResponse{cache_.get_txid(), cache_.copy_range(request.key),
+                         feed_.get_root_digest()};
 }
 
 }  // namespace quorumfs::replication

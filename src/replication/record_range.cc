@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "btree/page.h"
+
 namespace quorumfs::replication {
 namespace {
 
@@ -15,7 +17,9 @@ Status validate_range(const RecordRange& range) {
   bool is_valid = range.change_txid <= range.txid && range.keys.contains(range.keys.begin);
   std::string_view previous_key;
   for (const btree::DiffRecord& record : range.records) {
-    is_valid = is_valid && record.key > previous_key && range.keys.contains(record.key);
+    is_valid = is_valid && record.key > previous_key && range.keys.contains(record.key) &&
+               record.key.size() <= btree::kMaxKeySize &&
+               record.value.size() <= btree::kMaxValueSize;
     previous_key = record.key;
   }
   if (is_valid) return {};
@@ -33,6 +37,14 @@ std::span<const btree::DiffRecord> select_records(const RecordRange& range,
                                                   const btree::KeyRange& keys) {
   const size_t end = keys.end.empty() ? range.records.size() : find_lower_bound(range, keys.end);
   return std::span(range.records).first(end).subspan(find_lower_bound(range, keys.begin));
+}
+
+Digest sum_record_hashes(std::span<const btree::DiffRecord> records) {
+  Digest digest;
+  for (const auto& [key, value, txid] : records) {
+    digest += btree::hash_record({key, value, txid});
+  }
+  return digest;
 }
 
 uint64_t estimate_memory_size(const RecordRange& range) {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/checksum.h"
 #include "base/result.h"
 #include "btree/diff.h"
 
@@ -23,6 +24,9 @@ size_t find_lower_bound(const RecordRange& range, std::string_view key);
 
 std::span<const btree::DiffRecord> select_records(const RecordRange& range,
                                                   const btree::KeyRange& keys);
+
+// Returns the digest that a tree has for a range with `records`.
+Digest sum_record_hashes(std::span<const btree::DiffRecord> records);
 
 uint64_t estimate_memory_size(const RecordRange& range);
 

@@ -103,12 +103,16 @@ Task<Result<FillResponse>> TreeService::handle_request(FillRequest request) {
   if (stale.has_value() && stale->txid <= root->get_txid()) {
     btree::DiffProducer producer(tree_, root, {stale->txid, stale->keys, /*max_batch_size=*/1});
     const btree::DiffBatch changes = QFS_CO_TRY(co_await producer.produce_batch());
-    if (changes.is_last && changes.ranges.empty()) co_return FillResponse{root->get_txid()};
+    if (changes.is_last && changes.ranges.empty()) {
+      const Digest digest =
+          QFS_CO_TRY(co_await btree::compute_range_digest(tree_, root, stale->keys));
+      if (digest == stale->digest) co_return FillResponse{root->get_txid(), {}, root->get_digest()};
+    }
   }
   btree::DiffProducer producer(
       tree_, root, {.range = {request.key, request.key + '\0'}, .widens_to_leaves = true});
   btree::DiffBatch leaf = QFS_CO_TRY(co_await producer.produce_batch());
-  co_return FillResponse{root->get_txid(), to_record_range(std::move(leaf))};
+  co_return FillResponse{root->get_txid(), to_record_range(std::move(leaf)), root->get_digest()};
 }
 
 TreeSummary TreeService::pin_newest_root() {

@@ -59,8 +59,9 @@ void ScriptedCluster::start_member(Member& member) {
   const Environment environment{machine, machine.get_network(), machine.get_disk(),
                                 machine.get_disk(), machine.get_runtime_counter()};
   const auto start_read_node = options.self.role == NodeRole::slave ? start_slave : start_cache;
+  const auto& served_entries = member.forked_entries.empty() ? entries : member.forked_entries;
   auto node = simulation.run_task(options.self.role == NodeRole::master
-                                      ? start_scripted_master(environment, options, entries)
+                                      ? start_scripted_master(environment, options, served_entries)
                                       : start_read_node(environment, options));
   QFS_ASSERT(node.has_value(), "{}", node.error());
   member.node = node.take_value();

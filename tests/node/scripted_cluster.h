@@ -16,7 +16,8 @@ class ScriptedCluster {
   struct Member {
     SimulatedMachine& machine;
     NodeOptions options;
-    std::unique_ptr<RpcChannel> channel;  // From the client.
+    std::unique_ptr<RpcChannel> channel;          // From the client.
+    std::deque<fs::AppliedEntry> forked_entries;  // If not empty, a master serves these instead.
     std::unique_ptr<Node> node;
 
     double get_metric(std::string_view name) const;
