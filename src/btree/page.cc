@@ -69,6 +69,14 @@ char* append_integer(char* output, Integer value) {
   return output + sizeof value;
 }
 
+bool is_valid_record_payload(std::string_view payload) {
+  size_t txid_size = 0;
+  while (txid_size < std::min(payload.size(), sizeof(PayloadBuffer) - kMaxValueSize)) {
+    if ((payload[txid_size++] & 0x80) == 0) return payload.size() - txid_size <= kMaxValueSize;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string_view encode_payload(const RecordView& record, PayloadBuffer& buffer) {
@@ -234,7 +242,7 @@ void Page::store_checksum(PageNumber page_number, Generation birth_generation) {
 bool Page::is_intact(PageNumber page_number, Generation birth_generation) const {
   const Header& header = get_header();
   return header.page_number == page_number && header.birth_generation == birth_generation &&
-         header.checksum == compute_page_checksum();
+         header.checksum == compute_page_checksum() && has_valid_layout();
 }
 
 void Page::compact_cells() {
@@ -253,6 +261,41 @@ void Page::compact_cells() {
 
 Checksum Page::compute_page_checksum() const {
   return compute_checksum({data_ + sizeof(Checksum), data_ + size_});
+}
+
+bool Page::has_valid_layout() const {
+  const Header& header = get_header();
+  if (header.prefix_size > kMaxKeySize || header.heap_offset < get_slots_end() ||
+      header.heap_offset > size_ || (!is_leaf() && get_entry_count() == 0)) {
+    return false;
+  }
+  const auto get_sort_key = [this](Slot slot) {
+    Cell& cell = get_cell(slot);
+    return std::tuple(slot & ~kCellOffsetMask, cell.get_tail(), size_t{cell.suffix_size});
+  };
+  size_t heap_end = header.heap_offset + header.garbage_size;
+  for (size_t index = 0; index < get_entry_count(); ++index) {
+    const Slot slot = get_slots()[index];
+    if (!has_valid_cell(index)) return false;
+    if (index > 0 && get_sort_key(get_slots()[index - 1]) >= get_sort_key(slot)) return false;
+    heap_end += get_cell(slot).get_bytes().size();
+  }
+  return heap_end == size_;
+}
+
+bool Page::has_valid_cell(size_t index) const {
+  const Header& header = get_header();
+  const Slot slot = get_slots()[index];
+  const size_t offset = slot & kCellOffsetMask;
+  if (offset < header.heap_offset || offset + sizeof(Cell) > size_) return false;
+  const Cell& cell = get_cell(slot);
+  if (offset + get_cell_size(cell.suffix_size, cell.payload_size) > size_ ||
+      cell.suffix_size > kMaxKeySize - header.prefix_size ||
+      (cell.suffix_size < kHeadSize && ((slot - offset) << (8 * cell.suffix_size)) != 0)) {
+    return false;
+  }
+  const std::string_view payload = get_payload(index);
+  return is_leaf() ? is_valid_record_payload(payload) : payload.size() == sizeof(PagePointer);
 }
 
 void Page::write_entry(size_t index, std::string_view suffix, std::string_view payload) {

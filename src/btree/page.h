@@ -83,7 +83,7 @@ class Page {
   void erase_entry(size_t index);
 
   // The checksum covers the page's number and birth generation, so it also detects a lost or
-  // misdirected write.
+  // misdirected write. is_intact also checks that the entries are sorted and lie within the page.
   void store_checksum(PageNumber page_number, Generation birth_generation);
   bool is_intact(PageNumber page_number, Generation birth_generation) const;
 
@@ -135,6 +135,8 @@ class Page {
   std::string_view get_prefix() const { return {data_ + sizeof(Header), get_header().prefix_size}; }
   void compact_cells();
   Checksum compute_page_checksum() const;
+  bool has_valid_layout() const;
+  bool has_valid_cell(size_t index) const;
   void write_entry(size_t index, std::string_view suffix, std::string_view payload);
 
   char* data_;
