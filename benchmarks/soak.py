@@ -4,17 +4,16 @@ Run it as `scripts/benchmark soak`. It prints one JSON line for each sample.
 """
 
 import argparse
-import contextlib
 import itertools
 import json
 import os
 import random
-import sys
-import tempfile
 import time
 from pathlib import Path
 
-from harness import Cluster, run_command
+from harness import Cluster
+from harness.bench import open_temporary_cluster
+from harness.disk import get_allocated_bytes
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -64,11 +63,6 @@ class FileSet:
         self.choose_path(index).unlink()
 
 
-def get_disk_bytes(directory: str) -> int:
-    # du fails if a segment is deleted while it runs, but still prints the total.
-    return int(run_command("du", "-sB1", directory, check=False).stdout.split()[0])
-
-
 def get_resident_bytes(pid: int | None) -> int:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
@@ -81,7 +75,9 @@ def print_sample(cluster: Cluster, files: FileSet, phase: str, seconds: int) -> 
         "seconds": seconds,
         "file_mib": sum(map(len, files.contents.values())) // MIB,
         **{f"{key}_mib": usage[f"{key}_bytes"] // MIB for key in ("live", "snapshot")},
-        "disk_mib": {node.name: get_disk_bytes(node.data_directory) // MIB for node in nodes},
+        "disk_mib": {
+            node.name: get_allocated_bytes(Path(node.data_directory)) // MIB for node in nodes
+        },
         "resident_mib": {node.name: get_resident_bytes(node.pid) // MIB for node in nodes}
         | {"mount": max(get_resident_bytes(mount.daemon.pid) for mount in cluster.mounts) // MIB},
     }
@@ -113,13 +109,8 @@ def run_soak(cluster: Cluster, arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
-        cluster = Cluster(Path(directory) / "cluster")
-        try:
-            run_soak(cluster, arguments)
-        finally:
-            with contextlib.redirect_stdout(sys.stderr):
-                cluster.close()
+    with open_temporary_cluster(arguments.scratch_directory) as cluster:
+        run_soak(cluster, arguments)
 
 
 if __name__ == "__main__":

@@ -75,6 +75,11 @@ def get_data_directory(cluster: Cluster, name: str) -> Path:
     return cluster.directory / "nodes" / name / "data"
 
 
+def get_allocated_bytes(directory: Path) -> int:
+    # du fails if a file is deleted while it runs, but still prints the total.
+    return int(run_command("du", "-sB1", directory, check=False).stdout.split()[0])
+
+
 def erase_runtime_directories(cluster: Cluster, *names: str) -> None:
     """Does to stopped nodes what a reboot does."""
     statuses = cluster.get_statuses()

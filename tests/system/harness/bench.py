@@ -1,0 +1,49 @@
+"""Clusters and background load for measurements."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.command import BINARY
+
+
+@contextlib.contextmanager
+def open_temporary_cluster(scratch_directory: Path) -> Iterator[Cluster]:
+    """Yields a cluster that is not started yet. At the end, its logs go to stderr."""
+    with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
+        cluster = Cluster(Path(directory) / "cluster")
+        try:
+            yield cluster
+        finally:
+            with contextlib.redirect_stdout(sys.stderr):
+                cluster.close()
+
+
+@contextlib.contextmanager
+def run_background_bench(cluster: Cluster, *options: str) -> Iterator[dict[str, Any]]:
+    """Starts the body with the measurement. Then awaits the report, which must have no errors."""
+    command = [str(BINARY), "bench", *options, "--json", f"--config={cluster.config_path}"]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as bench:
+        assert bench.stderr is not None
+        report: dict[str, Any] = {}
+        try:
+            line = ""
+            for line in bench.stderr:
+                if "Measuring for" in line:
+                    break
+            else:
+                raise AssertionError(f"{command} ended before its measurement: {line}")
+            yield report
+            output, errors = bench.communicate()
+        finally:
+            bench.kill()
+    assert bench.returncode == 0, errors
+    report.update(json.loads(output))
