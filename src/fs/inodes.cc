@@ -68,13 +68,14 @@ Key make_link_key(const Inode& inode, const Link& link) {
   return make_key(inode.id, InodePart::link, link.directory, link.entry_offset);
 }
 
-// Accounts in its directory for the entry of `link`, which was added (+1) or removed (-1).
-Status count_entry(Transaction& transaction, const Link& link, uint8_t file_type, int change) {
+// Accounts in its directory for the `entry` of `link`, which was added (+1) or removed (-1).
+Status count_entry(Transaction& transaction, const Link& link, const StoredEntry& entry,
+                   int change) {
   Inode parent = QFS_TRY(transaction.get_inode(link.directory));
   parent.directory->entry_count += change;
-  if (file_type == DT_DIR) {
+  if (entry.file_type == DT_DIR) {
     parent.link_count += change;
-    transaction.invalidate_binding(link);
+    transaction.invalidate_binding(link, entry.inode);
   }
   parent.modify_time = parent.change_time = transaction.get_time();
   transaction.put_inode(parent);
@@ -91,7 +92,7 @@ Result<Link> insert_entry(Transaction& transaction, const ResolvedName& name, co
   bucket.insert(bucket.begin() + entry.slot, entry);
   transaction.put_value(make_key(directory, InodePart::entry, name_hash), bucket);
   const Link link{directory, entry.get_offset(name_hash)};
-  QFS_TRY(count_entry(transaction, link, entry.file_type, +1));
+  QFS_TRY(count_entry(transaction, link, entry, +1));
   return link;
 }
 
@@ -179,7 +180,7 @@ Result<Link> detach_link(Transaction& transaction, const ResolvedName& name) {
   const Key key = make_key(directory, InodePart::entry, name_hash);
   bucket.empty() ? transaction.erase_record(key) : transaction.put_value(key, bucket);
   const Link link{directory, entry.get_offset(name_hash)};
-  QFS_TRY(count_entry(transaction, link, entry.file_type, -1));
+  QFS_TRY(count_entry(transaction, link, entry, -1));
   transaction.add_totals_delta(directory, {});
   return link;
 }
@@ -199,7 +200,7 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
 
 Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
   store_changed_inode(transaction, inode);
-  if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link);
+  if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link, inode.id);
   if (inode.is_orphan() || inode.is_directory()) return {};
   return charge_directory(transaction, inode.get_parent(),
                           {.byte_count = static_cast<int64_t>(inode.size - previous.size)});

@@ -11,7 +11,7 @@ struct DirectoryBinding {
   Permissions permissions;
 };
 
-// A direct-mapped cache of the bindings of subdirectories, by parent and name. The Applier keeps it
+// A direct-mapped cache of the directory hierarchy, in both directions. The Applier keeps it
 // coherent, and queries share it. It changes their speed, never their outcome.
 //
 // Each slot has the txid of the last transaction that may have changed a binding that maps to it.
@@ -28,32 +28,50 @@ class PathCache {
   // Drops all bindings. Call when the tree has reached `txid` in another way.
   void reset_txid(Txid txid);
 
-  // Call when the transaction get_txid() + 1 adds or removes `link` of a directory, or changes the
-  // permissions of the directory that has it.
-  void invalidate_binding(const Link& link);
+  // Call when the transaction get_txid() + 1 adds or removes the `link` of `directory`, or changes
+  // its permissions.
+  void invalidate_binding(const Link& link, InodeId directory);
 
-  // In both, `txid` is that of the caller's committed records.
+  // In the rest, `txid` is that of the caller's committed records.
   std::optional<DirectoryBinding> find_binding(Txid txid, InodeId parent, std::string_view name);
   void add_binding(Txid txid, std::string_view name, const Inode& directory);
+  std::optional<InodeId> find_parent(Txid txid, InodeId directory);
+  void add_parent(Txid txid, const Inode& directory);
 
  private:
   // Names of up to 23 bytes need only the first cache line. Those that do not fit are not cached.
-  struct Slot {
+  struct BindingSlot {
     Txid min_txid;
     InodeId parent;  // Zero in an empty slot.
     DirectoryBinding binding;
     uint8_t name_size;
     char name[87];
   };
-  static_assert(sizeof(Slot) == 128);
+  static_assert(sizeof(BindingSlot) == 128);
+
+  struct alignas(32) ParentSlot {
+    Txid min_txid;
+    InodeId directory;  // Zero in an empty slot.
+    InodeId parent;
+  };
 
   static constexpr int kSlotIndexBits = 16;
-  static constexpr size_t kTableSize = sizeof(Slot) << kSlotIndexBits;
 
-  Slot& get_slot(InodeId parent, uint64_t exact_name_hash);
-  Slot* find_usable_slot(Txid txid, InodeId parent, std::string_view name);
+  struct Tables {
+    BindingSlot bindings[1 << kSlotIndexBits];
+    ParentSlot parents[1 << kSlotIndexBits];
+  };
 
-  btree::HugePageRegion table_{kTableSize};
+  static size_t get_slot_index(uint64_t key);
+  Tables& get_tables() { return *reinterpret_cast<Tables*>(region_.data()); }
+  BindingSlot& get_binding_slot(InodeId parent, uint64_t exact_name_hash);
+  ParentSlot& get_parent_slot(InodeId directory);
+
+  bool is_usable(const auto& slot, Txid txid) const {
+    return txid >= std::max(min_txid_, slot.min_txid) && txid <= max_txid_;
+  }
+
+  btree::HugePageRegion region_{sizeof(Tables)};
   Txid min_txid_ = 0;
   Txid max_txid_ = 0;
 };

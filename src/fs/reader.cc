@@ -44,6 +44,16 @@ Result<Inode> Reader::get_child(InodeId directory, std::string_view name) {
   return ErrorCode::not_found;
 }
 
+Result<InodeId> Reader::get_parent(InodeId directory) {
+  if (path_cache_ != nullptr) {
+    if (const auto parent = path_cache_->find_parent(committed_txid_, directory)) return *parent;
+  }
+  const Inode inode = QFS_TRY(get_inode(directory));
+  if (!inode.is_directory()) return ErrorCode::not_directory;
+  if (path_cache_ != nullptr) path_cache_->add_parent(committed_txid_, inode);
+  return inode.get_parent();
+}
+
 std::optional<Session> Reader::find_session(SessionId id) {
   return find_value<Session>(Key(KeySpace::session, id));
 }

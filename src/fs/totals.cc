@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "fs/path_resolution.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -53,7 +52,6 @@ DeltaList take_section(Transaction& transaction, uint64_t section) {
   for (const uint64_t number : transaction.list_components<uint64_t>(prefix, SIZE_MAX)) {
     transaction.erase_record(Key(prefix, number));
   }
-  merge_deltas(deltas);
   return deltas;
 }
 
@@ -73,39 +71,52 @@ void distribute_fresh_deltas(Transaction& transaction) {
   for (const TotalsDelta& delta : take_section(transaction, kFreshSection)) {
     shards[get_shard(delta)].push_back(delta);
   }
-  for (uint64_t shard = 0; shard < kShardCount; ++shard)
+  for (uint64_t shard = 0; shard < kShardCount; ++shard) {
+    merge_deltas(shards[shard]);
     append_deltas(transaction, shard, shards[shard]);
+  }
   transaction.get_volume().journal.fresh_delta_count = 0;
 }
 
 // Adds each delta to all ancestors of its directory, at a cost of one step per distinct ancestor.
-Result<TotalsByDirectory> propagate_deltas(Reader& reader, const DeltaList& deltas) {
-  struct Edge {
-    InodeId child;
-    InodeId parent;
-  };
-  std::vector<Edge> edges;  // A parent's edge precedes those of its children.
-  TotalsByDirectory sums;
+// Returns one sum for each directory.
+Result<DeltaList> propagate_deltas(Reader& reader, const DeltaList& deltas) {
+  DeltaList sums(1);  // A parent precedes its children. The first is the parent of the root.
+  std::vector<size_t> parent_indexes(1);
+  absl::flat_hash_map<InodeId, size_t> indexes({{InodeId{}, 0}}, 4 * deltas.size());
+  std::vector<InodeId> new_ancestors;
   Status status;
-  for (const auto& [directory, change] : deltas) {
-    const size_t first_new_index = edges.size();
-    const Status walk_status = visit_ancestors(reader, directory, [&](const Inode& ancestor) {
-      const bool is_new = sums.try_emplace(ancestor.id).second;
-      if (is_new && ancestor.id != kRootInode)
-        edges.push_back({ancestor.id, ancestor.get_parent()});
-      return is_new;
-    });
-    // Continuing after a failure lets the misses of all directories load together.
-    if (!walk_status) status = walk_status;
-    std::reverse(edges.begin() + first_new_index, edges.end());
-    sums[directory] += change;
+  for (auto [directory, change] : deltas) {
+    auto [position, is_new] = indexes.try_emplace(directory);
+    for (; is_new; std::tie(position, is_new) = indexes.try_emplace(directory)) {
+      new_ancestors.push_back(directory);
+      const Result<InodeId> parent = reader.get_parent(directory);
+      // Continuing after a failure lets the misses of all directories load together.
+      if (!parent) status = Status(parent.error());
+      directory = parent.value_or(InodeId{});
+    }
+
+    size_t index = position->second;
+    for (; !new_ancestors.empty(); new_ancestors.pop_back()) {
+      parent_indexes.push_back(std::exchange(index, sums.size()));
+      indexes[new_ancestors.back()] = index;
+      sums.push_back({new_ancestors.back()});
+    }
+    sums[index].change += change;
   }
   QFS_TRY(status);
-  for (; !edges.empty(); edges.pop_back()) {
-    const Totals child_sum = sums[edges.back().child];
-    sums[edges.back().parent] += child_sum;
+
+  for (size_t index = sums.size() - 1; index > 0; --index) {
+    sums[parent_indexes[index]].change += sums[index].change;
   }
+  sums.erase(sums.begin());
   return sums;
+}
+
+Result<DeltaList> propagate_journal(Reader& reader, std::span<const TotalsDelta> extra_deltas) {
+  DeltaList deltas = read_deltas(reader, Key(KeySpace::totals_journal));
+  deltas.insert(deltas.end(), extra_deltas.begin(), extra_deltas.end());
+  return propagate_deltas(reader, deltas);
 }
 
 }  // namespace
@@ -119,18 +130,20 @@ Totals read_settled_totals(Reader& reader, InodeId directory) {
   return reader.find_value<Totals>(make_key(directory, InodePart::totals)).value_or(Totals());
 }
 
-Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader,
-                                                   std::span<const TotalsDelta> extra_deltas) {
-  DeltaList deltas = read_deltas(reader, Key(KeySpace::totals_journal));
-  deltas.insert(deltas.end(), extra_deltas.begin(), extra_deltas.end());
-  merge_deltas(deltas);
-  return propagate_deltas(reader, deltas);
+Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader) {
+  TotalsByDirectory totals;
+  for (const TotalsDelta& sum : QFS_TRY(propagate_journal(reader, {}))) {
+    totals[sum.directory] = sum.change;
+  }
+  return totals;
 }
 
 Result<Totals> compute_exact_totals(Reader& reader, InodeId directory,
                                     std::span<const TotalsDelta> extra_deltas) {
   Totals totals = read_settled_totals(reader, directory);
-  totals += QFS_TRY(compute_unsettled_totals(reader, extra_deltas))[directory];
+  for (const TotalsDelta& sum : QFS_TRY(propagate_journal(reader, extra_deltas))) {
+    if (sum.directory == directory) totals += sum.change;
+  }
   return totals;
 }
 

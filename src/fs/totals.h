@@ -6,7 +6,7 @@
 // step is thus short, yet a busy directory is rewritten only once per round over the shards.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <span>
 
@@ -17,17 +17,17 @@ namespace quorumfs::fs {
 // A transaction that finds this many fresh deltas settles a shard first.
 constexpr uint64_t kMaxFreshDeltaCount = 512;
 
-using TotalsByDirectory = absl::btree_map<InodeId, Totals>;
+using TotalsByDirectory = absl::flat_hash_map<InodeId, Totals>;
 
 // Returns what a file, or a directory without its contents, adds to the totals of its parent.
 Totals get_own_totals(const Inode& inode);
 
 Totals read_settled_totals(Reader& reader, InodeId directory);
 
-// Returns what the journal and `extra_deltas` add to the totals record of each directory.
-Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader,
-                                                   std::span<const TotalsDelta> extra_deltas = {});
+// Returns what the journal adds to the totals record of each directory.
+Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader);
 
+// `extra_deltas` are those that are not yet journaled.
 Result<Totals> compute_exact_totals(Reader& reader, InodeId directory,
                                     std::span<const TotalsDelta> extra_deltas = {});
 

@@ -48,7 +48,9 @@ class Transaction final : public Reader {
   void erase_session(SessionId id);
 
   // Must accompany each change of the link or the permissions of a directory.
-  void invalidate_binding(const Link& link) { path_cache_.invalidate_binding(link); }
+  void invalidate_binding(const Link& link, InodeId directory) {
+    path_cache_.invalidate_binding(link, directory);
+  }
 
   void add_totals_delta(InodeId directory, Totals change);
   std::vector<TotalsDelta>& get_totals_deltas() { return totals_deltas_; }
