@@ -9,8 +9,10 @@
 namespace quorumfs::fs {
 namespace {
 
-// Caches with more records than this are dropped between two entries.
-constexpr size_t kMaxCachedRecordCount = 100'000;
+// Larger caches are dropped between two entries. Decoding a directory again is faster than finding
+// it in a table that exceeds the CPU cache.
+constexpr size_t kMaxCachedDirectoryCount = 384;
+constexpr size_t kMaxCachedSessionCount = 32'768;
 
 // After a miss, this many further commands run speculatively, so that their misses load with it.
 constexpr size_t kPrefetchCommandCount = 256;
@@ -96,11 +98,6 @@ Task<Result<std::vector<CommandResult>>> run_commands(Runtime& runtime, Transact
 }  // namespace
 
 struct Applier::Caches {
-  size_t get_record_count() const {
-    return records.directories.get_size() + records.sessions.get_size() +
-           results.get_session_count();
-  }
-
   Txid txid = 0;  // The transaction whose outcome they show.
   DecodedRecords records;
   ResultTable results;
@@ -151,7 +148,8 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   });
   path_cache_.advance_txid();
   caches->txid = entry.position.txid;
-  if (caches->get_record_count() <= kMaxCachedRecordCount) caches_ = std::move(caches);
+  caches->records.directories.limit_size(kMaxCachedDirectoryCount);
+  if (caches->records.sessions.get_size() <= kMaxCachedSessionCount) caches_ = std::move(caches);
   co_return applied;
 }
 

@@ -11,18 +11,19 @@ constexpr size_t kMaxArenaBlockSize = 64 * kKiB;
 
 }  // namespace
 
-Overlay::SortKey::SortKey(std::string_view key) : bytes(key) {
+Overlay::IndexEntry::IndexEntry(btree::RecordChange& indexed_change) : change(&indexed_change) {
   uint64_t words[2] = {};
-  key.copy(reinterpret_cast<char*>(words), sizeof words);
+  change->key.copy(reinterpret_cast<char*>(words), sizeof words);
   prefix = static_cast<unsigned __int128>(__builtin_bswap64(words[0])) << 64 |
            __builtin_bswap64(words[1]);
 }
 
 std::optional<btree::RecordView> Overlay::find_record(std::string_view key) {
   ++access_count_;
-  if (const auto write = writes_.find(SortKey(key)); write != writes_.end()) {
-    if (!write->second) return std::nullopt;
-    return btree::RecordView{write->first.bytes, *write->second, txid_};
+  btree::RecordChange probe{key};
+  if (const auto write = index_.find(IndexEntry(probe)); write != index_.end()) {
+    if (!write->change->value) return std::nullopt;
+    return btree::RecordView{key, *write->change->value, txid_};
   }
   if (key == last_absent_key_) return std::nullopt;
   auto record = base_.find_record(key);
@@ -31,18 +32,20 @@ std::optional<btree::RecordView> Overlay::find_record(std::string_view key) {
 }
 
 void Overlay::scan_records(std::string_view begin, std::string_view end, Visitor visitor) {
-  auto write = writes_.lower_bound(SortKey(begin));
+  btree::RecordChange probe{begin};
+  auto write = index_.lower_bound(IndexEntry(probe));
   bool is_active = true;
   const auto visit_writes_before = [&](std::string_view bound) {
-    for (; is_active && write != writes_.end(); ++write) {
-      if (!bound.empty() && write->first.bytes >= bound) return;
-      if (write->second) is_active = visitor({write->first.bytes, *write->second, txid_});
+    for (; is_active && write != index_.end(); ++write) {
+      if (!bound.empty() && write->change->key >= bound) return;
+      if (write->change->value)
+        is_active = visitor({write->change->key, *write->change->value, txid_});
     }
   };
   base_.scan_records(begin, end, [&](const btree::RecordView& record) {
     ++access_count_;
     visit_writes_before(record.key);
-    const bool is_overwritten = write != writes_.end() && write->first.bytes == record.key;
+    const bool is_overwritten = write != index_.end() && write->change->key == record.key;
     if (is_active && !is_overwritten) is_active = visitor(record);
     return is_active;
   });
@@ -51,27 +54,31 @@ void Overlay::scan_records(std::string_view begin, std::string_view end, Visitor
 
 void Overlay::write_record(std::string_view key, std::optional<std::string_view> value) {
   ++access_count_;
-  key = copy_to_arena(key);
   if (value) value = copy_to_arena(*value);
-  const auto [write, was_inserted] = writes_.try_emplace(SortKey(key));
-  undo_log_.push_back({{key, std::exchange(write->second, value)}, was_inserted});
+  changes_.push_back({key});
+  const auto [write, was_inserted] = index_.insert(IndexEntry(changes_.back()));
+  if (was_inserted) {
+    changes_.back().key = copy_to_arena(key);
+  } else {
+    changes_.pop_back();
+  }
+  undo_log_.push_back({write->change, std::exchange(write->change->value, value), was_inserted});
 }
 
 void Overlay::roll_back() {
   for (; !undo_log_.empty(); undo_log_.pop_back()) {
-    const auto& [previous, was_inserted] = undo_log_.back();
-    if (was_inserted) {
-      writes_.erase(SortKey(previous.key));
-    } else {
-      writes_[SortKey(previous.key)] = previous.value;
-    }
+    const auto& [change, previous_value, was_inserted] = undo_log_.back();
+    change->value = previous_value;
+    if (!was_inserted) continue;
+    index_.erase(IndexEntry(*change));
+    changes_.pop_back();
   }
 }
 
 btree::OwnedChangeSet Overlay::take_changes() {
   btree::OwnedChangeSet owned{{.txid = txid_}, std::exchange(arena_, {})};
-  owned.change_set.changes.reserve(writes_.size());
-  for (const auto& [key, value] : writes_) owned.change_set.changes.push_back({key.bytes, value});
+  owned.change_set.changes.reserve(index_.size());
+  for (const IndexEntry& write : index_) owned.change_set.changes.push_back(*write.change);
   return owned;
 }
 

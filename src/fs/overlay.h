@@ -1,6 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <deque>
 
 #include "btree/record_source.h"
 
@@ -33,19 +35,20 @@ class Overlay final : public btree::RecordSource {
 
  private:
   // Nearly all keys differ within their first 16 bytes, which compare as one integer.
-  struct SortKey {
-    explicit SortKey(std::string_view key);
+  struct [[gnu::packed]] IndexEntry {
+    explicit IndexEntry(btree::RecordChange& indexed_change);
 
-    bool operator<(const SortKey& other) const {
-      return prefix != other.prefix ? prefix < other.prefix : bytes < other.bytes;
+    bool operator<(const IndexEntry& other) const {
+      return prefix != other.prefix ? prefix < other.prefix : change->key < other.change->key;
     }
 
     unsigned __int128 prefix;
-    std::string_view bytes;
+    btree::RecordChange* change;
   };
 
   struct UndoEntry {
-    btree::RecordChange previous;
+    btree::RecordChange* change = nullptr;
+    std::optional<std::string_view> previous_value;
     bool was_inserted = false;
   };
 
@@ -53,7 +56,8 @@ class Overlay final : public btree::RecordSource {
 
   btree::RecordSource& base_;
   Txid txid_;
-  absl::btree_map<SortKey, std::optional<std::string_view>> writes_;
+  std::deque<btree::RecordChange> changes_;  // In the order of their first write.
+  absl::btree_set<IndexEntry> index_;
   std::vector<UndoEntry> undo_log_;
   size_t access_count_ = 0;
   BufferChain arena_;

@@ -55,6 +55,13 @@ class RecordCache {
     undo_log_.clear();
   }
 
+  // Drops all records if there are more than `max_size`. None may be dirty.
+  void limit_size(size_t max_size) {
+    if (slots_.size() <= max_size) return;
+    slots_.clear();
+    slots_.reserve(2 * max_size);
+  }
+
   size_t get_size() const { return slots_.size(); }
 
  private:

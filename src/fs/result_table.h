@@ -34,8 +34,6 @@ class ResultTable {
   // Call it after the last command. Causes no miss.
   void flush_results(Transaction& transaction);
 
-  size_t get_session_count() const { return windows_.size(); }
-
  private:
   struct CachedWindow {
     ResultWindow window;
