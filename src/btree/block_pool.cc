@@ -3,7 +3,9 @@
 namespace quorumfs::btree {
 namespace {
 
-constexpr size_t kRegionSize = 8 * kHugePageSize;
+constexpr size_t kRegionSize = 4 * kHugePageSize;
+constexpr size_t kMaxSpareRegionCount = 8;
+constexpr size_t kBasePageSize = 4 * kKiB;
 
 // AddressSanitizer detects a use after free only in memory from its own allocator.
 constexpr bool kUsesHeap = __has_feature(address_sanitizer);
@@ -11,8 +13,8 @@ constexpr bool kUsesHeap = __has_feature(address_sanitizer);
 }  // namespace
 
 // An odd number of cache lines spreads the first lines of the blocks over all CPU cache sets.
-BlockPool::BlockPool(size_t block_size)
-    : stride_(align_up(block_size, kCacheLineSize) | kCacheLineSize) {}
+BlockPool::BlockPool(Runtime& runtime, size_t block_size)
+    : runtime_(runtime), stride_(align_up(block_size, kCacheLineSize) | kCacheLineSize) {}
 
 void* BlockPool::allocate_block() {
   if (kUsesHeap) return operator new(stride_);
@@ -27,10 +29,33 @@ void BlockPool::free_block(void* block) {
 }
 
 void BlockPool::add_region() {
-  char* const data = regions_.emplace_back(kRegionSize).data();
+  char* const data = regions_.emplace_back(take_region())->data();
   for (size_t count = kRegionSize / stride_; count > 0; --count) {
     free_blocks_.push_back(data + (count - 1) * stride_);
   }
+  while (spare_regions_.size() < std::min(regions_.size() - 1, kMaxSpareRegionCount)) {
+    add_spare_region();
+  }
+}
+
+std::shared_ptr<HugePageRegion> BlockPool::take_region() {
+  if (spare_regions_.empty() || !spare_regions_.front().populated.is_ready()) {
+    return std::make_shared<HugePageRegion>(kRegionSize);
+  }
+  std::shared_ptr<HugePageRegion> region = std::move(spare_regions_.front().region);
+  spare_regions_.pop_front();
+  return region;
+}
+
+void BlockPool::add_spare_region() {
+  const auto region = std::make_shared<HugePageRegion>(kRegionSize);
+  // Not MADV_POPULATE_WRITE, which blocks mmap calls of other threads for its whole duration.
+  const auto populate_region = [region] {
+    for (size_t offset = 0; offset < kRegionSize; offset += kBasePageSize)
+      region->data()[offset] = 0;
+    return true;
+  };
+  spare_regions_.push_back({region, runtime_.offload(populate_region)});
 }
 
 }  // namespace quorumfs::btree

@@ -11,11 +11,12 @@ constexpr size_t kMaxSkippedFrameCount = 256;
 
 }  // namespace
 
-PageCache::PageCache(std::shared_ptr<File> file, size_t page_size, uint64_t cache_size)
+PageCache::PageCache(Runtime& runtime, std::shared_ptr<File> file, size_t page_size,
+                     uint64_t cache_size)
     : file_(std::move(file)),
       page_size_(page_size),
       frame_limit_(std::max(cache_size / page_size, kMinFrameLimit)),
-      frame_pool_(sizeof(Frame) + page_size),
+      frame_pool_(runtime, sizeof(Frame) + page_size),
       lookaside_table_(std::bit_ceil(frame_limit_)),
       read_slots_(kMaxConcurrentReadCount) {
   frames_.reserve(frame_limit_);

@@ -40,7 +40,7 @@ struct Frame : AutoUnlinkHook {
 // user suspends.
 class PageCache {
  public:
-  PageCache(std::shared_ptr<File> file, size_t page_size, uint64_t cache_size);
+  PageCache(Runtime& runtime, std::shared_ptr<File> file, size_t page_size, uint64_t cache_size);
 
   size_t get_page_size() const { return page_size_; }
   uint64_t get_page_offset(PageNumber page_number) const {
