@@ -9,9 +9,8 @@
 namespace quorumfs::fs {
 namespace {
 
-// Larger caches are dropped between two entries. Decoding a directory again is faster than finding
-// it in a table that exceeds the CPU cache.
-constexpr size_t kMaxCachedDirectoryCount = 384;
+// Larger caches are dropped between two entries.
+constexpr size_t kMaxCachedDirectoryCount = 4096;
 constexpr size_t kMaxCachedSessionCount = 32'768;
 
 // After a miss, this many further commands run speculatively, so that their misses load with it.

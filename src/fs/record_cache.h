@@ -57,9 +57,8 @@ class RecordCache {
 
   // Drops all records if there are more than `max_size`. None may be dirty.
   void limit_size(size_t max_size) {
-    if (slots_.size() <= max_size) return;
-    slots_.clear();
-    slots_.reserve(2 * max_size);
+    // Unlike clear, erase keeps the table's memory.
+    if (slots_.size() > max_size) slots_.erase(slots_.begin(), slots_.end());
   }
 
   size_t get_size() const { return slots_.size(); }
