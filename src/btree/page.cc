@@ -59,8 +59,27 @@ std::string_view extract_tail(std::string_view suffix) {
   return suffix;
 }
 
-char* append_bytes(char* output, std::string_view bytes) {
-  return std::copy_n(bytes.data(), bytes.size(), output);
+// Copies between kSize and 2 * kSize bytes as two overlapping blocks.
+template <size_t kSize>
+void copy_short_bytes(char* output, std::string_view bytes) {
+  std::memcpy(output, bytes.data(), kSize);
+  std::memcpy(output + bytes.size() - kSize, bytes.data() + bytes.size() - kSize, kSize);
+}
+
+// Most parts of keys are so short that the call of memcpy would cost more than the copy.
+[[gnu::always_inline]] inline char* append_bytes(char* output, std::string_view bytes) {
+  if (bytes.size() > 16) {
+    std::memcpy(output, bytes.data(), bytes.size());
+  } else if (bytes.size() >= 8) {
+    copy_short_bytes<8>(output, bytes);
+  } else if (bytes.size() >= 4) {
+    copy_short_bytes<4>(output, bytes);
+  } else if (bytes.size() >= 2) {
+    copy_short_bytes<2>(output, bytes);
+  } else if (bytes.size() == 1) {
+    *output = bytes.front();
+  }
+  return output + bytes.size();
 }
 
 template <typename Integer>

@@ -51,6 +51,11 @@ class Page {
   // Returns the used size of a page that holds exactly `entries`.
   static size_t compute_used_size(std::span<const PageEntry> entries);
 
+  Page copy_to(char* destination) const {
+    return {static_cast<char*>(std::memcpy(destination, data_, size_)), size_};
+  }
+
+  size_t get_size() const { return size_; }
   size_t get_level() const { return get_header().level; }
   bool is_leaf() const { return get_level() == 0; }
   size_t get_entry_count() const { return get_header().entry_count; }
