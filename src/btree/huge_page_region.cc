@@ -7,6 +7,7 @@
 namespace quorumfs::btree {
 
 HugePageRegion::HugePageRegion(size_t size) {
+  size = align_up(size, kHugePageSize);
   size_t mapping_size = size + kHugePageSize;  // mmap guarantees no huge page alignment.
   void* address =
       mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

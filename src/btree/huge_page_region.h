@@ -12,7 +12,6 @@ constexpr size_t kHugePageSize = 2 * kMiB;
 // transparent huge pages if they are enabled.
 class HugePageRegion {
  public:
-  // `size` is a multiple of kHugePageSize.
   explicit HugePageRegion(size_t size);
 
   char* data() const { return data_; }

@@ -5,13 +5,7 @@
 
 namespace quorumfs::fs {
 
-// What path resolution needs to pass through a directory.
-struct DirectoryBinding {
-  InodeId inode{};
-  Permissions permissions;
-};
-
-// A direct-mapped cache of the directory hierarchy, in both directions. The Applier keeps it
+// A direct-mapped cache of the bindings of directories, by name and by inode. The Applier keeps it
 // coherent, and queries share it. It changes their speed, never their outcome.
 //
 // Each slot has the txid of the last transaction that may have changed a binding that maps to it.
@@ -28,46 +22,43 @@ class PathCache {
   // Drops all bindings. Call when the tree has reached `txid` in another way.
   void reset_txid(Txid txid);
 
-  // Call when the transaction get_txid() + 1 adds or removes the `link` of `directory`, or changes
-  // its permissions.
+  // Call when the transaction get_txid() + 1 adds or removes the `link` of `directory`, changes its
+  // permissions or erases it.
   void invalidate_binding(const Link& link, InodeId directory);
 
   // In the rest, `txid` is that of the caller's committed records.
-  std::optional<DirectoryBinding> find_binding(Txid txid, InodeId parent, std::string_view name);
-  void add_binding(Txid txid, std::string_view name, const Inode& directory);
-  std::optional<InodeId> find_parent(Txid txid, InodeId directory);
-  void add_parent(Txid txid, const Inode& directory);
+  std::optional<Binding> find_binding(Txid txid, InodeId parent, std::string_view name);
+  std::optional<Binding> find_binding(Txid txid, InodeId directory);
+  void add_binding(Txid txid, const Binding& binding, std::string_view name);
+  void add_binding(Txid txid, const Binding& binding);
 
  private:
-  // Names of up to 23 bytes need only the first cache line. Those that do not fit are not cached.
-  struct BindingSlot {
+  struct Slot {
     Txid min_txid;
-    InodeId parent;  // Zero in an empty slot.
-    DirectoryBinding binding;
+    Binding binding;  // All zero in an empty slot.
+  };
+
+  // Names of up to 23 bytes need only the first cache line. Those that do not fit are not cached.
+  struct NameSlot : Slot {
     uint8_t name_size;
     char name[87];
   };
-  static_assert(sizeof(BindingSlot) == 128);
-
-  struct alignas(32) ParentSlot {
-    Txid min_txid;
-    InodeId directory;  // Zero in an empty slot.
-    InodeId parent;
-  };
+  static_assert(sizeof(NameSlot) == 128);
 
   static constexpr int kSlotIndexBits = 16;
 
   struct Tables {
-    BindingSlot bindings[1 << kSlotIndexBits];
-    ParentSlot parents[1 << kSlotIndexBits];
+    NameSlot by_name[1 << kSlotIndexBits];
+    Slot by_inode[1 << kSlotIndexBits];
   };
 
   static size_t get_slot_index(uint64_t key);
   Tables& get_tables() { return *reinterpret_cast<Tables*>(region_.data()); }
-  BindingSlot& get_binding_slot(InodeId parent, uint64_t exact_name_hash);
-  ParentSlot& get_parent_slot(InodeId directory);
+  NameSlot& get_name_slot(InodeId parent, uint64_t exact_name_hash);
+  Slot& get_inode_slot(InodeId directory);
+  std::optional<Binding> read_slot(const Slot& slot, Txid txid) const;
 
-  bool is_usable(const auto& slot, Txid txid) const {
+  bool is_usable(const Slot& slot, Txid txid) const {
     return txid >= std::max(min_txid_, slot.min_txid) && txid <= max_txid_;
   }
 

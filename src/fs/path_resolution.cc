@@ -14,57 +14,56 @@ std::string_view take_component(std::string_view& path) {
   return name;
 }
 
-Result<Inode> resolve_component(Reader& reader, const Caller& caller, const Inode& parent,
+Result<Inode> resolve_component(Reader& reader, const Caller& caller, const Binding& parent,
                                 std::string_view name) {
-  if (name.empty()) return parent;
-  if (!parent.is_directory()) return ErrorCode::not_directory;
-  QFS_TRY(check_access(caller, parent, X_OK));
+  if (name.empty()) return reader.get_inode(parent.inode);
+  if (!S_ISDIR(parent.permissions.mode)) return ErrorCode::not_directory;
+  if (!has_access(caller, parent.permissions, X_OK)) return ErrorCode::access_denied;
   if (name.size() > kMaxNameSize) return ErrorCode::name_too_long;
-  if (name == "." || (name == ".." && parent.id == kRootInode)) return parent;
-  if (name == "..") return reader.get_inode(parent.get_parent());
-  if (parent.directory->entry_count == 0) return ErrorCode::not_found;
-  return reader.get_child(parent.id, name);
+  if (name == ".." && parent.inode != kRootInode) return reader.get_inode(parent.parent);
+  if (name == "." || name == "..") return reader.get_inode(parent.inode);
+  return reader.get_child(parent.inode, name);
 }
 
-// Removes the leading components of `path` that are cached and that `caller` may reach, but not the
-// last component. Returns the directory that they lead to from `base`.
-InodeId skip_cached_components(Reader& reader, const Caller& caller, const Inode& base,
-                               std::string_view& path) {
-  DirectoryBinding directory{base.id, base.get_permissions()};
-  for (std::string_view remainder = path;; path = remainder) {
-    const std::string_view name = take_component(remainder);
-    if (remainder.empty() || !has_access(caller, directory.permissions, X_OK)) break;
-    const auto child = reader.find_cached_binding(directory.inode, name);
-    if (!child) break;
-    directory = *child;
+struct LastComponent {
+  Binding parent;
+  std::string_view name;
+};
+
+Result<LastComponent> walk_to_last_component(Reader& reader, const Caller& caller,
+                                             const Location& location) {
+  std::string_view path = location.path;
+  if (path.size() > kMaxPathSize) return ErrorCode::name_too_long;
+  Binding parent = QFS_TRY(reader.get_binding(location.base));
+  while (true) {
+    const std::string_view name = take_component(path);
+    if (path.empty()) return LastComponent{parent, name};
+    const std::optional<Binding> cached = reader.find_cached_binding(parent.inode, name);
+    if (cached && has_access(caller, parent.permissions, X_OK)) {
+      parent = *cached;
+    } else {
+      parent = QFS_TRY(resolve_component(reader, caller, parent, name)).get_binding();
+    }
   }
-  return directory.inode;
 }
 
 }  // namespace
 
 Result<Inode> resolve_location(Reader& reader, const Caller& caller, const Location& location) {
   if (location.path.empty()) return reader.get_inode(location.base);
-  const ResolvedName resolved = QFS_TRY(resolve_name(reader, caller, location));
-  if (!resolved.child) return ErrorCode::not_found;
-  return *resolved.child;
+  const auto [parent, name] = QFS_TRY(walk_to_last_component(reader, caller, location));
+  return resolve_component(reader, caller, parent, name);
 }
 
 Result<ResolvedName> resolve_name(Reader& reader, const Caller& caller, const Location& location) {
-  std::string_view path = location.path;
-  if (path.size() > kMaxPathSize) return ErrorCode::name_too_long;
-  Inode parent = QFS_TRY(reader.get_inode(location.base));
-  while (true) {
-    const InodeId directory = skip_cached_components(reader, caller, parent, path);
-    if (directory != parent.id) parent = QFS_TRY(reader.get_inode(directory));
-
-    const std::string_view name = take_component(path);
-    const Result<Inode> child = resolve_component(reader, caller, parent, name);
-    if (path.empty() && child.has_error(ErrorCode::not_found)) return ResolvedName{parent, name};
-    if (!child) return child.error();
-    if (path.empty()) return ResolvedName{parent, name, *child};
-    parent = *child;
-  }
+  const auto [binding, name] = QFS_TRY(walk_to_last_component(reader, caller, location));
+  // Both are read before either is checked, so that their misses load together.
+  const Result<Inode> parent = reader.get_inode(binding.inode);
+  const Result<Inode> child = resolve_component(reader, caller, binding, name);
+  if (!parent) return parent.error();
+  if (child) return ResolvedName{*parent, name, *child};
+  if (child.has_error(ErrorCode::not_found)) return ResolvedName{*parent, name};
+  return child.error();
 }
 
 Status visit_ancestors(Reader& reader, InodeId directory,

@@ -37,21 +37,19 @@ Result<Inode> Reader::get_child(InodeId directory, std::string_view name) {
     if (entry.name != name) continue;
     Result<Inode> child = get_inode(entry.inode);
     if (path_cache_ != nullptr && child && child->is_directory()) {
-      path_cache_->add_binding(committed_txid_, name, *child);
+      path_cache_->add_binding(committed_txid_, child->get_binding(), name);
     }
     return child;
   }
   return ErrorCode::not_found;
 }
 
-Result<InodeId> Reader::get_parent(InodeId directory) {
-  if (path_cache_ != nullptr) {
-    if (const auto parent = path_cache_->find_parent(committed_txid_, directory)) return *parent;
-  }
-  const Inode inode = QFS_TRY(get_inode(directory));
-  if (!inode.is_directory()) return ErrorCode::not_directory;
-  if (path_cache_ != nullptr) path_cache_->add_parent(committed_txid_, inode);
-  return inode.get_parent();
+Result<Binding> Reader::get_binding(InodeId id) {
+  if (path_cache_ == nullptr) return QFS_TRY(get_inode(id)).get_binding();
+  if (const auto cached = path_cache_->find_binding(committed_txid_, id)) return *cached;
+  const Inode inode = QFS_TRY(get_inode(id));
+  if (inode.is_directory()) path_cache_->add_binding(committed_txid_, inode.get_binding());
+  return inode.get_binding();
 }
 
 std::optional<Session> Reader::find_session(SessionId id) {

@@ -93,11 +93,11 @@ class Reader {
   // Returns the file that `name` refers to in `directory`. Fails with not_found.
   Result<Inode> get_child(InodeId directory, std::string_view name);
 
-  // Returns zero for the root.
-  Result<InodeId> get_parent(InodeId directory);
+  // Fails with stale_inode. For a cached directory it reads no record.
+  Result<Binding> get_binding(InodeId id);
 
   // Reads no record. Only a subdirectory that get_child has returned can be cached.
-  std::optional<DirectoryBinding> find_cached_binding(InodeId directory, std::string_view name) {
+  std::optional<Binding> find_cached_binding(InodeId directory, std::string_view name) {
     if (path_cache_ == nullptr) return std::nullopt;
     return path_cache_->find_binding(committed_txid_, directory, name);
   }

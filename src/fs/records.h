@@ -85,6 +85,13 @@ struct Permissions {
   uint32_t gid = 0;
 };
 
+// What a walk along a path needs of an inode.
+struct Binding {
+  InodeId inode{};
+  InodeId parent{};
+  Permissions permissions;
+};
+
 struct Inode {
   InodeId id{};
   uint32_t mode = 0;
@@ -108,6 +115,7 @@ struct Inode {
   bool is_orphan() const { return link_count == 0; }
   InodeId get_parent() const { return primary_link.directory; }  // Zero for the root.
   Permissions get_permissions() const { return {mode, uid, gid}; }
+  Binding get_binding() const { return {id, get_parent(), get_permissions()}; }
   Attributes get_attributes() const;
 };
 

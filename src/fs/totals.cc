@@ -90,10 +90,10 @@ Result<DeltaList> propagate_deltas(Reader& reader, const DeltaList& deltas) {
     auto [position, is_new] = indexes.try_emplace(directory);
     for (; is_new; std::tie(position, is_new) = indexes.try_emplace(directory)) {
       new_ancestors.push_back(directory);
-      const Result<InodeId> parent = reader.get_parent(directory);
+      const Result<Binding> binding = reader.get_binding(directory);
       // Continuing after a failure lets the misses of all directories load together.
-      if (!parent) status = Status(parent.error());
-      directory = parent.value_or(InodeId{});
+      if (!binding) status = Status(binding.error());
+      directory = binding ? binding->parent : InodeId{};
     }
 
     size_t index = position->second;

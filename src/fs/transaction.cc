@@ -69,8 +69,9 @@ void Transaction::put_inode(const Inode& inode) {
 }
 
 void Transaction::erase_inode(const Inode& inode) {
-  if (inode.is_directory()) return decoded_.directories.write_value(inode.id, std::nullopt);
-  erase_record(make_key(inode.id, InodePart::attributes));
+  if (!inode.is_directory()) return erase_record(make_key(inode.id, InodePart::attributes));
+  invalidate_binding(inode.primary_link, inode.id);
+  decoded_.directories.write_value(inode.id, std::nullopt);
 }
 
 void Transaction::put_session(SessionId id, const Session& session) {
