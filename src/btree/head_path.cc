@@ -59,7 +59,7 @@ void HeadPath::make_writable(size_t last_depth) {
     PagePointer pointer = get_pointer(depth, index);
     if (state_.history.is_exclusive(pointer)) {
       frame->birth_generation = generation;
-      state_.cache.mark_dirty(*frame);
+      state_.cache.mark_modified(*frame);
     } else {
       Frame& copy = state_.history.create_page();
       std::memcpy(copy.get_bytes(), frame->get_bytes(), get_page_size());

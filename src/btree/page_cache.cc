@@ -53,12 +53,15 @@ Frame& PageCache::create_frame(PageNumber page_number, Generation birth_generati
 }
 
 void PageCache::mark_dirty(Frame& frame) {
-  if (frame.state == Frame::State::dirty) return;
+  if (frame.state != Frame::State::dirty) mark_modified(frame);
+}
+
+void PageCache::mark_modified(Frame& frame) {
+  if (frame.state != Frame::State::dirty) ++dirty_count_;
   frame.state = Frame::State::dirty;
   frame.dirty_sequence = next_dirty_sequence_++;
   frame.unlink();
   dirty_frames_.push_back(frame);
-  ++dirty_count_;
 }
 
 void PageCache::discard_frame(PageNumber page_number) {

@@ -67,6 +67,11 @@ class PageCache {
   // Returns a dirty frame with uninitialized bytes for a newly allocated page.
   Frame& create_frame(PageNumber page_number, Generation birth_generation);
   void mark_dirty(Frame& frame);
+
+  // Also makes `frame` the last to be written, so that a page that keeps changing is not written
+  // repeatedly. No retained root may refer to the page, because a running flush skips it.
+  void mark_modified(Frame& frame);
+
   void discard_frame(PageNumber page_number);
   void discard_all_frames();
   void evict_frames();

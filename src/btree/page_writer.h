@@ -6,7 +6,7 @@
 
 namespace quorumfs::btree {
 
-// Writes dirty pages, oldest first, when too many are dirty or a flush asks for them, and returns
+// Writes dirty pages, least recently changed first, when too many are dirty or a flush asks for them, and returns
 // spare pages to the filesystem. One task does both, one batch at a time, so operations on the same
 // page number never overlap.
 class PageWriter {
@@ -21,7 +21,7 @@ class PageWriter {
   // Call after pages became dirty or spare.
   void schedule_work();
 
-  // Waits until the pages that are dirty now are durable.
+  // Waits until the dirty pages of the roots that are retained now are durable.
   Task<> flush_pages();
 
  private:
