@@ -10,7 +10,7 @@ namespace quorumfs::btree {
 namespace {
 
 constexpr uint64_t kMagic = 0x0a45455254534651;  // "QFSTREE\n"
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr std::array<uint64_t, 2> kSuperblockOffsets = {0, kFirstPageOffset / 2};
 
 bool is_valid_page_size(size_t page_size) {

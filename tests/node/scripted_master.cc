@@ -20,7 +20,7 @@ class ScriptedMaster final : public Node {
         feed_(environment.runtime, server_, options.feed_size,
               [this] { return replication::FeedRoute{has_caught_up_}; }),
         tree_service_(environment.runtime, server_, *tree_, feed_, fail_on_damage),
-        executor_(environment.runtime, *tree_, fail_on_damage) {}
+        executor_(environment.runtime, *tree_, /*path_cache=*/nullptr, fail_on_damage) {}
   ~ScriptedMaster() override { server_.stop(); }
 
   Task<Status> open_and_serve(const NodeOptions& options) {
