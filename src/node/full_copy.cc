@@ -60,6 +60,7 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back({"page_reads_total", static_cast<double>(tree.page_read_count)});
   metrics.push_back({"page_writes_total", static_cast<double>(tree.page_write_count)});
   metrics.push_back({"checkpoints_total", static_cast<double>(tree.checkpoint_count)});
+  metrics.push_back({"checkpoint_txid", static_cast<double>(parts_.tree.get_checkpoint_txid())});
   resync_.append_metrics(metrics);
   tree_service_.append_metrics(metrics);
   parts_.chunks.append_metrics(metrics);

@@ -3,3 +3,6 @@ target_link_libraries(library_driver quorumfs_client)
 
 add_executable(blocking_client_test blocking_client_test.cc)
 target_link_libraries(blocking_client_test quorumfs_client GTest::gtest_main)
+
+add_executable(change_generator change_generator.cc)
+target_link_libraries(change_generator quorumfs_client)
