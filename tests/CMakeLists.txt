@@ -21,3 +21,4 @@ endforeach()
 
 add_subdirectory(simulation)
 add_subdirectory(system)
+add_subdirectory(fuzz)

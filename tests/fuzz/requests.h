@@ -1,0 +1,78 @@
+// The requests of the protocol, and valid examples of them.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "protocol/admin_messages.h"
+#include "protocol/client_messages.h"
+#include "replication/chunk_messages.h"
+#include "replication/diff_messages.h"
+#include "replication/feed_messages.h"
+#include "replication/fill_messages.h"
+
+namespace quorumfs {
+
+using AnyRequest = std::variant<
+    MutateRequest, QueryRequest, ReadChunkRequest, WaitForRecallsRequest, GetTopologyRequest,
+    GetStatusRequest, AddMasterRequest, RemoveMasterRequest, TrustDiskRequest, ScrubRequest,
+    GetPeerActivityRequest, replication::StoreChunkRequest, replication::FetchChunkRequest,
+    replication::FetchChunkBatchRequest, replication::GetFeedPositionRequest,
+    replication::PollFeedRequest, replication::FillRequest, replication::PinRootRequest,
+    replication::DiffRequest, replication::SplitRangeRequest>;
+
+// In this order they succeed on an empty volume, apart from those that name an inode number.
+inline std::vector<Operation> list_example_operations() {
+  using namespace operation;
+  const Location directory{.path = "d"};
+  const Location file{.path = "d/f"};
+  const Location other_file{.path = "g"};
+  return {Create{directory, S_IFDIR | 0777},
+          Create{{.path = "d/e"}, S_IFDIR | 0755},
+          Create{file, S_IFREG | 0666},
+          Create{other_file, S_IFREG | 0644},
+          Create{.location = {.path = "s"}, .mode = S_IFLNK | 0777, .symlink_target = "d/f"},
+          SetQuota{directory, kGiB, 100},
+          Write{file, 0},
+          Write{file, 1000},
+          Allocate{file, 500, 200, true, true},
+          CloneRange{file, 0, 100, other_file, 50, 2500},
+          Link{file, {.path = "h"}},
+          SetXattr{file, "user.a", "value"},
+          SetXattr{file, "user.b", "value"},
+          CreateSnapshot{"first"},
+          RemoveXattr{file, "user.b"},
+          SetAttributes{file, 0600, 1, 1, 2000, CurrentTime(), WallTime()},
+          SetLock{kRootInode, {.type = LockType::exclusive}},
+          Rename{{.path = "d/e"}, {.path = "e"}},
+          Rename{other_file, file, RenameMode::exchange},
+          CreateSnapshot{"second", 1s},
+          Unlink{{.path = "h"}},
+          RemoveDirectory{{.path = "e"}},
+          DeleteSnapshot{"first"},
+          SetSnapshotSchedule{"hourly", 1h, 2},
+          DeleteSnapshotSchedule{"hourly"},
+          AcquireLease{directory},
+          ReleaseLeases{{kRootInode}},
+          RenewSession{{kRootInode}}};
+}
+
+inline std::vector<Query> list_example_queries() {
+  using namespace query;
+  const Location file{.path = "g"};
+  return {GetAttributes{file},
+          ListDirectory{.includes_attributes = true},
+          ReadFile{file, 0, kMiB, kMiB},
+          ReadSymlink{{.path = "s"}},
+          SeekExtent{file},
+          GetXattr{file, "user.a"},
+          ListXattrs{file},
+          FindRealName{{}, "G"},
+          TestLock{kRootInode},
+          ListSnapshots{},
+          GetVolumeUsage{},
+          GetDirectoryTotals{},
+          ListSnapshotSchedules{},
+          ListChanges{}};
+}
+
+}  // namespace quorumfs
