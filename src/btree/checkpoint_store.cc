@@ -66,8 +66,9 @@ Task<Result<Manifest>> CheckpointStore::read_manifest() {
   if (superblock_.sequence == 0) co_return Manifest();
   const uint64_t size = superblock_.manifest_size;
   if (size <= QFS_CO_TRY(co_await get_manifest_file().get_size())) {
-    manifest_blocks_ =
+    const Buffer contents =
         QFS_CO_TRY(co_await get_manifest_file().read(0, align_up(size, kDiskBlockSize)));
+    manifest_blocks_ = copy_to_blocks({contents});  // A truncated file lacks the padding.
   }
   const std::string_view bytes = manifest_blocks_.view().substr(0, size);
   if (compute_checksum(bytes) != superblock_.manifest_checksum) {

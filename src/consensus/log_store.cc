@@ -73,8 +73,8 @@ Task<bool> LogStore::replay_batches(MemoryLog& log) {
   Buffer blocks;
   while (has_space()) {
     if (blocks.size() < get_max_batch_size()) {
-      blocks =
-          co_await file_->read_ring(end_.offset, std::min(kMaxReadSize, superblock_.ring_size / 2));
+      const uint64_t half_size = align_down(superblock_.ring_size / 2, kDiskBlockSize);
+      blocks = co_await file_->read_ring(end_.offset, std::min(kMaxReadSize, half_size));
     }
     const auto header = decode_batch_header(blocks.view(), superblock_.salt);
     if (!header || header->cursor != end_ || !replay_batch(*header, blocks, log)) break;
