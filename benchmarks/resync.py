@@ -38,13 +38,10 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def get_median_p99(report: dict[str, Any], begin: float, end: float) -> dict[str, float]:
+def get_median_p99(report: dict[str, Any], begin: float, end: float) -> float:
     """Returns the median p99, in ms, of the timeline's intervals from `begin` to `end` seconds."""
     intervals = [each for each in report["timeline"] if begin <= each["time_ms"] / 1000 <= end]
-    return {
-        kind: statistics.median(interval[kind]["p99_ms"] for interval in intervals)
-        for kind in ("reads", "mutations")
-    }
+    return statistics.median(float(interval["p99_ms"]) for interval in intervals)
 
 
 def measure_return(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
