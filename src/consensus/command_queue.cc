@@ -1,7 +1,5 @@
 #include "consensus/command_queue.h"
 
-#include "base/experiment.h"
-
 namespace quorumfs::consensus {
 namespace {
 
@@ -88,9 +86,8 @@ bool CommandQueue::can_create_entry() {
       log.get_size_after(log.get_commit_txid()) >= state_.limits.uncommitted_size) {
     return false;
   }
-  if (std::cmp_less(uncommitted_count, QFS_EXPERIMENT(DEPTH, kEagerEntryCount)) ||
-      commands_.size() >= kMaxEntryCommandCount || queued_size_ >= state_.limits.batch_size ||
-      state_.now >= entry_time_ + kSlowEntryInterval) {
+  if (uncommitted_count < kEagerEntryCount || commands_.size() >= kMaxEntryCommandCount ||
+      queued_size_ >= state_.limits.batch_size || state_.now >= entry_time_ + kSlowEntryInterval) {
     return true;
   }
   state_.schedule_step(entry_time_ + kSlowEntryInterval);
@@ -107,15 +104,13 @@ std::vector<Buffer> CommandQueue::take_batch() {
     if (!batch.empty() && size + command.bytes.size() > state_.limits.batch_size) break;
     Peer* proposer = state_.find_peer(command.proposer);
     if (proposer != nullptr) proposer->progress.command_number = command.number;
-    if (proposer != nullptr && QFS_EXPERIMENT(DIRECT_ACKS, 1) == 2)
-      proposer->progress.proposed_txid = state_.log.get_last().txid + 1;
     if (proposer != sole_proposer) sole_proposer = nullptr;
     size += command.bytes.size();
     batch.push_back(std::move(command.bytes));
     commands_.pop_front();
   }
   // Acknowledging to several proposers would double the messages (journal/commit-path.md).
-  if (sole_proposer != nullptr && QFS_EXPERIMENT(DIRECT_ACKS, 1) == 1)
+  if (sole_proposer != nullptr)
     sole_proposer->progress.proposed_txid = state_.log.get_last().txid + 1;
   queued_size_ -= size;
   return batch;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
-
 namespace quorumfs::consensus {
 namespace {
 
@@ -62,8 +60,8 @@ void FailureDetector::check_timeouts(MonotonicTime now) {
 }
 
 Duration FailureDetector::get_timeout() const {
-  return std::clamp(2 * peak_round_trip_time_, Duration(QFS_EXPERIMENT(MIN_MS, 40) * 1ms),
-                    2 * smoothed_round_trip_time_ + QFS_EXPERIMENT(MAX_MS, kMaxJitter / 1ms) * 1ms);
+  return std::clamp(2 * peak_round_trip_time_, kMinTimeout,
+                    2 * smoothed_round_trip_time_ + kMaxJitter);
 }
 
 }  // namespace quorumfs::consensus

@@ -1,7 +1,5 @@
 #include "consensus/read_barrier.h"
 
-#include "base/experiment.h"
-
 namespace quorumfs::consensus {
 namespace {
 
@@ -22,9 +20,7 @@ std::optional<MonotonicTime> ReadBarrier::get_wait_time() const {
 
 BarrierResponse ReadBarrier::make_response(const BarrierRequest& request) const {
   return {.request = request,
-          .durable = state_.log.get_position(QFS_EXPERIMENT(READ_INDEX, 0)
-                                                 ? state_.log.get_commit_txid()
-                                                 : state_.log.get_durable_txid()),
+          .durable = state_.log.get_position(state_.log.get_durable_txid()),
           .disk_state = state_.hard_state.disk_state};
 }
 
@@ -47,7 +43,6 @@ void ReadBarrier::handle_response(NodeId sender, const BarrierResponse& response
   if (!has_quorum(state_.log.get_membership(), [this](NodeId id) { return get_answer(id); })) {
     return;
   }
-  if (QFS_EXPERIMENT(READ_INDEX, 0) && get_answer(state_.sequencer) == kNoAnswer) return;
   const Duration duration = std::min(state_.now - open_round_->start_time, get_hedge_delay());
   round_duration_ += (duration - round_duration_) / 8;
   if (unapplied_rounds_.size() == kMaxUnappliedRoundCount) unapplied_rounds_.pop_back();
@@ -64,16 +59,7 @@ void ReadBarrier::restart_rounds() {
 void ReadBarrier::run_step() {
   const uint64_t version = state_.log.get_membership_version();
   if (std::exchange(membership_version_, version) != version) restart_rounds();
-  static MonotonicTime next_round_time;
-  if (!open_round_ && is_round_requested_) {
-    if (state_.now < next_round_time) {
-      state_.schedule_step(next_round_time);
-    } else {
-      is_round_requested_ = false;
-      next_round_time = state_.now + QFS_EXPERIMENT(ROUND_US, 0) * 1us;
-      start_round();
-    }
-  }
+  if (!open_round_ && std::exchange(is_round_requested_, false)) start_round();
   if (open_round_) {
     if (state_.now >= hedge_time_) send_to_all_voters();
     state_.schedule_step(hedge_time_);

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/experiment.h"
 #include "chunk/chunk_codec.h"
 #include "node/root_squash.h"
 
@@ -70,7 +69,7 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
                                                  .owner = fs::compute_owner(peer.name),
                                                  .operation = std::move(request.operation)}};
   const MonotonicTime deadline = runtime_.get_time() + kRequestTimeout;
-  if (data_size > QFS_EXPERIMENT(EMBED_KIB, kMaxEmbeddedChunkSize / kKiB) * kKiB) {
+  if (data_size > kMaxEmbeddedChunkSize) {
     co_return co_await commit_with_stored_chunk(command, std::move(request.encoded_chunk),
                                                 deadline);
   }

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/experiment.h"
 #include "chunk/chunk_codec.h"
 #include "chunk/segment.h"
 
@@ -123,11 +122,6 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(StoreChunkRequest
           std::ranges::count_if(transfer->copies, is_durable), transfer->copies.size());
     }
     send_absent_copies(transfer);
-    // An upper bound on the gain of proposing in parallel: nothing waits for the chunk. Not
-    // durable.
-    if (QFS_EXPERIMENT(PARALLEL, 0) &&
-        transfer->has_majority([](const Copy& copy) { return copy.state != CopyState::absent; }))
-      co_return fs::StoredChunk{request.chunk, epoch};
     co_await runtime_.wait_until(transfer->copy_finished,
                                  std::min(deadline, now + kRetransmitInterval));
   }
