@@ -75,8 +75,9 @@ NodeLink* RoutedCall::plan_copy() {
 
 NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   HedgePolicy& policy = router_.get_hedge_policy();
-  const MonotonicTime hedge_time =
-      std::max(next_send_time_, copies_.back().send_time + policy.get_delay(route_.request_class));
+  const Duration delay =
+      std::max(policy.get_delay(route_.request_class), route_.minimum_hedge_delay);
+  const MonotonicTime hedge_time = std::max(next_send_time_, copies_.back().send_time + delay);
   if (now < hedge_time) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;

@@ -12,6 +12,7 @@ struct Route {
   size_t first_rank = 0;     // Starts further down the ranking, to get another node's answer.
   bool has_timeout = true;   // If false, the call continues until its outcome is known.
   bool is_balanced = false;  // Another master may take it if this client keeps the first one busy.
+  Duration minimum_hedge_delay{};
 };
 
 // Decides when and where the copies of one request go. A new copy is sent:

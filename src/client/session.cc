@@ -13,6 +13,8 @@ constexpr Duration kLeaseRenewalInterval = kLeaseTerm / 3;
 constexpr Duration kLeaseUseDuration = 2s;
 constexpr Duration kRefusalRetryInterval = 30s;
 constexpr Duration kFailureRetryInterval = 100ms;
+// Each copy of OpenSession opens a session, and an unused one retains orphans until it expires.
+constexpr Duration kOpenHedgeDelay = 500ms;
 
 }  // namespace
 
@@ -38,8 +40,10 @@ Task<> Session::open() {
   const MutateRequest request{.operation = operation::OpenSession{client_name_}};
   while (true) {
     const MonotonicTime send_time = runtime_.get_time();
-    const auto result = co_await call_cluster(
-        router_, request, {.request_class = RequestClass::mutation, .has_timeout = false});
+    const auto result = co_await call_cluster(router_, request,
+                                              {.request_class = RequestClass::mutation,
+                                               .has_timeout = false,
+                                               .minimum_hedge_delay = kOpenHedgeDelay});
     if (has_ended()) co_return;
     if (result && result->session) {
       id_ = result->session->session;

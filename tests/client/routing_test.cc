@@ -125,6 +125,13 @@ TEST_F(RoutingTest, BacksOffWhileOverloaded) {
   EXPECT_LT(count_requests(), 40);
 }
 
+TEST_F(RoutingTest, OpensOneSessionWhenCommitsAreSlow) {
+  for (Node& node : nodes) node.delay = 50ms;
+  start_client();
+  simulation.run_for(1s);
+  EXPECT_EQ(session_count, 1);
+}
+
 TEST_F(RoutingTest, StartsWithTwoMastersDown) {
   kill_node(0);
   nodes[1].machine->set_paused(true);
