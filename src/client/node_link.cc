@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxBulkChannelCount = 4;
 constexpr size_t kBusyChannelCallCount = 2;
+// Only a transfer of this many calls for each channel repays another handshake.
+constexpr size_t kMinCallsPerChannel = 32;
 // Also the time that a node gets to catch up after it was silent.
 constexpr Duration kDemotionDuration = 1s;
 constexpr Duration kSilentProbeInterval = 50ms;
@@ -22,8 +24,10 @@ NodeLink::NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& nod
 
 NodeLink::Channel& NodeLink::select_bulk_channel() {
   const auto best = std::ranges::min_element(bulk_channels_, {}, &Channel::call_count);
+  const size_t max_channel_count =
+      std::min(1 + total_bulk_call_count_++ / kMinCallsPerChannel, kMaxBulkChannelCount);
   if (best != bulk_channels_.end() &&
-      (best->call_count < kBusyChannelCallCount || bulk_channels_.size() == kMaxBulkChannelCount)) {
+      (best->call_count < kBusyChannelCallCount || bulk_channels_.size() == max_channel_count)) {
     return *best;
   }
   return bulk_channels_.emplace_back(runtime_, network_, get_node(), TrafficClass::bulk);
@@ -42,6 +46,7 @@ void NodeLink::reset_connections() {
 
 void NodeLink::record_response(MonotonicTime now) {
   if (std::exchange(is_silent_, false)) demotion_end_time_ = now + kDemotionDuration;
+  is_handshake_overdue_ = false;
   ++response_count_;
 }
 
@@ -61,6 +66,7 @@ void NodeLink::demote(MonotonicTime now) {
 void NodeLink::mark_silent(MonotonicTime now, Error reason) {
   demote(now);
   is_silent_ = true;
+  is_handshake_overdue_ |= reason.code == ErrorCode::timeout && !is_connected();
   silence_reason_ = std::move(reason);
 }
 

@@ -63,6 +63,7 @@ class NodeLink {
   // A silent node gets only probes, until it responds.
   void mark_silent(MonotonicTime now, Error reason);
   bool is_silent() const { return is_silent_; }
+  bool is_handshake_overdue() const { return is_handshake_overdue_; }
   const Error& get_silence_reason() const { return silence_reason_; }
   uint64_t get_response_count() const { return response_count_; }
 
@@ -79,9 +80,11 @@ class NodeLink {
   Network& network_;
   Channel control_;
   std::list<Channel> bulk_channels_;
+  size_t total_bulk_call_count_ = 0;
 
   bool is_monitored_ = false;
   bool is_silent_ = false;
+  bool is_handshake_overdue_ = false;
   Error silence_reason_;
   uint64_t demotion_count_ = 0;
   MonotonicTime demotion_end_time_;

@@ -160,9 +160,7 @@ Task<> Router::detect_silence(NodeLink& link) {
 Duration Router::get_handshake_allowance() const {
   Duration allowance = kMinHandshakeAllowance;
   for (const NodeLink& link : links_) {
-    const bool is_overdue = link.is_silent() && !link.is_connected() &&
-                            link.get_silence_reason().code == ErrorCode::timeout;
-    if (is_overdue) allowance = std::min(4 * allowance, kConnectionResetTimeout);
+    if (link.is_handshake_overdue()) allowance = std::min(4 * allowance, kConnectionResetTimeout);
   }
   return allowance;
 }

@@ -57,10 +57,13 @@ class TlsNetwork final : public Network {
                                        MonotonicTime deadline) {
     auto stream = std::make_unique<TlsStream>(*context_, std::move(socket), requested_class);
     while (true) {
-      auto step = loop_.offload_to(handshake_pool_, [input = std::move(stream)]() mutable {
-        Result<bool> is_complete = input->continue_handshake();
-        return std::pair(std::move(input), std::move(is_complete));
-      });
+      auto step =
+          loop_.offload_to(handshake_pool_, [this, deadline, input = std::move(stream)]() mutable {
+            // Otherwise a long queue would spend all CPU time on handshakes that have timed out.
+            Result<bool> is_complete =
+                loop_.get_time() < deadline ? input->continue_handshake() : ErrorCode::timeout;
+            return std::pair(std::move(input), std::move(is_complete));
+          });
       Result<bool> is_complete;
       std::tie(stream, is_complete) = QFS_CO_TRY(co_await await_until(step, deadline, "handshake"));
       if (QFS_CO_TRY(is_complete)) break;
