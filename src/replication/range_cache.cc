@@ -5,8 +5,9 @@
 namespace quorumfs::replication {
 namespace {
 
-// A range that grows beyond this size is split, so that its parts can be evicted separately.
-constexpr uint64_t kMaxRangeSize = 128 * kKiB;
+// A range that grows beyond this size is split, so that its parts can be evicted separately and an
+// insertion moves few records.
+constexpr uint64_t kMaxRangeSize = 24 * kKiB;
 // Pins may hold this many bytes beyond the capacity.
 constexpr uint64_t kMaxExcessSize = 256 * kMiB;
 
@@ -68,8 +69,9 @@ void RangeCache::append_stale_range(RecordRange range) {
 void RangeCache::apply_changes(const btree::ChangeSet& change_set) {
   QFS_ASSERT(change_set.txid == txid_ + 1, "txid={} cache_txid={}", change_set.txid, txid_);
   txid_ = change_set.txid;
+  Entry* entry = nullptr;
   for (const btree::RecordChange& change : change_set.changes) {
-    Entry* entry = find_entry(change.key);
+    if (entry == nullptr || !entry->range.keys.contains(change.key)) entry = find_entry(change.key);
     // A pending range already shows this transaction.
     if (entry == nullptr || entry->is_stale || entry->range.change_txid > txid_) continue;
     const int64_t added_size = apply_change(entry->range, change, txid_);
