@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kTopologyInterval = 5s;
+// A client whose query is refused asks a master, which is sooner than a change of upstream.
+constexpr Duration kMaxQueryWait = 40ms;
 constexpr size_t kChangesPerYield = 512;
 
 bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
@@ -82,7 +84,7 @@ Error ReadNode::report_digest_mismatch(Digest upstream_digest) {
 
 Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
   if (!is_readable()) return refuse_query();
-  return feed_.wait_for_txid(std::max(request.minimum_txid, request.view_txid));
+  return feed_.wait_for_txid(std::max(request.minimum_txid, request.view_txid), kMaxQueryWait);
 }
 
 replication::ChunkEnvironment ReadNode::get_chunk_environment() {
@@ -132,7 +134,7 @@ Task<> ReadNode::run_catch_up() {
 Task<Status> ReadNode::follow_feed() {
   const bool includes_chunks = options_.self.role == NodeRole::slave;
   while (!needs_repair()) {
-    auto batch = co_await upstream_.poll_feed(feed_.get_txid(), includes_chunks);
+    auto batch = co_await upstream_.poll_feed(feed_.get_txid(), includes_chunks, feed_.is_urgent());
     if (batch.has_error(ErrorCode::txid_not_covered)) co_return batch.error();
     if (batch.has_value()) QFS_CO_TRY(co_await apply_batch(batch.take_value()));
   }

@@ -6,6 +6,7 @@ namespace quorumfs::replication {
 namespace {
 
 constexpr Duration kMaxPollTimeout = 10s;
+constexpr Duration kUrgencyDuration = 1s;
 
 uint64_t get_chunk_bytes(const std::vector<fs::EmbeddedChunk>& chunks) {
   uint64_t size = 0;
@@ -96,10 +97,8 @@ const btree::ChangeSet* ChangeFeed::find_changes(Txid txid) const {
 
 Task<Status> ChangeFeed::wait_for_txid(Txid txid, Duration timeout) {
   if (txid_ >= txid) co_return {};
-  const MonotonicTime deadline = runtime_.get_time() + timeout;
-  while (txid_ < txid && runtime_.get_time() < deadline) {
-    co_await runtime_.wait_until(txid_changed_, deadline);
-  }
+  mark_urgent();
+  co_await wait_until_published(txid, timeout);
   if (txid_ >= txid) co_return {};
   co_return make_error(ErrorCode::unavailable, "node is behind: txid={} minimum_txid={}", txid_,
                        txid);
@@ -111,10 +110,20 @@ void ChangeFeed::append_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back({"feed_sent_bytes_total", static_cast<double>(sent_bytes_)});
 }
 
+void ChangeFeed::mark_urgent() { urgency_end_time_ = runtime_.get_time() + kUrgencyDuration; }
+
+Task<> ChangeFeed::wait_until_published(Txid txid, Duration timeout) {
+  const MonotonicTime deadline = runtime_.get_time() + timeout;
+  while (txid_ < txid && runtime_.get_time() < deadline) {
+    co_await runtime_.wait_until(txid_changed_, deadline);
+  }
+}
+
 Task<Result<FeedBatch>> ChangeFeed::handle_poll(PollFeedRequest request) {
+  if (request.is_urgent) mark_urgent();
   // After a timeout the empty batch serves as a heartbeat.
-  std::ignore = co_await wait_for_txid(request.after_txid + 1,
-                                       std::clamp(request.timeout, Duration(), kMaxPollTimeout));
+  co_await wait_until_published(request.after_txid + 1,
+                                std::clamp(request.timeout, Duration(), kMaxPollTimeout));
   if (request.after_txid < get_base_txid()) {
     co_return make_error(ErrorCode::txid_not_covered,
                          "feed no longer covers the txid: after_txid={} base_txid={}",

@@ -55,6 +55,9 @@ class ChangeFeed {
   // Waits until get_txid() reaches `txid`. Fails with `unavailable` after `timeout`.
   Task<Status> wait_for_txid(Txid txid, Duration timeout = kMaxTxidWait);
 
+  // True if a request has recently waited for a transaction, here or on a follower.
+  bool is_urgent() const { return runtime_.get_time() < urgency_end_time_; }
+
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
@@ -65,6 +68,8 @@ class ChangeFeed {
 
   Txid get_base_txid() const { return txid_ - slots_.size(); }
   FeedPosition get_position() const { return {txid_, root_digest_, get_route_(), is_damaged_}; }
+  void mark_urgent();
+  Task<> wait_until_published(Txid txid, Duration timeout);
   Task<Result<FeedBatch>> handle_poll(PollFeedRequest request);
   FeedTransaction encode_transaction(Slot& slot, bool includes_chunks);
 
@@ -79,6 +84,7 @@ class ChangeFeed {
   std::deque<Slot> slots_;  // The transactions in (get_base_txid(), txid_].
   uint64_t size_ = 0;
   uint64_t sent_bytes_ = 0;
+  MonotonicTime urgency_end_time_;
   Notifier txid_changed_;
 };
 

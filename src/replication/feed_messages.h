@@ -50,6 +50,7 @@ struct PollFeedRequest {
   Txid after_txid = 0;
   Duration timeout{};
   bool includes_chunks = false;
+  bool is_urgent = false;  // See ChangeFeed::is_urgent.
 };
 
 }  // namespace quorumfs::replication

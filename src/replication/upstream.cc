@@ -9,6 +9,7 @@ namespace {
 
 // Bounds what one follower costs its upstream node, however high the transaction rate is.
 constexpr Duration kPollInterval = 3ms;
+constexpr Duration kUrgentPollInterval = 500us;
 // The interval is shortest while transactions arrive, which is when a frozen upstream delays
 // clients.
 constexpr Duration kMinHeartbeatInterval = 10ms;
@@ -52,13 +53,13 @@ Task<Txid> Upstream::wait_for_live_node() {
   co_return *highest_txid_;
 }
 
-Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunks) {
+Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunks, bool is_urgent) {
   co_await runtime_.sleep_until(next_poll_time_);
   while (needs_selection_) co_await selection_finished_.wait();
   const std::shared_ptr<Candidate> candidate = selected_;
-  next_poll_time_ = runtime_.get_time() + kPollInterval;
+  next_poll_time_ = runtime_.get_time() + (is_urgent ? kUrgentPollInterval : kPollInterval);
   Result<FeedBatch> batch = co_await candidate->feed_channel.call(
-      PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks},
+      PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks, is_urgent},
       heartbeat_interval_ + response_timeout_);
 
   if (batch.has_value()) {

@@ -20,8 +20,9 @@ class Upstream {
   Task<Txid> wait_for_live_node();
 
   // Waits for an upstream node and for the pacing interval, then polls once. The batch may be
-  // empty. Any error but txid_not_covered starts a new selection.
-  Task<Result<FeedBatch>> poll_feed(Txid after_txid, bool includes_chunks);
+  // empty. Any error but txid_not_covered starts a new selection. `is_urgent` shortens the
+  // interval.
+  Task<Result<FeedBatch>> poll_feed(Txid after_txid, bool includes_chunks, bool is_urgent = false);
 
   // Sends the idempotent `request` upstream, and again if the upstream node changes meanwhile.
   // Fails with `unavailable` if no node answers within kCallTimeout.

@@ -48,7 +48,7 @@ class UpstreamTest : public testing::Test {
 
   Task<> follow_feed() {
     while (true) {
-      const Result<FeedBatch> batch = co_await upstream.poll_feed(txid, false);
+      const Result<FeedBatch> batch = co_await upstream.poll_feed(txid, false, is_urgent);
       if (batch.has_value()) txid += batch->transactions.size();
     }
   }
@@ -71,6 +71,7 @@ class UpstreamTest : public testing::Test {
   SimulatedMachine& machine = simulation.add_machine({"follower", CredentialRole::read_node});
   Upstream upstream{machine, machine.get_network(), kFollowerId};
   Txid txid = 0;
+  bool is_urgent = false;
   TaskScope tasks;
 };
 
@@ -102,6 +103,19 @@ TEST_F(UpstreamTest, PollRateDoesNotGrowWithTransactionRate) {
   }
   EXPECT_TRUE(simulation.run_until([&] { return txid == 10'000; }, 5ms));
   EXPECT_LT(first.machine.get_network().get_sent_frame_count() - frame_count, 350);
+}
+
+TEST_F(UpstreamTest, UrgencyShortensTheLagAndReachesTheUpstreamNode) {
+  is_urgent = true;
+  start_following();
+  for (int index = 0; index < 100; ++index) {
+    first.publish_transactions(1);
+    EXPECT_TRUE(simulation.run_until([&] { return txid == first.feed.get_txid(); }, 1ms));
+  }
+  EXPECT_TRUE(first.feed.is_urgent());
+  is_urgent = false;
+  simulation.run_for(2s);
+  EXPECT_FALSE(first.feed.is_urgent());
 }
 
 TEST_F(UpstreamTest, LeavesFrozenNodeAndReturnsLater) {
