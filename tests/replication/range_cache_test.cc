@@ -85,7 +85,11 @@ TEST(RangeFileTest, RestoresRangesBeforeDamageAsStale) {
   SimulatedDisk& disk = simulation.add_machine().get_disk();
   RangeCache cache(kGiB);
   for (char key = 'a'; key < 'k'; ++key) {
-    cache.insert_range(make_range(key, key + 1, 7, 100'000), {&key, 1});
+    RecordRange range = make_range(key, key + 1, 7);
+    for (int index = 0; index < 100; ++index) {
+      range.records.push_back({fmt::format("{}{:02}", key, index), std::string(1000, key), 7});
+    }
+    cache.insert_range(std::move(range), {&key, 1});
   }
   ASSERT_TRUE(simulation.run_task(save_ranges(disk, cache)));
 
