@@ -26,8 +26,10 @@ def open_temporary_cluster(scratch_directory: Path) -> Iterator[Cluster]:
 
 
 @contextlib.contextmanager
-def run_background_bench(cluster: Cluster, *options: str) -> Iterator[dict[str, Any]]:
-    """Starts the body with the measurement. Then awaits the report, which must have no errors."""
+def run_background_bench(
+    cluster: Cluster, *options: str, allows_errors: bool = False
+) -> Iterator[dict[str, Any]]:
+    """Starts the body with the measurement. Then awaits the report, and checks for errors."""
     command = [str(BINARY), "bench", *options, "--json", f"--config={cluster.config_path}"]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
@@ -45,5 +47,5 @@ def run_background_bench(cluster: Cluster, *options: str) -> Iterator[dict[str, 
             output, errors = bench.communicate()
         finally:
             bench.kill()
-    assert bench.returncode == 0, errors
+    assert bench.returncode == 0 or (allows_errors and output), errors
     report.update(json.loads(output))
