@@ -17,6 +17,9 @@ struct Frame;
 class PageLoader {
  public:
   explicit PageLoader(PageCache& cache) : cache_(cache) {}
+  PageLoader(const PageLoader&) = delete;
+  PageLoader& operator=(const PageLoader&) = delete;
+  ~PageLoader();
 
   // If the page is not in memory, starts to read it, records a miss and returns nullptr.
   Frame* find_frame(const PagePointer& pointer);
