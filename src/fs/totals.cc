@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kDeltasPerRecord = 40;
 
 // Transactions append to kFreshSection. The sections below it are the shards.
-constexpr uint64_t kShardCount = 8;
+constexpr uint64_t kShardCount = 16;
 constexpr uint64_t kFreshSection = kShardCount;
 
 using JournalRecord = absl::InlinedVector<TotalsDelta, kDeltasPerRecord>;

@@ -15,7 +15,7 @@
 namespace quorumfs::fs {
 
 // A transaction that finds this many fresh deltas settles a shard first.
-constexpr uint64_t kMaxFreshDeltaCount = 512;
+constexpr uint64_t kMaxFreshDeltaCount = 256;
 
 using TotalsByDirectory = absl::flat_hash_map<InodeId, Totals>;
 
