@@ -142,7 +142,7 @@ void measure_create(benchmark::State& state) {
 }
 BENCHMARK(measure_create)
     ->ArgNames({"batch_size", "file_size"})
-    ->ArgsProduct({{8, 64, 512}, {0, kFileSize, 1100}})
+    ->ArgsProduct({{1, 8, 64, 256}, {0, kFileSize, 1100}})
     ->Iterations(1);
 
 void measure_unlink(benchmark::State& state) {
