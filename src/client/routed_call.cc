@@ -74,10 +74,14 @@ NodeLink* RoutedCall::plan_copy() {
 }
 
 NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
+  // A copy that waits for a handshake has not left yet. If its node has stopped, a probe shows
+  // that.
+  Copy& last_copy = copies_.back();
+  if (last_copy.is_viable() && !last_copy.channel->is_connected()) last_copy.send_time = now;
   HedgePolicy& policy = router_.get_hedge_policy();
   const Duration delay =
       std::max(policy.get_delay(route_.request_class), route_.minimum_hedge_delay);
-  const MonotonicTime hedge_time = std::max(next_send_time_, copies_.back().send_time + delay);
+  const MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
   if (now < hedge_time) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;
@@ -124,6 +128,8 @@ NodeLink* RoutedCall::select_link_from(Destination destination, MonotonicTime no
     if (link->is_silent() || find_copy(*link) != nullptr) continue;
     if (!may_connect && !link->is_connected()) continue;
     if (link->is_demoted(now)) {
+      // Two demotions suggest an overload, and more connections would add to it.
+      if (first_demoted != nullptr) may_connect = false;
       if (first_demoted == nullptr) first_demoted = link;
       continue;
     }
@@ -150,7 +156,9 @@ NodeLink::ChannelUse RoutedCall::begin_copy(NodeLink& link) {
   const bool is_bulk = route_.request_class == RequestClass::bulk_read ||
                        route_.request_class == RequestClass::bulk_write;
   router_.start_monitoring(link);
-  return NodeLink::ChannelUse(is_bulk ? link.select_bulk_channel() : link.get_control_channel());
+  NodeLink::Channel& channel = is_bulk ? link.select_bulk_channel() : link.get_control_channel();
+  copies_.back().channel = &channel.rpc;
+  return NodeLink::ChannelUse(channel);
 }
 
 void RoutedCall::record_success(NodeLink& link) {

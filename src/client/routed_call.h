@@ -32,6 +32,7 @@ class RoutedCall {
   // Waits until plan_copy has something new to consider.
   TimedAwaiter wait_for_event() { return timer_.wait_until(observer_.notifier, wake_time_); }
 
+  // Selects the channel for the copy that plan_copy has just returned.
   NodeLink::ChannelUse begin_copy(NodeLink& link);
   void record_success(NodeLink& link);
   void record_failure(NodeLink& link, Error error);
@@ -48,6 +49,7 @@ class RoutedCall {
     MonotonicTime send_time;
     uint64_t demotion_count = 0;  // Of the link, at send_time.
     bool is_in_flight = true;
+    const RpcChannel* channel = nullptr;
   };
 
   NodeLink* plan_hedge(MonotonicTime now);
