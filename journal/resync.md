@@ -34,6 +34,36 @@ sources and the receiver together, without TLS, in three runs on a loaded machin
 
 The changed records are 4,480,000 bytes. These cases have no deletions, which add surviving keys.
 
+## The Return scenario
+
+`tests/system/test_resync.py`, with real processes. The changes are 40% overwrites, 20% deletions, 20%
+creates, 10% renames and 10% mode changes, with a directory move in every 199 and a snapshot halfway.
+Pages are those that the sources visited. One run each, with about eight runnable threads per core, so
+the times say little.
+
+| Case | Pages | Records | Bytes | Start to serving |
+| --- | --- | --- | --- | --- |
+| Nothing missed | 0 | 0 | 0 | |
+| 40,000 clustered changes to 250,000 files | 1,436 | 85,146 | 4,940,284 | 1.8 s |
+| The same, plus the changes of a closed-loop load | 5,502 | 148,827 | 8,526,166 | 4.2 s |
+| 40,000 evenly spread changes | 4,142 | 89,772 | 10,444,235 | 1.6 s |
+| The same, plus the load | 14,302 | 162,487 | 13,774,120 | 5.8 s |
+| Empty disk, under load | 10,166 | 974,842 | 48,789,970 | 7.8 s |
+| 400 clustered changes to 50,000 files | 23 | 1,195 | 62,214 | 0.7 s |
+| The same to 500,000 files | 25 | 1,324 | 61,241 | 1.0 s |
+| 400 spread changes to 50,000 files | 506 | 1,362 | 423,912 | 0.9 s |
+| The same to 500,000 files | 712 | 1,361 | 460,765 | 1.6 s |
+
+Spread changes send twice the bytes for the same records, because each leaf with a deletion lists its
+surviving keys.
+
+The comparison of two tree sizes failed at first, in two ways:
+
+- From 25,000 to 250,000 files, spread changes went from 350 to 727 pages, a factor of 2.08. In so small
+  a tree several of the 400 changes share a leaf, so the factor of two holds only from a larger size.
+- Clustered changes cost 21 to 169 pages, whatever the size. The probable cause is that the missed
+  transactions also settled directory totals of the preceding creates. The test now settles them first.
+
 ## Known costs
 
 - If all sources of a stage fail, that stage starts again; finished snapshot stages are kept.

@@ -24,6 +24,7 @@ LOG_SIZE = 4 * 2**20
 FILE_COUNT = 250_000
 CHANGE_COUNT = 40_000
 BLOCK_SIZE = 2**16
+TOTALS_JOURNAL_SIZE = 9 * 512  # The deltas of one round of src/fs/totals.cc, and the fresh ones.
 
 
 @pytest.fixture
@@ -36,6 +37,15 @@ def miss_changes(tree: NumberedTree, change_count: int, distribution: str) -> No
     stop_converged_node(tree.cluster)
     tree.change_files(change_count, distribution)
     overwrite_log(tree.cluster, LOG_SIZE)
+
+
+def settle_directory_totals(cluster: Cluster) -> None:
+    """Otherwise the missed transactions would also write the totals of earlier changes."""
+    mount = cluster.mount_node()
+    with open_descriptor(mount.path / "file") as descriptor:
+        for size in range(TOTALS_JOURNAL_SIZE):
+            os.ftruncate(descriptor, size)
+    mount.unmount()
 
 
 def return_by_diff(cluster: Cluster, description: str) -> ResyncCost:
@@ -78,6 +88,7 @@ def test_tenfold_tree_at_most_doubles_the_cost(
     costs = []
     for file_count in (small_file_count, 10 * small_file_count):
         tree.grow_to(file_count)
+        settle_directory_totals(cluster)
         miss_changes(tree, 400, distribution)
         costs.append(return_by_diff(cluster, f"400 changes, {distribution}, {file_count} files"))
         cluster.wait_for_equal_digests()

@@ -93,7 +93,7 @@ def overwrite_log(cluster: Cluster, log_size: int) -> None:
     mount.unmount()
 
 
-def measure_return(cluster: Cluster, name: str = ABSENT_MASTER, timeout: float = 300) -> ResyncCost:
+def measure_return(cluster: Cluster, name: str = ABSENT_MASTER, timeout: float = 120) -> ResyncCost:
     start_time = time.monotonic()
     cluster.start_node(name)
     cluster.wait_until_serving(name, timeout=timeout)
