@@ -14,6 +14,7 @@ constexpr uint64_t kMinSegmentCount = 16;
 constexpr uint64_t kMinChargedSize = 8 * kKiB;
 
 constexpr Duration kSaveDelay = 1s;
+constexpr Duration kSpacePollInterval = 5ms;
 
 constexpr const char* kSegmentDirectory = "chunk_cache/segments";
 constexpr const char* kIndexDirectory = "chunk_cache/indexes";
@@ -55,6 +56,28 @@ void DiskCache::insert_chunk(const ChunkReference& chunk, const Buffer& encoded)
   }
   if (!save_time_) save_time_ = runtime_.get_time() + kSaveDelay;
   chunk_inserted_.notify_all();
+}
+
+Task<Status> DiskCache::wait_for_space(Duration timeout) {
+  const MonotonicTime deadline = runtime_.get_time() + timeout;
+  while (store_.get_buffer().is_full() || needs_eviction()) {
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::timeout, "the cache's disk is full or too slow: waited={}s",
+                           to_seconds(timeout));
+    }
+    co_await runtime_.sleep_for(kSpacePollInterval);
+  }
+  co_return {};
+}
+
+std::optional<SegmentId> DiskCache::find_segment(ChunkId id) const {
+  const auto position = local_ids_.find(id);
+  if (position == local_ids_.end()) return std::nullopt;
+  return position->second.segment;
+}
+
+SegmentId DiskCache::get_oldest_segment() const {
+  return segments_.empty() ? current_segment_ : segments_.begin()->first;
 }
 
 Task<Result<Buffer>> DiskCache::read_chunk(ChunkReference chunk) {

@@ -17,6 +17,13 @@ class DiskCache : public ChunkSource {
   // `encoded` has been verified against `chunk`. Does nothing if the disk is not keeping up.
   void insert_chunk(const ChunkReference& chunk, const Buffer& encoded);
 
+  // Returns once insert_chunk will accept a chunk and no eviction is due, or fails with `timeout`.
+  Task<Status> wait_for_space(Duration timeout);
+
+  std::optional<SegmentId> find_segment(ChunkId id) const;
+  SegmentId get_oldest_segment() const;
+  bool is_near_eviction(SegmentId id) const;
+
   Task<Result<Buffer>> read_chunk(ChunkReference chunk) override;
   Task<Result<ChunkSlice>> read_slice(ChunkRange range) override;
 
@@ -39,7 +46,6 @@ class DiskCache : public ChunkSource {
   ChunkId add_entry(SegmentId id, IndexEntry entry);
   Result<ChunkReference> locate_chunk(ChunkReference chunk) const;
   bool needs_eviction() const;
-  bool is_near_eviction(SegmentId id) const;
   Task<> maintain_segments();
   Task<> evict_oldest_segment();
   Task<> remove_files(SegmentId id);

@@ -20,6 +20,8 @@ constexpr size_t kMaxConcurrentDirectoryCount = 16;
 constexpr uint64_t kMaxConcurrentFileCount = 64;
 constexpr uint64_t kMaxFetchSize = 16 * kMiB;
 
+constexpr size_t kMaxFileAttemptCount = 3;
+
 struct WarmOptions {
   std::string config_path;
   std::string path;
@@ -68,13 +70,12 @@ class CacheWarmer {
     co_return {};
   }
 
-  // A file or chunk may be removed during the walk.
+  // A file may be removed during the walk.
   static Task<Status> ignore_removal(Task<Status> task) {
     const Status status = co_await task;
-    if (status.has_error(ErrorCode::stale_inode) || status.has_error(ErrorCode::not_found)) {
-      co_return {};
-    }
-    co_return status;
+    co_return status.has_error(ErrorCode::stale_inode) || status.has_error(ErrorCode::not_found)
+        ? Status()
+        : status;
   }
 
   Task<Status> warm_directory(InodeId inode) {
@@ -96,6 +97,17 @@ class CacheWarmer {
     const Semaphore::Permit permit = co_await open_files_.acquire();
     if (S_ISLNK(mode)) QFS_CO_TRY(co_await run_query(query::ReadSymlink{{inode}}));
     if (!S_ISREG(mode)) co_return {};
+    // A chunk disappears if the file is overwritten meanwhile.
+    for (size_t attempt_count = 1;; ++attempt_count) {
+      const Status status = co_await warm_contents(inode);
+      if (!status.has_error(ErrorCode::not_found)) co_return status;
+      if (attempt_count == kMaxFileAttemptCount) {
+        co_return make_error(ErrorCode::io_error, "inode={}: {}", inode, status.error());
+      }
+    }
+  }
+
+  Task<Status> warm_contents(InodeId inode) {
     FileContents contents;
     do {
       contents = QFS_CO_TRY(
@@ -109,14 +121,24 @@ class CacheWarmer {
     co_return {};
   }
 
-  // A cache fetches the whole chunk to serve one byte, so the data does not travel to this process.
   Task<Status> warm_extent(const FileExtent& extent) {
     if (const ChunkReference& chunk = extent.range.chunk; extent.inline_data.empty()) {
       const Semaphore::Permit permit = co_await fetched_bytes_.acquire(chunk.stored_size);
-      QFS_CO_TRY(co_await channel_.call(ReadChunkRequest{{chunk, 0, 1}}, kRequestTimeout));
+      QFS_CO_TRY(check_eviction());
+      const CachePlacement placement =
+          QFS_CO_TRY(co_await channel_.call(WarmChunkRequest{chunk}, kRequestTimeout));
+      oldest_warmed_segment_ = std::min(oldest_warmed_segment_, placement.segment);
+      oldest_cached_segment_ = std::max(oldest_cached_segment_, placement.oldest_segment);
+      QFS_CO_TRY(check_eviction());
     }
     byte_count_ += extent.get_size();
     co_return {};
+  }
+
+  Status check_eviction() const {
+    if (oldest_warmed_segment_ >= oldest_cached_segment_) return {};
+    return Error{ErrorCode::no_space,
+                 "the cache has evicted some of the chunks; cache_size may be too small"};
   }
 
   RpcChannel& channel_;
@@ -125,6 +147,8 @@ class CacheWarmer {
   std::vector<InodeId> directories_;  // Not yet listed.
   Semaphore open_files_{kMaxConcurrentFileCount};
   Semaphore fetched_bytes_{kMaxFetchSize};
+  SegmentId oldest_warmed_segment_{UINT64_MAX};
+  SegmentId oldest_cached_segment_{};
   uint64_t file_count_ = 0;
   uint64_t byte_count_ = 0;
 };

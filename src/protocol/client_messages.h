@@ -60,6 +60,20 @@ struct ReadChunkRequest {
   ChunkRange range;
 };
 
+// A cache appends chunks to numbered segments, and evicts the lowest number first.
+struct CachePlacement {
+  SegmentId segment{};
+  SegmentId oldest_segment{};
+};
+
+// Makes a cache hold the chunk in its disk cache, waiting for a slow disk. Only a cache answers.
+struct WarmChunkRequest {
+  static constexpr MessageType kType{10};
+  using Response = CachePlacement;
+
+  ChunkReference chunk;
+};
+
 struct LeaseRecalls {
   Txid txid = 0;
   std::vector<InodeId> directories;  // The leases that the session must release, as of `txid`.

@@ -1,4 +1,5 @@
 #include "chunk/disk_cache.h"
+#include "protocol/client_messages.h"
 #include "replication/chunk_reader.h"
 #include "replication/chunk_service.h"
 
@@ -7,6 +8,8 @@ namespace {
 
 // Upstream may have to fetch the chunk itself, and each hedge costs a master another transfer.
 constexpr Duration kMinHedgeDelay = 100ms;
+
+constexpr Duration kMaxSpaceWait = 10s;
 
 class CacheChunkService final : public ChunkService {
  public:
@@ -21,7 +24,12 @@ class CacheChunkService final : public ChunkService {
                  .on_fetch =
                      [this](const chunk::EncodedChunk& fetched) {
                        disk_cache_.insert_chunk(fetched.chunk, fetched.encoded);
-                     }}) {}
+                     }}) {
+    environment.server.add_request_handler<WarmChunkRequest>(
+        kAllRoles, [this](const PeerIdentity&, WarmChunkRequest request) {
+          return warm_chunk(request.chunk);
+        });
+  }
 
   Task<Status> open_cache() { return disk_cache_.open_cache(); }
 
@@ -35,6 +43,25 @@ class CacheChunkService final : public ChunkService {
   }
 
  private:
+  Task<Result<CachePlacement>> warm_chunk(ChunkReference chunk) {
+    // This verifies a stored copy, but inserts nothing after a memory hit or if the disk is behind.
+    const Buffer encoded =
+        QFS_CO_TRY(co_await reader_.read_chunk({.chunk = chunk, .may_forward = true}));
+    QFS_CO_TRY(co_await disk_cache_.wait_for_space(kMaxSpaceWait));
+    if (const auto segment = disk_cache_.find_segment(chunk.id);
+        !segment || disk_cache_.is_near_eviction(*segment)) {
+      disk_cache_.insert_chunk(chunk, encoded);
+    }
+    // The response must reflect the eviction that the insertion causes.
+    QFS_CO_TRY(co_await disk_cache_.wait_for_space(kMaxSpaceWait));
+    if (const std::optional<SegmentId> segment = disk_cache_.find_segment(chunk.id)) {
+      co_return CachePlacement{*segment, disk_cache_.get_oldest_segment()};
+    }
+    co_return make_error(ErrorCode::no_space,
+                         "a chunk was evicted at once, so cache_size is too small: stored_size={}",
+                         chunk.stored_size);
+  }
+
   std::vector<NodeDescriptor> list_sources() const {
     std::vector<NodeDescriptor> sources = options_.get_sources();
     std::erase_if(sources, [&](const NodeDescriptor& node) { return node.id == options_.self; });

@@ -32,6 +32,9 @@ class ChunkReader {
   // See ChunkService::read_slice.
   Task<Result<ChunkSlice>> read_slice(ChunkRange range);
 
+  // Returns the encoded and verified chunk.
+  Task<Result<Buffer>> read_chunk(FetchChunkRequest request);
+
   chunk::MemoryCache& get_memory_cache() { return memory_cache_; }
   uint64_t get_read_count() const { return read_count_; }
   void append_metrics(std::vector<Metric>& metrics) const;
@@ -46,7 +49,6 @@ class ChunkReader {
   };
 
   static LoadKey make_load_key(const FetchChunkRequest& request);
-  Task<Result<Buffer>> read_chunk(FetchChunkRequest request);
   Task<> run_load(FetchChunkRequest request, std::shared_ptr<Load> load);
   Task<Result<Buffer>> read_any_copy(ChunkReference chunk);
   Task<Result<Buffer>> read_local_copy(ChunkReference chunk);

@@ -2,7 +2,8 @@
 
 import os
 
-from harness import ClusterFactory
+from harness import Cluster, ClusterFactory
+from harness.disk import LoopDisk
 
 
 def test_warm_cache_serves_a_tree_without_fetching(start_cluster: ClusterFactory) -> None:
@@ -39,3 +40,26 @@ def test_warm_cache_serves_a_tree_without_fetching(start_cluster: ClusterFactory
         result = cluster.run_client_command("cache", "warm", *arguments, check=False)
         assert result.returncode == 1
         assert expected_message in result.stderr
+
+
+def test_warm_fails_unless_all_chunks_are_stored(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=3, slaves=0, caches=1, cache_size="32MiB")
+    root = cluster.mount_node().path
+    (root / "small").write_bytes(os.urandom(4 << 20))
+    (root / "large").write_bytes(os.urandom(40 << 20))
+    cluster.run_client_command("cache", "warm", "/small")
+    for _ in range(2):  # The second finds the chunks in memory.
+        result = cluster.run_client_command("cache", "warm", "/large", check=False)
+        assert result.returncode == 1
+        assert "cache_size" in result.stderr
+    assert "warmed" in cluster.run_client_command("cache", "warm", "/small").stdout
+
+
+def test_warm_fails_while_the_disk_stalls(cluster: Cluster, disks: dict[str, LoopDisk]) -> None:
+    size = 80 << 20
+    (cluster.mount_node().path / "file").write_bytes(os.urandom(size))
+    with disks["cache-1"].stall_writes():
+        result = cluster.run_client_command("cache", "warm", "/file", check=False)
+    assert "too slow" in result.stderr
+    cluster.run_client_command("cache", "warm", "/file")
+    assert cluster.get_statuses()["cache-1"].metrics["chunk_disk_cache_bytes"] >= size
