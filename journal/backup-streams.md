@@ -17,6 +17,22 @@ phase, instead of holding it in memory.
 The clusters number their inodes differently. The receiver stores no mapping: it resolves a file's old
 path in its own snapshot of the base. It keeps only the changed directories' numbers in memory.
 
-There is no rollback to a snapshot, so a stream that fails halfway ends the chain. `receive` therefore
-reads a file twice, and tries out the snapshot's name before it changes anything. A resumable receive is
-the main thing missing for very large volumes.
+## Resuming
+
+In the first version a stream that failed halfway ended the chain, which meant a new full stream.
+
+| Option | Fault |
+| --- | --- |
+| Clone the base and start again | Visits every file of the volume, and changes inode numbers. |
+| Store an offset in the stream | The records of a batch run concurrently, so the last batch needs idempotence anyway, and a stream that is sent again must be identical. |
+| **Make each record idempotent** | The whole stream is read again, and the changed extents of old files are written again. |
+
+A repeated record fails with `ENOENT` or `EEXIST`, which a resumed attempt accepts. The removals are the
+exception: once the second phase has begun, a removed name may belong to a new file. A snapshot between
+the phases therefore says that they are done. It also still shows each new directory in the staging
+directory under the sender's inode number, so the mapping needs no storage of its own. A new file that
+has the sender's size and modification time is complete, because the metadata follows the data.
+
+An earlier snapshot says that this stream, and not a user, has changed the directory. That removed the
+check that refused a second concurrent `receive`, so a lock now excludes it. A process that is paused
+until its session expires loses the lock; that case is not tested.

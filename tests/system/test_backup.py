@@ -3,6 +3,7 @@
 import os
 import random
 import stat
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -53,6 +54,78 @@ def test_streams_reproduce_random_trees(source: Cluster, destination: Cluster, s
         assert describe_tree(copy / ".snapshots" / name) == describe_tree(root)
         base_name = name
     destination.run_client_command("scrub")
+
+
+def start_receive(cluster: Cluster, *arguments: str | Path) -> subprocess.Popen[bytes]:
+    command = [BINARY, "backup", "receive", "--config", cluster.config_path, *arguments]
+    return subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
+def list_record_offsets(contents: bytes) -> list[int]:
+    offsets = [16]
+    while (offset := offsets[-1]) < len(contents):
+        offsets.append(offset + 16 + int.from_bytes(contents[offset : offset + 8], "little"))
+    return offsets[:-1]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_receive_resumes_after_truncated_pipes_and_failed_writes(
+    source: Cluster, destination: Cluster, seed: int
+) -> None:
+    generator = random.Random(seed)
+    root, copy = source.mount_node().path, destination.mount_node().path
+    names: list[str] = []
+    for index in range(5):
+        change_tree(generator, root, 60)
+        stream = send_new_snapshot(source, str(index), names[-1] if names else "")
+        names.append(str(index))
+        contents = stream.read_bytes()
+        offsets = list_record_offsets(contents)
+        sizes = [*generator.sample(offsets, 4), offsets[-1]]
+        if index % 2 == 0:
+            # The quota fails some of the concurrent records of a phase, and not the others.
+            file_limit = generator.randint(1, len(list(walk_tree(root))))
+            destination.run_client_command("quota", "set", "/", "--files", file_limit)
+        for attempt_index, size in enumerate(sizes):
+            with start_receive(destination) as process:
+                error = process.communicate(contents[:size])[1]
+            assert b"truncated" in error or b"quota" in error
+            if attempt_index == 1:
+                destination.run_client_command("quota", "set", "/", "--files", 1_000_000)
+        for _ in range(2):  # The second finds the stream finished.
+            destination.run_client_command("backup", "receive", "--file", stream)
+        assert describe_tree(copy / ".snapshots" / names[-1]) == describe_tree(root)
+        assert ".receive" not in destination.run_client_command("snapshot", "list", "--all").stdout
+
+
+def test_receive_resumes_after_it_is_killed(source: Cluster, destination: Cluster) -> None:
+    generator = random.Random(0)
+    root, copy = source.mount_node().path, destination.mount_node().path
+    change_tree(generator, root, 60)
+    (root / "many").mkdir()
+    for index in range(1000):
+        (root / "many" / str(index)).write_text(f"old {index}")
+    destination.run_client_command("backup", "receive", "--file", send_new_snapshot(source, "old"))
+    for index in range(1000):
+        path = root / "many" / str(index)
+        path.rename(path.with_suffix(".old")) if index % 2 else path.unlink()
+        path.write_bytes(generator.randbytes(20_000))
+    stream = send_new_snapshot(source, "new", "old")
+
+    def read_byte_count() -> int:
+        return int(os.getxattr(copy / "many", "quorumfs.byte_count"))
+
+    old_byte_count, byte_limit = read_byte_count(), generator.randrange(MIB, 8 * MIB)
+    for has_progressed in [
+        lambda: read_byte_count() != old_byte_count,
+        lambda: read_byte_count() > byte_limit,
+    ]:
+        with start_receive(destination, "--file", stream) as process:
+            while process.poll() is None and not has_progressed():
+                pass
+            process.kill()
+    destination.run_client_command("backup", "receive", "--file", stream)
+    assert describe_tree(copy / ".snapshots/new") == describe_tree(root)
 
 
 def test_incremental_stream_holds_only_the_change(source: Cluster, destination: Cluster) -> None:

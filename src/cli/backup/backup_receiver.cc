@@ -15,6 +15,14 @@ namespace {
 constexpr size_t kMaxBatchRecordCount = 2048;
 constexpr uint64_t kMaxBatchSize = 64 * kMiB;
 
+// The progress of a stream is stored as two snapshots: one from before the first change, and one
+// from after the phase of removals. Their names are that of the staging directory and a suffix.
+constexpr std::string_view kStagingPrefix = ".receive-";
+constexpr const char* kStartedSuffix = "-started";
+constexpr const char* kStagedSuffix = "-staged";
+
+constexpr const char* kTrialOrigin = "trial";
+
 // Records that depend on each other, and on no other record of their phase.
 struct RecordGroup {
   std::vector<backup::Record> records;
@@ -46,6 +54,12 @@ Result<RecordBatch> read_batch(BackupStream& stream) {
     batch.groups.back().records.push_back(std::move(record));
   }
   return batch;
+}
+
+Status skip_records(BackupStream& stream) {
+  while (true) {
+    if (holds_any<backup::Trailer>(QFS_TRY(stream.read_record()))) return {};
+  }
 }
 
 // Consecutive writes and holes do not overlap, so they run concurrently.
@@ -93,16 +107,35 @@ Task<Status> verify_totals(client::Client& client, BackupStream& stream, InodeId
                        expected->file_count, totals.directory_count, expected->directory_count);
 }
 
-Task<Status> apply_stream(client::Client& client, BackupStream& stream, InodeId root,
-                          Txid base_txid) {
+Task<Status> create_snapshot(client::Client& client, operation::CreateSnapshot create) {
+  const auto result = co_await client.mutate({}, create);
+  if (result) co_return {};
+  co_return make_error(result.error().code, R"(cannot create snapshot "{}": {})",
+                       escape_bytes(create.name), result.error());
+}
+
+Task<Status> delete_progress(client::Client& client, std::string staging_name) {
+  for (const char* suffix : {kStartedSuffix, kStagedSuffix}) {
+    const auto result =
+        co_await client.mutate({}, operation::DeleteSnapshot{staging_name + suffix});
+    if (!result && !result.has_error(ErrorCode::not_found)) co_return result.error();
+  }
+  co_return {};
+}
+
+Task<Status> apply_stream(client::Client& client, BackupStream& stream,
+                          const RecordApplier::Options& attempt) {
   Runtime& runtime = client.get_runtime();
-  RecordApplier applier(client, root, base_txid);
+  RecordApplier applier(client, attempt);
   QFS_CO_TRY(co_await applier.create_staging_directory());
   QFS_CO_TRY(co_await apply_phase(runtime, applier, stream));  // Removals.
+  if (attempt.staged_txid == 0) {
+    QFS_CO_TRY(co_await create_snapshot(client, {attempt.staging_name + kStagedSuffix}));
+  }
   QFS_CO_TRY(co_await apply_phase(runtime, applier, stream));  // Links and files.
   QFS_CO_TRY(co_await applier.remove_staging_directory());
   QFS_CO_TRY(co_await apply_phase(runtime, applier, stream));  // The metadata of directories.
-  co_return co_await verify_totals(client, stream, root);
+  co_return co_await verify_totals(client, stream, attempt.root);
 }
 
 // The creation time, in nanoseconds, tells apart equal txids of different clusters.
@@ -112,11 +145,12 @@ std::string format_origin(const backup::SnapshotIdentity& snapshot, InodeId root
 }
 
 // Returns the txid of the snapshot in which `root` is the stream's base, or zero for a full stream.
-Task<Result<Txid>> check_base(client::Client& client, const backup::Header& header, InodeId root) {
+Task<Result<Txid>> check_base(client::Client& client, const backup::Header& header, InodeId root,
+                              bool is_resumed) {
   const auto totals = QFS_CO_TRY(co_await client.query({}, query::GetDirectoryTotals{{root}}));
   if (!header.base) {
     const auto page = QFS_CO_TRY(co_await client.query({}, query::ListDirectory{{root}}));
-    if (page.entries.empty()) co_return 0;
+    if (is_resumed || page.entries.empty()) co_return 0;
     co_return Error{ErrorCode::not_empty, "a full stream needs an empty directory"};
   }
   const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
@@ -127,38 +161,106 @@ Task<Result<Txid>> check_base(client::Client& client, const backup::Header& head
                          R"(wrong base: the stream needs the received snapshot "{}" (created {}))",
                          escape_bytes(header.base->name), format_time(header.base->create_time));
   }
-  if (totals.last_change_txid <= base->txid) co_return base->txid;
+  if (is_resumed || totals.last_change_txid <= base->txid) co_return base->txid;
   co_return make_error(ErrorCode::invalid_argument,
-                       R"(wrong base: the directory has changed since snapshot "{}")",
+                       "wrong base: the directory has changed since snapshot \"{}\"; if another "
+                       "stream was interrupted, receive that one again",
                        escape_bytes(base->name));
+}
+
+// Equal for all streams between the same snapshots that are received into `root`.
+std::string make_staging_name(const backup::Header& header, InodeId root) {
+  const std::string identity =
+      format_origin(header.snapshot, root) + (header.base ? format_origin(*header.base, root) : "");
+  return fmt::format("{}{:016x}", kStagingPrefix, compute_checksum(identity));
+}
+
+// Reads the progress of an interrupted attempt, or checks the base and records the start.
+Task<Result<RecordApplier::Options>> begin_attempt(client::Client& client,
+                                                   const backup::Header& header, InodeId root) {
+  RecordApplier::Options attempt{.root = root, .staging_name = make_staging_name(header, root)};
+  const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
+  const auto find_newest_txid = [&](std::string SnapshotInfo::* field, const std::string& value) {
+    Txid txid = 0;
+    for (const SnapshotInfo& snapshot : snapshots) {
+      if (snapshot.*field == value) txid = std::max(txid, snapshot.txid);
+    }
+    return txid;
+  };
+  // An attempt can finish without deleting its progress.
+  attempt.is_resumed =
+      find_newest_txid(&SnapshotInfo::name, attempt.staging_name + kStartedSuffix) >
+      find_newest_txid(&SnapshotInfo::origin, format_origin(header.snapshot, root));
+  attempt.base_txid = QFS_CO_TRY(co_await check_base(client, header, root, attempt.is_resumed));
+  if (attempt.is_resumed) {
+    attempt.staged_txid =
+        find_newest_txid(&SnapshotInfo::name, attempt.staging_name + kStagedSuffix);
+  } else {
+    QFS_CO_TRY(co_await delete_progress(client, attempt.staging_name));
+    QFS_CO_TRY(co_await create_snapshot(client, {attempt.staging_name + kStartedSuffix}));
+  }
+  co_return attempt;
+}
+
+// A killed process holds the lock until its session expires, which also ends its pending mutations.
+Task<Result<std::unique_ptr<client::FileHandle>>> lock_directory(client::Client& client,
+                                                                 InodeId root) {
+  auto directory = QFS_CO_TRY(co_await client.open_file({}, {root}, R_OK));
+  const FileLock lock{.family = LockFamily::flock, .type = LockType::exclusive};
+  Status status = co_await client.set_lock(*directory, lock, false);
+  if (status.has_error(ErrorCode::would_block)) {
+    fmt::print(stderr, "Waiting for another receive to finish, or for its session to expire\n");
+    status = co_await client.set_lock(*directory, lock, true);
+  }
+  QFS_CO_TRY(status);
+  co_return directory;
+}
+
+// A trial finds a wrong credential, and a name that is invalid or in use, before any change.
+Task<Status> check_snapshot_name(client::Client& client, std::string name) {
+  const auto existing = co_await find_snapshot(client, name);
+  if (existing && existing->expiry_time && existing->origin == kTrialOrigin) {
+    co_await release_temporary_snapshot(client, name);
+  }
+  QFS_CO_TRY(co_await create_snapshot(client, {name, 1min, kTrialOrigin}));
+  co_await release_temporary_snapshot(client, name);
+  co_return {};
+}
+
+Task<bool> is_received(client::Client& client, const backup::Header& header, InodeId root,
+                       std::string snapshot_name) {
+  const auto snapshot = co_await find_snapshot(client, std::move(snapshot_name));
+  if (!snapshot || snapshot->origin != format_origin(header.snapshot, root)) co_return false;
+  const auto totals = co_await client.query({}, query::GetDirectoryTotals{{root}});
+  co_return totals && totals->last_change_txid <= snapshot->txid;
 }
 
 }  // namespace
 
 Task<Status> receive_backup(client::Client& client, const backup::Header& header,
                             BackupStream& stream, Location destination, std::string snapshot_name) {
-  // A trial finds a wrong credential, and a name that is invalid or in use, before any change.
-  operation::CreateSnapshot create{.name = snapshot_name, .lifetime = 1min};
-  if (const auto trial = co_await client.mutate({}, create); !trial) {
-    co_return make_error(trial.error().code, R"(cannot create snapshot "{}": {})",
-                         escape_bytes(snapshot_name), trial.error());
-  }
-  co_await release_temporary_snapshot(client, snapshot_name);
-
   auto directory = co_await client.query({}, query::GetAttributes{destination});
+  if (directory && co_await is_received(client, header, directory->inode, snapshot_name)) {
+    // The writer of a pipe would fail if the rest were not read.
+    QFS_CO_TRY(co_await client.get_runtime().offload([&] { return skip_records(stream); }));
+    co_return co_await delete_progress(client, make_staging_name(header, directory->inode));
+  }
+  QFS_CO_TRY(co_await check_snapshot_name(client, snapshot_name));
   if (!header.base && directory.has_error(ErrorCode::not_found)) {
     directory = client::get_result_attributes(
         co_await client.mutate({}, operation::Create{destination, S_IFDIR | S_IRWXU}));
   }
   const InodeId root = QFS_CO_TRY(directory).inode;
-  const Txid base_txid = QFS_CO_TRY(co_await check_base(client, header, root));
-  if (const Status status = co_await apply_stream(client, stream, root, base_txid); !status) {
-    co_return make_error(status.error().code, "{}; the directory is partly restored",
+  const auto locked_directory = QFS_CO_TRY(co_await lock_directory(client, root));
+  const RecordApplier::Options attempt = QFS_CO_TRY(co_await begin_attempt(client, header, root));
+  if (const Status status = co_await apply_stream(client, stream, attempt); !status) {
+    co_return make_error(status.error().code,
+                         "{}; the directory is partly restored: receive the stream again to finish",
                          status.error());
   }
-  create = {.name = snapshot_name, .origin = format_origin(header.snapshot, root)};
-  QFS_CO_TRY(co_await client.mutate({}, create));
-  co_return {};
+  QFS_CO_TRY(co_await create_snapshot(
+      client, {.name = snapshot_name, .origin = format_origin(header.snapshot, root)}));
+  co_return co_await delete_progress(client, attempt.staging_name);
 }
 
 }  // namespace quorumfs::cli

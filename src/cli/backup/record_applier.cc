@@ -22,16 +22,15 @@ Status check_name(std::string_view name) {
 
 }  // namespace
 
-RecordApplier::RecordApplier(client::Client& client, InodeId root, Txid base_txid)
+RecordApplier::RecordApplier(client::Client& client, Options options)
     : client_(client),
-      root_(root),
-      base_txid_(base_txid),
-      staging_location_{root, fmt::format(".receive-{:016x}", client.get_runtime().get_random()())},
-      directories_{{kRootInode, root}} {}
+      options_(std::move(options)),
+      staging_location_{options_.root, options_.staging_name},
+      directories_{{kRootInode, options_.root}} {}
 
 Task<Status> RecordApplier::create_staging_directory() {
   staging_directory_ =
-      QFS_CO_TRY(co_await create_file({staging_location_, S_IFDIR | kInitialMode}));
+      QFS_CO_TRY(co_await create_file({staging_location_, S_IFDIR | kInitialMode})).inode;
   co_return {};
 }
 
@@ -64,29 +63,38 @@ Task<Status> RecordApplier::apply_record(const backup::Record& record, Selection
 }
 
 Task<Status> RecordApplier::run_record(const backup::DeclareDirectory& declaration) {
-  const InodeId inode = QFS_CO_TRY(co_await (
-      declaration.base_path.empty()
-          ? create_file({locate_staged_directory(declaration.inode), S_IFDIR | kInitialMode})
-          : find_base_inode(declaration.base_path)));
+  InodeId inode{};
+  if (!declaration.base_path.empty()) {
+    inode = QFS_CO_TRY(co_await find_base_inode(declaration.base_path));
+  } else if (const Location location = locate_staged_directory(declaration.inode);
+             options_.staged_txid == 0) {
+    inode = QFS_CO_TRY(co_await create_file({location, S_IFDIR | kInitialMode})).inode;
+  } else {
+    const query::GetAttributes lookup{client::join_location(staging_location_, location.path)};
+    inode = QFS_CO_TRY(co_await client_.query({}, lookup, options_.staged_txid)).inode;
+  }
   directories_.emplace(declaration.inode, inode);
   co_return {};
 }
 
 Task<Status> RecordApplier::run_record(const backup::RemoveLink& removal) {
+  if (options_.staged_txid != 0) co_return {};  // Another file may have the name by now.
   const Location location = QFS_CO_TRY(co_await locate_base_link(removal.base_path));
-  co_return co_await run_mutation(operation::Unlink{location});
+  co_return co_await run_mutation_once(operation::Unlink{location}, ErrorCode::not_found);
 }
 
 Task<Status> RecordApplier::run_record(const backup::DetachLink& detachment) {
+  if (options_.staged_txid != 0) co_return {};
   const Location location = QFS_CO_TRY(co_await locate_base_link(detachment.base_path));
-  co_return co_await run_mutation(operation::Rename{
-      location, locate_staged_link(detachment.base_path), operation::RenameMode::no_replace});
+  co_return co_await run_mutation_once(
+      operation::Rename{location, locate_staged_link(detachment.base_path),
+                        operation::RenameMode::no_replace},
+      ErrorCode::not_found);
 }
 
 Task<Status> RecordApplier::run_record(const backup::MoveLink& link) {
   const Location location = QFS_CO_TRY(locate_link(link.directory, link.name));
-  co_return co_await run_mutation(operation::Rename{locate_staged_link(link.base_path), location,
-                                                    operation::RenameMode::no_replace});
+  co_return co_await attach_link(locate_staged_link(link.base_path), location);
 }
 
 Task<Status> RecordApplier::run_record(const backup::SelectFile& file, Selection& selection) {
@@ -103,22 +111,27 @@ Task<Status> RecordApplier::run_record(const backup::AddLink& link, Selection& s
   const Location location = QFS_CO_TRY(locate_link(link.directory, link.name));
   const Attributes& model = selection.file.attributes;
   if (S_ISDIR(model.mode)) {
-    co_return co_await run_mutation(operation::Rename{locate_staged_directory(model.inode),
-                                                      location, operation::RenameMode::no_replace});
+    co_return co_await attach_link(locate_staged_directory(model.inode), location);
   }
   if (selection.inode != InodeId{}) {
-    co_return co_await run_mutation(operation::Link{{selection.inode}, location});
+    co_return co_await run_mutation_once(operation::Link{{selection.inode}, location},
+                                         ErrorCode::already_exists);
   }
-  selection.inode =
+  const Attributes file =
       QFS_CO_TRY(co_await create_file({.location = location,
                                        .mode = (model.mode & S_IFMT) | kInitialMode,
                                        .symlink_target = selection.file.symlink_target,
                                        .device = model.device}));
+  selection.inode = file.inode;
+  // Only SetMetadata, which follows all writes, gives a new file the sender's modification time.
+  selection.has_contents =
+      options_.is_resumed && file.size == model.size && file.modify_time == model.modify_time;
   co_return {};
 }
 
 Task<Status> RecordApplier::run_record(const backup::WriteData& write, Selection& selection) {
-  return run_mutation(operation::Write{{selection.inode}, write.offset}, write.data);
+  if (selection.has_contents) co_return {};
+  co_return co_await run_mutation(operation::Write{{selection.inode}, write.offset}, write.data);
 }
 
 Task<Status> RecordApplier::run_record(const backup::PunchHole& hole, Selection& selection) {
@@ -177,18 +190,19 @@ Task<Result<Location>> RecordApplier::locate_base_link(std::string_view base_pat
 
 // A path can exceed kMaxPathSize, so it may take several queries.
 Task<Result<InodeId>> RecordApplier::find_base_inode(std::string_view base_path) {
-  query::GetAttributes lookup{{root_}};
+  query::GetAttributes lookup{{options_.root}};
   for (const auto component : std::views::split(base_path, '/')) {
     const std::string_view name(component.begin(), component.end());
     if (name.empty()) continue;
     QFS_CO_TRY(check_name(name));
     if (lookup.location.path.size() + name.size() >= kMaxPathSize) {
-      const Attributes directory = QFS_CO_TRY(co_await client_.query({}, lookup, base_txid_));
+      const Attributes directory =
+          QFS_CO_TRY(co_await client_.query({}, lookup, options_.base_txid));
       lookup.location = {directory.inode};
     }
     lookup.location = client::join_location(std::move(lookup.location), name);
   }
-  co_return QFS_CO_TRY(co_await client_.query({}, lookup, base_txid_)).inode;
+  co_return QFS_CO_TRY(co_await client_.query({}, lookup, options_.base_txid)).inode;
 }
 
 Location RecordApplier::locate_staged_link(std::string_view base_path) const {
@@ -199,9 +213,23 @@ Location RecordApplier::locate_staged_directory(InodeId sender_inode) const {
   return {staging_directory_, std::to_string(to_underlying(sender_inode))};
 }
 
-Task<Result<InodeId>> RecordApplier::create_file(operation::Create create) {
-  const auto result = co_await client_.mutate({}, std::move(create));
-  co_return QFS_CO_TRY(client::get_result_attributes(result)).inode;
+Task<Result<Attributes>> RecordApplier::create_file(operation::Create create) {
+  const auto result = co_await client_.mutate({}, create);
+  if (options_.is_resumed && result.has_error(ErrorCode::already_exists)) {
+    co_return co_await client_.query({}, query::GetAttributes{create.location});
+  }
+  co_return client::get_result_attributes(result);
+}
+
+Task<Status> RecordApplier::attach_link(Location staged_location, Location location) {
+  return run_mutation_once(operation::Rename{std::move(staged_location), std::move(location),
+                                             operation::RenameMode::no_replace},
+                           ErrorCode::not_found);
+}
+
+Task<Status> RecordApplier::run_mutation_once(Operation operation, ErrorCode repeat_error) {
+  const Status status = co_await run_mutation(std::move(operation));
+  co_return options_.is_resumed&& status.has_error(repeat_error) ? Status() : status;
 }
 
 Task<Status> RecordApplier::run_mutation(Operation operation, Buffer data) {

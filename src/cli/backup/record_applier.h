@@ -14,11 +14,20 @@ class RecordApplier {
   // The state of the records that follow one SelectFile.
   struct Selection {
     backup::SelectFile file;
-    InodeId inode{};  // The receiver's. Zero until a new file has its first link.
+    InodeId inode{};            // The receiver's. Zero until a new file has its first link.
+    bool has_contents = false;  // An earlier attempt has written the whole file.
   };
 
-  // `base_txid` is the receiver's snapshot of the base, or zero for a full stream.
-  RecordApplier(client::Client& client, InodeId root, Txid base_txid);
+  struct Options {
+    InodeId root{};
+    Txid base_txid = 0;  // The receiver's snapshot of the base, or zero for a full stream.
+    std::string staging_name;
+    bool is_resumed = false;  // An earlier attempt may have applied any of the records.
+    // The snapshot that an earlier attempt created after the phase of removals, or zero.
+    Txid staged_txid = 0;
+  };
+
+  RecordApplier(client::Client& client, Options options);
 
   Task<Status> create_staging_directory();
   Task<Status> remove_staging_directory();
@@ -43,12 +52,15 @@ class RecordApplier {
   Task<Result<InodeId>> find_base_inode(std::string_view base_path);
   Location locate_staged_link(std::string_view base_path) const;
   Location locate_staged_directory(InodeId sender_inode) const;
-  Task<Result<InodeId>> create_file(operation::Create create);
+  Task<Result<Attributes>> create_file(operation::Create create);
+  Task<Status> attach_link(Location staged_location, Location location);
   Task<Status> run_mutation(Operation operation, Buffer data = {});
 
+  // `repeat_error` is how `operation` fails if an earlier attempt has applied it.
+  Task<Status> run_mutation_once(Operation operation, ErrorCode repeat_error);
+
   client::Client& client_;
-  const InodeId root_;
-  const Txid base_txid_;
+  const Options options_;
   const Location staging_location_;
   InodeId staging_directory_{};
   absl::flat_hash_map<InodeId, InodeId> directories_;  // By the sender's inode.
