@@ -161,12 +161,8 @@ class Watcher {
     const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client_));
     const auto base = std::ranges::find(snapshots, cursor_, &SnapshotInfo::txid);
     if (base != snapshots.end()) adopt_cursors({snapshots.begin(), base + 1});
-    is_approximate_ = cursor_ != 0 && base == snapshots.end();
-    if (!is_approximate_ || options_.allows_approximation) co_return {};
-    co_return make_error(ErrorCode::txid_not_covered,
-                         "txid {} is not covered: it is neither a retained cursor nor the txid of "
-                         "a snapshot; add --approximate to list the paths that changed after it",
-                         cursor_);
+    has_cursor_snapshot_ = base != snapshots.end();
+    co_return {};
   }
 
   // Continues the series of the last of `snapshots`, so that restarts do not accumulate cursors.
@@ -183,7 +179,7 @@ class Watcher {
 
   // Decides from the directory's totals, with no diff. A zero `view_txid` selects the live tree.
   Task<bool> may_have_changes(Txid view_txid) {
-    if (cursor_ == 0 || is_approximate_) co_return true;
+    if (!has_cursor_snapshot_) co_return true;
     const query::GetAttributes lookup{parse_location(path_)};
     const auto base = co_await client_.query({}, lookup, cursor_);
     const auto target = co_await client_.query({}, lookup, view_txid);
@@ -200,12 +196,13 @@ class Watcher {
         QFS_CO_TRY(co_await create_temporary_snapshot(client_, name_prefix_, options_.retention));
     const bool has_cursor = options_.since_txid || !snapshot_names_.empty();
     if (has_cursor && co_await may_have_changes(snapshot.txid)) {
-      QFS_CO_TRY(co_await visit_changes(
-          client_, {.base_txid = cursor_, .path = path_, .is_approximate = is_approximate_},
-          snapshot.txid, std::bind_front(&Watcher::print_changes, this)));
+      if (const Status status = co_await print_changes_until(snapshot.txid); !status) {
+        co_await release_temporary_snapshot(client_, snapshot.name);
+        co_return status;
+      }
     }
     cursor_ = snapshot.txid;
-    is_approximate_ = false;
+    has_cursor_snapshot_ = true;
     const Json event = {{"event", "cursor"}, {"txid", cursor_}};
     QFS_CO_TRY(co_await print_text(client_, event.dump() + '\n'));
 
@@ -217,21 +214,36 @@ class Watcher {
     co_return {};
   }
 
-  Task<Status> print_changes(const std::vector<PathChange>& changes) {
-    std::string text;
-    for (const PathChange& change : changes) {
-      Json event = describe_change(change);
-      if (is_approximate_) event["event"] = "changed";
-      text += event.dump() + '\n';
-    }
-    return print_text(client_, std::move(text));
+  Task<Status> print_changes_until(Txid target_txid) {
+    query::ListChanges diff{cursor_, path_};
+    const Status status = co_await print_changes(diff, target_txid);
+    if (!status.has_error(ErrorCode::txid_not_covered)) co_return status;
+    diff.is_approximate = options_.allows_approximation;
+    if (diff.is_approximate) co_return co_await print_changes(diff, target_txid);
+    co_return make_error(
+        ErrorCode::txid_not_covered,
+        "txid {} is not covered: it has no cursor or snapshot and precedes the "
+        "recent history; add --approximate to list the paths that changed after it",
+        cursor_);
+  }
+
+  Task<Status> print_changes(query::ListChanges diff, Txid target_txid) {
+    co_return co_await visit_changes(client_, diff, target_txid, [&](const auto& changes) {
+      std::string text;
+      for (const PathChange& change : changes) {
+        Json event = describe_change(change);
+        if (diff.is_approximate) event["event"] = "changed";
+        text += event.dump() + '\n';
+      }
+      return print_text(client_, std::move(text));
+    });
   }
 
   client::Client& client_;
   const WatchOptions& options_;
   const std::string path_;
   Txid cursor_ = options_.since_txid.value_or(0);
-  bool is_approximate_ = false;  // No snapshot exists at cursor_.
+  bool has_cursor_snapshot_ = false;
   std::string name_prefix_ =
       fmt::format("{}{:016x}", kWatchPrefix, client_.get_runtime().get_random()());
   std::deque<std::string> snapshot_names_;
@@ -258,7 +270,7 @@ void add_watch_command(CLI::App& program) {
   parser.add_option("PATH", options.path, "A path in the cluster")->required();
   parser
       .add_option("--since", options.since_txid,
-                  "The txid of a cursor event or a snapshot, or 0 for all files; default: now")
+                  "A recent txid, that of a cursor or snapshot, or 0 for all files; default: now")
       ->type_name("TXID");
   add_duration_option(parser, "--interval", options.interval, "Time between checks", 100ms);
   add_duration_option(parser, "--retention", options.retention, "Lifetime of a cursor", 1s);

@@ -3,10 +3,12 @@
 // the paths.
 #include "fs/snapshot_diff.h"
 
+#include <ranges>
+
 #include "btree/diff_producer.h"
-#include "btree/range_digest.h"
-#include "btree/tree_reader.h"
+#include "fs/directory_entries.h"
 #include "fs/inode_paths.h"
+#include "fs/totals.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -77,28 +79,67 @@ bool affects_path(const PathChange& change, const query::ListChanges& query) {
          (change.kind != ChangeKind::added && is_selected(change.base_path));
 }
 
+template <typename Function, typename T = std::invoke_result_t<Function, Reader&>>
+Task<T> read_root(btree::Tree& tree, const PastRoot& root, Function function) {
+  PastRootReader source(tree, root);
+  co_return co_await btree::run_read(source, [&]() -> T {
+    Reader reader(source);
+    T result = function(reader);
+    QFS_TRY(reader.get_status());
+    return result;
+  });
+}
+
+// Returns a txid after which neither the entries that lead to `path` nor anything at or below it
+// has changed.
+Result<Txid> find_last_change(Reader& reader, std::string_view path) {
+  Txid txid = 0;
+  const auto add_record_txid = [&](const Key& key) {
+    if (const auto record = reader.get_source().find_record(key)) {
+      txid = std::max(txid, record->txid);
+    }
+  };
+  // If `path` does not exist, its removal would have changed its nearest existing ancestor.
+  Inode inode = QFS_TRY(reader.get_inode(kRootInode));
+  for (const auto component : std::views::split(path, '/')) {
+    const std::string_view name(component.begin(), component.end());
+    if (name.empty()) continue;
+    const Result<Inode> child = reader.get_child(inode.id, name);
+    if (!child) break;
+    add_record_txid(make_key(inode.id, InodePart::entry, hash_name(name)));
+    inode = *child;
+  }
+  if (!inode.is_directory()) {
+    add_record_txid(make_key(inode.id, InodePart::attributes));
+    return txid;
+  }
+  const Totals totals = QFS_TRY(compute_exact_totals(reader, inode.id));
+  return std::max({txid, totals.last_change_txid, reader.read_volume().unattributed_change_txid});
+}
+
 class PageBuilder {
  public:
   // A null `base` has no files.
-  PageBuilder(Runtime& runtime, btree::Tree& tree, btree::PinnedRoot base, btree::PinnedRoot target,
+  PageBuilder(Runtime& runtime, btree::Tree& tree, const PastRoot* base, btree::PinnedRoot target,
               const query::ListChanges& query)
       : runtime_(runtime),
         tree_(tree),
-        base_(std::move(base)),
-        target_(std::move(target)),
+        base_(base),
+        target_root_(std::move(target)),
+        target_(target_root_),
         query_(query) {}
 
   Task<Result<ChangePage>> build_page() {
     btree::KeyRange range = make_key_range(KeySpace::inode, KeySpace::inode);
     range.begin = std::max(range.begin, query_.cursor.key);
-    btree::DiffProducer producer(tree_, target_, {query_.base_txid, range});
+    btree::DiffProducer producer(tree_, target_root_, {query_.base_txid, range});
     const btree::DiffBatch batch = QFS_CO_TRY(co_await producer.produce_batch());
     const InodeList changed = QFS_CO_TRY(co_await find_changed_inodes(batch));
     for (std::span inodes(changed.inodes); !inodes.empty();) {
       const std::span group = inodes.first(std::min(inodes.size(), kPrefetchFileCount));
       inodes = inodes.subspan(group.size());
       QFS_CO_TRY(co_await prefetch_paths(target_, group));
-      if (base_) QFS_CO_TRY(co_await prefetch_paths(base_, group));
+      if (base_ != nullptr) QFS_CO_TRY(co_await prefetch_paths(*base_, group));
       for (const InodeId inode : group) {
         QFS_CO_TRY(co_await add_file(inode));
         if (page_.next_cursor) co_return std::move(page_);
@@ -115,45 +156,34 @@ class PageBuilder {
     std::optional<std::string> stop_key;  // Set if more may follow, from this key on.
   };
 
-  template <typename Function, typename T = std::invoke_result_t<Function, Reader&>>
-  Task<T> read_root(const btree::PinnedRoot& root, Function function) {
-    btree::TreeReader source(tree_, root);
-    co_return co_await btree::run_read(source, [&]() -> T {
-      Reader reader(source);
-      T result = function(reader);
-      QFS_TRY(reader.get_status());
-      return result;
-    });
-  }
-
   // One leaf of the target can cover any number of records of the base.
-  Result<InodeList> find_deleted_inodes(Reader& base, const btree::DiffRange& diff) const {
+  Result<InodeList> find_deleted_inodes(PastRootReader& base, const btree::DiffRange& diff) const {
     InodeList deleted;
-    base.get_source().scan_records(
-        diff.range.begin, diff.range.end, [&](const btree::RecordView& record) {
-          if (base_record_count_ + ++deleted.record_count > kMaxBaseRecordCount) {
-            deleted.stop_key = record.key;
-            return false;
-          }
-          const std::optional<InodeId> inode = decode_attribute_key(record.key);
-          if (inode && !std::ranges::binary_search(diff.surviving_keys, record.key) &&
-              !std::ranges::binary_search(diff.records, record.key, {}, &btree::DiffRecord::key)) {
-            deleted.inodes.push_back(*inode);
-          }
-          return true;
-        });
+    base.scan_keys(diff.range.begin, diff.range.end, [&](std::string_view key, const auto& record) {
+      if (base_record_count_ + ++deleted.record_count > kMaxBaseRecordCount) {
+        deleted.stop_key = key;
+        return false;
+      }
+      const std::optional<InodeId> inode = decode_attribute_key(key);
+      if (record && inode && !std::ranges::binary_search(diff.surviving_keys, key) &&
+          !std::ranges::binary_search(diff.records, key, {}, &btree::DiffRecord::key)) {
+        deleted.inodes.push_back(*inode);
+      }
+      return true;
+    });
     return deleted;
   }
 
   Task<Result<InodeList>> find_changed_inodes(const btree::DiffBatch& batch) {
-    if (base_) QFS_CO_TRY(co_await prefetch_base_leaves(batch));
+    if (base_ != nullptr) QFS_CO_TRY(co_await prefetch_base_leaves(batch));
     InodeList changed;
     if (!batch.is_last) changed.stop_key = batch.covered_range.end;
     for (const btree::DiffRange& diff : batch.ranges) {
       InodeList deleted;
-      if (base_ && diff.lists_all_keys) {
-        deleted = QFS_CO_TRY(co_await read_root(
-            base_, [&](Reader& reader) { return find_deleted_inodes(reader, diff); }));
+      if (base_ != nullptr && diff.lists_all_keys) {
+        PastRootReader source(tree_, *base_);
+        deleted = QFS_CO_TRY(
+            co_await btree::run_read(source, [&] { return find_deleted_inodes(source, diff); }));
         base_record_count_ += deleted.record_count;
         std::ranges::copy(deleted.inodes, std::back_inserter(changed.inodes));
       }
@@ -172,14 +202,14 @@ class PageBuilder {
 
   // The misses of one read load concurrently, so these two save a disk round trip for each page.
   Task<Status> prefetch_base_leaves(const btree::DiffBatch& batch) {
-    return read_root(base_, [&batch](Reader& reader) {
+    return read_root(tree_, *base_, [&batch](Reader& reader) {
       for (const auto& diff : batch.ranges) reader.get_source().find_record(diff.range.begin);
       return Status();
     });
   }
 
-  Task<Status> prefetch_paths(const btree::PinnedRoot& root, std::span<const InodeId> inodes) {
-    return read_root(root, [inodes](Reader& reader) {
+  Task<Status> prefetch_paths(const PastRoot& root, std::span<const InodeId> inodes) {
+    return read_root(tree_, root, [inodes](Reader& reader) {
       for (const InodeId id : inodes) {
         const Result<Inode> inode = reader.get_inode(id);
         if (inode && !inode->is_orphan()) std::ignore = read_link_path(reader, inode->primary_link);
@@ -188,9 +218,8 @@ class PageBuilder {
     });
   }
 
-  Task<Result<FileVersion>> read_version(const btree::PinnedRoot& root, InodeId id) {
-    if (!root) co_return FileVersion();
-    co_return co_await read_root(root, [id](Reader& reader) -> Result<FileVersion> {
+  Task<Result<FileVersion>> read_version(const PastRoot& root, InodeId id) {
+    co_return co_await read_root(tree_, root, [id](Reader& reader) -> Result<FileVersion> {
       const Result<Inode> inode = reader.get_inode(id);
       if (!inode) return FileVersion();
       return FileVersion{inode->get_attributes(), list_links(reader, *inode)};
@@ -199,7 +228,7 @@ class PageBuilder {
 
   Task<Status> add_file(InodeId inode) {
     ChangedFile file{inode};
-    file.base = QFS_CO_TRY(co_await read_version(base_, inode));
+    if (base_ != nullptr) file.base = QFS_CO_TRY(co_await read_version(*base_, inode));
     file.target = QFS_CO_TRY(co_await read_version(target_, inode));
     const std::vector<LinkPair> pairs = pair_links(file);
     const std::string key(make_key(inode, InodePart::attributes));
@@ -222,15 +251,15 @@ class PageBuilder {
     if (++link_count_ % kSliceLinkCount == 0) co_await runtime_.yield();
   }
 
-  Task<Result<std::string>> read_path(const btree::PinnedRoot& root, Link link) {
-    return read_root(root, [link](Reader& reader) { return read_link_path(reader, link); });
+  Task<Result<std::string>> read_path(const PastRoot& root, Link link) {
+    return read_root(tree_, root, [link](Reader& reader) { return read_link_path(reader, link); });
   }
 
   Task<Result<PathChange>> describe_change(const ChangedFile& file, const LinkPair& links) {
     PathChange change{.attributes = (links.target ? file.target : file.base).attributes};
     if (!file.base.links.empty()) {
       change.base_path =
-          QFS_CO_TRY(co_await read_path(base_, links.base.value_or(file.base.links.front())));
+          QFS_CO_TRY(co_await read_path(*base_, links.base.value_or(file.base.links.front())));
     }
     if (links.target) {
       change.path = QFS_CO_TRY(co_await read_path(target_, *links.target));
@@ -257,14 +286,15 @@ class PageBuilder {
     const InodePart last_part = S_ISDIR(attributes.mode) ? InodePart::xattr : InodePart::extent;
     const btree::KeyRange range{std::string(make_key(file.inode, InodePart::xattr)),
                                 std::string(make_key(file.inode, last_part).get_prefix_end())};
-    const Digest digest = QFS_CO_TRY(co_await btree::compute_range_digest(tree_, base_, range));
-    co_return digest != QFS_CO_TRY(co_await btree::compute_range_digest(tree_, target_, range));
+    const Digest digest = QFS_CO_TRY(co_await base_->compute_range_digest(runtime_, tree_, range));
+    co_return digest != QFS_CO_TRY(co_await target_.compute_range_digest(runtime_, tree_, range));
   }
 
   Runtime& runtime_;
   btree::Tree& tree_;
-  const btree::PinnedRoot base_;
-  const btree::PinnedRoot target_;
+  const PastRoot* const base_;
+  const btree::PinnedRoot target_root_;
+  const PastRoot target_;
   const query::ListChanges& query_;
   ChangePage page_;
   size_t link_count_ = 0;
@@ -274,22 +304,18 @@ class PageBuilder {
 
 }  // namespace
 
-Task<Result<ChangePage>> list_changes(Runtime& runtime, btree::Tree& tree, Txid target_txid,
-                                      const query::ListChanges& query) {
-  if (query.base_txid > target_txid) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "the base is newer than the target: base_txid={} target_txid={}",
-                         query.base_txid, target_txid);
-  }
-  const btree::PinnedRoot base = tree.pin_snapshot(query.base_txid);
-  const btree::PinnedRoot target = tree.pin_snapshot(target_txid);
-  const bool uses_base = query.base_txid != 0 && !query.is_approximate;
-  if (!target || (uses_base && !base)) {
-    co_return make_error(ErrorCode::txid_not_covered, "no snapshot has this txid: txid={}",
-                         target ? query.base_txid : target_txid);
-  }
-  PageBuilder builder(runtime, tree, uses_base ? base : nullptr, target, query);
+Task<Result<ChangePage>> list_changes(Runtime& runtime, btree::Tree& tree, const PastRoot* base,
+                                      btree::PinnedRoot target, const query::ListChanges& query) {
+  PageBuilder builder(runtime, tree, base, std::move(target), query);
   co_return co_await builder.build_page();
+}
+
+Task<Result<bool>> is_path_unchanged(btree::Tree& tree, btree::PinnedRoot target,
+                                     const query::ListChanges& query) {
+  const PastRoot root(std::move(target));
+  co_return co_await read_root(tree, root, [&](Reader& reader) -> Result<bool> {
+    return QFS_TRY(find_last_change(reader, query.path)) <= query.base_txid;
+  });
 }
 
 }  // namespace quorumfs::fs

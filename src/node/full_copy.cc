@@ -15,11 +15,13 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
       resync_(runtime_, environment.network, parts.tree, [this] { record_resync(); }),
       tree_service_(runtime_, parts.server, parts.tree, parts.feed,
                     std::bind_front(&FullCopy::report_damage, this)),
-      executor_(runtime_, parts.tree, parts.path_cache,
+      history_(runtime_, environment.data_disk, parts.tree, parts.feed),
+      executor_(runtime_, parts.tree, history_, parts.path_cache,
                 std::bind_front(&FullCopy::report_damage, this)),
       checkpointer_(runtime_, parts.tree, parts.chunks, checkpoint_interval,
-                    callbacks_.on_checkpoint) {
+                    std::bind_front(&FullCopy::record_checkpoint, this)) {
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
+  history_.reset_history();
 }
 
 Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
@@ -69,7 +71,13 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
 void FullCopy::record_resync() {
   parts_.chunks.record_resync();
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
+  history_.reset_history();
   checkpointer_.request_checkpoint();
+}
+
+void FullCopy::record_checkpoint(Txid txid) {
+  history_.record_checkpoint();
+  if (callbacks_.on_checkpoint) callbacks_.on_checkpoint(txid);
 }
 
 Task<Status> FullCopy::scrub_pages(ScrubProgress& progress) {

@@ -48,6 +48,7 @@ class FullCopy {
 
  private:
   void record_resync();
+  void record_checkpoint(Txid txid);
   Task<Status> scrub_pages(ScrubProgress& progress);
   Task<Status> scrub_records(ScrubProgress& progress);
 
@@ -56,6 +57,7 @@ class FullCopy {
   const Callbacks callbacks_;
   replication::Resync resync_;
   replication::TreeService tree_service_;
+  RecentHistory history_;
   TreeQueryExecutor executor_;
   Checkpointer checkpointer_;
   Notifier resync_finished_;

@@ -2,6 +2,7 @@
 
 #include "btree/tree.h"
 #include "node/query_executor.h"
+#include "node/recent_history.h"
 #include "replication/root_leases.h"
 #include "replication/tree_service.h"
 
@@ -11,17 +12,19 @@ namespace quorumfs::node {
 // retained for a listing. If the tree cannot be read, a query fails with `unavailable`.
 class TreeQueryExecutor final : public QueryExecutor {
  public:
-  TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, fs::PathCache* path_cache,
-                    replication::ReportDamage report_damage);
+  TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, RecentHistory& history,
+                    fs::PathCache* path_cache, replication::ReportDamage report_damage);
 
   Task<Result<QueryResponse>> run_query(const QueryRequest& request) override;
 
  private:
   Result<btree::PinnedRoot> find_view(Txid txid);
   Task<Result<QueryResponse>> list_changes(Txid target_txid, const query::ListChanges& query);
+  Task<Result<ChangePage>> read_change_page(Txid target_txid, const query::ListChanges& query);
 
   Runtime& runtime_;
   btree::Tree& tree_;
+  RecentHistory& history_;
   fs::PathCache* const path_cache_;
   const replication::ReportDamage report_damage_;
   replication::RootLeases retained_views_;

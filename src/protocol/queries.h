@@ -157,15 +157,16 @@ struct ListSnapshotSchedules {
   using Answer = std::vector<SnapshotSchedule>;
 };
 
-// Returns one page of the changes from the snapshot at `base_txid` to the snapshot that the request
-// selects. It shows all names, so it needs uid 0 and an admin credential.
+// Returns one page of the changes from `base_txid` to the snapshot that the request selects. Fails
+// with txid_not_covered unless `base_txid` is recent or a snapshot's, or `path` is unchanged. It
+// shows all names, so it needs uid 0 and an admin credential.
 struct ListChanges {
   using Answer = ChangePage;
   Txid base_txid = 0;  // Zero makes every link an added one.
   // Absolute and normalized. Selects the changes at or below it, and the renames of its ancestors.
   std::string path = "/";
   ChangeCursor cursor;
-  // Needs no snapshot at `base_txid`. Lists as added each link of each file that may have changed.
+  // Accepts any `base_txid`. Lists as added each link of each file that may have changed.
   bool is_approximate = false;
 };
 

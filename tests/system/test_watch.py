@@ -4,8 +4,10 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from harness import BINARY, Cluster, wait_until
@@ -30,6 +32,99 @@ def watch_once(cluster: Cluster, *arguments: str | int) -> tuple[set[tuple[str, 
     output = cluster.run_client_command("watch", "--once", *arguments).stdout
     *changes, cursor = map(json.loads, output.splitlines())
     return {(change["event"], change["path"]) for change in changes}, cursor["txid"]
+
+
+def read_last_change_txid(directory: Path) -> int:
+    return int(os.getxattr(directory, "quorumfs.last_change_txid"))
+
+
+def wait_for_checkpoints(cluster: Cluster, root: Path) -> None:
+    def get_checkpoint_counts() -> dict[str, float]:
+        return {
+            name: node.metrics["checkpoints_total"]
+            for name, node in cluster.get_statuses().items()
+            if "checkpoints_total" in node.metrics
+        }
+
+    def have_checkpoints() -> bool:
+        os.utime(root)  # An idle node writes no checkpoint.
+        return all(count >= old_counts[name] + 2 for name, count in get_checkpoint_counts().items())
+
+    old_counts = get_checkpoint_counts()
+    wait_until(have_checkpoints, "each node has begun and finished a checkpoint")
+
+
+def discard_recent_history(cluster: Cluster, root: Path) -> None:
+    wait_for_checkpoints(cluster, root)
+    cluster.stop_all_nodes()
+    cluster.start_all_nodes()
+
+
+def test_recent_txid_gives_the_diff_of_a_snapshot_at_that_txid(cluster: Cluster) -> None:
+    generator = random.Random(0)
+    root = cluster.mount_node().path
+    for index in range(12):
+        change_tree(generator, root, 15)
+        if index == 5:
+            (root / "large").mkdir()
+            for number in range(1200):  # The diff takes several pages.
+                (root / "large" / str(number)).mkdir()
+        cluster.run_client_command("snapshot", "create", index)
+        if index == 5:
+            shutil.rmtree(root / "large")
+    reports = [
+        json.loads(cluster.run_client_command("diff", "--json", index).stdout)
+        for index in range(12)
+    ]
+    for index in range(12):
+        cluster.run_client_command("snapshot", "delete", index)
+    cluster.kill_nodes(cluster.wait_for_sequencer())
+    for report in reports:
+        result = cluster.run_client_command("watch", "/", "--once", "--since", report["base_txid"])
+        assert list(map(json.loads, result.stdout.splitlines()[:-1])) == report["changes"]
+
+
+def test_last_change_txid_is_covered_across_checkpoints(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    for name in ["edited", "deleted", "old"]:
+        (root / name).write_text(name)
+    txid = read_last_change_txid(root)
+    (root / "edited").write_text("contents")
+    (root / "deleted").unlink()
+    wait_for_checkpoints(cluster, root)
+    (root / "old").rename(root / "new")
+    (root / "created").touch()
+    assert watch_once(cluster, "/", "--since", txid)[0] == {
+        ("modified", "/"),
+        ("modified", "/edited"),
+        ("removed", "/deleted"),
+        ("renamed", "/new"),
+        ("added", "/created"),
+    }
+
+
+def test_old_txid_is_covered_only_for_unchanged_paths(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
+    for name in ["unchanged", "moved", "emptied", "edited", "protected"]:
+        (root / name / "inner").mkdir(parents=True)
+        (root / name / "inner/file").touch()
+    (root / "link").hardlink_to(root / "edited/inner/file")
+    txid = read_last_change_txid(root)
+    (root / "unchanged/sibling").touch()
+    (root / "moved").rename(root / "renamed")
+    (root / "emptied/inner/file").unlink()
+    (root / "link").write_text("contents")
+    (root / "protected/inner").chmod(0o700)
+    discard_recent_history(cluster, root)
+
+    for path in ["/unchanged/inner", "/unchanged/inner/file", "/unchanged/inner/absent"]:
+        assert not watch_once(cluster, path, "--since", txid)[0]
+    directories = [f"/{name}/inner" for name in ["moved", "renamed", "emptied", "edited"]]
+    for path in ["/protected/inner", *directories, *(f"{each}/file" for each in directories)]:
+        result = cluster.run_client_command("watch", path, "--once", "--since", txid, check=False)
+        assert f"txid {txid} is not covered" in result.stderr, path
+    result = cluster.run_client_command("watch", "/", "--since", 1 << 40, check=False)
+    assert "the base is newer than the target" in result.stderr
 
 
 def test_each_event_arrives_once_while_masters_fail(cluster: Cluster) -> None:
@@ -79,6 +174,7 @@ def test_expired_cursor_is_refused_unless_approximation_is_allowed(cluster: Clus
         lambda: ".watch" not in cluster.run_client_command("snapshot", "list", "--all").stdout,
         "the cursor has expired",
     )
+    discard_recent_history(cluster, root)
     result = cluster.run_client_command("watch", "/", "--since", cursor, check=False)
     assert result.returncode == 1
     assert f"txid {cursor} is not covered" in result.stderr
