@@ -5,8 +5,8 @@ question was how much latency each extra message buys.
 
 The figures come from the simulator: five masters, 30 to 60 µs per message, 100 to 200 µs per disk write,
 Poisson arrivals spread evenly over the masters, 2,000 samples at one follower. It charges no CPU time, so
-it shows hops and message counts, and it favours the designs that send more. None of this has been compared
-on real sockets yet.
+it shows hops and message counts, and it favours the designs that send more. [commit-path-alternatives.md](commit-path-alternatives.md)
+repeats the comparison on real sockets.
 
 ## Who gets the acknowledgements
 

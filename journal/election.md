@@ -9,7 +9,8 @@ times a second, and every 10 ms from the moment that any master's work has made 
 counts only while a probe is unanswered, and time in which the observer itself did not run is excluded, so a
 resumed master suspects nobody.
 
-The timeout is twice the slowest recent reply, at least 40 ms, and at most 90 ms plus two round trips. A pause
+The timeout is twice the slowest recent reply, at least 40 ms, and at most 90 ms plus two round trips
+(later 30 and 50 ms: [commit-path-alternatives.md](commit-path-alternatives.md)). A pause
 longer than that causes a takeover on purpose: it costs a few milliseconds, and waiting would cost more.
 
 | Sequencer | Simulator, 300 seeds, longest of three commits: p50, p99, maximum | Real processes, fault to new sequencer |

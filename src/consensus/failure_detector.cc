@@ -6,7 +6,7 @@ namespace quorumfs::consensus {
 namespace {
 
 // A needless takeover costs a few milliseconds, so waiting out longer pauses would cost more.
-constexpr Duration kMaxJitter = 90ms;
+constexpr Duration kMaxJitter = 50ms;
 constexpr int kUnreachableTimeoutCount = 6;
 // A slower reply indicates an outage, which must not delay the detection of the next one.
 constexpr Duration kMaxRoundTripTime = 750ms;

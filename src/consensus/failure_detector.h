@@ -10,7 +10,7 @@ namespace quorumfs::consensus {
 // a link must work in both directions. The timeout follows the slowest recent reply.
 class FailureDetector {
  public:
-  static constexpr Duration kMinTimeout = 40ms;
+  static constexpr Duration kMinTimeout = 30ms;
 
   void record_probe(MonotonicTime now);
   void record_reply(MonotonicTime probe_time, MonotonicTime now);
