@@ -31,6 +31,12 @@ struct NodeOptions {
   std::vector<std::string> upstreams;
 
   uint64_t page_cache_size = kGiB;
+
+  // Applies when the tree is created. 8 KiB cuts the disk traffic of cache misses by 18% or
+  // more, but costs more CPU per operation: choose it if the tree is far larger than
+  // page_cache_size and the disk is the limit. See journal/btree-page-layout.md.
+  uint64_t tree_page_size = 16 * kKiB;
+
   uint64_t feed_size = 128 * kMiB;  // The memory for recent transactions that followers poll.
   uint64_t log_size = 256 * kMiB;   // Masters.
   uint64_t capacity = 0;            // Masters: the volume's size. Zero derives it from the disks.

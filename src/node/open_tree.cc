@@ -6,7 +6,8 @@ namespace quorumfs::node {
 
 Task<Result<std::unique_ptr<btree::Tree>>> open_tree(const Environment& environment,
                                                      const NodeOptions& options) {
-  const btree::TreeOptions tree_options{.cache_size = options.page_cache_size};
+  const btree::TreeOptions tree_options{.page_size = options.tree_page_size,
+                                        .cache_size = options.page_cache_size};
   auto tree = co_await btree::Tree::open(environment.runtime, environment.data_disk, tree_options);
   if (!tree.has_error(ErrorCode::corruption)) co_return tree;
   QFS_LOG(error, "discarding the damaged tree: {}", tree.error());

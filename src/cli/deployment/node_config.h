@@ -37,6 +37,7 @@ struct NodeSetting {
 
 constexpr NodeSetting<uint64_t> kSizeSettings[] = {
     {"page_cache_size", &node::NodeOptions::page_cache_size, kMiB, "Memory for metadata pages"},
+    {"tree_page_size", &node::NodeOptions::tree_page_size, 4 * kKiB, "Page size of a new tree"},
     {"feed_size", &node::NodeOptions::feed_size, kMiB,
      "Memory for the changes that read nodes poll"},
     {"log_size", &node::NodeOptions::log_size, 2 * kMiB, "Size of each master's log"},
