@@ -32,8 +32,8 @@ struct NodeOptions {
 
   uint64_t page_cache_size = kGiB;
 
-  // Applies when the tree is created. 8 KiB cuts the disk traffic of cache misses by 18% or
-  // more, but costs more CPU per operation: choose it if the tree is far larger than
+  // Applies when the tree is created. 8 KiB cuts the disk traffic of cache misses by about a
+  // quarter, but costs more CPU per operation: choose it if the tree is far larger than
   // page_cache_size and the disk is the limit. See journal/btree-page-layout.md.
   uint64_t tree_page_size = 16 * kKiB;
 
