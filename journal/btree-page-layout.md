@@ -11,7 +11,8 @@ so sizes are exact but times are not: the same hot lookup took 317 ns in one run
 - A slotted page with the same bytes in memory and on disk, so a read needs no decoding.
 - One prefix per page, taken from its first and last key. Front coding would be smaller, but an insert
   in place and a binary search then need restart points. Not built.
-- The next 4 key bytes are in the slot and not repeated in the cell. A record costs 10 bytes plus its txid.
+- The next 6 key bytes (4 in the first version and in the first two tables) are in the slot and not
+  repeated in the cell. A record costs 11 bytes plus its txid. See [apply-speed.md](apply-speed.md).
 - An overflowing page first fills its left sibling to 15/16, if that is cached and under 3/4 full, and
   otherwise splits in the middle. Splitting at the insertion point was rejected without a trial: creates
   are several interleaved sequences, each only roughly ascending.
@@ -58,3 +59,26 @@ One run each.
 The default is 16 KiB: the smallest size with the best density, and between the extremes for cold
 updates and for resync. 8 KiB is the candidate if write amplification limits a tree that is much larger
 than its cache.
+
+## Page size, measured again on the whole system
+
+The machine had a load average above 100, and other programs shared its disk.
+
+| Page size, KiB | 4 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- |
+| `fs_benchmark` create, µs of CPU time, three runs | 11.0, 11.7, 11.0 | 12.9, 10.9, 10.3 | 8.7, 9.5, 8.9 | 8.8, 9.6, 9.3 |
+| Its bytes per file of 64 bytes | 227 | 228 | 231 | 235 |
+| `btree_benchmark` cold updates per second, one run | 2,970 | 1,920 | 1,650 | 620 |
+| Bytes written per such update | 4,100 | 7,700 | 15,300 | 31,000 |
+| MB that one master read in 5 s of `studio`, three runs | | 212, 240, 244 | 321, 292, 325 | |
+
+The last row is 20,000 ops/s on 500,000 files, just after a restart with a page cache of 20 MiB. All
+five masters shared one disk, which probably set the latency: the p99 of reads was 0.13 to 3.1 s with
+8 KiB and 0.74 to 5.7 s with 16 KiB. The target of 10 ms for such a tree was not reached.
+
+16 KiB stays the default, because it is faster while the working set is cached. `tree_page_size`
+selects another size.
+
+**A slow restart.** Those trees were written with a cache of 1,000 MiB. The first start with 20 MiB
+replayed several seconds of that load, with a working set above the cache, and took 71 s (16 KiB,
+4.1 GB written per master) and 45 s (8 KiB, 2.5 GB). Later restarts took 0.5 to 1.0 s.

@@ -41,3 +41,16 @@ settled inside apply, so it is bounded on every node.
   net effect.
 - The first version iterated a hash map while settling. The records were equal on all masters, but the
   order of page loads would have differed between processes and broken the replay of simulator seeds.
+
+## Second round
+
+On a real master under `studio`, settling had 17% to 19% of the event loop's samples in overload, when
+thousands of actors each touch their own directories, and 5.3% at a sustainable rate. The latter is
+about a sixth of apply. So the budget holds for the loop as a whole, but not for apply alone, and
+not in overload. A build without totals changed 4.40 records per create; its time was within the noise.
+
+- Ancestors now come from the path cache ([apply-speed.md](apply-speed.md)), and sums are kept in a
+  vector with a hash index instead of an ordered map. The query fell from 2.4 to 4.4 ms to 0.17 to
+  0.20 ms. Slaves, caches and scrub have no path cache; scrub's first step held the loop for 3.4 ms.
+- The longest steps of apply, probably those that settled, took 2 to 4 ms on the loaded machine. 16 shards with a step every 256
+  deltas halve the step's work and keep the journal's size, for 4.89 records per create instead of 4.87.

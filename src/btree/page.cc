@@ -14,9 +14,9 @@ constexpr uint64_t kCellOffsetMask = 0xffff;
 // Compaction must leave this fraction of the page free, or it would soon be needed again.
 constexpr size_t kCompactionSlackDivisor = 32;
 
-uint64_t load_big_endian_32(const char* data) {
+uint64_t load_big_endian_32(std::string_view bytes, size_t offset) {
   uint32_t value = 0;
-  std::memcpy(&value, data, sizeof value);
+  std::memcpy(&value, bytes.data() + offset, sizeof value);
   return __builtin_bswap32(value);
 }
 
@@ -24,8 +24,8 @@ uint64_t load_big_endian_32(const char* data) {
 uint64_t extract_head(std::string_view suffix) {
   const size_t size = std::min(suffix.size(), kHeadSize);
   if (size >= 4) {  // The two loads overlap.
-    return load_big_endian_32(suffix.data()) << 32 | load_big_endian_32(suffix.data() + size - 4)
-                                                         << (64 - 8 * size);
+    return load_big_endian_32(suffix, 0) << 32 | load_big_endian_32(suffix, size - 4)
+                                                     << (64 - 8 * size);
   }
   uint64_t head = 0;
   for (size_t index = 0; index < size; ++index) {
