@@ -7,7 +7,7 @@ namespace quorumfs {
 namespace {
 
 struct Input {
-  uint32_t version = 1;
+  uint32_t version = 2;
   uint32_t page_size = btree::kMinPageSize;
   uint64_t sequence = 1;
   std::optional<uint64_t> manifest_size;

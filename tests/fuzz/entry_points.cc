@@ -4,8 +4,8 @@
 namespace {
 
 const quorumfs::FuzzTarget& get_target() {
-  static const quorumfs::FuzzTarget kTarget = quorumfs::create_fuzz_target();
-  return kTarget;
+  static const quorumfs::FuzzTarget target = quorumfs::create_fuzz_target();
+  return target;
 }
 
 }  // namespace
