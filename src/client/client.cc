@@ -82,26 +82,40 @@ Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
 
 Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::string name,
                                         Txid view_txid) {
-  const bool uses_leases = components_->options.uses_leases && view_txid == 0;
-  if (uses_leases) {
-    components_->get_session();
-    // A lease that is newer than a lagging view would show the future, and the next read the past.
-    const Txid minimum_txid = is_lagging() ? get_observed_txid() : UINT64_MAX;
-    if (auto answer = components_->leases->lookup(caller, parent, name, minimum_txid)) {
-      co_return std::move(*answer);
-    }
-  }
   const Location location{parent, std::move(name)};
-  auto attributes = co_await query(caller, query::GetAttributes{location}, view_txid);
-  if (uses_leases && attributes && S_ISDIR(attributes->mode)) {
-    components_->leases->record_remote_lookup(caller, location, attributes->inode);
-  }
-  co_return attributes;
+  LeaseManager* leases = components_->get_leases(view_txid);
+  if (leases == nullptr)
+    co_return co_await query(caller, query::GetAttributes{location}, view_txid);
+  if (auto answer = leases->lookup(caller, parent, location.path)) co_return std::move(*answer);
+
+  const std::shared_ptr<Session> session = components_->session;
+  const uint64_t version = session->get_leases()->get_version();
+  auto response = co_await send_query({.caller = caller, .query = query::GetAttributes{location}});
+  const Txid txid = response ? response->txid : 0;
+  auto answer = take_answer<Attributes>(std::move(response));
+  if (!session->has_ended()) leases->record_remote_lookup(caller, location, answer, version, txid);
+  co_return answer;
+}
+
+Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
+                                                Txid view_txid) {
+  if (const auto file = find_leased_file(caller, {inode}, access_mask, view_txid)) co_return *file;
+  co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
+}
+
+std::optional<Attributes> Client::find_leased_file(const Caller& caller, const Location& location,
+                                                   uint32_t access_mask, Txid view_txid) {
+  LeaseManager* leases = location.path.empty() ? components_->get_leases(view_txid) : nullptr;
+  return leases != nullptr ? leases->find_file(caller, location.base, access_mask) : std::nullopt;
 }
 
 Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDirectory page_query,
                                                    ListingView& view) {
   if (page_query.after_offset == 0) {
+    LeaseManager* leases = components_->get_leases(view.snapshot_txid);
+    if (leases != nullptr && page_query.location.path.empty()) {
+      leases->record_listing(page_query.location.base);
+    }
     co_return co_await read_first_pages(caller, std::move(page_query), view,
                                         is_lagging() ? kLaggingReadAheadEntryCount : 0);
   }

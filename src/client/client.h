@@ -74,6 +74,10 @@ class Client {
   Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
                                   Txid view_txid = 0);
 
+  // Returns current attributes after checking `access_mask`, with no round trip under a lease.
+  Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,
+                                          Txid view_txid = 0);
+
   // Returns one page. A listing starts at `after_offset` zero and stays on that page's transaction
   // while the node retains it. Otherwise a strict client continues on the newest, where each entry
   // that was neither added nor removed still appears exactly once. A lagging client does so only if
@@ -90,7 +94,7 @@ class Client {
   Task<Result<std::vector<Xattr>>> read_xattrs(Caller caller, Location location,
                                                Txid view_txid = 0);
 
-  // Checks `access_mask` (R_OK, W_OK, X_OK) with one query and no transaction.
+  // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query and no transaction.
   Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
                                                       uint32_t access_mask, Txid view_txid = 0);
 
@@ -135,6 +139,8 @@ class Client {
   Task<Result<DirectoryPage>> read_first_pages(const Caller& caller,
                                                query::ListDirectory page_query, ListingView& view,
                                                size_t entry_count);
+  std::optional<Attributes> find_leased_file(const Caller& caller, const Location& location,
+                                             uint32_t access_mask, Txid view_txid);
   Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
                                                            query::GetAttributes check);
   Task<Status> acquire_queued_lock(FileHandle& file, FileLock lock);

@@ -34,7 +34,7 @@ const std::shared_ptr<Session>& Client::Components::get_session() {
   if (session && !session->has_ended()) return session;
   leases.reset();
   session = std::make_shared<Session>(router, options);
-  if (options.uses_leases) leases = std::make_unique<LeaseManager>(router, *session);
+  if (options.uses_leases) leases = std::make_unique<LeaseManager>(router, queries, *session);
   heartbeats.spawn(run_session(session));
   return session;
 }
@@ -83,6 +83,12 @@ Task<Result<MutationResult>> Client::Components::run_mutation(std::shared_ptr<Se
         co_await queries.send_query({.query = query::GetAttributes{}}, Destination::master);
   }
   co_return result;
+}
+
+LeaseManager* Client::Components::get_leases(Txid view_txid) {
+  if (!options.uses_leases || view_txid != 0) return nullptr;
+  get_session();
+  return leases.get();
 }
 
 Status Client::Components::check_writable() const {

@@ -22,6 +22,10 @@ struct Client::Components {
   Task<Result<MutationResult>> run_mutation(std::shared_ptr<Session> owner, MutateRequest request,
                                             Buffer data);
 
+  // Returns the leases of the current session, or null if they do not apply to `view_txid`. The
+  // pointer is valid until that session ends.
+  LeaseManager* get_leases(Txid view_txid);
+
   Status check_writable() const;
 
   Runtime& runtime;

@@ -29,6 +29,11 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Locat
   const bool writes = (access_mask & W_OK) != 0;
   if (writes && view_txid != 0) co_return ErrorCode::read_only;
   if (writes) QFS_CO_TRY(components_->check_writable());
+  // A leased file is still linked, so the session's watermark is below any unlink of it.
+  if (const auto file = find_leased_file(caller, location, access_mask, view_txid)) {
+    co_return std::unique_ptr<FileHandle>(
+        new FileHandle(components_->session, std::move(caller), *file));
+  }
   query::GetAttributes check{std::move(location), access_mask};
   if (writes || (view_txid == 0 && !is_lagging())) {
     co_return co_await open_at_master(caller, std::move(check));
@@ -80,6 +85,9 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
 }
 
 Task<Result<BufferChain>> Client::read_file(FileHandle& file, uint64_t offset, uint64_t size) {
+  const auto leased_file = find_leased_file(file.caller_, file.get_location(), 0, file.view_txid_);
+  if (leased_file && offset >= leased_file->size && !file.session_->has_ended())
+    co_return BufferChain();
   auto bytes = co_await components_->reader.read_file(
       file.caller_,
       {.location = file.get_location(), .offset = offset, .size = size, .is_open = true},

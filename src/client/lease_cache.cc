@@ -1,26 +1,21 @@
 #include "client/lease_cache.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 namespace quorumfs::client {
 namespace {
 
-constexpr size_t kFilterBitCount = size_t{1} << 24;
-constexpr size_t kMaxAddedNameCount = kFilterBitCount / 8;
-
-uint64_t hash_name(InodeId base, std::string_view name) {
-  return compute_checksum(name, to_underlying(base));
-}
-
-bool has_search_bit(const Caller& caller, const Attributes& directory, uint32_t root_id) {
+// `root_id` is what the cluster maps the ID zero to.
+uint32_t get_granted_mask(const Caller& caller, const Attributes& file, uint32_t root_id) {
   const auto map_id = [&](uint32_t id) { return id == 0 ? root_id : id; };
-  if (map_id(caller.uid) == 0) return true;
-  if (map_id(caller.uid) == directory.uid) return (directory.mode & S_IXUSR) != 0;
-  const bool is_member = map_id(caller.gid) == directory.gid ||
-                         std::ranges::count(caller.groups, directory.gid, map_id) > 0;
-  return (directory.mode & (is_member ? S_IXGRP : S_IXOTH)) != 0;
+  if (map_id(caller.uid) == 0) return R_OK | W_OK | (S_ISDIR(file.mode) ? X_OK : 0);
+  if (map_id(caller.uid) == file.uid) return (file.mode & S_IRWXU) >> 6;
+  const bool is_member =
+      map_id(caller.gid) == file.gid || std::ranges::count(caller.groups, file.gid, map_id) > 0;
+  return is_member ? (file.mode & S_IRWXG) >> 3 : file.mode & S_IRWXO;
 }
 
 }  // namespace
@@ -30,109 +25,11 @@ bool is_plain_name(std::string_view path) {
          path != kSnapshotDirectoryName && path.find('/') == std::string_view::npos;
 }
 
-LeaseCache::PendingChange::PendingChange(LeaseCache& cache, const MutateRequest& request)
-    : cache_(cache), request_(request) {
-  const Operation* change = &request.operation;
-  if (const auto* create = std::get_if<operation::Create>(change)) {
-    add_name(create->location);
-  } else if (const auto* link = std::get_if<operation::Link>(change)) {
-    add_name(link->destination);
-  } else if (const auto* rename = std::get_if<operation::Rename>(change)) {
-    add_name(rename->destination);
-    change_binding(rename->source);
-    change_binding(rename->destination);
-  } else if (const auto* removal = std::get_if<operation::RemoveDirectory>(change)) {
-    change_binding(removal->location);
-  } else if (const auto* update = std::get_if<operation::SetAttributes>(change)) {
-    if (update->mode || update->uid || update->gid) change_binding(update->location);
-  } else if (const auto* release = std::get_if<operation::ReleaseLeases>(change)) {
-    for (const InodeId directory : release->directories) {
-      hold_slot(cache_.get_slot(directory, {}));
-      if (auto lease = cache_.leases_.extract(directory)) cache_.distrust_lease(lease.mapped());
-    }
-  }
-  start_version_ = cache_.version_;
-}
-
-LeaseCache::PendingChange::~PendingChange() {
-  for (Slot* slot : slots_) {
-    --slot->pending_count;
-    slot->change_version = ++cache_.version_;
-  }
-  if (!is_outcome_known_ && !slots_.empty()) {
-    cache_.unknown_sequence_ = std::max(cache_.unknown_sequence_, request_.id.sequence);
-  }
-}
-
-void LeaseCache::PendingChange::add_name(const Location& location) {
-  if (!is_plain_name(location.path)) return hold_slot(cache_.unresolved_slot_);
-  if (cache_.added_name_count_++ % kMaxAddedNameCount == 0) {
-    if (!cache_.added_names_.empty()) cache_.unresolved_slot_.change_version = ++cache_.version_;
-    cache_.added_names_.assign(kFilterBitCount, false);
-  }
-  cache_.added_names_[hash_name(location.base, location.path) % kFilterBitCount] = true;
-}
-
-void LeaseCache::PendingChange::change_binding(const Location& location) {
-  if (!location.path.empty() && !is_plain_name(location.path)) {
-    return hold_slot(cache_.unresolved_slot_);
-  }
-  hold_slot(cache_.get_slot(location.base, location.path));
-  Lease* lease = location.path.empty() ? cache_.find_trusted_lease(location.base)
-                                       : cache_.find_child(location.base, location.path);
-  if (lease != nullptr) cache_.distrust_lease(*lease);
-  // The name may refer to a directory that was leased by its inode alone.
-  const bool changes_mode = std::holds_alternative<operation::SetAttributes>(request_.operation);
-  if (changes_mode && !location.path.empty()) hold_slot(cache_.unresolved_slot_);
-}
-
-void LeaseCache::PendingChange::hold_slot(Slot& slot) {
-  ++slot.pending_count;
-  slot.change_version = ++cache_.version_;
-  slots_.push_back(&slot);
-}
-
-void LeaseCache::PendingChange::record_result(const Result<MutationResult>& result) {
-  is_outcome_known_ = !result.has_error(ErrorCode::timeout);
-  if (!result || !result->attributes) return;
-  if (const auto* create = std::get_if<operation::Create>(&request_.operation)) {
-    cache_.is_root_allowed_ |= result->was_created && result->attributes->uid == 0;
-    record_grant(create->location, *result, true);
-  } else if (const auto* acquire = std::get_if<operation::AcquireLease>(&request_.operation)) {
-    record_grant(acquire->location, *result, false);
-  }
-}
-
-void LeaseCache::PendingChange::record_grant(const Location& location, const MutationResult& result,
-                                             bool is_new) {
-  if (result.lease_scope == LeaseScope::none || !cache_.adopt_epoch(result.lease_epoch)) return;
-  const InodeId directory = result.attributes->inode;
-  Lease& lease = cache_.leases_[directory];
-
-  const auto is_unchanged = [&](const Slot& slot) {
-    return slot.pending_count == 0 && slot.change_version <= start_version_;
-  };
-  // A mutation of unknown outcome cannot run after a request whose floor is above it.
-  const bool is_trusted = request_.id.sequence_floor > cache_.unknown_sequence_ &&
-                          is_unchanged(cache_.unresolved_slot_) &&
-                          is_unchanged(cache_.get_slot(directory, {})) &&
-                          is_unchanged(cache_.get_slot(location.base, location.path));
-  if (!is_trusted || cache_.has_binding(directory)) return;
-  cache_.distrust_lease(lease);
-  lease = {.is_trusted = true,
-           .covers_entries = is_new && result.lease_scope == LeaseScope::entries,
-           .version = start_version_,
-           .txid = result.txid,
-           .attributes = *result.attributes,
-           .binding = location};
-  if (!location.path.empty()) cache_.children_[{location.base, location.path}] = directory;
-}
-
 std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, InodeId parent,
                                                      std::string_view name, Txid minimum_txid) {
   Lease* directory = find_trusted_lease(parent);
   if (directory == nullptr || directory->txid > minimum_txid || !is_plain_name(name) ||
-      !may_search(caller, directory->attributes)) {
+      !may_access(caller, directory->attributes, X_OK)) {
     return std::nullopt;
   }
   directory->age = 0;
@@ -140,10 +37,56 @@ std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, Inode
     child->age = 0;
     return child->attributes;
   }
-  if (directory->covers_entries && !added_names_[hash_name(parent, name) % kFilterBitCount]) {
+  if (get_slot(parent, name).pending_count > 0) return std::nullopt;
+  if (const EntryCache::File* file = entries_.find_file(parent, name)) {
+    if (get_slot(file->attributes.inode).pending_count == 0) return file->attributes;
+  } else if (entries_.is_absent(parent, name)) {
     return Result<Attributes>(ErrorCode::not_found);
   }
   return std::nullopt;
+}
+
+std::optional<Attributes> LeaseCache::find_file(const Caller& caller, InodeId inode,
+                                                uint32_t access_mask, Txid minimum_txid) {
+  const EntryCache::File* file = entries_.find_file(inode);
+  if (file == nullptr) return std::nullopt;
+  Lease* directory = find_trusted_lease(file->location.base);
+  if (directory == nullptr || directory->txid > minimum_txid ||
+      !is_unchanged_since(file->location, inode, version_) ||
+      !may_access(caller, file->attributes, access_mask)) {
+    return std::nullopt;
+  }
+  directory->age = 0;
+  return file->attributes;
+}
+
+void LeaseCache::record_file(const Location& location, const Attributes& file, uint64_t version,
+                             Txid txid) {
+  if (covers_response(location.base, version, txid) &&
+      is_unchanged_since(location, file.inode, version)) {
+    entries_.set_file(location, file);
+  }
+}
+
+void LeaseCache::record_page(const DirectoryPage& page, uint64_t version, Txid txid) {
+  if (!covers_response(page.directory, version, txid)) return;
+  for (const DirectoryEntry& entry : page.entries) {
+    const Location location{page.directory, entry.name};
+    if (entry.attributes && is_unchanged_since(location, entry.inode, version)) {
+      entries_.set_file(location, *entry.attributes);
+    } else {
+      entries_.set_unknown(location);
+    }
+  }
+  if (page.is_last) {
+    entries_.advance_listing(page.directory, std::nullopt);
+  } else if (!page.entries.empty()) {
+    entries_.advance_listing(page.directory, page.entries.back().offset);
+  }
+}
+
+std::optional<uint64_t> LeaseCache::get_listing_offset(InodeId directory) {
+  return has_entries(directory) ? entries_.get_listing_offset(directory) : std::nullopt;
 }
 
 void LeaseCache::extend_term(uint64_t epoch, MonotonicTime send_time) {
@@ -153,11 +96,6 @@ void LeaseCache::extend_term(uint64_t epoch, MonotonicTime send_time) {
 bool LeaseCache::has_binding(InodeId directory) {
   const Lease* lease = find_trusted_lease(directory);
   return lease != nullptr && !lease->binding.path.empty();
-}
-
-bool LeaseCache::has_entries(InodeId directory) {
-  const Lease* lease = find_trusted_lease(directory);
-  return lease != nullptr && lease->covers_entries;
 }
 
 std::vector<InodeId> LeaseCache::age_leases(uint32_t max_age) {
@@ -180,7 +118,20 @@ LeaseCache::Lease* LeaseCache::find_child(InodeId parent, std::string_view name)
   return child == children_.end() ? nullptr : find_trusted_lease(child->second);
 }
 
+// Returns true if the entries of `directory` have been leased ever since both the request at
+// `version` and the transaction that its response shows.
+bool LeaseCache::covers_response(InodeId directory, uint64_t version, Txid txid) {
+  const Lease* lease = find_trusted_lease(directory);
+  return lease != nullptr && lease->txid <= txid && entries_.has_directory(directory, version);
+}
+
+bool LeaseCache::is_unchanged_since(const Location& location, InodeId inode, uint64_t version) {
+  return get_slot(location.base, location.path).is_unchanged_since(version) &&
+         get_slot(inode).is_unchanged_since(version);
+}
+
 void LeaseCache::distrust_lease(Lease& lease) {
+  entries_.remove_directory(lease.attributes.inode);
   const auto child = children_.find(std::pair(lease.binding.base, lease.binding.path));
   if (child != children_.end() && child->second == lease.attributes.inode) children_.erase(child);
   lease = {};
@@ -193,18 +144,21 @@ bool LeaseCache::adopt_epoch(uint64_t epoch) {
     term_end_time_ = {};
     leases_.clear();
     children_.clear();
+    entries_ = {};
   }
   return epoch == epoch_;
 }
 
 // Returns false also if the answer depends on whether the cluster squashes root.
-bool LeaseCache::may_search(const Caller& caller, const Attributes& directory) const {
-  return has_search_bit(caller, directory, 0) &&
-         (is_root_allowed_ || has_search_bit(caller, directory, kNobodyId));
+bool LeaseCache::may_access(const Caller& caller, const Attributes& file,
+                            uint32_t access_mask) const {
+  const uint32_t granted_mask = get_granted_mask(caller, file, 0) &
+                                get_granted_mask(caller, file, is_root_allowed_ ? 0 : kNobodyId);
+  return (access_mask & ~granted_mask) == 0;
 }
 
 LeaseCache::Slot& LeaseCache::get_slot(InodeId base, std::string_view name) {
-  return slots_[hash_name(base, name) % slots_.size()];
+  return slots_[compute_checksum(name, to_underlying(base)) % slots_.size()];
 }
 
 }  // namespace quorumfs::client

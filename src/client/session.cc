@@ -1,6 +1,7 @@
 #include "client/session.h"
 
 #include "base/log.h"
+#include "client/pending_change.h"
 #include "client/routed_call.h"
 
 namespace quorumfs::client {
@@ -125,7 +126,7 @@ Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_tim
   PendingSequence pending{.sequence = next_sequence_++};
   pending_sequences_.push_back(pending);
   request.id = {id_, pending.sequence, pending_sequences_.front().sequence};
-  std::optional<LeaseCache::PendingChange> change;
+  std::optional<PendingChange> change;
   if (leases_) change.emplace(*leases_, request);
 
   const bool is_bulk = request.encoded_chunk.size() > kMaxControlChunkSize;

@@ -163,6 +163,12 @@ Status recall_leases(const OperationContext& context,
   return {};
 }
 
+Status recall_file_leases(const OperationContext& context, const Inode& file) {
+  if (file.is_directory() || file.link_count != 1) return {};
+  Inode parent = QFS_TRY(context.transaction.get_inode(file.get_parent()));
+  return recall_leases(context, {{parent, DirectoryChange::entries}});
+}
+
 MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope) {
   MutationResult result{.attributes = inode.get_attributes()};
   if (scope == LeaseScope::none) return result;

@@ -17,6 +17,9 @@ struct PlannedChange {
 // leases and fails with `retry`, which keeps the command's writes: call it before any other write.
 Status recall_leases(const OperationContext& context, std::initializer_list<PlannedChange> changes);
 
+// The same for a change of the attributes or data of `file`, which its parent's leases may cover.
+Status recall_file_leases(const OperationContext& context, const Inode& file);
+
 // Grants as much of `scope` as is possible now. Returns it with the attributes of `inode`.
 MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope);
 

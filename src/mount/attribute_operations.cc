@@ -30,7 +30,7 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info /*info*/) {
   const Node& node = request.node;
   const Attributes attributes = QFS_CO_TRY(
-      co_await request.run_unrestricted_query(query::GetAttributes{node.get_location()}));
+      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid));
   co_return make_attribute_reply(
       node, node.is_snapshot_list() ? make_snapshot_list_attributes(attributes) : attributes);
 }
@@ -49,8 +49,8 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
 Task<Status> check_access(Request& request, int access_mask) {
   if ((access_mask & W_OK) != 0 && !request.node.is_live()) co_return ErrorCode::read_only;
   if (request.node.is_snapshot_list() || access_mask == F_OK) co_return {};
-  QFS_CO_TRY(co_await request.run_query(
-      query::GetAttributes{request.node.get_location(), static_cast<uint32_t>(access_mask)}));
+  QFS_CO_TRY(co_await request.mount.client.get_attributes(request.get_caller(), request.node.inode,
+                                                          access_mask, request.node.view_txid));
   co_return {};
 }
 

@@ -123,7 +123,9 @@ struct FileLock {
 enum class LeaseScope : uint8_t {
   none,
   binding,  // The directory's parent, name, mode, uid and gid.
-  entries,  // Also which inode each name in the directory refers to.
+  // Also which inode each name in the directory refers to, and the attributes and data of those
+  // that have one link and are not directories.
+  entries,
 };
 
 }  // namespace quorumfs

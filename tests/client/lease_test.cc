@@ -1,5 +1,7 @@
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include "client/entry_cache.h"
 #include "client/scripted_cluster.h"
 
 namespace quorumfs::client {
@@ -18,6 +20,12 @@ class LeaseTest : public ScriptedCluster {
 
   void acquire_leases() {
     for (int index = 0; index < 3; ++index) is_lookup_local();
+    simulation.run_for(2ms);
+  }
+
+  void acquire_entries() {
+    listed_names = {"file", "file-2"};
+    for (int index = 0; index < 3; ++index) is_lookup_local(kRootInode, "file");
     simulation.run_for(2ms);
   }
 
@@ -150,7 +158,77 @@ TEST_F(LeaseTest, AbsentNamesInANewDirectoryNeedNoRoundTrip) {
   EXPECT_TRUE(is_lookup_local(directory, "absent"));
   recall_lease();
   EXPECT_FALSE(is_lookup_local(directory, "absent"));
-  EXPECT_FALSE(is_lookup_local(create_file({.path = "directory-2"}, S_IFDIR), "absent"));
+}
+
+TEST_F(LeaseTest, FrequentRecallsSuspendRequestsForEntries) {
+  size_t recall_count = 0;
+  while (is_lookup_local(create_file({.path = "directory"}, S_IFDIR), "absent")) {
+    recall_lease();
+    ASSERT_LT(++recall_count, 40);
+  }
+  EXPECT_GT(recall_count, 30);
+  simulation.run_for(1s);
+  EXPECT_TRUE(is_lookup_local(create_file({.path = "directory-2"}, S_IFDIR), "absent"));
+}
+
+TEST_F(LeaseTest, OneListingAnswersLookupStatAndOpen) {
+  acquire_entries();
+  const size_t previous_count = query_count;
+  EXPECT_TRUE(run_task(client->lookup({}, kRootInode, "file-2")));
+  EXPECT_TRUE(run_task(client->lookup({}, kRootInode, "absent")).has_error(ErrorCode::not_found));
+  EXPECT_TRUE(run_task(client->get_attributes({}, get_inode("file-2"))));
+  const auto file = run_task(client->open_file({}, {get_inode("file-2")}, R_OK)).value();
+  EXPECT_TRUE(run_task(client->read_file(*file, 0, 1)).value().empty());
+  EXPECT_EQ(query_count, previous_count);
+
+  std::ignore = run_task(client->open_file({1001, 1001}, {get_inode("file-2")}, W_OK));
+  EXPECT_EQ(query_count, previous_count + 1);
+}
+
+TEST_F(LeaseTest, AFileWithTwoLinksIsNotCovered) {
+  link_count = 2;
+  acquire_entries();
+  EXPECT_TRUE(is_lookup_local(kRootInode, "absent"));
+  EXPECT_FALSE(is_lookup_local(kRootInode, "file"));
+}
+
+TEST_F(LeaseTest, OccasionalLookupsAndLaggingClientsLeaseNoEntries) {
+  for (int index = 0; index < 10; ++index) {
+    is_lookup_local(kRootInode, "file");
+    simulation.run_for(100ms);
+  }
+  options.preferred_node = "cache-1";
+  start_client();
+  acquire_entries();
+  EXPECT_TRUE(list_operations<operation::AcquireLease>().empty());
+}
+
+TEST_F(LeaseTest, AnOwnWriteSuspendsOnlyItsFile) {
+  acquire_entries();
+  nodes[0].delay = 3ms;
+  const BackgroundCall call(client->mutate({}, operation::Write{{get_inode("file")}}));
+  simulation.run_for(1ms);
+  EXPECT_TRUE(is_lookup_local(kRootInode, "file-2"));
+  EXPECT_FALSE(is_lookup_local(kRootInode, "file"));
+}
+
+TEST(EntryCacheTest, ADirectoryThatOverflowsNoLongerProvesAbsence) {
+  EntryCache cache;
+  cache.add_directory(kRootInode, 0, /*is_empty=*/true);
+  for (int index = 0; index < 40'000; ++index) cache.set_unknown({.path = std::to_string(index)});
+  cache.advance_listing(kRootInode, std::nullopt);
+  EXPECT_FALSE(cache.is_absent(kRootInode, "0"));
+}
+
+TEST(EntryCacheTest, WholeDirectoriesAreEvicted) {
+  EntryCache cache;
+  for (uint64_t directory = 1; directory <= 140; ++directory) {
+    cache.add_directory(InodeId{directory}, 0, /*is_empty=*/true);
+    for (int index = 0; index < 1000; ++index)
+      cache.set_unknown({InodeId{directory}, std::to_string(index)});
+  }
+  EXPECT_FALSE(cache.has_directory(InodeId{1}));
+  EXPECT_TRUE(cache.is_absent(InodeId{140}, "absent"));
 }
 
 TEST_F(LeaseTest, ALaggingClientUsesALeaseOnceItsViewIncludesTheGrant) {

@@ -104,7 +104,9 @@ Result<MutationResult> ScriptedCluster::apply_mutation(const MutateRequest& requ
   if (to_underlying(request.id.session) <= expired_session_count) return ErrorCode::session_expired;
   mutations.push_back(request);
   if (const auto* create = std::get_if<operation::Create>(change)) {
-    result.attributes = {.inode = get_inode(create->location.path), .mode = create->mode};
+    result.attributes = {
+        .inode = get_inode(create->location.path), .mode = create->mode, .link_count = 1};
+    result.was_created = true;
     result.lease_scope = create->lease_scope;
   } else if (const auto* acquire = std::get_if<operation::AcquireLease>(change)) {
     result.attributes = QFS_TRY(resolve_location(acquire->location));
@@ -136,6 +138,15 @@ Result<QueryAnswer> ScriptedCluster::answer_query(const Query& query) {
   }
   if (std::holds_alternative<query::TestLock>(query)) {
     return FileLock{.type = has_lock_conflict ? LockType::exclusive : LockType::unlocked};
+  }
+  if (const auto* list = std::get_if<query::ListDirectory>(&query);
+      list != nullptr && !listed_names.empty()) {
+    DirectoryPage page{.directory = list->location.base, .is_last = true};
+    for (const std::string& name : listed_names) {
+      const Attributes file = QFS_TRY(resolve_location({.path = name}));
+      page.entries.push_back({.name = name, .inode = file.inode, .attributes = file});
+    }
+    return page;
   }
   // Three pages, each with one entry that is named after the txid.
   if (const auto* list = std::get_if<query::ListDirectory>(&query)) {

@@ -85,6 +85,7 @@ class ScriptedCluster : public testing::Test {
   Duration query_delay{};
   Duration grant_delay{};
   Duration chunk_delay{};
+  std::vector<std::string> listed_names;  // If not empty, the only page of every listing.
   std::vector<InodeId> recalled_directories;
   std::vector<MutateRequest> mutations;
   size_t query_count = 0;
