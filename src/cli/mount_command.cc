@@ -42,6 +42,10 @@ Result<MountCommandOptions> apply_option_list(MountCommandOptions options) {
       options.mount.snapshot_name = option.substr(key.size() + 1);
     } else if (option == "writable") {
       options.is_writable = true;
+    } else if (option == "cache-directories") {
+      options.mount.caches_directories = true;
+    } else if (option == "writeback") {
+      options.mount.buffers_writes = true;
     } else if (std::ranges::count(kFuseOptions, option) > 0) {
       options.mount.fuse_options.push_back(option);
     } else if (std::ranges::count(kIgnoredOptions, key) == 0 && !key.starts_with("x-") &&
@@ -58,6 +62,7 @@ Status serve_until_unmounted(const MountCommandOptions& options,
   client::ClientConfig config = QFS_TRY(client::load_client_config(options.config_path));
   if (!options.node_name.empty()) config.options.preferred_node = options.node_name;
   if (options.is_writable) config.options.is_writable = true;
+  if (options.mount.caches_directories) config.options.lease_hold_time = mount::kDirectoryHoldTime;
   EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
   const auto client = QFS_TRY(client::Client::create(loop, *network, config.options));
@@ -102,6 +107,10 @@ void add_mount_command(CLI::App& program) {
   parser.add_flag("--writable", options.is_writable,
                   "Let a lagging mount write, through the masters");
   parser.add_option("--snapshot", options.mount.snapshot_name, "Mount this snapshot");
+  parser.add_flag("--cache-directories", options.mount.caches_directories,
+                  "Resolve paths faster; after a pause of this host they may be stale for 20 ms");
+  parser.add_flag("--writeback", options.mount.buffers_writes,
+                  "Buffer small writes; they are durable and visible only after fsync or close");
   parser.add_flag("--foreground", options.stays_in_foreground, "Do not detach; log to stderr");
   add_shared_options(parser, options);
 }

@@ -93,6 +93,9 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
   auto response = co_await send_query({.caller = caller, .query = query::GetAttributes{location}});
   const Txid txid = response ? response->txid : 0;
   auto answer = take_answer<Attributes>(std::move(response));
+  if (answer && is_lagging()) {
+    components_->recent_lookups.add_file(*answer, txid, components_->runtime.get_time());
+  }
   if (!session->has_ended()) leases->record_remote_lookup(caller, location, answer, version, txid);
   co_return answer;
 }
@@ -100,7 +103,17 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
 Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                                 Txid view_txid) {
   if (const auto file = find_leased_file(caller, {inode}, access_mask, view_txid)) co_return *file;
+  const auto recent = components_->recent_lookups.find_file(inode, get_observed_txid(),
+                                                            components_->runtime.get_time());
+  if (recent && view_txid == 0 && is_access_certain(caller, *recent, access_mask))
+    co_return *recent;
   co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
+}
+
+std::optional<Result<Attributes>> Client::find_leased_entry(const Caller& caller, InodeId parent,
+                                                            std::string_view name) {
+  LeaseManager* leases = components_->get_leases(0);
+  return leases != nullptr ? leases->lookup(caller, parent, name) : std::nullopt;
 }
 
 std::optional<Attributes> Client::find_leased_file(const Caller& caller, const Location& location,

@@ -74,6 +74,10 @@ class Client {
   Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
                                   Txid view_txid = 0);
 
+  // Returns the answer of lookup if leases determine it. `caller` may omit any of its groups.
+  std::optional<Result<Attributes>> find_leased_entry(const Caller& caller, InodeId parent,
+                                                      std::string_view name);
+
   // Returns current attributes after checking `access_mask`, with no round trip under a lease.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,
                                           Txid view_txid = 0);

@@ -34,7 +34,8 @@ const std::shared_ptr<Session>& Client::Components::get_session() {
   if (session && !session->has_ended()) return session;
   leases.reset();
   session = std::make_shared<Session>(router, options);
-  if (options.uses_leases) leases = std::make_unique<LeaseManager>(router, queries, *session);
+  if (options.uses_leases)
+    leases = std::make_unique<LeaseManager>(router, queries, *session, options.lease_hold_time);
   heartbeats.spawn(run_session(session));
   return session;
 }

@@ -5,6 +5,7 @@
 #include "client/file_reader.h"
 #include "client/lease_manager.h"
 #include "client/lock_manager.h"
+#include "client/recent_lookups.h"
 
 namespace quorumfs::client {
 
@@ -35,6 +36,7 @@ struct Client::Components {
   FileReader reader;
   Semaphore write_memory;
   LockManager locks;
+  RecentLookups recent_lookups;
   std::shared_ptr<Session> session;
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
   TaskScope heartbeats;

@@ -38,7 +38,10 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Locat
   if (writes || (view_txid == 0 && !is_lagging())) {
     co_return co_await open_at_master(caller, std::move(check));
   }
-  const Attributes attributes = QFS_CO_TRY(co_await query(caller, std::move(check), view_txid));
+  auto checked_file = check.location.path.empty()
+                          ? get_attributes(caller, check.location.base, access_mask, view_txid)
+                          : query(caller, std::move(check), view_txid);
+  const Attributes attributes = QFS_CO_TRY(co_await checked_file);
   std::unique_ptr<FileHandle> file(new FileHandle(
       view_txid == 0 ? components_->get_session() : nullptr, std::move(caller), attributes));
   file->view_txid_ = view_txid;
@@ -91,7 +94,7 @@ Task<Result<BufferChain>> Client::read_file(FileHandle& file, uint64_t offset, u
   auto bytes = co_await components_->reader.read_file(
       file.caller_,
       {.location = file.get_location(), .offset = offset, .size = size, .is_open = true},
-      file.view_txid_, &file.read_pattern_);
+      file.view_txid_, &file.read_pattern_, leased_file.has_value());
   // The check comes last: it proves that the session's locks were still held during the read.
   if (file.requires_session_ && !file.session_->is_confirmed() &&
       !bytes.has_error(ErrorCode::timeout)) {

@@ -56,7 +56,7 @@ FileReader::FileReader(Router& router, QuerySender& queries, const ClientOptions
       chunks_(router, options.memory_limit / 2) {}
 
 Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile read, Txid view_txid,
-                                                ReadPattern* pattern) {
+                                                ReadPattern* pattern, bool is_leased) {
   read.offset = std::min(read.offset, kMaxFileSize);
   const uint64_t end = read.offset + std::min(read.size, kMaxFileSize - read.offset);
   const uint64_t query_end = pattern != nullptr ? plan_read_ahead(*pattern, read.offset, end) : end;
@@ -68,7 +68,10 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
   while (true) {
     read.size = query_end - read.offset;
     FileContents contents = QFS_CO_TRY(take_answer<FileContents>(
-        co_await queries_.send_query({.caller = caller, .query = read, .view_txid = view_txid})));
+        co_await queries_.send_query({.caller = caller,
+                                      .query = read,
+                                      .view_txid = view_txid,
+                                      .is_leased = std::exchange(is_leased, false)})));
     const uint64_t file_end = std::min(end, contents.attributes.size);
     if (read.offset >= file_end) co_return chain;
     QFS_CO_TRY(check_extents(contents, read.offset));

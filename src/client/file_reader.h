@@ -12,9 +12,10 @@ class FileReader {
  public:
   FileReader(Router& router, QuerySender& queries, const ClientOptions& options);
 
-  // Reads the range in `read`. `pattern` is the descriptor's, or null for no read-ahead.
+  // Reads the range in `read`. `pattern` is the descriptor's, or null for no read-ahead. See
+  // QueryRequest for `is_leased`.
   Task<Result<BufferChain>> read_file(Caller caller, query::ReadFile read, Txid view_txid,
-                                      ReadPattern* pattern);
+                                      ReadPattern* pattern, bool is_leased = false);
 
  private:
   struct RestartState {

@@ -15,7 +15,8 @@ uint32_t get_granted_mask(const Caller& caller, const Attributes& file, uint32_t
   if (map_id(caller.uid) == file.uid) return (file.mode & S_IRWXU) >> 6;
   const bool is_member =
       map_id(caller.gid) == file.gid || std::ranges::count(caller.groups, file.gid, map_id) > 0;
-  return is_member ? (file.mode & S_IRWXG) >> 3 : file.mode & S_IRWXO;
+  if (is_member) return (file.mode & S_IRWXG) >> 3;
+  return (file.mode >> 6) & (file.mode >> 3) & file.mode & S_IRWXO;  // What every user has.
 }
 
 }  // namespace
@@ -25,11 +26,18 @@ bool is_plain_name(std::string_view path) {
          path != kSnapshotDirectoryName && path.find('/') == std::string_view::npos;
 }
 
+bool is_access_certain(const Caller& caller, const Attributes& file, uint32_t access_mask,
+                       bool is_root_allowed) {
+  const uint32_t granted_mask = get_granted_mask(caller, file, 0) &
+                                get_granted_mask(caller, file, is_root_allowed ? 0 : kNobodyId);
+  return (access_mask & ~granted_mask) == 0;
+}
+
 std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, InodeId parent,
                                                      std::string_view name, Txid minimum_txid) {
   Lease* directory = find_trusted_lease(parent);
   if (directory == nullptr || directory->txid > minimum_txid || !is_plain_name(name) ||
-      !may_access(caller, directory->attributes, X_OK)) {
+      !is_access_certain(caller, directory->attributes, X_OK, is_root_allowed_)) {
     return std::nullopt;
   }
   directory->age = 0;
@@ -53,7 +61,7 @@ std::optional<Attributes> LeaseCache::find_file(const Caller& caller, InodeId in
   Lease* directory = find_trusted_lease(file->location.base);
   if (directory == nullptr || directory->txid > minimum_txid ||
       !is_unchanged_since(file->location, inode, version_) ||
-      !may_access(caller, file->attributes, access_mask)) {
+      !is_access_certain(caller, file->attributes, access_mask, is_root_allowed_)) {
     return std::nullopt;
   }
   directory->age = 0;
@@ -147,14 +155,6 @@ bool LeaseCache::adopt_epoch(uint64_t epoch) {
     entries_ = {};
   }
   return epoch == epoch_;
-}
-
-// Returns false also if the answer depends on whether the cluster squashes root.
-bool LeaseCache::may_access(const Caller& caller, const Attributes& file,
-                            uint32_t access_mask) const {
-  const uint32_t granted_mask = get_granted_mask(caller, file, 0) &
-                                get_granted_mask(caller, file, is_root_allowed_ ? 0 : kNobodyId);
-  return (access_mask & ~granted_mask) == 0;
 }
 
 LeaseCache::Slot& LeaseCache::get_slot(InodeId base, std::string_view name) {

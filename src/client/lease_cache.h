@@ -11,6 +11,11 @@ namespace quorumfs::client {
 // Returns true if `path` is one ordinary name, so that its parent is known without resolving it.
 bool is_plain_name(std::string_view path);
 
+// Returns true if `access_mask` is granted whatever further groups `caller` has and, unless
+// `is_root_allowed`, whether or not the cluster squashes root.
+bool is_access_certain(const Caller& caller, const Attributes& file, uint32_t access_mask,
+                       bool is_root_allowed = false);
+
 // The directory leases of one session, and the queries that they can answer. It does no I/O.
 //
 // The cluster recalls a lease before another session changes what it covers, but not before this
@@ -75,7 +80,6 @@ class LeaseCache {
   bool is_unchanged_since(const Location& location, InodeId inode, uint64_t version);
   void distrust_lease(Lease& lease);
   bool adopt_epoch(uint64_t epoch);
-  bool may_access(const Caller& caller, const Attributes& file, uint32_t access_mask) const;
   Slot& get_slot(InodeId base, std::string_view name = {});
 
   uint64_t epoch_ = 0;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "client/pending_change.h"
 #include "client/query_answer.h"
 
 namespace quorumfs::client {
@@ -37,12 +38,14 @@ NodeLink* select_healthy_master(const Router& router, size_t rank, MonotonicTime
 
 }  // namespace
 
-LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session)
+LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session,
+                           Duration hold_time)
     : router_(router),
       runtime_(router.get_runtime()),
       queries_(queries),
       session_(session),
-      cache_(*session.get_leases()) {}
+      cache_(*session.get_leases()),
+      hold_time_(hold_time) {}
 
 std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, InodeId parent,
                                                        std::string_view name) {
@@ -94,7 +97,7 @@ Txid LeaseManager::get_minimum_txid() const {
 bool LeaseManager::confirm_lease_use() {
   const MonotonicTime now = runtime_.get_time();
   session_.record_lease_use(now);
-  return cache_.is_term_valid(now);
+  return cache_.is_term_valid(now + hold_time_);
 }
 
 LeaseManager::Candidate& LeaseManager::get_candidate(InodeId directory) {
@@ -222,10 +225,12 @@ Task<> LeaseManager::poll_recalls(size_t rank) {
 Task<> LeaseManager::release_leases(std::vector<InodeId> directories) {
   while (!directories.empty()) {
     const auto begin = directories.end() - std::min(directories.size(), kMaxReleaseCount);
-    operation::ReleaseLeases release{{begin, directories.end()}};
+    const MutateRequest release{.operation = operation::ReleaseLeases{{begin, directories.end()}}};
     directories.erase(begin, directories.end());
+    PendingChange suspension(cache_, release);  // Ends the use of the leases before the hold time.
+    if (hold_time_ > 0s) co_await runtime_.sleep_for(hold_time_);
     // After a failure the cluster revokes the leases by expiry.
-    std::ignore = co_await session_.submit({.operation = std::move(release)}, false);
+    suspension.record_result(co_await session_.submit(release, false));
   }
 }
 

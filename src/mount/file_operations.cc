@@ -59,13 +59,29 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   client::Client& client = request.mount.client;
   OpenFile& file = request.mount.files.get_object(info.fh);
   Buffer bytes = request.message.slice(data - request.message.data(), size);
-  if ((info.flags & O_APPEND) != 0 && !info.writepage) {
+  const bool appends = (info.flags & O_APPEND) != 0 && !info.writepage;
+  if (request.mount.buffers_writes) {
+    QFS_CO_TRY(Status(file.write_status));
+    WriteBuffers& buffers = request.mount.write_buffers;
+    if (info.writepage || (info.flags & (O_DSYNC | O_DIRECT)) != 0) {
+      co_await buffers.flush_buffer(request.node.inode);
+    } else if (co_await buffers.buffer_write(file, appends ? std::nullopt : std::optional(offset),
+                                             bytes.view())) {
+      co_return fuse_write_out{size};
+    }
+  }
+  if (appends) {
     const Semaphore::Permit permit = co_await file.append_mutex.acquire();
     QFS_CO_TRY(co_await client.append_file(*file.handle, std::move(bytes)));
   } else {
     QFS_CO_TRY(co_await client.write_file(*file.handle, offset, std::move(bytes)));
   }
   co_return fuse_write_out{size};
+}
+
+// Like every request but a write, it runs after the file's buffered writes.
+Task<Status> sync_file(Request& request, int /*syncs_only_data*/, fuse_file_info info) {
+  co_return request.mount.files.get_object(info.fh).write_status;
 }
 
 Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_t size,
@@ -89,6 +105,7 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
                                          fuse_file_info destination_info, size_t size, int flags) {
   if (flags != 0) co_return ErrorCode::invalid_argument;
   client::FileHandle& destination = request.get_file_handle(destination_info);
+  co_await request.mount.write_buffers.flush_buffer(destination.get_inode());
   const operation::CloneRange clone{.source = request.node.get_location(),
                                     .source_snapshot = request.node.view_txid,
                                     .source_offset = source_offset,

@@ -54,8 +54,6 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
   session.runner_.start_request(std::move(request), kKind, std::move(operation));
 }
 
-// There is no fsync, because a write is durable when it returns. After one ENOSYS the kernel only
-// writes back mapped pages and reports their errors.
 fuse_lowlevel_ops FuseSession::make_operation_table() {
   using enum OperationKind;
   return {
@@ -84,9 +82,10 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
           },
       .open = dispatch_request<open_file, mutation>,
       .read = dispatch_request<read_file, query>,
-      .write = dispatch_request<write_file, mutation>,
+      .write = dispatch_request<write_file, OperationKind::write>,
       .flush = dispatch_request<flush_file, mutation>,
       .release = dispatch_request<release_file, mutation>,
+      .fsync = dispatch_request<sync_file, mutation>,
       .opendir = dispatch_request<open_directory, query>,
       .readdir = dispatch_request<read_directory, query>,
       .releasedir = dispatch_request<release_directory, query>,
@@ -111,7 +110,10 @@ Status FuseSession::mount_filesystem(const std::string& mount_point, const std::
   for (const char* argument : {"quorumfs", "-o", options.c_str()}) {
     fuse_opt_add_arg(&arguments, argument);
   }
-  const fuse_lowlevel_ops operations = make_operation_table();
+  fuse_lowlevel_ops operations = make_operation_table();
+  // By default a write is durable when it returns. After one ENOSYS the kernel's fsync only writes
+  // back mapped pages and reports their errors.
+  if (!state_.buffers_writes) operations.fsync = nullptr;
   session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), this));
   fuse_opt_free_args(&arguments);
   // libfuse writes the cause to stderr.

@@ -67,7 +67,9 @@ Task<Status> set_file_lock(Request& request, fuse_file_info info, int operation)
 Task<Status> flush_file(Request& request, fuse_file_info info) {
   OpenFile& file = request.mount.files.get_object(info.fh);
   file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
-  return request.mount.client.release_locks(*file.handle, LockFamily::fcntl, info.lock_owner);
+  QFS_CO_TRY(co_await request.mount.client.release_locks(*file.handle, LockFamily::fcntl,
+                                                         info.lock_owner));
+  co_return file.write_status;
 }
 
 // The remaining owners are those of flock and open file description locks.

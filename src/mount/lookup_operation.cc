@@ -1,3 +1,4 @@
+#include "mount/mount.h"
 #include "mount/operations.h"
 #include "mount/snapshot_list.h"
 
@@ -38,9 +39,30 @@ Task<bool> choose_alias(Request& request, std::string_view name, InodeId inode) 
   co_return is_renaming;
 }
 
+// Most lookups under a lease do not depend on the caller's groups, which cost a read of /proc.
+Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
+  client::Client& client = request.mount.client;
+  const Node& parent = request.node;
+  if (parent.is_live()) {
+    auto answer =
+        client.find_leased_entry({request.context.uid, request.context.gid}, parent.inode, name);
+    if (answer) co_return std::move(*answer);
+  }
+  co_return co_await client.lookup(request.get_caller(), parent.inode, name, parent.view_txid);
+}
+
+// The kernel uses a cached entry for every user, so one without any identity must be able to find
+// it.
+bool may_cache_entry(Request& request, const char* name, const Attributes& file) {
+  if (!request.mount.caches_directories || !request.node.is_live() || !S_ISDIR(file.mode))
+    return false;
+  const auto answer =
+      request.mount.client.find_leased_entry({UINT32_MAX, UINT32_MAX}, request.node.inode, name);
+  return answer && *answer && (*answer)->inode == file.inode;
+}
+
 EntryTask look_up_file(Request& request, const char* name) {
-  auto result = convert_stale_directory(co_await request.mount.client.lookup(
-      request.get_caller(), request.node.inode, name, request.node.view_txid));
+  auto result = convert_stale_directory(co_await resolve_name(request, name));
   if (result.has_error(ErrorCode::timeout) &&
       co_await is_changing_path(request.mount.runtime, request.context.pid)) {
     co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", result.error());
@@ -55,7 +77,11 @@ EntryTask look_up_file(Request& request, const char* name) {
   }
   Node node = make_node(request.node, attributes);
   node.is_alias = is_alias;
-  co_return make_entry_reply(request, node, attributes);
+  fuse_entry_out reply = make_entry_reply(request, node, attributes);
+  if (!is_alias && may_cache_entry(request, name, attributes)) {
+    reply.entry_valid_nsec = kDirectoryCacheTime.count();
+  }
+  co_return reply;
 }
 
 }  // namespace

@@ -49,8 +49,12 @@ Task<Status> connect_and_serve(EventLoop& loop, client::Client& client, const Mo
   const std::string mount_point = QFS_CO_TRY(resolve_mount_point(options.mount_point));
   QFS_CO_TRY(co_await client.connect());
   const Node root = QFS_CO_TRY(co_await find_root(client, options.snapshot_name));
-  MountState state{loop, client, NodeTable(root),
-                   absl::c_linear_search(options.fuse_options, "default_permissions")};
+  MountState state{loop,
+                   client,
+                   NodeTable(root),
+                   absl::c_linear_search(options.fuse_options, "default_permissions"),
+                   options.caches_directories,
+                   options.buffers_writes};
 
   TerminationSignal signal(loop);
   FuseSession session(loop, state, std::move(on_ready));

@@ -9,6 +9,7 @@
 #include "mount/calling_thread.h"
 #include "mount/lookup_history.h"
 #include "mount/node_table.h"
+#include "mount/write_buffers.h"
 
 namespace quorumfs::mount {
 
@@ -18,6 +19,7 @@ struct OpenFile {
   std::set<std::pair<LockFamily, uint64_t>> lock_owners;
   // The kernel sends the pieces of a large asynchronous write concurrently.
   Semaphore append_mutex{1};
+  Status write_status;  // Once a buffered write has failed, so does each write, fsync and close.
 };
 
 struct OpenDirectory {
@@ -53,10 +55,13 @@ struct MountState {
   client::Client& client;
   NodeTable nodes;
   bool kernel_checks_permissions = false;  // The default_permissions option.
+  bool caches_directories = false;         // See MountOptions.
+  bool buffers_writes = false;
   GroupReader groups;
   LookupHistory lookups;
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;
+  WriteBuffers write_buffers{runtime, client};
 
   // The files whose locks are being released after close(2) has already returned.
   std::multiset<InodeId> unlocking_inodes;

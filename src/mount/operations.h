@@ -42,6 +42,7 @@ Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offs
                                     fuse_file_info info);
 Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint32_t size,
                                         uint64_t offset, fuse_file_info info);
+Task<Status> sync_file(Request& request, int syncs_only_data, fuse_file_info info);
 Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_t size,
                             fuse_file_info info);
 Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offset,

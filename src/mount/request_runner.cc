@@ -58,7 +58,7 @@ Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, Operat
   const absl::Cleanup answer_if_abandoned = [&] {
     if (request->handle == nullptr) return;
     // EINTR would invite a retry, which could apply the mutation twice.
-    const bool may_take_effect = kind == OperationKind::mutation && !request->waits_for_lock;
+    const bool may_take_effect = kind != OperationKind::query && !request->waits_for_lock;
     fuse_reply_err(take_handle(*request), may_take_effect ? EIO : EINTR);
   };
   fuse_req_interrupt_func(request->handle, record_interrupt, request.get());

@@ -6,8 +6,8 @@
 
 namespace quorumfs::mount {
 
-// Whether an operation that is abandoned may still take effect.
-enum class OperationKind : uint8_t { query, mutation };
+// Only a query cannot take effect after it is abandoned, and only a write may pass buffered writes.
+enum class OperationKind : uint8_t { query, mutation, write };
 
 // Runs operations concurrently and answers each request exactly once: with the operation's result,
 // or with an error if it is interrupted or the runner is destroyed.
@@ -17,13 +17,17 @@ class RequestRunner {
   template <typename T>
   void start_request(std::unique_ptr<Request> request, OperationKind kind,
                      Task<Result<T>> operation) {
-    Task<> task = answer_request(*request, std::move(operation));
+    Task<> task = answer_request(*request, kind, std::move(operation));
     tasks_.spawn(supervise_request(std::move(request), kind, std::move(task)));
   }
 
  private:
   template <typename T>
-  Task<> answer_request(Request& request, Task<Result<T>> operation) {
+  Task<> answer_request(Request& request, OperationKind kind, Task<Result<T>> operation) {
+    WriteBuffers& buffers = request.mount.write_buffers;
+    if (kind != OperationKind::write && buffers.has_buffer(request.node.inode)) {
+      co_await buffers.flush_buffer(request.node.inode);
+    }
     Result<T> result = co_await operation;
     if (!result) {
       send_error(request, result.error());

@@ -43,6 +43,7 @@ class Master final : public Node, private consensus::StateMachine {
 
   Task<Status> open_full_copy();
   Task<Status> open_log();
+  Task<Status> wait_until_readable(const QueryRequest& request);
   Task<Status> load_applied_state();
   Task<Error> handle_read_error(Error error);
   void propose_command(fs::CommandBody body);
@@ -106,9 +107,7 @@ Task<Status> Master::open_and_serve() {
 
   mutations_.emplace(runtime_, server_, *log_, *chunks_);
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_,
-                   [this](const QueryRequest&) {
-                     return log_->wait_for_read_barrier(runtime_.get_time() + kReadBarrierTimeout);
-                   });
+                   [this](const QueryRequest& request) { return wait_until_readable(request); });
   capacity_.emplace(environment_, server_, peers_, *log_, full_copy_->get_executor(),
                     options_.capacity);
   add_membership_handlers(runtime_, server_, *log_, options_.nodes);
@@ -119,6 +118,14 @@ Task<Status> Master::open_and_serve() {
   tasks_.spawn(checkpoint_when_log_fills());
   QFS_CO_TRY(co_await environment_.data_disk.open_file(kMarkerPath, {.create = true}));
   co_return server_.listen(options_.listen_address);
+}
+
+Task<Status> Master::wait_until_readable(const QueryRequest& request) {
+  if (request.is_leased && log_->get_availability() == Availability::serving &&
+      tree_->get_txid() >= request.minimum_txid) {
+    co_return {};
+  }
+  co_return co_await log_->wait_for_read_barrier(runtime_.get_time() + kReadBarrierTimeout);
 }
 
 NodeStatus Master::get_status() {

@@ -50,6 +50,9 @@ struct QueryRequest {
   // txid_not_covered.
   Txid view_txid = 0;
   bool retains_view = false;
+  // A lease proves that the answer has not changed since `minimum_txid`, so a master that has
+  // applied that transaction needs no read barrier.
+  bool is_leased = false;
 };
 
 // Any node answers, from its peers if it has no good copy. Use a bulk connection.
