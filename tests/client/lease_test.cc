@@ -1,7 +1,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "client/entry_cache.h"
 #include "client/scripted_cluster.h"
 
 namespace quorumfs::client {
@@ -212,23 +211,36 @@ TEST_F(LeaseTest, AnOwnWriteSuspendsOnlyItsFile) {
   EXPECT_FALSE(is_lookup_local(kRootInode, "file"));
 }
 
-TEST(EntryCacheTest, ADirectoryThatOverflowsNoLongerProvesAbsence) {
-  EntryCache cache;
-  cache.add_directory(kRootInode, 0, /*is_empty=*/true);
-  for (int index = 0; index < 40'000; ++index) cache.set_unknown({.path = std::to_string(index)});
-  cache.advance_listing(kRootInode, std::nullopt);
-  EXPECT_FALSE(cache.is_absent(kRootInode, "0"));
+TEST_F(LeaseTest, ALaggingStatReusesALookupOnlyBrieflyAndAtTheSameTxid) {
+  options.preferred_node = "cache-1";
+  start_client();
+  const auto is_stat_local = [&] {
+    const size_t previous_count = query_count;
+    EXPECT_TRUE(run_task(client->get_attributes({}, get_inode("file"))));
+    return query_count == previous_count;
+  };
+  is_lookup_local(kRootInode, "file");
+  EXPECT_TRUE(is_stat_local());
+  ++txid;
+  ASSERT_TRUE(run_task(stat_root()));
+  EXPECT_FALSE(is_stat_local());
+  is_lookup_local(kRootInode, "file");
+  simulation.run_for(2ms);
+  EXPECT_FALSE(is_stat_local());
 }
 
-TEST(EntryCacheTest, WholeDirectoriesAreEvicted) {
-  EntryCache cache;
-  for (uint64_t directory = 1; directory <= 140; ++directory) {
-    cache.add_directory(InodeId{directory}, 0, /*is_empty=*/true);
-    for (int index = 0; index < 1000; ++index)
-      cache.set_unknown({InodeId{directory}, std::to_string(index)});
-  }
-  EXPECT_FALSE(cache.has_directory(InodeId{1}));
-  EXPECT_TRUE(cache.is_absent(InodeId{140}, "absent"));
+TEST_F(LeaseTest, ARecalledLeaseIsUnusedForTheHoldTimeBeforeItsRelease) {
+  options.lease_hold_time = 30ms;
+  start_client();
+  acquire_leases();
+  recalled_directories = {get_inode("directory")};
+  ++txid;
+  simulation.run_for(3ms);
+  EXPECT_FALSE(is_lookup_local());
+  simulation.run_for(25ms);
+  EXPECT_FALSE(recalled_directories.empty());
+  simulation.run_for(10ms);
+  EXPECT_TRUE(recalled_directories.empty());
 }
 
 TEST_F(LeaseTest, ALaggingClientUsesALeaseOnceItsViewIncludesTheGrant) {

@@ -1,0 +1,86 @@
+// Responses that arrive in another order than their transactions, and the limits of the cache.
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "client/pending_change.h"
+
+namespace quorumfs::client {
+namespace {
+
+constexpr InodeId kDirectory{2};
+constexpr Attributes kFile{.inode = InodeId{3}, .mode = S_IFREG | 0644, .link_count = 1};
+
+class LeaseCacheTest : public testing::Test {
+ public:
+  // Calls `run_overlapping` while `change` is in flight.
+  void run_change(Operation change, const MutationResult& result = {.attributes = kFile},
+                  const std::function<void()>& run_overlapping = [] {}) {
+    const MutateRequest request{.id = {.sequence = 1, .sequence_floor = 1}, .operation = std::move(change)};
+    PendingChange pending(cache, request);
+    run_overlapping();
+    pending.record_result(result);
+  }
+
+  void create_directory(const std::function<void()>& run_overlapping = [] {}) {
+    run_change(operation::Create{{.path = "directory"}},
+               {.attributes = Attributes{kDirectory, S_IFDIR | 0755}, .was_created = true, .lease_scope = LeaseScope::entries},
+               run_overlapping);
+  }
+
+  bool is_known(std::string_view name) { return cache.lookup({}, kDirectory, name, 0).has_value(); }
+
+  LeaseCache cache;
+  const Location location{kDirectory, "file"};
+};
+
+TEST_F(LeaseCacheTest, TheResultsOfOverlappingChangesAreNotStored) {
+  create_directory();
+  const Operation changes[] = {operation::Write{{kFile.inode}}, operation::Write{location}};
+  for (const Operation& outer : changes) {
+    for (const Operation& inner : changes) {
+      run_change(operation::Create{location});
+      EXPECT_TRUE(is_known("file"));
+      run_change(outer, {.attributes = kFile}, [&] { run_change(inner); });
+      EXPECT_FALSE(is_known("file"));
+    }
+  }
+  run_change(operation::Unlink{location}, {.attributes = kFile}, [&] { run_change(operation::Create{location}); });
+  EXPECT_FALSE(is_known("file"));
+}
+
+TEST_F(LeaseCacheTest, ALateAnswerDoesNotRestoreARemovedName) {
+  create_directory();
+  const uint64_t version = cache.get_version();
+  run_change(operation::Unlink{location});
+  cache.record_file(location, kFile, version, 0);
+  EXPECT_FALSE(cache.find_file({}, kFile.inode, 0, 0));
+  cache.record_page({.directory = kDirectory, .entries = {{.name = "file", .inode = kFile.inode, .attributes = kFile}}}, version, 0);
+  EXPECT_FALSE(is_known("file"));
+}
+
+TEST_F(LeaseCacheTest, ANewDirectoryThatWasUsedBeforeItsGrantIsNotEmpty) {
+  create_directory([&] { run_change(operation::Create{location}); });
+  EXPECT_FALSE(is_known("file"));
+}
+
+TEST(EntryCacheTest, ADirectoryThatOverflowsNoLongerProvesAbsence) {
+  EntryCache cache;
+  cache.add_directory(kRootInode, 0, /*is_empty=*/true);
+  for (int index = 0; index < 40'000; ++index) cache.set_unknown({.path = std::to_string(index)});
+  cache.advance_listing(kRootInode, std::nullopt);
+  EXPECT_FALSE(cache.is_absent(kRootInode, "0"));
+}
+
+TEST(EntryCacheTest, WholeDirectoriesAreEvicted) {
+  EntryCache cache;
+  for (uint64_t directory = 1; directory <= 140; ++directory) {
+    cache.add_directory(InodeId{directory}, 0, /*is_empty=*/true);
+    for (int index = 0; index < 1000; ++index)
+      cache.set_unknown({InodeId{directory}, std::to_string(index)});
+  }
+  EXPECT_FALSE(cache.has_directory(InodeId{1}));
+  EXPECT_TRUE(cache.is_absent(InodeId{140}, "absent"));
+}
+
+}  // namespace
+}  // namespace quorumfs::client

@@ -1,0 +1,137 @@
+"""Leases on files, and the switches that trade promises for speed."""
+
+import errno
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from mount_support import expect_errno, mount_two_masters, open_descriptor, switch_user
+
+CHANGES = {
+    "append": lambda path: path.open("ab", buffering=0).write(b"more"),
+    "overwrite": lambda path: path.open("r+b", buffering=0).write(b"new"),
+    "truncate": lambda path: os.truncate(path, 1),
+    "chmod": lambda path: path.chmod(0o600),
+    "utime": lambda path: os.utime(path, (1, 2)),
+    "setxattr": lambda path: os.setxattr(path, "user.name", b"value"),
+    "link": lambda path: os.link(path, path.parent.parent / "second-link"),
+    "replace": lambda path: (path.unlink(), path.write_text("replacement")),
+}
+
+
+def create_file(path: Path) -> None:
+    path.parent.mkdir(parents=True)
+    path.write_text("old")
+
+
+def acquire_leases(path: Path) -> None:
+    for _ in range(50):
+        path.stat()
+
+
+def get_file_state(path: Path) -> tuple[object, ...]:
+    status = path.stat()
+    fields = ("st_ino", "st_mode", "st_nlink", "st_size", "st_mtime_ns", "st_ctime_ns")
+    return *(getattr(status, field) for field in fields), path.read_bytes()
+
+
+def test_leased_files_show_every_change_at_once(cluster: Cluster) -> None:
+    writer, reader = mount_two_masters(cluster)
+    for name, change_file in CHANGES.items():
+        path = Path(name, "file")
+        create_file(writer / path)
+        acquire_leases(reader / path)
+        old_state = get_file_state(reader / path)
+        change_file(writer / path)
+        assert get_file_state(reader / path) == get_file_state(writer / path) != old_state, name
+
+
+@pytest.mark.parametrize("options", [[], ["--cache-directories"]])
+def test_a_resumed_daemon_does_not_use_its_leases(cluster: Cluster, options: list[str]) -> None:
+    writer = cluster.mount_node("master-1").path
+    reader = cluster.mount_node("master-2", *options)
+    for name in ("written", "moved"):
+        create_file(writer / name / "file")
+        acquire_leases(reader.path / name / "file")
+    with open_descriptor(reader.path / "written/file") as descriptor:
+        reader.daemon.send_signal(signal.SIGSTOP)
+        try:
+            (writer / "written/file").write_text("old and new")
+            (writer / "moved").rename(writer / "destination")
+        finally:
+            reader.daemon.send_signal(signal.SIGCONT)
+        assert os.pread(descriptor, 100, 3) == b" and new"
+    assert not (reader.path / "moved/file").exists()
+
+
+def test_a_recall_waits_for_cached_directories(cluster: Cluster) -> None:
+    writer = cluster.mount_node("master-1").path
+    reader = cluster.mount_node("master-2", "--cache-directories").path
+    for name in map(str, range(10)):
+        create_file(writer / name / "file")
+        acquire_leases(reader / name / "file")
+        (writer / name).rename(writer / f"moved-{name}")
+        assert not (reader / name / "file").exists()
+
+
+def test_entries_of_a_private_directory_are_not_cached(cluster: Cluster) -> None:
+    root = cluster.mount_node(None, "--cache-directories").path
+    create_file(root / "private/public/file")
+    (root / "private").chmod(0o700)
+    with open_descriptor(root, os.O_RDONLY) as root_descriptor:
+        acquire_leases(root / "private/public/file")
+        with switch_user(1000), expect_errno(errno.EACCES):
+            os.stat("private/public/file", dir_fd=root_descriptor)
+
+
+@pytest.mark.parametrize("append_flag", [0, os.O_APPEND])
+def test_buffered_writes_become_visible(cluster: Cluster, append_flag: int) -> None:
+    path = cluster.mount_node("master-1", "--writeback").path / "file"
+    remote_path = cluster.mount_node("master-2").path / "file"
+    expected = bytearray()
+
+    def write_pieces(piece_count: int) -> None:
+        for _ in range(piece_count):
+            expected.extend(os.urandom(1000))
+            os.write(descriptor, expected[-1000:])
+
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT | append_flag) as descriptor:
+        write_pieces(600)
+        os.fsync(descriptor)
+        assert remote_path.read_bytes() == expected
+        write_pieces(3)
+        assert path.stat().st_size == len(expected)
+        write_pieces(3)
+        assert os.pread(descriptor, 1_000_000, 0) == expected
+        write_pieces(3)
+        wait_until(lambda: remote_path.read_bytes() == expected, "an idle buffer is written")
+        write_pieces(3)
+    assert remote_path.read_bytes() == expected
+
+
+def test_buffered_writes_keep_their_order_in_many_files(cluster: Cluster) -> None:
+    root = cluster.mount_node(None, "--writeback").path
+    paths = [root / str(index) for index in range(70)]
+    descriptors = [os.open(path, os.O_WRONLY | os.O_CREAT) for path in paths]
+    for data, offset in ((b"aaaa", 0), (b"bb", 1), (b"cccc", 3)):
+        for descriptor in descriptors:
+            os.pwrite(descriptor, data, offset)
+    for descriptor in descriptors:
+        os.ftruncate(descriptor, 5)
+        os.close(descriptor)
+    assert {path.read_bytes() for path in paths} == {b"abbcc"}
+
+
+def test_fsync_and_close_report_a_failed_buffered_write(cluster: Cluster) -> None:
+    directory = cluster.mount_node(None, "--writeback").path / "limited"
+    directory.mkdir()
+    cluster.run_client_command("quota", "set", "/limited", "--size", "1KiB")
+    descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, bytes(2000))
+    with expect_errno(errno.EDQUOT):
+        os.fsync(descriptor)
+    with expect_errno(errno.EDQUOT):
+        os.close(descriptor)
