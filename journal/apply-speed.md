@@ -30,6 +30,10 @@ went from 16.7, 14.8, 15.2 to 10.1, 11.1, 11.8 µs, and `GetAttributes` from 16.
 2.4 µs. The create target is missed by a factor of four under this load. The remaining profile is flat:
 only `memmove` (10%) has more than 6%.
 
+`quorumfs bench create` with five masters on 16 cores, alternating runs of 3 s with a shared disk, went
+from 58,000, 48,100, 56,400 to 61,100, 55,700, 63,300 creates/s. The second build also had changes in other
+layers. In the last pair, `fs` and `btree` fell from 75% to 55% of a master's event loop.
+
 **The path cache** is shared by a running transaction, queries of the live tree and queries of
 snapshots. Each slot has the txid of its last invalidation, and older readers bypass it, so there is no
 undo log and no second table. Two other designs were rejected without a trial. One entry per whole
@@ -56,6 +60,7 @@ The first did not reduce the bytes that a master read in the first 5 s of `studi
   busy directories `get_inode` rose from 3.8% to 8.5% of a master's samples. With 100,000, rehashing
   had 6.8%. The limit is now 4,096; the microbenchmark cannot tell it from 384.
 - Result records of 512 bytes instead of 2 KiB did not change a master's profile.
+- ThinLTO looked 24% to 44% faster in three runs and was no faster in the next six.
 
 ## Not built
 
