@@ -24,6 +24,25 @@ Three masters, a slave and two caches as real processes, 1,000 operations/s with
 the read nodes, on a machine with a load average near 47. The slave was stopped for 2 s, and later
 killed together with a cache. No operation failed and the slowest read took 171 ms. One run.
 
+## Clients that read their writes
+
+When a master stalled, writable mounts of the read nodes behind it waited 500 to 600 ms. Three changes,
+measured only together:
+
+- While transactions arrive, the heartbeat is 10 ms and the response timeout at least 50 ms, instead of 75
+  and 100 ms. In the simulator a follower then leaves a frozen node within 90 ms.
+- A read node refuses a query after 40 ms behind, instead of 500 ms, and the client sends it to a master.
+- A node on which a request has waited in the last second polls every 0.5 ms, and so does its upstream.
+
+With 14 mounts at 3,000 operations/s on tmpfs, the sequencer stopped for 2 s and later two masters killed, the slowest
+read took 49 ms and the slowest mutation 59 ms. The median read took 1.0 ms. One run, at a low rate.
+
+Moving records for insertions was 13% of a cache's profile, so a written range now splits at 24 KiB
+instead of 128 KiB. The gain was not measured.
+
+When 200 to 400 clients fetched a new file through 4 slaves and 36 caches, the masters served each chunk 6.5
+and 6.3 times: once for each slave, and the rest presumably to caches that hedged.
+
 ## What failed
 
 - A failover first only reset the request connection. That does nothing to a connection that is

@@ -46,4 +46,24 @@ with 512 in flight against a single-process, in-memory stand-in for the cluster,
 heavily loaded machine: 13.3, 13.7 and 12.2 µs before; 11.9, 9.9 and 11.2 µs after. That includes the
 workload and TLS. The profile is flat, with the coroutine bodies on top, which suggests cache misses
 on their frames: with one request in flight on the simulator, a query costs 1.5 µs, server included.
-A query passes through seven frames; fewer and smaller ones are the next step.
+See request-path.md for the later measurement.
+
+## A node that stops during a probe
+
+Some requests once waited the whole 2 s of a stopped sequencer. Reading the code showed a way: if a
+response arrived after a probe had left, the detector ended, and no new one started until the probe
+timed out after 3 s. The detector now runs for as long as its probe.
+
+## Handshake storms
+
+A slow handshake looked like a silent node, so the client connected to the next one, which made
+handshakes slower. All runs are single, on tmpfs and on an overloaded machine.
+
+| Run | Before | Change | After |
+| --- | --- | --- | --- |
+| 5,000 sessions start in one process | Out of its 20,000 descriptors | The allowance for a handshake grows fourfold with each overdue one; a hedge before 250 ms opens no connection; a lost standby is replaced within 5 s instead of at once | They start. The loss of a rack at 10,000 ops/s causes no error, and 176 ms at worst |
+| 200 clients fetch 8 MiB from 36 caches | 25 errors, 13.4 s at worst | One more bulk connection per 32 calls; expired handshakes are skipped | No error, 6.2 s |
+| 400 clients, on other cores | 4.8 s at worst, 4,838 descriptors | No hedge while the copy waits for its own handshake | 2.7 s, 3,815 descriptors |
+
+Hedging `OpenSession` after 5 ms opened a second session whenever commits were slow. It expired later,
+and retained orphans until then. That request is now hedged after 500 ms.
