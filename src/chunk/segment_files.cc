@@ -2,12 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
-#include "base/log.h"
+#include "io/write_retry.h"
 
 namespace quorumfs::chunk {
 namespace {
-
-constexpr Duration kNoSpaceRetryInterval = 100ms;
 
 // Aligned segments leave this much of the disk free, so that checkpoints, and with them the release
 // of deleted data, still work on a full disk.
@@ -47,13 +45,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {
 
 Task<> SegmentFiles::write_range(ChunkId begin, Buffer data) {
   const auto segment = acquire_segment(begin.segment);
-  for (bool is_retry = false;; is_retry = true) {
-    const Status status = co_await try_write(begin, data);
-    if (status) break;
-    if (!status.has_error(ErrorCode::no_space)) co_await runtime_.abort_process(status.error());
-    if (!is_retry) QFS_LOG(warning, "waiting for disk space: path={}", get_path(begin.segment));
-    co_await runtime_.sleep_for(kNoSpaceRetryInterval);
-  }
+  co_await write_or_abort(runtime_, [&] { return try_write(begin, data); });
   ++segment->write_number;
 }
 
@@ -142,7 +134,10 @@ Task<Status> SegmentFiles::check_free_space(uint64_t write_size) {
     const uint64_t reserved_size =
         std::min({space.total_bytes / kReserveDivisor, kMaxReservedSize, space.available_bytes});
     writable_size_ = std::min(space.available_bytes - reserved_size, kSpaceCheckInterval);
-    if (writable_size_ < write_size) co_return ErrorCode::no_space;
+    if (writable_size_ < write_size) {
+      co_return make_error(ErrorCode::no_space, "only reserved space is left: available_bytes={}",
+                           space.available_bytes);
+    }
   }
   writable_size_ -= write_size;
   co_return {};

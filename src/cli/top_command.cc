@@ -6,6 +6,7 @@
 #include "cli/command_table.h"
 #include "cli/output.h"
 #include "cli/remote_command.h"
+#include "protocol/rpc_server.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -35,7 +36,7 @@ Task<Result<Sample>> fetch_sample(AdminClient& admin, const std::vector<NodeDesc
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (!responses[index]) continue;
     for (const PeerActivity& peer : *responses[index]) {
-      if (peer.role == CredentialRole::master || peer.role == CredentialRole::read_node) continue;
+      if (kNodeRoles.contains(peer.role)) continue;
       sample.clients[{nodes[index].name, peer.credential, peer.host}] = peer;
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "io/write_retry.h"
 
 namespace quorumfs::consensus {
 namespace {
@@ -76,15 +77,10 @@ Task<> LogFile::write_ring(uint64_t offset, Buffer blocks) {
 }
 
 Task<> LogFile::write_blocks(uint64_t file_offset, Buffer blocks) {
-  while (true) {
-    const Status status = co_await file_->write_durably(file_offset, {blocks});
-    if (status) co_return;
-    const Error error = make_error(status.error().code, "cannot write {}: offset={} size={}: {}",
-                                   kPath, file_offset, blocks.size(), status.error());
-    if (error.code != ErrorCode::no_space) co_await runtime_.abort_process(error);
-    QFS_LOG(warning, "{}", error);
-    co_await runtime_.sleep_for(kFullDiskRetryInterval);
-  }
+  auto write = [this, file_offset, blocks = std::move(blocks)] {
+    return file_->write_durably(file_offset, {blocks});
+  };
+  return write_or_abort(runtime_, std::move(write), kFullDiskRetryInterval);
 }
 
 Task<> LogFile::preallocate_ring() {

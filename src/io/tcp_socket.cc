@@ -1,12 +1,13 @@
 #include "io/tcp_socket.h"
 
-#include <absl/strings/numbers.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include <array>
 #include <cstring>
+
+#include "base/text.h"
 
 namespace quorumfs {
 namespace {
@@ -40,19 +41,12 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
 }  // namespace
 
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address) {
-  const size_t separator_index = address.rfind(':');
-  const std::string port = address.substr(separator_index + 1);
-  uint32_t port_number = 0;
-  if (separator_index == std::string::npos || !absl::SimpleAtoi(port, &port_number) ||
-      port_number > UINT16_MAX) {
-    return Error{ErrorCode::invalid_argument, "expected host:port with a port of at most 65535"};
-  }
-  std::string host = address.substr(0, separator_index);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const auto [host, port] = QFS_TRY(parse_address(address));
+  const std::string service = std::to_string(port);
 
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
-  if (const int code = getaddrinfo(host.c_str(), port.c_str(), &hints, &entries); code != 0) {
+  if (const int code = getaddrinfo(host.c_str(), service.c_str(), &hints, &entries); code != 0) {
     return make_error(ErrorCode::unreachable, "getaddrinfo failed: {}", gai_strerror(code));
   }
   std::vector<SocketAddress> results;

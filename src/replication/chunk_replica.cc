@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "chunk/chunk_codec.h"
+#include "fs/key.h"
 #include "replication/chunk_backfiller.h"
 #include "replication/chunk_reader.h"
 #include "replication/chunk_reclaimer.h"
@@ -18,14 +19,6 @@ constexpr size_t kScrubPageSize = 2048;
 constexpr int kScrubRetryCount = 2;
 constexpr Duration kScrubRetryInterval = 500ms;
 constexpr size_t kMaxProblemCount = 100;
-
-std::span<const btree::RecordChange> select_changes(const btree::ChangeSet& changes,
-                                                    const btree::KeyRange& range) {
-  const auto find_bound = [&](std::string_view key) {
-    return std::ranges::lower_bound(changes.changes, key, {}, &btree::RecordChange::key);
-  };
-  return {find_bound(range.begin), find_bound(range.end)};
-}
 
 // A slave is the same without a replicator, and is exposed only as a ChunkReplica.
 class FullChunkReplica final : public MasterChunkReplica {
@@ -143,7 +136,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   Status record_chunk_changes(const btree::ChangeSet& changes,
                               std::span<const fs::EmbeddedChunk> embedded_chunks) {
     const auto get_id = [](const fs::EmbeddedChunk& embedded) { return embedded.chunk.id; };
-    for (const auto& [key, value] : select_changes(changes, chunk_keys_)) {
+    for (const auto& [key, value] : fs::select_changes(changes, fs::KeySpace::chunk)) {
       const ChunkId id = QFS_TRY(fs::decode_chunk_key(key));
       if (!value) {
         reclaimer_.record_free(id);
@@ -156,7 +149,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   }
 
   Status record_segment_changes(const btree::ChangeSet& changes) {
-    for (const auto& [key, value] : select_changes(changes, segment_keys_)) {
+    for (const auto& [key, value] : fs::select_changes(changes, fs::KeySpace::segment)) {
       const fs::SegmentRecord segment = QFS_TRY(fs::decode_segment_record(value.value_or("")));
       if (!segment.is_sealed) continue;
       reclaimer_.record_sealed_segment(segment.id);
@@ -203,8 +196,6 @@ class FullChunkReplica final : public MasterChunkReplica {
 
   const ChunkEnvironment environment_;
   const ChunkOptions options_;
-  const btree::KeyRange chunk_keys_ = fs::get_chunk_key_range();
-  const btree::KeyRange segment_keys_ = fs::get_segment_key_range();
   uint64_t write_count_ = 0;
   ChunkTableReader table_;
   chunk::ChunkStore store_;

@@ -4,6 +4,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "chunk/segment.h"
+#include "consensus/quorum.h"
 
 namespace quorumfs::replication {
 namespace {
@@ -157,10 +158,9 @@ Task<Result<StoreChunkResponse>> ChunkReplicator::store_local_copy(StoreChunkReq
   // A stale master keeps the chunk too, which saves it a fetch.
   QFS_CO_TRY(co_await disk_monitor_.run_request(request.encoded.size(),
                                                 write_chunk_(request.chunk, request.encoded)));
-  if (!callbacks_.is_stale()) {
-    for (const consensus::Member& member : callbacks_.get_membership().members) {
-      if (member.node.id == self_) co_return StoreChunkResponse{member.incarnation};
-    }
+  const consensus::Member* member = consensus::find_member(callbacks_.get_membership(), self_);
+  if (member != nullptr && !callbacks_.is_stale()) {
+    co_return StoreChunkResponse{member->incarnation};
   }
   co_return make_error(ErrorCode::unavailable, "master is stale or not a member: node_id={}",
                        self_);

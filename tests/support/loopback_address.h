@@ -14,10 +14,12 @@ class LoopbackAddress {
   LoopbackAddress() {
     const int is_enabled = 1;
     setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-    SocketAddress address = resolve_address("127.0.0.1:0").value().front();
+    SocketAddress address;
+    auto& ipv4_address = *reinterpret_cast<sockaddr_in*>(address.get());
+    ipv4_address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     QFS_ASSERT(bind(socket_.get(), address.get(), address.size) == 0, "errno={}", errno);
     getsockname(socket_.get(), address.get(), &address.size);
-    port_ = ntohs(reinterpret_cast<sockaddr_in*>(address.get())->sin_port);
+    port_ = ntohs(ipv4_address.sin_port);
   }
 
   std::string to_string() const { return fmt::format("127.0.0.1:{}", port_); }
