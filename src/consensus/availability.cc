@@ -111,27 +111,15 @@ Error AvailabilityTracker::make_refusal() const {
 }
 
 LogStatus AvailabilityTracker::make_status() const {
-  LogStatus status{.availability = verdict_.availability,
-                   .reason = std::string(verdict_.reason),
-                   .disk_state = get_disk_state(),
-                   .sequencer = sequencer_,
-                   .term = term_,
-                   .commit_txid = state_.log.get_commit_txid(),
-                   .durable_txid = state_.log.get_durable_txid(),
-                   .disk_latency = state_.get_current_disk_latency(),
-                   .membership = state_.log.get_membership()};
-  for (const auto& [id, peer] : state_.peers) {
-    if (!status.membership.members.empty() && find_member(status.membership, id) == nullptr)
-      continue;
-    status.peers.push_back({.node = peer.node,
-                            .is_reachable = peer.detector.is_reachable(),
-                            .disk_state = peer.report.disk_state,
-                            .durable_txid = peer.report.durable_txid,
-                            .applied_txid = peer.report.applied_txid,
-                            .round_trip_time = peer.detector.get_round_trip_time(),
-                            .disk_latency = peer.report.disk_latency});
-  }
-  return status;
+  return {.availability = verdict_.availability,
+          .reason = std::string(verdict_.reason),
+          .disk_state = get_disk_state(),
+          .sequencer = sequencer_,
+          .term = term_,
+          .commit_txid = state_.log.get_commit_txid(),
+          .durable_txid = state_.log.get_durable_txid(),
+          .disk_latency = state_.get_current_disk_latency(),
+          .membership = state_.log.get_membership()};
 }
 
 }  // namespace quorumfs::consensus

@@ -21,16 +21,6 @@ enum class Availability : uint8_t {
   catching_up,  // This master must not answer yet. Others may.
 };
 
-struct PeerStatus {
-  NodeDescriptor node;
-  bool is_reachable = false;  // In both directions.
-  DiskState disk_state = DiskState::stale;
-  Txid durable_txid = 0;
-  Txid applied_txid = 0;
-  Duration round_trip_time{};
-  Duration disk_latency{};
-};
-
 struct LogStatus {
   Availability availability = Availability::catching_up;
   std::string reason;  // In plain words, unless the master is serving.
@@ -42,7 +32,6 @@ struct LogStatus {
   Duration disk_latency{};
   uint64_t takeover_count = 0;  // Changes of sequencer seen since this master started.
   Membership membership;
-  std::vector<PeerStatus> peers;
 };
 
 }  // namespace quorumfs::consensus

@@ -17,11 +17,9 @@ struct PeerReport {
   bool is_healthy = false;
   LogPosition last;
   LogPosition commit;
-  Txid durable_txid = 0;
   Txid applied_txid = 0;
   uint64_t data_epoch = 0;
   DiskVersion disk_version;
-  Duration disk_latency{};
 };
 
 struct Heartbeat {

@@ -126,11 +126,9 @@ PeerReport PeerMonitor::make_report() const {
           .is_healthy = state_.is_healthy(),
           .last = state_.log.get_last(),
           .commit = state_.log.get_position(state_.log.get_commit_txid()),
-          .durable_txid = state_.log.get_durable_txid(),
           .applied_txid = state_.applied.txid,
           .data_epoch = state_.data_epoch,
-          .disk_version = {state_.durable_hard_state.incarnation, state_.write_sequence},
-          .disk_latency = state_.get_current_disk_latency()};
+          .disk_version = {state_.durable_hard_state.incarnation, state_.write_sequence}};
 }
 
 void PeerMonitor::send_heartbeat(Peer& peer, bool is_probe, std::optional<Duration> echo_time) {
