@@ -16,7 +16,7 @@ so sizes are exact but times are not: the same hot lookup took 317 ns in one run
 - An overflowing page first fills its left sibling to 15/16, if that is cached and under 3/4 full, and
   otherwise splits in the middle. Splitting at the insertion point was rejected without a trial: creates
   are several interleaved sequences, each only roughly ascending.
-- Digests and stamps are updated eagerly, once per changed leaf. The design suggested lazy digests, but
+- Digests and stamps are updated eagerly, once per changed leaf. The first plan had lazy digests, but
   the same pointers must be written for `max_txid` anyway.
 
 **The checksum is in the page, not in the pointer.** With a checksum in the pointer, a child must be

@@ -28,7 +28,7 @@ failure as having an equal log cut the p99 after a kill from 27.9 to 5.1 ms.
 
 ## Fetch first, then vote
 
-The design had the winner adopt the best voter's log, then discard votes from superseded incarnations and
+The first plan had the winner adopt the best voter's log, then discard votes from superseded incarnations and
 count again under that log's membership. Here a master that would lose fetches the better log before it
 campaigns. Any master that reaches a majority can still take over, but the vote is plain Raft, and the usual
 takeover fetches nothing.

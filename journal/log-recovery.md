@@ -2,7 +2,7 @@
 
 ## One quorum rule
 
-The design gave elections among rebooted masters a larger quorum, and catching up a protocol of its own. Both
+The first plan gave elections among rebooted masters a larger quorum, and catching up a protocol of its own. Both
 became one rule for votes, acknowledgements and read barriers: subtract as many unverified masters as could
 have been restored, and require that a majority remains.
 
@@ -10,7 +10,7 @@ To catch up, a master requests an incarnation that names its process's random ru
 committed proves that a quorum was live after the start, and gives the term and the target. A power cut of the
 whole cluster takes the same path.
 
-With the design's formula, a power cut that also destroyed one disk blocked the cluster until an operator ran
+With the first plan's formula, a power cut that also destroyed one disk blocked the cluster until an operator ran
 `trust-disk`, although every master answered. That ended 30% of 500 whole-cluster simulations. The first response
 was to let the test play the operator, which hid a real weakness. Now a voter that answers with a stale disk
 counts as one of the possible losses: a quorum is `majority + min(unverified, f - stale)` masters that are not

@@ -120,7 +120,7 @@ Task<Status> run_copier(Runtime& runtime, TreeCopier& copier, TreeFile source,
 }
 
 template <typename T>
-Result<T> name_operand(Result<T> result, const std::string& operand) {
+Result<T> add_operand_to_error(Result<T> result, const std::string& operand) {
   if (result) return result;
   return make_error(result.error().code, "cannot access {}: {}", escape_bytes(operand),
                     result.error());
@@ -138,8 +138,8 @@ Task<Status> copy_operands(Runtime& runtime, client::Client& client, const CopyO
   const auto destination_tree =
       to.is_in_cluster ? make_cluster_tree(client, 0) : make_local_tree(runtime);
   const TreeFile source =
-      QFS_CO_TRY(name_operand(co_await source_tree->find_file(from.path), options.source));
-  const Placement placement = QFS_CO_TRY(name_operand(
+      QFS_CO_TRY(add_operand_to_error(co_await source_tree->find_file(from.path), options.source));
+  const Placement placement = QFS_CO_TRY(add_operand_to_error(
       co_await find_placement(*destination_tree, to.path, source), options.destination));
 
   TreeCopier::CloneFunction clone;
@@ -172,7 +172,7 @@ Status run_copy(const CopyOptions& options) {
                       "neither path is in the cluster; write cluster paths as quorumfs:/path");
   }
   if (!destination.snapshot_name.empty()) {
-    return make_error(ErrorCode::read_only, "cannot copy into snapshot '{}'",
+    return make_error(ErrorCode::read_only, R"(cannot copy into snapshot "{}")",
                       escape_bytes(destination.snapshot_name));
   }
   client::ClientConfig config = QFS_TRY(client::load_client_config(options.config_path));

@@ -4,15 +4,15 @@ namespace quorumfs::consensus {
 namespace {
 
 constexpr Txid kMaxApplyLag = 10'000;
-constexpr Duration kCutOffDuration = 500ms;
+constexpr Duration kPartitionTimeout = 500ms;
 
 }  // namespace
 
 bool AvailabilityTracker::update_availability() {
-  const auto previous = std::tuple(verdict_.availability, term_, sequencer_);
+  const auto previous = std::tuple(assessment_.availability, term_, sequencer_);
   track_sequencer();
-  verdict_ = compute_verdict();
-  return previous != std::tuple(verdict_.availability, term_, sequencer_);
+  assessment_ = assess_availability();
+  return previous != std::tuple(assessment_.availability, term_, sequencer_);
 }
 
 void AvailabilityTracker::track_sequencer() {
@@ -36,7 +36,7 @@ DiskState AvailabilityTracker::get_disk_state() const {
   return std::max(state_.hard_state.disk_state, state_.durable_hard_state.disk_state);
 }
 
-AvailabilityTracker::Verdict AvailabilityTracker::compute_verdict() const {
+AvailabilityTracker::Assessment AvailabilityTracker::assess_availability() const {
   if (const auto reason = find_quorum_problem()) return {Availability::no_quorum, *reason};
   if (const auto reason = find_local_problem()) return {Availability::catching_up, *reason};
   if (sequencer_ == NodeId{}) return {Availability::electing, "a takeover is in progress"};
@@ -84,7 +84,7 @@ std::optional<std::string_view> AvailabilityTracker::find_local_problem() const 
   if (!is_voter(state_.log.get_membership(), state_.self.id)) {
     return "it is joining or leaving the cluster";
   }
-  if (is_cut_off_from_sequencer()) return "it cannot reach the sequencer";
+  if (is_partitioned_from_sequencer()) return "it cannot reach the sequencer";
   if (!initial_target_txid_) return "it has not seen a commit since it started";
   if (state_.applied.txid < *initial_target_txid_ ||
       state_.applied.txid + kMaxApplyLag < get_known_commit_txid()) {
@@ -95,8 +95,8 @@ std::optional<std::string_view> AvailabilityTracker::find_local_problem() const 
 }
 
 // No takeover follows if other masters still reach the sequencer, so clients should use those.
-bool AvailabilityTracker::is_cut_off_from_sequencer() const {
-  if (state_.now - sequencer_time_ < kCutOffDuration) return false;
+bool AvailabilityTracker::is_partitioned_from_sequencer() const {
+  if (state_.now - sequencer_time_ < kPartitionTimeout) return false;
   return std::ranges::any_of(state_.peers, [](const auto& entry) {
     const Peer& peer = entry.second;
     return peer.detector.is_responsive() && peer.report.sequencer != NodeId{};
@@ -105,14 +105,14 @@ bool AvailabilityTracker::is_cut_off_from_sequencer() const {
 
 Error AvailabilityTracker::make_refusal() const {
   ErrorCode code = ErrorCode::unavailable;
-  if (verdict_.availability == Availability::no_quorum) code = ErrorCode::no_quorum;
-  if (verdict_.availability == Availability::electing) code = ErrorCode::retry;
-  return make_error(code, "{} is not serving: {}", state_.self.name, verdict_.reason);
+  if (assessment_.availability == Availability::no_quorum) code = ErrorCode::no_quorum;
+  if (assessment_.availability == Availability::electing) code = ErrorCode::retry;
+  return make_error(code, "{} is not serving: {}", state_.self.name, assessment_.reason);
 }
 
 LogStatus AvailabilityTracker::make_status() const {
-  return {.availability = verdict_.availability,
-          .reason = std::string(verdict_.reason),
+  return {.availability = assessment_.availability,
+          .reason = std::string(assessment_.reason),
           .disk_state = get_disk_state(),
           .sequencer = sequencer_,
           .term = term_,

@@ -12,7 +12,7 @@ class AvailabilityTracker {
   // Returns true if the availability, the term or the sequencer has changed since the last call.
   bool update_availability();
 
-  Availability get_availability() const { return verdict_.availability; }
+  Availability get_availability() const { return assessment_.availability; }
 
   // Read barriers need no sequencer, so they also run during a takeover.
   bool can_read() const {
@@ -26,7 +26,7 @@ class AvailabilityTracker {
   LogStatus make_status() const;
 
  private:
-  struct Verdict {
+  struct Assessment {
     Availability availability = Availability::catching_up;
     std::string_view reason;
   };
@@ -34,13 +34,13 @@ class AvailabilityTracker {
   void track_sequencer();
   Txid get_known_commit_txid() const;
   DiskState get_disk_state() const;
-  Verdict compute_verdict() const;
+  Assessment assess_availability() const;
   std::optional<std::string_view> find_quorum_problem() const;
   std::optional<std::string_view> find_local_problem() const;
-  bool is_cut_off_from_sequencer() const;
+  bool is_partitioned_from_sequencer() const;
 
   const ReplicaState& state_;
-  Verdict verdict_{.reason = "it is starting"};
+  Assessment assessment_{.reason = "it is starting"};
   Term term_ = 0;
   NodeId sequencer_{};
   MonotonicTime sequencer_time_ = state_.now;  // When it last had a responsive sequencer.

@@ -38,7 +38,7 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
   if (has_superblock) {
     const bool is_intact = co_await replay_batches(recovered.log);
     recovered.disk_version = {recovered.hard_state.incarnation, write_sequence_};
-    const DiskState disk_state = co_await judge_disk(is_intact);
+    const DiskState disk_state = co_await determine_disk_state(is_intact);
     recovered.hard_state.disk_state = std::max(recovered.hard_state.disk_state, disk_state);
     if (has_new_data_disk && !bootstraps) {
       QFS_LOG(warning, "the data directory is new, although the log is not");
@@ -107,7 +107,7 @@ Task<uint64_t> LogStore::find_highest_sequence() {
   co_return sequence;
 }
 
-Task<DiskState> LogStore::judge_disk(bool is_intact) {
+Task<DiskState> LogStore::determine_disk_state(bool is_intact) {
   const std::optional<uint64_t> counter = counter_.load();
   const uint64_t recovered_sequence = write_sequence_;
   // The process may have ended between a write and the update of the counter.

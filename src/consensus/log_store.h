@@ -43,7 +43,7 @@ class LogStore {
   Task<bool> replay_batches(MemoryLog& log);
   Status replay_batch(const BatchHeader& header, const Buffer& blocks, MemoryLog& log);
   Task<uint64_t> find_highest_sequence();
-  Task<DiskState> judge_disk(bool is_intact);
+  Task<DiskState> determine_disk_state(bool is_intact);
   void record_batch(const BatchHeader& header, const EntryBatch& batch);
   uint64_t get_used_size() const { return end_.offset - superblock_.start.offset; }
   uint64_t get_max_batch_size() const;

@@ -64,7 +64,7 @@ void Replica::run_step(WallTime wall_time) {
   if (availability_.update_availability()) command_queue_.report_loss();
   membership_manager_.run_step();
   command_queue_.run_step();
-  replication_.send_entries();
+  entry_replicator_.send_entries();
   send_acknowledgements(state_);
   if (availability_.can_read()) {
     read_barrier_.run_step();
@@ -133,13 +133,13 @@ void Replica::handle_current_term_message(Peer& peer, Message& message) {
       [&](Proposal& proposal) { command_queue_.handle_proposal(peer, std::move(proposal)); },
       [&](ProposalRejection&) { command_queue_.handle_rejection(); },
       [&](Append& append) {
-        replication_.handle_append(peer, append);
+        entry_replicator_.handle_append(peer, append);
         command_queue_.confirm_forwarding(append.command_number);
       },
-      [&](AppendRejection& rejection) { replication_.handle_rejection(peer, rejection); },
+      [&](AppendRejection& rejection) { entry_replicator_.handle_rejection(peer, rejection); },
       [&](Acknowledgement& received) { handle_acknowledgement(state_, peer, received); },
-      [&](FetchRequest& request) { replication_.handle_fetch_request(peer, request); },
-      [&](FetchResponse& response) { replication_.handle_fetch_response(peer, response); },
+      [&](FetchRequest& request) { entry_replicator_.handle_fetch_request(peer, request); },
+      [&](FetchResponse& response) { entry_replicator_.handle_fetch_response(peer, response); },
       [&](ChangeRequest& request) { membership_manager_.handle_request(peer, request); },
       [](auto&) {}};
   std::visit(handlers, message);

@@ -10,11 +10,11 @@
 #include "consensus/availability.h"
 #include "consensus/command_queue.h"
 #include "consensus/election.h"
+#include "consensus/entry_replicator.h"
 #include "consensus/peer_monitor.h"
 #include "consensus/read_barrier.h"
 #include "consensus/recovered_log.h"
 #include "consensus/recovery.h"
-#include "consensus/replication.h"
 
 namespace quorumfs::consensus {
 
@@ -67,7 +67,7 @@ class Replica {
   ReplicaState state_;
   PeerMonitor peer_monitor_{state_};
   Election election_{state_};
-  Replication replication_{state_};
+  EntryReplicator entry_replicator_{state_};
   CommandQueue command_queue_{state_};
   ReadBarrier read_barrier_{state_};
   MembershipManager membership_manager_{state_};

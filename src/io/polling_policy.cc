@@ -8,14 +8,14 @@ namespace {
 constexpr int kMissPenalty = 2;
 // The cores are oversubscribed if the thread waits for one during this fraction of the time.
 constexpr double kMaxRunDelayRatio = 0.4;
-constexpr Duration kMinimumSuspension = 2 * PollingPolicy::kSampleInterval;
-constexpr Duration kMaximumSuspension = 1s;
+constexpr Duration kMinSuspension = 2 * PollingPolicy::kSampleInterval;
+constexpr Duration kMaxSuspension = 1s;
 
 }  // namespace
 
 void PollingPolicy::record_idle_period(Duration duration) {
   const int change = duration <= kMaxPollDuration ? 1 : -kMissPenalty;
-  score_ = std::clamp(score_ + change, 0, kMaximumScore);
+  score_ = std::clamp(score_ + change, 0, kMaxScore);
 }
 
 void PollingPolicy::record_run_delay(MonotonicTime now, Duration total_run_delay) {
@@ -23,7 +23,7 @@ void PollingPolicy::record_run_delay(MonotonicTime now, Duration total_run_delay
   // An interval that includes a suspension says nothing about the cost of polling.
   if (sample_time_ >= suspended_until_) {
     if (total_run_delay - total_run_delay_ > interval * kMaxRunDelayRatio) {
-      suspension_ = std::clamp(2 * suspension_, kMinimumSuspension, kMaximumSuspension);
+      suspension_ = std::clamp(2 * suspension_, kMinSuspension, kMaxSuspension);
       suspended_until_ = now + suspension_;
     } else {
       suspension_ -= suspension_ / 8;

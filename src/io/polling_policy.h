@@ -12,7 +12,7 @@ class PollingPolicy {
   static constexpr Duration kSampleInterval = 10ms;
 
   bool should_poll(MonotonicTime now) const {
-    return score_ >= kMinimumScore && now >= suspended_until_;
+    return score_ >= kMinScore && now >= suspended_until_;
   }
 
   // Reports the time for which the loop had nothing to do, whether it polled or blocked.
@@ -24,8 +24,8 @@ class PollingPolicy {
   void record_run_delay(MonotonicTime now, Duration total_run_delay);
 
  private:
-  static constexpr int kMinimumScore = 8;
-  static constexpr int kMaximumScore = 16;
+  static constexpr int kMinScore = 8;
+  static constexpr int kMaxScore = 16;
 
   int score_ = 0;  // Rises with each short idle period and falls with each long one.
   MonotonicTime sample_time_;

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "chunk/chunk_codec.h"
 #include "protocol/client_messages.h"
-#include "replication/chunk_hedging.h"
+#include "replication/hedged_read.h"
 
 namespace quorumfs::replication {
 namespace {

@@ -1,7 +1,7 @@
 #include "replication/chunk_restorer.h"
 
 #include "chunk/chunk_codec.h"
-#include "replication/chunk_hedging.h"
+#include "replication/hedged_read.h"
 
 namespace quorumfs::replication {
 namespace {

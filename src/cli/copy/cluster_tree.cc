@@ -54,11 +54,12 @@ class ClusterTree final : public FileTree {
   }
 
   Task<Result<TreeFile>> create_file(const TreeFile& directory, const std::string& name,
-                                     const Attributes& model, Buffer data) override {
-    operation::Create create{.location = locate_file(directory, name),
-                             .mode = (model.mode & S_IFMT) | (S_ISDIR(model.mode) ? 0700 : 0600),
-                             .device = model.device};
-    if (S_ISLNK(model.mode)) {
+                                     const Attributes& original, Buffer data) override {
+    operation::Create create{
+        .location = locate_file(directory, name),
+        .mode = (original.mode & S_IFMT) | (S_ISDIR(original.mode) ? 0700 : 0600),
+        .device = original.device};
+    if (S_ISLNK(original.mode)) {
       create.mode |= ACCESSPERMS;
       create.symlink_target = std::exchange(data, {}).view();
     }
@@ -83,15 +84,15 @@ class ClusterTree final : public FileTree {
     return run_mutation(operation::SetAttributes{.location = locate_file(file), .size = size});
   }
 
-  Task<Status> copy_attributes(const TreeFile& file, const Attributes& model,
+  Task<Status> copy_attributes(const TreeFile& file, const Attributes& original,
                                const std::vector<Xattr>& xattrs) override {
     operation::SetAttributes update{.location = locate_file(file),
-                                    .mode = model.mode & ALLPERMS,
-                                    .access_time = model.access_time,
-                                    .modify_time = model.modify_time};
-    if (file.attributes.uid != model.uid || file.attributes.gid != model.gid) {
+                                    .mode = original.mode & ALLPERMS,
+                                    .access_time = original.access_time,
+                                    .modify_time = original.modify_time};
+    if (file.attributes.uid != original.uid || file.attributes.gid != original.gid) {
       const Status status = co_await run_mutation(operation::SetAttributes{
-          .location = update.location, .uid = model.uid, .gid = model.gid});
+          .location = update.location, .uid = original.uid, .gid = original.gid});
       if (!status && !status.has_error(ErrorCode::not_permitted)) co_return status;
       if (!status) *update.mode &= ~(S_ISUID | S_ISGID);
     }
@@ -100,7 +101,7 @@ class ClusterTree final : public FileTree {
           co_await run_mutation(operation::SetXattr{update.location, name, value});
       if (!is_xattr_refused(status)) QFS_CO_TRY(status);
     }
-    if (S_ISLNK(model.mode)) update.mode.reset();
+    if (S_ISLNK(original.mode)) update.mode.reset();
     co_return co_await run_mutation(std::move(update));
   }
 

@@ -30,20 +30,20 @@ class FileTree {
   // Returns the first run of data at or after `offset`. Fails with no_such_offset if there is none.
   virtual Task<Result<ByteRange>> find_data(const TreeFile& file, uint64_t offset) = 0;
 
-  // Creates a file of the type of `model`, accessible only to its owner. `data` is the start of a
-  // regular file or the target of a symbolic link. Fails with already_exists.
+  // Creates a file of the type of `original`, accessible only to its owner. `data` is the start of
+  // a regular file or the target of a symbolic link. Fails with already_exists.
   virtual Task<Result<TreeFile>> create_file(const TreeFile& directory, const std::string& name,
-                                             const Attributes& model, Buffer data) = 0;
+                                             const Attributes& original, Buffer data) = 0;
   virtual Task<Result<TreeFile>> create_link(const TreeFile& directory, const std::string& name,
                                              const TreeFile& target) = 0;
   virtual Task<Status> unlink_file(const TreeFile& directory, const std::string& name) = 0;
   virtual Task<Status> write_data(const TreeFile& file, uint64_t offset, Buffer data) = 0;
   virtual Task<Status> set_size(const TreeFile& file, uint64_t size) = 0;
 
-  // Applies the owner and group of `model` and `xattrs`, as far as that is permitted and supported,
-  // and then the mode and times. In another order, a new owner would remove security.capability,
-  // or the mode would forbid the xattrs.
-  virtual Task<Status> copy_attributes(const TreeFile& file, const Attributes& model,
+  // Applies the owner and group of `original` and `xattrs`, as far as that is permitted and
+  // supported, and then the mode and times. In another order, a new owner would remove
+  // security.capability, or the mode would forbid the xattrs.
+  virtual Task<Status> copy_attributes(const TreeFile& file, const Attributes& original,
                                        const std::vector<Xattr>& xattrs) = 0;
 };
 

@@ -86,17 +86,18 @@ Status write_path(const std::string& path, int flags, uint64_t offset, const Buf
   return file.close();
 }
 
-Result<TreeFile> create_path(const std::string& path, const Attributes& model, const Buffer& data) {
-  if (S_ISREG(model.mode)) {
+Result<TreeFile> create_path(const std::string& path, const Attributes& original,
+                             const Buffer& data) {
+  if (S_ISREG(original.mode)) {
     QFS_TRY(write_path(path, O_CREAT | O_EXCL, 0, data));
-  } else if (S_ISDIR(model.mode)) {
+  } else if (S_ISDIR(original.mode)) {
     QFS_TRY(check_system_call(mkdir(path.c_str(), 0700), "mkdir", path));
-  } else if (S_ISLNK(model.mode)) {
+  } else if (S_ISLNK(original.mode)) {
     const std::string target(data.view());
     QFS_TRY(check_system_call(symlink(target.c_str(), path.c_str()), "symlink", path));
   } else {
-    const mode_t mode = (model.mode & S_IFMT) | 0600;
-    QFS_TRY(check_system_call(mknod(path.c_str(), mode, model.device), "mknod", path));
+    const mode_t mode = (original.mode & S_IFMT) | 0600;
+    QFS_TRY(check_system_call(mknod(path.c_str(), mode, original.device), "mknod", path));
   }
   return stat_path(path);
 }
@@ -114,10 +115,10 @@ Status truncate_path(const std::string& path, uint64_t size) {
   return check_system_call(truncate(path.c_str(), static_cast<off_t>(size)), "truncate", path);
 }
 
-Status apply_attributes(const std::string& path, const Attributes& model,
+Status apply_attributes(const std::string& path, const Attributes& original,
                         const std::vector<Xattr>& xattrs) {
-  mode_t mode = model.mode & ALLPERMS;
-  if (lchown(path.c_str(), model.uid, model.gid) != 0) {
+  mode_t mode = original.mode & ALLPERMS;
+  if (lchown(path.c_str(), original.uid, original.gid) != 0) {
     if (errno != EPERM && errno != EINVAL) return check_system_call(-1, "lchown", path);
     mode &= ~(S_ISUID | S_ISGID);
   }
@@ -128,8 +129,8 @@ Status apply_attributes(const std::string& path, const Attributes& model,
     if (!status && !is_xattr_refused(status))
       return Error{ErrorCode::io_error, status.error().message};
   }
-  if (!S_ISLNK(model.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
-  const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
+  if (!S_ISLNK(original.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
+  const timespec times[] = {to_timespec(original.access_time), to_timespec(original.modify_time)};
   return check_system_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW),
                            "utimensat", path);
 }
@@ -157,8 +158,8 @@ class LocalTree final : public FileTree {
     return run_blocking(find_data_in_path, file.path, offset);
   }
   Task<Result<TreeFile>> create_file(const TreeFile& directory, const std::string& name,
-                                     const Attributes& model, Buffer data) override {
-    return run_blocking(create_path, join_path(directory.path, name), model, std::move(data));
+                                     const Attributes& original, Buffer data) override {
+    return run_blocking(create_path, join_path(directory.path, name), original, std::move(data));
   }
   Task<Result<TreeFile>> create_link(const TreeFile& directory, const std::string& name,
                                      const TreeFile& target) override {
@@ -173,9 +174,9 @@ class LocalTree final : public FileTree {
   Task<Status> set_size(const TreeFile& file, uint64_t size) override {
     return run_blocking(truncate_path, file.path, size);
   }
-  Task<Status> copy_attributes(const TreeFile& file, const Attributes& model,
+  Task<Status> copy_attributes(const TreeFile& file, const Attributes& original,
                                const std::vector<Xattr>& xattrs) override {
-    return run_blocking(apply_attributes, file.path, model, xattrs);
+    return run_blocking(apply_attributes, file.path, original, xattrs);
   }
 
  private:

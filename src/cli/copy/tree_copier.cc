@@ -120,9 +120,10 @@ Task<Status> TreeCopier::copy_or_link_file(const Job& job) {
 }
 
 Task<Result<TreeFile>> TreeCopier::copy_file(const Job& job) {
-  const Attributes& model = job.source.attributes;
-  const uint64_t size = S_ISREG(model.mode) ? model.size : 0;
-  const bool fits_in_create = !clone_data_ && size <= std::min(kMaxChunkSize, model.allocated_size);
+  const Attributes& original = job.source.attributes;
+  const uint64_t size = S_ISREG(original.mode) ? original.size : 0;
+  const bool fits_in_create =
+      !clone_data_ && size <= std::min(kMaxChunkSize, original.allocated_size);
   TreeFile copy = QFS_CO_TRY(co_await create_with_data(job, fits_in_create ? size : 0));
   if (size > 0 && !fits_in_create) {
     QFS_CO_TRY(co_await (clone_data_ ? clone_contents(job.source, copy)
@@ -133,21 +134,21 @@ Task<Result<TreeFile>> TreeCopier::copy_file(const Job& job) {
 }
 
 Task<Result<TreeFile>> TreeCopier::create_with_data(const Job& job, uint64_t size) {
-  const Attributes& model = job.source.attributes;
+  const Attributes& original = job.source.attributes;
   const Semaphore::Permit permit = co_await memory_.acquire(size);
   QFS_CO_TRY(status_);
   Buffer data;
-  if (S_ISLNK(model.mode)) {
+  if (S_ISLNK(original.mode)) {
     const std::string target = QFS_CO_TRY(co_await source_.read_symlink(job.source));
     data = Buffer::copy_from(target);
   } else if (size > 0) {
     data = QFS_CO_TRY(co_await source_.read_range(job.source, {0, size}));
     QFS_CO_TRY(check_piece_size(data, {0, size}));
   }
-  auto copy = co_await destination_.create_file(job.directory->copy, job.name, model, data);
+  auto copy = co_await destination_.create_file(job.directory->copy, job.name, original, data);
   if (copy.has_error(ErrorCode::already_exists)) {
     QFS_CO_TRY(co_await remove_existing_file(job));
-    copy = co_await destination_.create_file(job.directory->copy, job.name, model, data);
+    copy = co_await destination_.create_file(job.directory->copy, job.name, original, data);
   }
   if (copy) totals_.byte_count += size;
   co_return copy;

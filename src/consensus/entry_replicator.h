@@ -7,9 +7,9 @@ namespace quorumfs::consensus {
 // Copies entries between masters: the sequencer streams its log to every member, and a master that
 // wants to take over fetches from a peer. The stream is limited by the connection's queue and not
 // by acknowledgements, so a member whose disk has stalled keeps receiving and applying.
-class Replication {
+class EntryReplicator {
  public:
-  explicit Replication(ReplicaState& state) : state_(state) {}
+  explicit EntryReplicator(ReplicaState& state) : state_(state) {}
 
   // The messages of the current term.
   void handle_append(Peer& peer, const Append& append);

@@ -1,4 +1,4 @@
-#include "consensus/replication.h"
+#include "consensus/entry_replicator.h"
 
 #include "base/log.h"
 
@@ -12,7 +12,7 @@ constexpr Duration kRetransmissionInterval = 50ms;
 
 }  // namespace
 
-void Replication::send_entries() {
+void EntryReplicator::send_entries() {
   if (!state_.is_sequencer()) return;
   for (const Member& member : state_.log.get_membership().members) {
     Peer* peer = state_.find_peer(member.node.id);
@@ -20,7 +20,7 @@ void Replication::send_entries() {
   }
 }
 
-void Replication::stream_to_peer(Peer& peer) {
+void EntryReplicator::stream_to_peer(Peer& peer) {
   const MemoryLog& log = state_.log;
   const Txid last_txid = log.get_last().txid;
   PeerProgress& progress = peer.progress;
@@ -42,14 +42,14 @@ void Replication::stream_to_peer(Peer& peer) {
                                                                     : kRetransmissionInterval));
 }
 
-EntryTransfer Replication::make_transfer(Txid previous_txid) const {
+EntryTransfer EntryReplicator::make_transfer(Txid previous_txid) const {
   const MemoryLog& log = state_.log;
   EntryTransfer transfer{.batch = log.read_batch(previous_txid, state_.limits.batch_size)};
   if (previous_txid == log.get_base().txid) transfer.commit_history = log.get_commit_history();
   return transfer;
 }
 
-void Replication::send_append(Peer& peer, Txid previous_txid) {
+void EntryReplicator::send_append(Peer& peer, Txid previous_txid) {
   PeerProgress& progress = peer.progress;
   Append append{.stream_id = progress.stream_id, .transfer = make_transfer(previous_txid)};
   for (const auto& [id, other] : state_.peers) {
@@ -63,7 +63,7 @@ void Replication::send_append(Peer& peer, Txid previous_txid) {
   state_.send_message(peer, std::move(append));
 }
 
-void Replication::handle_append(Peer& peer, const Append& append) {
+void EntryReplicator::handle_append(Peer& peer, const Append& append) {
   state_.sequencer = peer.node.id;
   if (state_.is_backlog_full()) return;
   if (!accept_transfer(peer, append.transfer)) {
@@ -80,18 +80,18 @@ void Replication::handle_append(Peer& peer, const Append& append) {
   if (batch.entries.empty()) peer.progress.sent = {};
 }
 
-void Replication::handle_rejection(Peer& peer, const AppendRejection& rejection) {
+void EntryReplicator::handle_rejection(Peer& peer, const AppendRejection& rejection) {
   if (!state_.is_sequencer() || rejection.stream_id != peer.progress.stream_id) return;
   ++peer.progress.stream_id;
   peer.progress.sent_txid = state_.log.find_common_txid(rejection.log);
 }
 
-void Replication::handle_fetch_request(Peer& peer, const FetchRequest& request) {
+void EntryReplicator::handle_fetch_request(Peer& peer, const FetchRequest& request) {
   const Txid previous_txid = state_.log.find_common_txid(request.log);
   state_.send_message(peer, FetchResponse{make_transfer(previous_txid), state_.log.get_last()});
 }
 
-void Replication::handle_fetch_response(const Peer& peer, const FetchResponse& response) {
+void EntryReplicator::handle_fetch_response(const Peer& peer, const FetchResponse& response) {
   // A log that is ahead holds every committed entry that this master has acknowledged.
   if (state_.get_responsive_sequencer() != NodeId{} ||
       !is_before(state_.log.get_last(), response.last)) {
@@ -101,7 +101,7 @@ void Replication::handle_fetch_response(const Peer& peer, const FetchResponse& r
   accept_transfer(peer, response.transfer);
 }
 
-bool Replication::accept_transfer(const Peer& peer, const EntryTransfer& transfer) {
+bool EntryReplicator::accept_transfer(const Peer& peer, const EntryTransfer& transfer) {
   MemoryLog& log = state_.log;
   const EntryBatch& batch = transfer.batch;
   if (!log.can_merge_after(batch.previous)) {

@@ -5,7 +5,7 @@
 
 namespace quorumfs::replication {
 
-// Reads one thing from several sources, each started when the previous one has failed or is late.
+// Reads one value from several sources, each started when the previous one has failed or is late.
 // Attempts run to completion in `scope`, also after another one has succeeded.
 template <typename T>
 class HedgedRead {
