@@ -80,6 +80,16 @@ def test_clone_restores_from_a_snapshot(cluster: Cluster, source: Path) -> None:
         assert describe_tree(copy) == describe_tree(source)
 
 
+def test_time_after_the_year_2262_is_clamped(cluster: Cluster, scratch_directory: Path) -> None:
+    max_seconds = (1 << 63) // 10**9 - 1
+    original, copy = scratch_directory / "original", scratch_directory / "copy"
+    original.touch()
+    os.utime(original, (0, max_seconds + 10**9))
+    cluster.run_client_command("cp", original, "quorumfs:/file")
+    cluster.run_client_command("cp", "quorumfs:/file", copy)
+    assert copy.stat().st_mtime == min(original.stat().st_mtime, max_seconds)
+
+
 def test_refusals_name_the_cause(cluster: Cluster, source: Path) -> None:
     cluster.run_client_command("cp", source / "directory", "quorumfs:/tree")
     for arguments, expected_message in [

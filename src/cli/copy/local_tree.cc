@@ -9,16 +9,10 @@
 
 #include "cli/copy/file_tree.h"
 #include "cli/posix_file.h"
+#include "io/posix_time.h"
 
 namespace quorumfs::cli {
 namespace {
-
-WallTime to_wall_time(timespec time) { return WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns); }
-
-timespec to_timespec(WallTime time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-  return {seconds.time_since_epoch().count(), (time - seconds).count()};
-}
 
 Result<TreeFile> stat_path(const std::string& path) {
   struct stat status{};
