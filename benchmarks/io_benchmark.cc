@@ -4,16 +4,11 @@
 #include "io/local_disk.h"
 #include "io/tls_network.h"
 #include "support/loopback_address.h"
+#include "support/random_bytes.h"
 #include "support/temporary_directory.h"
 
 namespace quorumfs {
 namespace {
-
-Buffer make_random_buffer(size_t size) {
-  Buffer buffer = Buffer::allocate_aligned(size);
-  std::generate_n(buffer.mutable_data(), size, Random(size));
-  return buffer;
-}
 
 // Answers each frame with an empty one, on its own thread.
 class AcknowledgingServer {

@@ -1,11 +1,6 @@
 # Builds src/${name} as the library quorumfs_${name}. The other arguments are its dependencies.
 function(add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
-  if(NOT sources)
-    add_library(quorumfs_${name} INTERFACE)
-    target_link_libraries(quorumfs_${name} INTERFACE ${ARGN})
-    return()
-  endif()
   add_library(quorumfs_${name} STATIC ${sources})
   target_include_directories(quorumfs_${name} PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
   target_link_libraries(quorumfs_${name} PUBLIC ${ARGN})

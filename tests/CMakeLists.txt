@@ -10,13 +10,11 @@ target_link_libraries(quorumfs_test_support PUBLIC quorumfs_io)
 # tests/LAYER builds as LAYER_test and may use only that layer and its dependencies.
 foreach(layer base io protocol btree chunk consensus fs replication node client mount cli)
   file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cc)
-  if(sources)
-    add_executable(${layer}_test ${sources})
-    target_link_libraries(${layer}_test quorumfs_${layer} quorumfs_test_support GTest::gmock
-                          GTest::gtest_main ${RAPIDCHECK_LIBRARY})
-    gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST
-                         DISCOVERY_TIMEOUT 60)
-  endif()
+  add_executable(${layer}_test ${sources})
+  target_link_libraries(${layer}_test quorumfs_${layer} quorumfs_test_support GTest::gmock
+                        GTest::gtest_main ${RAPIDCHECK_LIBRARY})
+  gtest_discover_tests(${layer}_test TEST_PREFIX ${layer}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 60)
 endforeach()
 
 add_subdirectory(simulation)

@@ -1,16 +1,13 @@
 #include "chunk/chunk_codec.h"
 #include "client/scripted_cluster.h"
+#include "support/random_bytes.h"
 
 namespace quorumfs::client {
 namespace {
 
 class FileDataTest : public ScriptedCluster {
  public:
-  std::string make_bytes(size_t size) {
-    std::string bytes(size, '\0');
-    for (char& byte : bytes) byte = static_cast<char>(simulation.get_random()());
-    return bytes;
-  }
+  std::string make_bytes(size_t size) { return make_random_bytes(simulation.get_random(), size); }
 
   void open_random_file(size_t size) {
     start_client();

@@ -7,12 +7,6 @@
 
 namespace quorumfs::fs {
 
-std::string make_random_bytes(size_t size, uint64_t seed) {
-  std::string bytes(size, '\0');
-  std::ranges::generate(bytes, Random(seed));
-  return bytes;
-}
-
 ClientMutation TestClient::make_mutation(Operation operation, std::string_view data) {
   const uint64_t sequence = next_sequence++;
   return {.id = {session, sequence, sequence},

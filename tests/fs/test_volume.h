@@ -8,6 +8,7 @@
 #include "fs/key.h"
 #include "fs/query.h"
 #include "memory_tree.h"
+#include "support/random_bytes.h"
 #include "support/simulation.h"
 
 namespace quorumfs::fs {
@@ -21,8 +22,6 @@ std::string_view describe_outcome(const Result<T>& result) {
 #define EXPECT_OUTCOME(outcome, ...) EXPECT_EQ(describe_outcome(__VA_ARGS__), #outcome)
 
 inline Location locate_path(std::string path) { return {kRootInode, std::move(path)}; }
-
-std::string make_random_bytes(size_t size, uint64_t seed = 1);
 
 struct TestClient {
   SessionId session{};

@@ -6,15 +6,12 @@
 
 #include "io/tls_stream.h"
 #include "support/loopback_address.h"
+#include "support/random_bytes.h"
 
 namespace quorumfs {
 namespace {
 
-Buffer make_frame(size_t size) {
-  Buffer frame = Buffer::allocate(size);
-  std::generate_n(frame.mutable_data(), size, Random(size));
-  return frame;
-}
+Buffer make_frame(size_t size) { return make_random_buffer(size, /*seed=*/size); }
 
 // Records what a connection delivers.
 struct Receiver {

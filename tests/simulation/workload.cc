@@ -2,9 +2,8 @@
 
 #include <sys/stat.h>
 
-#include <cstring>
-
 #include "base/log.h"
+#include "support/random_bytes.h"
 
 namespace quorumfs {
 
@@ -23,13 +22,7 @@ bool has_unknown_outcome(const Result<MutationResult>& result) {
 }
 
 Buffer generate_content(uint64_t seed, size_t size) {
-  Random random(seed);
-  Buffer content = Buffer::allocate(align_up(size, sizeof(uint64_t)));
-  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
-    const uint64_t word = random();
-    std::memcpy(content.mutable_data() + offset, &word, sizeof word);
-  }
-  return content.slice(0, size);
+  return Buffer::copy_from(make_random_bytes(size, seed));
 }
 
 Task<Result<InodeId>> create_directory(Actor& actor, Location location) {
