@@ -5,8 +5,8 @@
 namespace quorumfs::client {
 namespace {
 
-constexpr size_t kMaxNameCount = 1 << 17;
-constexpr size_t kMaxDirectoryNameCount = 1 << 15;
+constexpr size_t kMaxNameCount = 1 << 16;  // About 17 MiB.
+constexpr size_t kMaxDirectoryNameCount = 1 << 14;
 
 // See LeaseScope::entries. The allocated size of a file with holes may still be falling, because a
 // large punch continues in follow-up transactions, which recall nothing.

@@ -118,7 +118,7 @@ LeaseCache::Lease* LeaseCache::find_trusted_lease(InodeId directory) {
   const auto entry = leases_.find(directory);
   if (entry == leases_.end()) return nullptr;
   Lease& lease = entry->second;
-  return lease.is_trusted && lease.version >= unresolved_slot_.change_version ? &lease : nullptr;
+  return lease.is_trusted && unresolved_slot_.is_unchanged_since(lease.version) ? &lease : nullptr;
 }
 
 LeaseCache::Lease* LeaseCache::find_child(InodeId parent, std::string_view name) {

@@ -120,6 +120,25 @@ TEST_F(LeaseTest, AnOwnRenameByALongerPathInvalidatesAll) {
   EXPECT_FALSE(is_lookup_local());
 }
 
+TEST_F(LeaseTest, AnOwnRenameByALongerPathInvalidatesBeforeItReturns) {
+  acquire_leases();
+  nodes[0].delay = 3ms;
+  const BackgroundCall call(rename_directory("./directory"));
+  simulation.run_for(1ms);
+  EXPECT_FALSE(is_lookup_local());
+}
+
+TEST_F(LeaseTest, ALaggingReaderThatOpenedUnderALeaseNeedsNoQuorum) {
+  options.preferred_node = "cache-1";
+  options.is_writable = true;
+  start_client();
+  const InodeId inode = create_file({create_file({.path = "directory"}, S_IFDIR), "file"}, S_IFREG);
+  const auto file = run_task(client->open_file({}, {inode}, R_OK)).value();
+  for (size_t index = 0; index < 5; ++index) kill_node(index);
+  simulation.run_for(20s);
+  EXPECT_TRUE(run_task(client->read_file(*file, 0, 1)));
+}
+
 TEST_F(LeaseTest, AnOwnChmodInvalidates) {
   acquire_leases();
   ASSERT_TRUE(run_task(client->mutate({}, operation::SetAttributes{.mode = 0})));
