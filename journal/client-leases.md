@@ -20,10 +20,10 @@ None of the rejected options was built, and the gain of leases through a mount i
   trusted only if its request carried a sequence floor above that mutation: from then on the
   cluster drops every copy of it.
 
-For directories that the session created, the client needs only the negative answer that precedes
-each create; a positive one needs fresh attributes anyway. So it keeps no names, only a 2 MiB Bloom
-filter to which a name is added before the mutation is sent. A false positive costs a round trip, and
-failed, concurrent and unknown mutations need no handling at all.
+For directories that the session created, the first version kept no names, only a 2 MiB Bloom filter
+for the negative answer that precedes each create. [Leases on files](lease-scope.md) replaced it. They
+do store results, but answer nothing while a mutation of the slot is in flight, and an unknown outcome
+distrusts every lease.
 
 A lagging client uses a lease only once its view has reached the txid of the grant. The leased facts
 hold at every txid from there to the present, so the answer fits its view without waiting for its cache.

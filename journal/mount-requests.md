@@ -24,8 +24,9 @@ component adds a LOOKUP, which a lease can answer without a server.
   acknowledged creates.
 - Replies use the kernel's structures, because libfuse 3.14 cannot set
   `FOPEN_PARALLEL_DIRECT_WRITES`. That also leaves one reply function instead of a dozen.
-- Not built: `stat` and `open` ask the server twice. Reusing the LOOKUP's answer is right only within
-  one system call, and `open(O_PATH)` followed by `fstat` sends the same two requests as `stat`.
+- Without [a lease](lease-scope.md), `stat` and `open` ask the server twice. Reusing the LOOKUP's answer
+  is right only within one system call, and `open(O_PATH)` followed by `fstat` sends the same two
+  requests as `stat`.
 
 ## Wrong guess: direct I/O bypasses the page cache
 
