@@ -3,10 +3,12 @@
 import argparse
 import concurrent.futures
 import contextlib
+import math
 import secrets
 import signal
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -51,7 +53,10 @@ def run_record(options: argparse.Namespace) -> None:
         futures = [executor.submit(run_operations, index) for index in range(options.workers)]
         if options.snapshot_config:
             futures.append(executor.submit(create_snapshots))
-        concurrent.futures.wait(futures, options.duration, concurrent.futures.FIRST_COMPLETED)
+        # If another thread receives the signal, its handler runs only when this one wakes up.
+        deadline = time.monotonic() + (options.duration or math.inf)
+        while time.monotonic() < deadline and not any(future.done() for future in futures):
+            time.sleep(0.05)
         stopped.set()
     for future in futures:
         future.result()
