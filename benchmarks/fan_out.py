@@ -117,8 +117,14 @@ class FanOutBenchmark:
         return (time.monotonic() - start_time) * 1000
 
     def count_master_chunk_reads(self) -> float:
-        statuses = self.cluster.get_statuses()
-        return sum(statuses[node.name].metrics["chunk_reads_total"] for node in self.masters)
+        """Counts the reads on demand, and each MiB that a slave has backfilled."""
+        count = 0.0
+        for node in self.cluster.get_statuses().values():
+            if node.role == "master":
+                count += node.metrics["chunk_reads_total"]
+            elif node.role == "slave":
+                count += node.metrics["chunk_backfilled_bytes_total"] / 2**20
+        return round(count)
 
     def get_upstream_name(self, name: str) -> str:
         statuses = self.cluster.get_statuses()  # In the order of their IDs, which start at 1.

@@ -40,8 +40,8 @@ read took 49 ms and the slowest mutation 59 ms. The median read took 1.0 ms. One
 Moving records for insertions was 13% of a cache's profile, so a written range now splits at 24 KiB
 instead of 128 KiB. The gain was not measured.
 
-When 200 to 400 clients fetched a new file through 4 slaves and 36 caches, the masters served each chunk 6.5
-and 6.3 times: once for each slave, and the rest presumably to caches that hedged.
+When 200 to 400 clients fetched a new file through 4 slaves and 36 caches, the masters served each chunk 6.5,
+6.3 and 0.4 times on demand in three runs, beside the backfill of each slave.
 
 ## What failed
 
