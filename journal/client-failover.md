@@ -64,6 +64,12 @@ handshakes slower. All runs are single, on tmpfs and on an overloaded machine.
 | 5,000 sessions start in one process | Out of its 20,000 descriptors | The allowance for a handshake grows fourfold with each overdue one; a hedge before 250 ms opens no connection; a lost standby is replaced within 5 s instead of at once | They start. The loss of a rack at 10,000 ops/s causes no error, and 176 ms at worst |
 | 200 clients fetch 8 MiB from 36 caches | 25 errors, 13.4 s at worst | One more bulk connection per 32 calls; expired handshakes are skipped | No error, 6.2 s |
 | 400 clients, on other cores | 4.8 s at worst, 4,838 descriptors | No hedge while the copy waits for its own handshake | 2.7 s, 3,815 descriptors |
+| 1,800 clients fetch 2 MiB | 2 of 3,600 reads in 26 s, with 78% of the CPU time in handshakes | New connections pass through the handshake queue one at a time | All reads in 19.5 s, after 970 timeouts |
+
+The last run is still a failure. All clients share one process there, so their handshakes share one
+queue. A bulk connection that times out makes its whole node silent, and the clients moved on as far as the
+masters, which served 513 reads of 2 chunks. Next: keep a node whose control connection answers, and repeat
+the run with the clients on many machines.
 
 Hedging `OpenSession` after 5 ms opened a second session whenever commits were slow. It expired later,
 and retained orphans until then. That request is now hedged after 500 ms.

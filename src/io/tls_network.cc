@@ -98,6 +98,7 @@ class TlsNetwork final : public Network {
   Task<ConnectionResult> open_connection(std::string address, TrafficClass traffic_class,
                                          MonotonicTime deadline) {
     const auto candidates = QFS_CO_TRY(co_await resolve_until(std::move(address), deadline));
+    QFS_CO_TRY(co_await wait_for_handshake_threads(deadline));
     Result<FileDescriptor> socket;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const MonotonicTime now = loop_.get_time();
@@ -106,6 +107,17 @@ class TlsNetwork final : public Network {
       if (socket) co_return co_await run_handshake(socket.take_value(), traffic_class, deadline);
     }
     co_return socket.error();
+  }
+
+  // New connections pass through the pool's queue one at a time, so that it stays short and the
+  // handshakes that have started can finish. One that would start too late is not started.
+  Task<Status> wait_for_handshake_threads(MonotonicTime deadline) {
+    const MonotonicTime last_start_time = deadline - (deadline - loop_.get_time()) / 2;
+    const Semaphore::Permit permit = co_await connect_mutex_.acquire();
+    if (loop_.get_time() > last_start_time) {
+      co_return Error{ErrorCode::timeout, "too many handshakes are in progress"};
+    }
+    co_return co_await loop_.offload_to(handshake_pool_, [] { return Status(); });
   }
 
   Task<Result<std::vector<SocketAddress>>> resolve_until(std::string address,
@@ -130,6 +142,7 @@ class TlsNetwork final : public Network {
   const OpenSslPointer<SSL_CTX> context_;
   WorkerPool handshake_pool_{"tls-handshake", kMaxHandshakeThreadCount};
   WorkerPool resolver_pool_{"resolver", kMaxResolverThreadCount};
+  Semaphore connect_mutex_{1};
   BulkThreads bulk_threads_;
   TaskScope tasks_;
 };
