@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,7 @@ import pytest
 from harness import Cluster, wait_until
 from mount_support import expect_errno, mount_two_masters, open_descriptor, switch_user
 
-CHANGES = {
+CHANGES: dict[str, Callable[[Path], object]] = {
     "append": lambda path: path.open("ab", buffering=0).write(b"more"),
     "overwrite": lambda path: path.open("r+b", buffering=0).write(b"new"),
     "truncate": lambda path: os.truncate(path, 1),
