@@ -79,18 +79,25 @@ Status run_workload(const BenchOptions& options, Driver& driver, Driver& setup_d
   if (options.only_populates) return {};
 
   std::random_device entropy;
-  const Location run_directory = client::make_location(
-      fmt::format("{}/run-{:08x}{:08x}", options.directory, entropy(), entropy()));
-  if (workload.has_mutations) {
-    QFS_TRY(create_directories(setup_driver, run_directory));
-    QFS_TRY(wait_until_visible(driver, run_directory));
+  const std::string run_prefix =
+      fmt::format("{}/run-{:08x}{:08x}", options.directory, entropy(), entropy());
+  // The kernel runs one mkdir at a time in a directory. With one parent for all actors, a short
+  // pause would add actors whose mkdir calls occupy every thread, which would add more actors.
+  const size_t directory_count = workload.has_mutations ? (driver.has_event_loops() ? 1 : 64) : 0;
+  std::vector<Location> run_directories;
+  for (size_t index = 0; index < directory_count; ++index) {
+    run_directories.push_back(client::make_location(fmt::format("{}-{}", run_prefix, index)));
+    QFS_TRY(create_directories(setup_driver, run_directories.back()));
   }
-  const Measurements measurements = generate_load(driver, workload, options, run_directory);
+  if (workload.has_mutations) QFS_TRY(wait_until_visible(driver, run_directories.back()));
+  const Measurements measurements = generate_load(driver, workload, options, run_directories);
   print_report(options, measurements);
   QFS_TRY(check_measurements(measurements));  // The files of a failed run stay for inspection.
-  if (!workload.has_mutations || options.keeps_files) return {};
-  return remove_tree(setup_driver, run_directory,
-                     std::clamp<size_t>(options.concurrency, setup_task_count, 2048));
+  if (options.keeps_files) return {};
+  const size_t task_count = std::clamp<size_t>(options.concurrency, setup_task_count, 2048);
+  for (const Location& directory : run_directories)
+    QFS_TRY(remove_tree(setup_driver, directory, task_count));
+  return {};
 }
 
 Status run_bench(const BenchOptions& parsed_options) {

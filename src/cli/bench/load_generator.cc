@@ -86,11 +86,11 @@ class ArrivalSchedule {
 class LoadGenerator {
  public:
   LoadGenerator(Driver& driver, const Workload& workload, const BenchOptions& options,
-                const Location& run_directory)
+                const std::vector<Location>& run_directories)
       : driver_(driver),
         workload_(workload),
         options_(options),
-        run_directory_(run_directory),
+        run_directories_(run_directories),
         shards_(std::max(kMinShardCount, driver.get_group_count())) {}
 
   Measurements run_workers() {
@@ -230,7 +230,8 @@ class LoadGenerator {
     return workload_.create_actor(
         {.files = driver_.get_client(client_index),
          .number = number,
-         .directory = client::join_location(run_directory_, fmt::format("actor-{}", number)),
+         .directory = client::join_location(run_directories_[number % run_directories_.size()],
+                                            fmt::format("actor-{}", number)),
          .seed = derive_seed(options_.seed, number)});
   }
 
@@ -256,7 +257,7 @@ class LoadGenerator {
   Driver& driver_;
   const Workload& workload_;
   const BenchOptions& options_;
-  const Location& run_directory_;
+  const std::vector<Location>& run_directories_;
   const Clock::time_point warmup_time_ = Clock::now() + kStartDelay;
   const Clock::time_point start_time_ = warmup_time_ + options_.warmup;
   const Clock::time_point end_time_ = start_time_ + options_.duration;
@@ -268,8 +269,8 @@ class LoadGenerator {
 }  // namespace
 
 Measurements generate_load(Driver& driver, const Workload& workload, const BenchOptions& options,
-                           const Location& run_directory) {
-  return LoadGenerator(driver, workload, options, run_directory).run_workers();
+                           const std::vector<Location>& run_directories) {
+  return LoadGenerator(driver, workload, options, run_directories).run_workers();
 }
 
 }  // namespace quorumfs::cli::bench

@@ -13,6 +13,6 @@ namespace quorumfs::cli::bench {
 // earlier ones are doing. Each takes an idle actor of its client or adds one. Latency counts from
 // the arrival, so it includes any wait for one of the `concurrency` workers.
 Measurements generate_load(Driver& driver, const Workload& workload, const BenchOptions& options,
-                           const Location& run_directory);
+                           const std::vector<Location>& run_directories);
 
 }  // namespace quorumfs::cli::bench
