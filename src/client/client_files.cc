@@ -31,7 +31,8 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Locat
   if (writes) QFS_CO_TRY(components_->check_writable());
   // A leased file is still linked, so the session's watermark is below any unlink of it.
   if (const auto leased = find_leased_file(caller, location, access_mask, view_txid)) {
-    std::unique_ptr<FileHandle> file(new FileHandle(components_->session, std::move(caller), *leased));
+    std::unique_ptr<FileHandle> file(
+        new FileHandle(components_->session, std::move(caller), *leased));
     file->requires_session_ = writes || !is_lagging();
     co_return file;
   }
