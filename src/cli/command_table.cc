@@ -18,7 +18,8 @@ void add_all_commands(CLI::App& program) {
   add_status_command(program);
   add_top_command(program);
   add_snapshot_commands(program);
-  add_change_commands(program);
+  add_diff_command(program);
+  add_watch_command(program);
   add_backup_commands(program);
   add_cache_command(program);
   add_usage_commands(program);

@@ -12,6 +12,12 @@ namespace quorumfs::cli {
 // Parses an operand that can only be a cluster path, so that kClusterPrefix is optional.
 Location parse_location(std::string_view path);
 
+// Like parse_location, but returns an absolute path without "." and "..".
+std::string normalize_path(std::string_view path);
+
+// Writes to stdout on a worker thread, so that a full pipe does not delay the session's heartbeats.
+Task<Status> print_text(client::Client& client, std::string text);
+
 Error add_path_to_error(const Error& error, std::string_view path);
 
 Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,

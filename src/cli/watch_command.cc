@@ -1,21 +1,18 @@
-// `diff` and `watch`. See journal/watch-cursors.md.
+// See journal/watch-cursors.md.
 #include <sys/stat.h>
 
 #include <deque>
-#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <span>
 
 #include "base/text.h"
+#include "cli/change_format.h"
 #include "cli/command_table.h"
-#include "cli/output.h"
 #include "cli/remote_command.h"
 #include "cli/snapshot_access.h"
 
 namespace quorumfs::cli {
 namespace {
-
-constexpr Duration kDiffSnapshotLifetime = 1h;
 
 constexpr std::string_view kWatchPrefix = ".watch-";
 
@@ -24,14 +21,6 @@ constexpr size_t kRetainedCursorCount = 16;
 
 // The cursor of an unchanged directory advances too, so that it retains little space.
 constexpr Duration kMaxCursorAge = 1min;
-
-struct DiffOptions {
-  std::string config_path;
-  std::string base_name;
-  std::string target_name;
-  std::string path = "/";
-  bool prints_json = false;
-};
 
 struct WatchOptions {
   std::string config_path;
@@ -42,94 +31,6 @@ struct WatchOptions {
   bool allows_approximation = false;
   bool runs_once = false;
 };
-
-std::string normalize_path(std::string_view path) {
-  const std::filesystem::path absolute_path = "/" + parse_location(path).path;
-  return "/" + parse_location(absolute_path.lexically_normal().native()).path;
-}
-
-std::string_view get_kind_name(ChangeKind kind) {
-  switch (kind) {
-    case ChangeKind::added:
-      return "added";
-    case ChangeKind::modified:
-      return "modified";
-    case ChangeKind::removed:
-      return "removed";
-    case ChangeKind::renamed:
-      return "renamed";
-  }
-  return "unknown";
-}
-
-std::string_view get_type_name(uint32_t mode) {
-  if (S_ISREG(mode)) return "file";
-  if (S_ISDIR(mode)) return "directory";
-  return S_ISLNK(mode) ? "symlink" : "special";
-}
-
-std::string escape_path(const PathChange& change) {
-  return escape_bytes(change.kind == ChangeKind::removed ? change.base_path : change.path);
-}
-
-Json describe_change(const PathChange& change) {
-  Json object = {{"event", get_kind_name(change.kind)},
-                 {"path", escape_path(change)},
-                 {"type", get_type_name(change.attributes.mode)},
-                 {"inode", change.attributes.inode},
-                 {"size", change.attributes.size}};
-  if (change.kind == ChangeKind::renamed) {
-    object["old_path"] = escape_bytes(change.base_path);
-    object["is_modified"] = change.is_modified;
-  }
-  return object;
-}
-
-std::string format_change(const PathChange& change) {
-  return fmt::format(
-      "{:<8} {}{}{}\n", get_kind_name(change.kind),
-      change.kind == ChangeKind::renamed ? escape_bytes(change.base_path) + " -> " : "",
-      escape_path(change), change.is_modified ? " (modified)" : "");
-}
-
-// A full pipe must not block the event loop, which renews the session.
-Task<Status> print_text(client::Client& client, std::string text) {
-  co_return co_await client.get_runtime().offload([text = std::move(text)]() -> Status {
-    if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return {};
-    return make_system_error(errno, "write to stdout");
-  });
-}
-
-Task<Status> print_diff(client::Client& client, const DiffOptions& options, Txid base_txid,
-                        Txid target_txid) {
-  // The JSON object is printed page by page, because a diff can exceed the memory.
-  std::string text;
-  if (options.prints_json) {
-    text = fmt::format(R"({{"base_txid":{},"target_txid":{},"changes":[)", base_txid, target_txid);
-  }
-  const char* separator = "\n";
-  QFS_CO_TRY(co_await visit_changes(
-      client, {base_txid, normalize_path(options.path)}, target_txid, [&](const auto& changes) {
-        for (const PathChange& change : changes) {
-          text += options.prints_json
-                      ? std::exchange(separator, ",\n") + describe_change(change).dump()
-                      : format_change(change);
-        }
-        return print_text(client, std::exchange(text, {}));
-      }));
-  co_return co_await print_text(client, options.prints_json ? text + "\n]}\n" : "");
-}
-
-Task<Status> run_diff(client::Client& client, const DiffOptions& options) {
-  const SnapshotInfo base = QFS_CO_TRY(co_await find_snapshot(client, options.base_name));
-  const bool is_live = options.target_name.empty();
-  const SnapshotInfo target = QFS_CO_TRY(
-      co_await (is_live ? create_temporary_snapshot(client, ".diff", kDiffSnapshotLifetime)
-                        : find_snapshot(client, options.target_name)));
-  const Status status = co_await print_diff(client, options, base.txid, target.txid);
-  if (is_live) co_await release_temporary_snapshot(client, target.name);
-  co_return status;
-}
 
 // Prints the diffs between successive temporary snapshots, whose txids are the cursors.
 class Watcher {
@@ -231,7 +132,7 @@ class Watcher {
     co_return co_await visit_changes(client_, diff, target_txid, [&](const auto& changes) {
       std::string text;
       for (const PathChange& change : changes) {
-        Json event = describe_change(change);
+        Json event = convert_change_to_json(change);
         if (diff.is_approximate) event["event"] = "changed";
         text += event.dump() + '\n';
       }
@@ -254,15 +155,7 @@ Task<Status> run_watch(client::Client& client, const WatchOptions& options) {
   co_return co_await watcher.print_events();
 }
 
-void add_diff_command(CLI::App& program) {
-  auto [parser, options] =
-      add_remote_command(program, "diff", "List the paths that changed since a snapshot", run_diff);
-  parser.add_option("SNAPSHOT", options.base_name, "The older snapshot")->required();
-  parser.add_option("TARGET", options.target_name, "The newer snapshot; default: the live tree");
-  parser.add_option("--path", options.path, "Only changes at or below this path")
-      ->type_name("PATH");
-  parser.add_flag("--json", options.prints_json, "Print JSON");
-}
+}  // namespace
 
 void add_watch_command(CLI::App& program) {
   auto [parser, options] = add_remote_command(
@@ -277,13 +170,6 @@ void add_watch_command(CLI::App& program) {
   parser.add_flag("--approximate", options.allows_approximation,
                   "If TXID is not covered, first list the existing paths that changed after it");
   parser.add_flag("--once", options.runs_once, "Exit after the first cursor event");
-}
-
-}  // namespace
-
-void add_change_commands(CLI::App& program) {
-  add_diff_command(program);
-  add_watch_command(program);
 }
 
 }  // namespace quorumfs::cli
