@@ -13,7 +13,6 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr Duration kRequestTimeout = 30s;
-constexpr Duration kProgressInterval = 250ms;
 
 // For each cache.
 constexpr size_t kMaxConcurrentDirectoryCount = 16;
@@ -153,15 +152,6 @@ class CacheWarmer {
   uint64_t byte_count_ = 0;
 };
 
-Task<> show_progress(Runtime& runtime, const std::deque<CacheWarmer>& warmers) {
-  ProgressLine progress;
-  while (true) {
-    co_await runtime.sleep_for(kProgressInterval);
-    const auto slowest = std::ranges::min_element(warmers, {}, &CacheWarmer::get_byte_count);
-    progress.show_text("Warming: " + format_size(slowest->get_byte_count()));
-  }
-}
-
 Result<std::vector<NodeDescriptor>> select_caches(const AdminClient& admin,
                                                   const std::vector<std::string>& names) {
   for (const std::string& name : names) {
@@ -188,7 +178,10 @@ Task<Status> warm_caches(AdminClient& admin, const WarmOptions& options) {
     tasks.push_back(warmer.warm_path(options.path));
   }
   TaskScope progress;
-  progress.spawn(show_progress(admin.get_runtime(), warmers));
+  progress.spawn(show_progress(admin.get_runtime(), [&] {
+    const auto slowest = std::ranges::min_element(warmers, {}, &CacheWarmer::get_byte_count);
+    return "Warming: " + format_size(slowest->get_byte_count());
+  }));
   co_return co_await run_concurrently(std::move(tasks));
 }
 

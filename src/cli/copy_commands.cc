@@ -14,8 +14,6 @@
 namespace quorumfs::cli {
 namespace {
 
-constexpr Duration kProgressInterval = 250ms;
-
 struct CopyOptions {
   std::string config_path;
   std::string node_name;
@@ -96,20 +94,14 @@ std::string format_totals(const CopyTotals& totals, Duration elapsed) {
                      format_duration(elapsed), format_size(static_cast<uint64_t>(rate)));
 }
 
-Task<> show_progress(Runtime& runtime, const CopyTotals& totals, MonotonicTime start_time) {
-  ProgressLine progress;
-  while (true) {
-    co_await runtime.sleep_for(kProgressInterval);
-    progress.show_text("Copying: " + format_totals(totals, runtime.get_time() - start_time));
-  }
-}
-
 Task<Status> run_copier(Runtime& runtime, TreeCopier& copier, TreeFile source,
                         Placement placement) {
   const MonotonicTime start_time = runtime.get_time();
   const CopyTotals& totals = copier.get_totals();
   TaskScope progress;
-  progress.spawn(show_progress(runtime, totals, start_time));
+  progress.spawn(show_progress(runtime, [&] {
+    return "Copying: " + format_totals(totals, runtime.get_time() - start_time);
+  }));
   QFS_CO_TRY(co_await copier.copy_tree(std::move(source), std::move(placement.directory),
                                        std::move(placement.name)));
   progress.cancel_all();

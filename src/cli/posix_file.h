@@ -4,12 +4,10 @@
 #include <sys/types.h>
 
 #include "base/result.h"
+#include "io/blocking_io.h"
 #include "protocol/queries.h"
 
 namespace quorumfs::cli {
-
-// Returns the error in errno if `return_value` is negative.
-Status check_system_call(int64_t return_value, std::string_view call_name, std::string_view path);
 
 // Returns the name and type of each entry, without "." and "..".
 Result<std::vector<DirectoryEntry>> list_posix_directory(const std::string& path);
@@ -17,10 +15,6 @@ Result<std::vector<DirectoryEntry>> list_posix_directory(const std::string& path
 class PosixFile {
  public:
   static Result<PosixFile> open(std::string path, int flags, mode_t mode = 0);
-
-  PosixFile(PosixFile&& other) noexcept
-      : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
-  ~PosixFile();
 
   // Returns fewer than `size` bytes only at the end of the file.
   Result<Buffer> read_at(uint64_t offset, size_t size) const;
@@ -32,10 +26,11 @@ class PosixFile {
   Status close();
 
  private:
-  PosixFile(std::string path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  PosixFile(std::string path, FileDescriptor descriptor)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
 
   std::string path_;
-  int descriptor_;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace quorumfs::cli

@@ -9,6 +9,7 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr std::string_view kClearLine = "\r\x1b[K";
+constexpr Duration kUpdateInterval = 250ms;
 constexpr Duration kLogInterval = 5s;
 
 }  // namespace
@@ -24,6 +25,14 @@ void ProgressLine::show_text(std::string_view text) {
   } else if (const auto now = std::chrono::steady_clock::now(); now >= print_time_ + kLogInterval) {
     print_time_ = now;
     fmt::print(stderr, "{}\n", text);
+  }
+}
+
+Task<> show_progress(Runtime& runtime, std::function<std::string()> describe_progress) {
+  ProgressLine progress;
+  while (true) {
+    co_await runtime.sleep_for(kUpdateInterval);
+    progress.show_text(describe_progress());
   }
 }
 

@@ -1,7 +1,12 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
+#include <string>
 #include <string_view>
+
+#include "base/task.h"
+#include "io/runtime.h"
 
 namespace quorumfs::cli {
 
@@ -17,5 +22,8 @@ class ProgressLine {
   bool is_on_screen_ = false;
   std::chrono::steady_clock::time_point print_time_ = std::chrono::steady_clock::now();
 };
+
+// Shows the result of `describe_progress` several times a second, until the task is cancelled.
+Task<> show_progress(Runtime& runtime, std::function<std::string()> describe_progress);
 
 }  // namespace quorumfs::cli

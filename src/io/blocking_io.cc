@@ -7,6 +7,8 @@
 #include <climits>
 #include <span>
 
+#include "base/text.h"
+
 namespace quorumfs {
 namespace {
 
@@ -26,15 +28,16 @@ void remove_prefix(std::span<iovec>& pieces, size_t size) {
 
 }  // namespace
 
-Status check_system_call(int64_t result, std::string_view name, const std::filesystem::path& path) {
+Status check_system_call(int64_t result, std::string_view name, std::string_view path) {
   if (result >= 0) return {};
   const int error_number = errno;
-  return make_system_error(error_number, fmt::format("{} failed: path={}", name, path.native()));
+  return make_system_error(error_number,
+                           fmt::format("{} failed: path={}", name, escape_bytes(path)));
 }
 
 Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, int flags, mode_t mode) {
   FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
-  QFS_TRY(check_system_call(file.get(), "open", path));
+  QFS_TRY(check_system_call(file.get(), "open", path.native()));
   return file;
 }
 
@@ -43,25 +46,26 @@ Status create_durable_directory(const std::filesystem::path& directory) {
   const std::filesystem::path parent = get_parent_directory(directory);
   if (parent != directory) QFS_TRY(create_durable_directory(parent));
   if (mkdir(directory.c_str(), 0755) != 0 && errno != EEXIST) {
-    return check_system_call(-1, "mkdir", directory);
+    return check_system_call(-1, "mkdir", directory.native());
   }
   return sync_directory(parent);
 }
 
 Status sync_directory(const std::filesystem::path& directory) {
   const FileDescriptor file = QFS_TRY(open_descriptor(directory, O_RDONLY | O_DIRECTORY));
-  return check_system_call(fsync(file.get()), "fsync", directory);
+  return check_system_call(fsync(file.get()), "fsync", directory.native());
 }
 
 Status rename_durably(const std::filesystem::path& source,
                       const std::filesystem::path& destination) {
-  QFS_TRY(check_system_call(::rename(source.c_str(), destination.c_str()), "rename", source));
+  QFS_TRY(
+      check_system_call(::rename(source.c_str(), destination.c_str()), "rename", source.native()));
   QFS_TRY(sync_directory(get_parent_directory(destination)));
   if (source.parent_path() == destination.parent_path()) return {};
   return sync_directory(get_parent_directory(source));
 }
 
-Status write_fully(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
+Status write_fully(const FileDescriptor& file, std::string_view path, uint64_t offset,
                    const BufferChain& data, int flags) {
   absl::InlinedVector<iovec, 8> pieces;
   for (const Buffer& piece : data) {
@@ -78,8 +82,8 @@ Status write_fully(const FileDescriptor& file, const std::filesystem::path& path
   return {};
 }
 
-Result<Buffer> read_fully(const FileDescriptor& file, const std::filesystem::path& path,
-                          uint64_t offset, Buffer buffer, size_t alignment) {
+Result<Buffer> read_fully(const FileDescriptor& file, std::string_view path, uint64_t offset,
+                          Buffer buffer, size_t alignment) {
   size_t filled_size = 0;
   while (filled_size < buffer.size() && filled_size % alignment == 0) {
     const ssize_t size =
@@ -94,7 +98,8 @@ Result<Buffer> read_fully(const FileDescriptor& file, const std::filesystem::pat
 
 Result<std::string> read_small_file(const std::filesystem::path& path, size_t max_size) {
   const FileDescriptor file = QFS_TRY(open_descriptor(path, O_RDONLY));
-  const Buffer contents = QFS_TRY(read_fully(file, path, 0, Buffer::allocate(max_size + 1)));
+  const Buffer contents =
+      QFS_TRY(read_fully(file, path.native(), 0, Buffer::allocate(max_size + 1)));
   if (contents.size() > max_size) {
     return make_error(ErrorCode::file_too_large, "the file is too large: path={} max_size={}",
                       path.native(), max_size);
@@ -107,7 +112,7 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
   unlink(temporary_path.c_str());  // An existing file would keep its mode.
   const FileDescriptor file =
       QFS_TRY(open_descriptor(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
-  QFS_TRY(write_fully(file, temporary_path, 0, {Buffer::copy_from(contents)}, RWF_SYNC));
+  QFS_TRY(write_fully(file, temporary_path.native(), 0, {Buffer::copy_from(contents)}, RWF_SYNC));
   return rename_durably(temporary_path, path);
 }
 

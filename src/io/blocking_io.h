@@ -11,7 +11,7 @@
 namespace quorumfs {
 
 // Converts errno to an Error if `result` is negative.
-Status check_system_call(int64_t result, std::string_view name, const std::filesystem::path& path);
+Status check_system_call(int64_t result, std::string_view name, std::string_view path);
 
 Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, int flags,
                                        mode_t mode = 0600);
@@ -25,13 +25,13 @@ Status rename_durably(const std::filesystem::path& source,
                       const std::filesystem::path& destination);
 
 // Writes all of `data`. `flags` are those of pwritev2.
-Status write_fully(const FileDescriptor& file, const std::filesystem::path& path, uint64_t offset,
+Status write_fully(const FileDescriptor& file, std::string_view path, uint64_t offset,
                    const BufferChain& data, int flags);
 
 // Fills `buffer` and returns the part of it that precedes the end of the file. A read that ends off
 // a multiple of `alignment` has reached that end.
-Result<Buffer> read_fully(const FileDescriptor& file, const std::filesystem::path& path,
-                          uint64_t offset, Buffer buffer, size_t alignment = 1);
+Result<Buffer> read_fully(const FileDescriptor& file, std::string_view path, uint64_t offset,
+                          Buffer buffer, size_t alignment = 1);
 
 // Fails with file_too_large beyond `max_size` bytes.
 Result<std::string> read_small_file(const std::filesystem::path& path, size_t max_size);

@@ -21,6 +21,7 @@ class FileDescriptor {
 
   int get() const { return value_; }
   bool is_open() const { return value_ >= 0; }
+  int release() { return std::exchange(value_, -1); }
 
  private:
   int value_;

@@ -82,7 +82,8 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   Future<Result<uint64_t>> get_size() override {
     return executors_.loop.offload_to(executors_.read_pool, [file = file_]() -> Result<uint64_t> {
       struct stat status{};
-      QFS_TRY(check_system_call(fstat(file->descriptor.get(), &status), "fstat", file->path));
+      QFS_TRY(
+          check_system_call(fstat(file->descriptor.get(), &status), "fstat", file->path.native()));
       return status.st_size;
     });
   }
@@ -127,7 +128,7 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
         executors_.read_pool,
         [file = file_, offset, size] {
           Buffer buffer = file->is_direct ? Buffer::allocate_aligned(size) : Buffer::allocate(size);
-          return read_fully(file->descriptor, file->path, offset, std::move(buffer),
+          return read_fully(file->descriptor, file->path.native(), offset, std::move(buffer),
                             file->is_direct ? kDiskBlockSize : 1);
         },
         [future](Result<Buffer> result) { future.set_value(std::move(result)); });
@@ -136,14 +137,14 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   Future<Status> write_with_flags(uint64_t offset, BufferChain data, int flags) {
     return executors_.loop.offload_to(
         executors_.write_pool, [file = file_, offset, data = std::move(data), flags] {
-          return write_fully(file->descriptor, file->path, offset, data, flags);
+          return write_fully(file->descriptor, file->path.native(), offset, data, flags);
         });
   }
 
   template <typename Function>
   Future<Status> run_system_call(std::string_view name, Function function) {
     return executors_.loop.offload_to(executors_.write_pool, [file = file_, name, function] {
-      return check_system_call(function(file->descriptor.get()), name, file->path);
+      return check_system_call(function(file->descriptor.get()), name, file->path.native());
     });
   }
 
@@ -197,7 +198,7 @@ class LocalDisk final : public Disk {
 
   Future<Status> remove_file(std::string path) override {
     return loop_.offload_to(get_write_pool(path), [full_path = root_ / path] {
-      return check_system_call(unlink(full_path.c_str()), "unlink", full_path);
+      return check_system_call(unlink(full_path.c_str()), "unlink", full_path.native());
     });
   }
 
@@ -215,7 +216,7 @@ class LocalDisk final : public Disk {
   Future<Result<DiskSpace>> get_space() override {
     return loop_.offload_to(read_pool_, [this]() -> Result<DiskSpace> {
       struct statvfs status{};
-      QFS_TRY(check_system_call(fstatvfs(lock_.get(), &status), "statvfs", root_));
+      QFS_TRY(check_system_call(fstatvfs(lock_.get(), &status), "statvfs", root_.native()));
       return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
     });
   }
@@ -249,7 +250,8 @@ class LocalDisk final : public Disk {
 Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const Path& directory) {
   QFS_TRY(create_durable_directory(directory));
   FileDescriptor lock = QFS_TRY(open_descriptor(directory, O_RDONLY | O_DIRECTORY));
-  const Status status = check_system_call(flock(lock.get(), LOCK_EX | LOCK_NB), "flock", directory);
+  const Status status =
+      check_system_call(flock(lock.get(), LOCK_EX | LOCK_NB), "flock", directory.native());
   if (status.has_error(ErrorCode::would_block)) {
     return make_error(ErrorCode::busy, "another process is using the data directory: path={}",
                       directory.native());

@@ -53,10 +53,11 @@ Result<std::unique_ptr<RuntimeCounter>> open_mapped_counter(const std::filesyste
   if (path.has_parent_path()) QFS_TRY(create_durable_directory(path.parent_path()));
   const FileDescriptor file = QFS_TRY(open_descriptor(path, O_RDWR | O_CREAT));
   // Without allocated space, a store on a full filesystem would raise SIGBUS.
-  QFS_TRY(check_system_call(fallocate(file.get(), 0, 0, sizeof(CounterFile)), "fallocate", path));
+  QFS_TRY(check_system_call(fallocate(file.get(), 0, 0, sizeof(CounterFile)), "fallocate",
+                            path.native()));
   void* address =
       mmap(nullptr, sizeof(CounterFile), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  QFS_TRY(check_system_call(address == MAP_FAILED ? -1 : 0, "mmap", path));
+  QFS_TRY(check_system_call(address == MAP_FAILED ? -1 : 0, "mmap", path.native()));
   return std::make_unique<MappedCounter>(*static_cast<CounterFile*>(address),
                                          compute_checksum(boot_id));
 }

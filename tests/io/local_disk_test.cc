@@ -128,7 +128,7 @@ TEST(MappedCounterTest, SurvivesARestartButNotAReboot) {
   EXPECT_EQ(open_mapped_counter(path).value()->load(), 42);
 
   const FileDescriptor file = open_descriptor(path, O_WRONLY).value();
-  ASSERT_TRUE(write_fully(file, path, 8, {Buffer::copy_from("old boot")}, 0));
+  ASSERT_TRUE(write_fully(file, path.native(), 8, {Buffer::copy_from("old boot")}, 0));
   EXPECT_EQ(open_mapped_counter(path).value()->load(), std::nullopt);
 }
 

@@ -40,7 +40,7 @@ Result<bool> BootstrapToken::check_file(std::span<const NodeDescriptor> nodes) c
 }
 
 Status BootstrapToken::remove_file() const {
-  QFS_TRY(check_system_call(unlink(path_.c_str()), "unlink", path_));
+  QFS_TRY(check_system_call(unlink(path_.c_str()), "unlink", path_.native()));
   return sync_directory(path_.parent_path());
 }
 
