@@ -52,7 +52,7 @@ class PowerLossTest : public SeededTest {
   ModeledTree node{simulation};
   CheckpointHistory history;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossTest, SeededTest::list_seeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossTest, testing::ValuesIn(list_seeds(0, 10)));
 
 TEST_P(PowerLossTest, RestartDuringChangesRecoversLastCheckpoint) {
   for (int round = 0; round < 15; ++round) {

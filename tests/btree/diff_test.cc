@@ -6,7 +6,7 @@ namespace quorumfs::btree {
 namespace {
 
 using DiffPropertyTest = SeededTest;
-INSTANTIATE_TEST_SUITE_P(Seeds, DiffPropertyTest, SeededTest::list_seeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, DiffPropertyTest, testing::ValuesIn(list_seeds(0, 10)));
 
 TEST_P(DiffPropertyTest, ReplicasWithDifferentPageSizesConvergeThroughEachOther) {
   std::deque<ModeledTree> nodes;

@@ -254,9 +254,4 @@ void ModeledTree::expect_valid_structure() {
   EXPECT_EQ(state.allocator.get_used_count(), checker.get_page_count());
 }
 
-testing::internal::ParamGenerator<uint64_t> SeededTest::list_seeds() {
-  const char* seed_count = std::getenv("QUORUMFS_SEED_COUNT");
-  return testing::Range<uint64_t>(0, seed_count == nullptr ? 10 : std::stoull(seed_count));
-}
-
 }  // namespace quorumfs::btree

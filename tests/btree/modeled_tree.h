@@ -6,6 +6,7 @@
 
 #include "btree/diff_producer.h"
 #include "btree/diff_receiver.h"
+#include "support/seeds.h"
 #include "support/simulation.h"
 
 namespace quorumfs::btree {
@@ -86,11 +87,8 @@ class ModeledTree {
   const TreeOptions options_;
 };
 
-// Runs once per seed. Set QUORUMFS_SEED_COUNT to run more seeds.
+// Runs once per seed.
 class SeededTest : public testing::TestWithParam<uint64_t> {
- public:
-  static testing::internal::ParamGenerator<uint64_t> list_seeds();
-
  protected:
   Simulation simulation{GetParam()};
   Random& random = simulation.get_random();

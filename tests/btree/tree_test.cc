@@ -6,7 +6,7 @@ namespace quorumfs::btree {
 namespace {
 
 using TreePropertyTest = SeededTest;
-INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, SeededTest::list_seeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::ValuesIn(list_seeds(0, 10)));
 
 // Looks up random keys in the live tree while transactions are applied.
 Task<> run_lookups(ModeledTree& node, Random& random) {

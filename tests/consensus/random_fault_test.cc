@@ -1,13 +1,11 @@
 // Runs proposals and read barriers on all masters under random faults. TestCluster checks
 // agreement, durability and the barriers; once the faults stop, every member must serve again.
-//
-// QUORUMFS_TEST_FIRST_SEED and QUORUMFS_TEST_SEED_COUNT select other seeds.
-#include <absl/strings/numbers.h>
 #include <gtest/gtest.h>
 
 #include "base/log.h"
 #include "consensus/quorum.h"
 #include "consensus/test_cluster.h"
+#include "support/seeds.h"
 
 namespace quorumfs::consensus {
 namespace {
@@ -268,17 +266,9 @@ class FaultRun : TestCluster {
   std::map<NodeId, SimulatedDisk::Image> images_;
 };
 
-uint64_t read_environment_number(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  uint64_t value = default_value;
-  QFS_ASSERT(text == nullptr || absl::SimpleAtoi(text, &value), "{} is not a number", name);
-  return value;
-}
-
 TEST(RandomFaultTest, KeepsOneHistoryAndRecovers) {
-  const uint64_t first_seed = read_environment_number("QUORUMFS_TEST_FIRST_SEED", 1);
-  const uint64_t seed_count = read_environment_number("QUORUMFS_TEST_SEED_COUNT", 100);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (const uint64_t seed : list_seeds(1, 100)) {
+    if (HasFailure()) break;
     SCOPED_TRACE(fmt::format("seed={}", seed));
     FaultRun run(seed);
     run.inject_faults();

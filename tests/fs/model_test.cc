@@ -1,5 +1,6 @@
 // Compares random operations with a filesystem that is only a map from paths to files.
 #include "base/codec.h"
+#include "support/seeds.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {
@@ -306,7 +307,7 @@ TEST_P(ModelTest, AgreesWithTheModelAndWithAReplica) {
   EXPECT_THAT(volume.find_problems(), testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range<uint64_t>(1, 13));
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::ValuesIn(list_seeds(1, 12)));
 
 TEST(ApplierTest, LoadsTheMissesOfManyCommandsTogether) {
   TestVolume volume(/*miss_probability=*/1);

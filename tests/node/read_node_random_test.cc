@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "scripted_cluster.h"
+#include "support/seeds.h"
 
 namespace quorumfs::node {
 namespace {
@@ -131,7 +132,7 @@ TEST_P(ReadNodeRandomTest, EveryAnswerShowsOneCommittedTransaction) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReadNodeRandomTest, testing::Range<uint64_t>(1, 13));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReadNodeRandomTest, testing::ValuesIn(list_seeds(1, 12)));
 
 }  // namespace
 }  // namespace quorumfs::node

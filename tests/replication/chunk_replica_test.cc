@@ -2,6 +2,7 @@
 #include "chunk/segment_files.h"
 #include "replication/chunk_cluster.h"
 #include "replication/chunk_table_reader.h"
+#include "support/seeds.h"
 
 namespace quorumfs::replication {
 namespace {
@@ -142,7 +143,7 @@ TEST_F(ChunkReclamation, DoesNotReadEmptyTableWhileTreeIsRebuilt) {
       simulation.run_task(table.list_chunks({}, 100)).has_error(ErrorCode::txid_not_covered));
 }
 
-class ChunkFaults : public ChunkCluster, public testing::WithParamInterface<int> {
+class ChunkFaults : public ChunkCluster, public testing::WithParamInterface<uint64_t> {
  protected:
   ChunkFaults() : ChunkCluster(GetParam()) {}
 
@@ -202,7 +203,7 @@ TEST_P(ChunkFaults, StoresConvergeToChunkTable) {
   expect_only_listed_chunks();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ChunkFaults, testing::Range(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, ChunkFaults, testing::ValuesIn(list_seeds(1, 20)));
 INSTANTIATE_TEST_SUITE_P(RegressionSeeds, ChunkFaults, testing::Values(102, 147, 232, 304));
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""Helpers for tests of system calls on a mount."""
+"""Shared functions for tests of system calls on a mount."""
 
 import contextlib
 import multiprocessing

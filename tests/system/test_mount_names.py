@@ -88,6 +88,7 @@ def test_listing_returns_each_entry_once_while_entries_are_removed(cluster: Clus
     with os.scandir(directory) as entries:
         for entry in entries:
             os.unlink(entry.path)
+    assert os.listdir(directory) == []
     directory.rmdir()
 
 
