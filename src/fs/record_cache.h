@@ -19,6 +19,16 @@ class RecordCache {
     return slot == slots_.end() ? nullptr : &slot->second.value;
   }
 
+  // Returns nullptr unless `id` has an unflushed value. roll_back does not undo changes of it.
+  Value* find_dirty_value(Id id) {
+    const auto slot = slots_.find(id);
+    if (slot == slots_.end()) return nullptr;
+    auto& [value, is_dirty] = slot->second;
+    return is_dirty && value ? &*value : nullptr;
+  }
+
+  void prefetch_value(Id id) const { slots_.prefetch(id); }
+
   // `value` is what the tree holds.
   void add_clean_value(Id id, const Value& value) { slots_.try_emplace(id, Slot{value, false}); }
 

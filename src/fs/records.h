@@ -65,6 +65,17 @@ struct Link {
   auto operator<=>(const Link&) const = default;
 };
 
+// What lies below a directory, or a change of it. The counts wrap around.
+struct Totals {
+  int64_t byte_count = 0;
+  int64_t file_count = 0;
+  int64_t directory_count = 0;
+  Txid last_change_txid = 0;
+
+  Totals& operator+=(const Totals& other);
+  Totals operator-() const;
+};
+
 struct DirectoryState {
   uint64_t entry_count = 0;
   uint64_t next_inode = 0;  // Starts the unused numbers that are reserved for new files.
@@ -77,6 +88,8 @@ struct DirectoryState {
   uint64_t entries_holder_sum = 0;  // Of the session IDs.
   WallTime binding_recall_time;
   WallTime entries_recall_time;
+
+  Totals inline_totals;  // The settled deltas that the totals record lacks. See totals.h.
 };
 
 struct Permissions {
@@ -117,17 +130,6 @@ struct Inode {
   Permissions get_permissions() const { return {mode, uid, gid}; }
   Binding get_binding() const { return {id, get_parent(), get_permissions()}; }
   Attributes get_attributes() const;
-};
-
-// What lies below a directory, or a change of it. The counts wrap around.
-struct Totals {
-  int64_t byte_count = 0;
-  int64_t file_count = 0;
-  int64_t directory_count = 0;
-  Txid last_change_txid = 0;
-
-  Totals& operator+=(const Totals& other);
-  Totals operator-() const;
 };
 
 struct TotalsDelta {

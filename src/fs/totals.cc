@@ -119,6 +119,21 @@ Result<DeltaList> propagate_journal(Reader& reader, std::span<const TotalsDelta>
   return propagate_deltas(reader, deltas);
 }
 
+Totals read_totals_record(Reader& reader, InodeId directory) {
+  return reader.find_value<Totals>(make_key(directory, InodePart::totals)).value_or(Totals());
+}
+
+// Moves each delta up to the first directory whose inode `transaction` has not written.
+void settle_in_written_inodes(Transaction& transaction, DeltaList& deltas) {
+  for (auto& [directory, change] : deltas) {
+    while (Inode* const inode = transaction.find_written_directory(directory)) {
+      inode->directory->inline_totals += change;
+      directory = inode->get_parent();
+    }
+  }
+  std::erase_if(deltas, [](const TotalsDelta& delta) { return delta.directory == InodeId{}; });
+}
+
 }  // namespace
 
 Totals get_own_totals(const Inode& inode) {
@@ -127,7 +142,10 @@ Totals get_own_totals(const Inode& inode) {
 }
 
 Totals read_settled_totals(Reader& reader, InodeId directory) {
-  return reader.find_value<Totals>(make_key(directory, InodePart::totals)).value_or(Totals());
+  Totals totals = read_totals_record(reader, directory);
+  const Result<Inode> inode = reader.get_inode(directory);
+  if (inode && inode->is_directory()) totals += inode->directory->inline_totals;
+  return totals;
 }
 
 Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader) {
@@ -152,7 +170,7 @@ Status settle_next_shard(Transaction& transaction) {
   JournalState& journal = transaction.get_volume().journal;
   const DeltaList deltas = take_section(transaction, journal.next_shard);
   for (auto& [directory, totals] : QFS_TRY(propagate_deltas(transaction, deltas))) {
-    totals += read_settled_totals(transaction, directory);
+    totals += read_totals_record(transaction, directory);
     transaction.put_value(make_key(directory, InodePart::totals), totals);
   }
   if (journal.next_shard == 0) journal.round_txid = transaction.get_txid() - 1;
@@ -163,6 +181,7 @@ Status settle_next_shard(Transaction& transaction) {
 
 void append_totals_journal(Transaction& transaction) {
   DeltaList& deltas = transaction.get_totals_deltas();
+  settle_in_written_inodes(transaction, deltas);
   merge_deltas(deltas);
   append_deltas(transaction, kFreshSection, deltas);
   transaction.get_volume().journal.fresh_delta_count += deltas.size();

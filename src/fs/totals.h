@@ -1,9 +1,13 @@
-// Recursive directory totals. The exact totals of a directory are its totals record plus the
+// Recursive directory totals. The exact totals of a directory are its settled totals plus the
 // journaled deltas of the directories that are now at or below it.
 //
 // A transaction only appends its deltas to the journal. Every few hundred deltas, these fresh ones
 // are sorted into shards, and one shard is settled: added to the records of all ancestors. Each
 // step is thus short, yet a busy directory is rewritten only once per round over the shards.
+//
+// A transaction that rewrites a directory's inode anyway settles that directory's deltas in the
+// inode and journals them for the parent, where those of siblings merge. The settled totals are
+// thus the sum of the totals record and DirectoryState::inline_totals.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,7 +28,7 @@ Totals get_own_totals(const Inode& inode);
 
 Totals read_settled_totals(Reader& reader, InodeId directory);
 
-// Returns what the journal adds to the totals record of each directory.
+// Returns what the journal adds to the settled totals of each directory.
 Result<TotalsByDirectory> compute_unsettled_totals(Reader& reader);
 
 // `extra_deltas` are those that are not yet journaled.

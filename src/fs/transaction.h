@@ -47,6 +47,10 @@ class Transaction final : public Reader {
   void put_session(SessionId id, const Session& session);
   void erase_session(SessionId id);
 
+  // Returns the inode of a directory that this transaction has written, or nullptr. It may be
+  // changed in place only after the last command.
+  Inode* find_written_directory(InodeId id) { return decoded_.directories.find_dirty_value(id); }
+
   // Must accompany each change of the link or the permissions of a directory.
   void invalidate_binding(const Link& link, InodeId directory) {
     path_cache_.invalidate_binding(link, directory);
