@@ -4,10 +4,11 @@ namespace quorumfs::fs {
 namespace {
 
 constexpr uint64_t kMaxWindowSize = 1 << 20;  // In sequences.
-constexpr size_t kMaxErasedRecordCount = 16;  // In one step.
+constexpr size_t kMaxErasedRecordCount = 64;  // In one step.
 
 // Of the results in one record, each counted with the largest encoding of its other fields.
-constexpr size_t kMaxBatchSize = 2 * kKiB;
+// It is small because each transaction rewrites the window of each of its sessions.
+constexpr size_t kMaxBatchSize = 512;
 constexpr size_t kResultOverhead = 13;
 
 using ResultBatch = std::vector<StoredResult>;
@@ -72,7 +73,7 @@ void shrink_window(Transaction& transaction, SessionId session, ResultWindow& wi
   for (auto result = batch_begin; result != window.results.end(); ++result) {
     const size_t size = result->encoded_result.size() + kResultOverhead;
     batch_size += size;
-    if (batch_size <= kMaxBatchSize) continue;
+    if (batch_size <= kMaxBatchSize || result == batch_begin) continue;
 
     const ResultBatch batch{std::move_iterator(batch_begin), std::move_iterator(result)};
     const uint64_t last = batch.back().sequence;
@@ -90,6 +91,26 @@ void shrink_window(Transaction& transaction, SessionId session, ResultWindow& wi
 
 }  // namespace
 
+UnusedSequences::UnusedSequences(const ResultWindow& window)
+    : last_used_sequence_(std::max(window.last_spilled_sequence,
+                                   window.results.empty() ? 0 : window.results.back().sequence)) {}
+
+bool UnusedSequences::contains_sequence(uint64_t sequence) const {
+  if (sequence > last_used_sequence_) return true;
+  return last_used_sequence_ - sequence < kTrackedCount && is_unused_[sequence % kTrackedCount];
+}
+
+void UnusedSequences::remove_sequence(uint64_t sequence) {
+  if (sequence > last_used_sequence_) {
+    const uint64_t distance = std::min(sequence - last_used_sequence_, kTrackedCount);
+    for (uint64_t skipped = sequence - distance + 1; skipped < sequence; ++skipped) {
+      is_unused_[skipped % kTrackedCount] = true;
+    }
+    last_used_sequence_ = sequence;
+  }
+  is_unused_[sequence % kTrackedCount] = false;
+}
+
 OperationResult ResultTable::run_once(Transaction& transaction, const RequestId& id,
                                       absl::FunctionRef<OperationResult()> run_request) {
   auto cached = windows_.find(id.session);
@@ -98,14 +119,16 @@ OperationResult ResultTable::run_once(Transaction& transaction, const RequestId&
     if (transaction.has_misses()) return run_request();  // Only to collect its misses too.
     cached = windows_.emplace(id.session, CachedWindow{stored.value_or(ResultWindow())}).first;
   }
-  auto& [window, is_dirty] = cached->second;
+  auto& [window, unused_sequences, is_dirty] = cached->second;
   const uint64_t floor = std::max(window.sequence_floor, id.sequence_floor);
   QFS_TRY(check_sequence(id.sequence, floor));
-  std::optional<OperationResult> stored = find_result(transaction, window.results, id.sequence);
-  if (!stored && id.sequence <= window.last_spilled_sequence) {
-    stored = find_spilled_result(transaction, id);
+  if (!unused_sequences.contains_sequence(id.sequence)) {
+    std::optional<OperationResult> stored = find_result(transaction, window.results, id.sequence);
+    if (!stored && id.sequence <= window.last_spilled_sequence) {
+      stored = find_spilled_result(transaction, id);
+    }
+    if (stored) return std::move(*stored);
   }
-  if (stored) return std::move(*stored);
 
   OperationResult result = run_request();
   if (result.has_error(ErrorCode::retry)) return result;
@@ -116,6 +139,7 @@ OperationResult ResultTable::run_once(Transaction& transaction, const RequestId&
   if (transaction.has_misses()) return result;
 
   // Nothing can fail from here on, so the window needs no undo log.
+  unused_sequences.remove_sequence(id.sequence);
   window.sequence_floor = floor;
   window.first_spilled_sequence = first_spilled;
   window.results.insert(find_position(window.results, id.sequence),
@@ -130,7 +154,7 @@ void ResultTable::flush_results(Transaction& transaction) {
       windows_.erase(session);
       continue;
     }
-    auto& [window, is_dirty] = windows_.at(session);
+    auto& [window, unused_sequences, is_dirty] = windows_.at(session);
     is_dirty = false;
     shrink_window(transaction, session, window);
     transaction.put_value(make_key(session, SessionPart::results), window);

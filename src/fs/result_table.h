@@ -5,6 +5,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
+
 #include "fs/operations.h"
 
 namespace quorumfs::fs {
@@ -22,6 +24,23 @@ struct ResultWindow {
   std::vector<StoredResult> results;  // Sorted by sequence.
 };
 
+// Knows which of a session's newest sequences have no result. Requests that travel through
+// different masters arrive out of order, and each would otherwise search the spilled results.
+class UnusedSequences {
+ public:
+  explicit UnusedSequences(const ResultWindow& window);
+
+  // May be false for an unused `sequence`, but is never true for a used one.
+  bool contains_sequence(uint64_t sequence) const;
+  void remove_sequence(uint64_t sequence);
+
+ private:
+  static constexpr uint64_t kTrackedCount = 1024;
+
+  uint64_t last_used_sequence_;
+  std::bitset<kTrackedCount> is_unused_;  // A ring that ends at `last_used_sequence_`.
+};
+
 // Holds the decoded windows across transactions, and writes them back at the end of each.
 class ResultTable {
  public:
@@ -37,6 +56,7 @@ class ResultTable {
  private:
   struct CachedWindow {
     ResultWindow window;
+    UnusedSequences unused_sequences{window};
     bool is_dirty = false;
   };
 

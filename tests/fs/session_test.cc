@@ -55,6 +55,27 @@ TEST_F(SessionTest, ReorderedCopiesRunOnceAndGetTheFirstResult) {
   EXPECT_OUTCOME(invalid_argument, apply_command(copies.front()));
 }
 
+TEST_F(SessionTest, ReorderedCopiesRunOnceAcrossRestarts) {
+  constexpr size_t kRequestCount = 2500;  // More than UnusedSequences tracks.
+  constexpr size_t kBatchSize = 50;
+  std::vector<ClientMutation> copies;
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    ClientMutation mutation = client.make_mutation(append, "x");
+    mutation.id.sequence_floor = 1;
+    for (const size_t max_distance : {40, 3000}) {
+      const size_t distance = simulation.get_random().draw_index(max_distance);
+      copies.insert(copies.end() - std::min(distance, copies.size()), mutation);
+    }
+  }
+  for (auto batch = copies.begin(); batch != copies.end(); batch += kBatchSize) {
+    apply_commands({batch, batch + kBatchSize});
+    if (simulation.get_random().draw_bool(0.05)) {
+      EXPECT_OUTCOME(success, simulation.run_task(applier.load_applied_state()));
+    }
+  }
+  EXPECT_EQ(get_attributes("file").size, kRequestCount);
+}
+
 TEST_F(SessionTest, ErrorsAreStoredToo) {
   const ClientMutation unlink = client.make_mutation(operation::Unlink{locate_path("later")});
   EXPECT_OUTCOME(not_found, apply_command(unlink));
