@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "fs/command_execution.h"
 #include "fs/inodes.h"
+#include "fs/path_resolution.h"
 #include "fs/query.h"
 #include "fs/totals.h"
 
@@ -15,6 +16,9 @@ constexpr size_t kMaxCachedSessionCount = 32'768;
 
 // After a miss, this many further commands run speculatively, so that their misses load with it.
 constexpr size_t kPrefetchCommandCount = 256;
+
+// The directories of this many commands load into the CPU cache together.
+constexpr size_t kPrefetchGroupSize = 16;
 
 // Record accesses between two yields; about half a millisecond.
 constexpr size_t kSliceAccessCount = 2048;
@@ -71,13 +75,36 @@ void prefetch_commands(Transaction& transaction, std::span<const Command> comman
   }
 }
 
+void prefetch_directories(PathCache& path_cache, const DecodedRecords& records,
+                          std::span<const Command> commands) {
+  absl::InlinedVector<PathCursor, kPrefetchGroupSize> cursors;
+  const auto add_cursor = [&](const auto& operation) {
+    if constexpr (requires { operation.location; }) {
+      cursors.push_back({operation.location.base, operation.location.path});
+    } else if constexpr (requires { operation.source; }) {
+      cursors.push_back({operation.source.base, operation.source.path});
+    }
+  };
+  for (const Command& command : commands.first(std::min(commands.size(), kPrefetchGroupSize))) {
+    const auto* mutation = std::get_if<ClientMutation>(&command.body);
+    if (mutation != nullptr) std::visit(add_cursor, mutation->operation);
+  }
+  prefetch_paths(path_cache, cursors);
+  for (const PathCursor& cursor : cursors) records.directories.prefetch_value(cursor.directory);
+}
+
 Task<Result<std::vector<CommandResult>>> run_commands(Runtime& runtime, Transaction& transaction,
+                                                      PathCache& path_cache,
+                                                      const DecodedRecords& records,
                                                       ResultTable& result_table, WallTime timestamp,
                                                       std::span<const Command> commands) {
   std::vector<CommandResult> results;
   results.reserve(commands.size());
   size_t slice_end = kSliceAccessCount;
   while (!commands.empty()) {
+    if (results.size() % kPrefetchGroupSize == 0) {
+      prefetch_directories(path_cache, records, commands);
+    }
     OperationResult result = run_command(transaction, result_table, timestamp, commands[0].body);
     if (transaction.has_misses()) {
       prefetch_commands(transaction, commands.subspan(1));
@@ -134,8 +161,9 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   transaction.set_savepoint();
 
   const std::vector<Command> commands = decode_commands(entry);
-  std::vector<CommandResult> results = QFS_CO_TRY(
-      co_await run_commands(runtime_, transaction, caches->results, entry.timestamp, commands));
+  std::vector<CommandResult> results =
+      QFS_CO_TRY(co_await run_commands(runtime_, transaction, path_cache_, caches->records,
+                                       caches->results, entry.timestamp, commands));
   QFS_CO_TRY(transaction.get_status());
   caches->results.flush_results(transaction);
   append_totals_journal(transaction);

@@ -14,6 +14,16 @@ void PathCache::invalidate_binding(const Link& link, InodeId directory) {
   name_slot = get_inode_slot(directory) = {.min_txid = max_txid_ + 1};
 }
 
+void PathCache::prefetch_binding(InodeId parent, std::string_view name) {
+  __builtin_prefetch(&get_name_slot(parent, hash_exact_name(name)));
+}
+
+void PathCache::prefetch_binding(InodeId directory) {
+  const Slot& slot = get_inode_slot(directory);  // It may span two cache lines.
+  __builtin_prefetch(&slot);
+  __builtin_prefetch(&slot.binding.permissions.gid);
+}
+
 std::optional<Binding> PathCache::find_binding(Txid txid, InodeId parent, std::string_view name) {
   const NameSlot& slot = get_name_slot(parent, hash_exact_name(name));
   const bool is_match =

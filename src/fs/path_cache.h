@@ -26,6 +26,10 @@ class PathCache {
   // permissions or erases it.
   void invalidate_binding(const Link& link, InodeId directory);
 
+  // Each starts to load the slot that find_binding reads into the CPU cache.
+  void prefetch_binding(InodeId parent, std::string_view name);
+  void prefetch_binding(InodeId directory);
+
   // In the rest, `txid` is that of the caller's committed records.
   std::optional<Binding> find_binding(Txid txid, InodeId parent, std::string_view name);
   std::optional<Binding> find_binding(Txid txid, InodeId directory);

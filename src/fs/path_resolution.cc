@@ -1,5 +1,7 @@
 #include "fs/path_resolution.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "fs/permissions.h"
 
 namespace quorumfs::fs {
@@ -64,6 +66,29 @@ Result<ResolvedName> resolve_name(Reader& reader, const Caller& caller, const Lo
   if (child) return ResolvedName{*parent, name, *child};
   if (child.has_error(ErrorCode::not_found)) return ResolvedName{*parent, name};
   return child.error();
+}
+
+void prefetch_paths(PathCache& cache, std::span<PathCursor> cursors) {
+  absl::InlinedVector<std::pair<PathCursor*, std::string_view>, 32> steps;
+  for (PathCursor& cursor : cursors) {
+    cache.prefetch_binding(cursor.directory);
+    steps.emplace_back(&cursor, "");
+  }
+  while (!steps.empty()) {
+    size_t step_count = 0;
+    for (auto [cursor, name] : steps) {
+      if (!name.empty()) {
+        const auto binding = cache.find_binding(cache.get_txid(), cursor->directory, name);
+        if (!binding) continue;
+        cursor->directory = binding->inode;
+      }
+      name = take_component(cursor->remainder);
+      if (cursor->remainder.empty()) continue;
+      cache.prefetch_binding(cursor->directory, name);
+      steps[step_count++] = {cursor, name};
+    }
+    steps.resize(step_count);
+  }
 }
 
 Status visit_ancestors(Reader& reader, InodeId directory,
