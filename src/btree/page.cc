@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "btree/block_pool.h"
 #include "btree/key_order.h"
 #include "btree/tree_options.h"
 
@@ -13,6 +14,13 @@ constexpr uint64_t kCellOffsetMask = 0xffff;
 
 // Compaction must leave this fraction of the page free, or it would soon be needed again.
 constexpr size_t kCompactionSlackDivisor = 32;
+
+// The header and the slots of a typical leaf occupy this fraction of the page.
+constexpr size_t kSlotAreaDivisor = 10;
+
+void prefetch_bytes(const char* begin, const char* end) {
+  for (; begin < end; begin += kCacheLineSize) __builtin_prefetch(begin);
+}
 
 uint64_t load_big_endian_32(std::string_view bytes, size_t offset) {
   uint32_t value = 0;
@@ -182,6 +190,20 @@ Page::SearchResult Page::search_key(std::string_view key) const {
     }
   }
   return {.index = begin};
+}
+
+void Page::prefetch_slots() const { prefetch_bytes(data_, data_ + size_ / kSlotAreaDivisor); }
+
+void Page::prefetch_change(std::string_view key) const {
+  prefetch_bytes(data_ + size_ / kSlotAreaDivisor, data_ + get_slots_end());
+  const char* const heap = data_ + get_header().heap_offset;
+  prefetch_bytes(heap - std::min(get_gap_size(), kCacheLineSize + 1), heap);
+
+  key.remove_prefix(std::min(key.size(), get_prefix().size()));
+  const size_t index = count_slots_below({get_slots(), get_entry_count()}, extract_head(key));
+  if (index == get_entry_count()) return;
+  const size_t offset = get_slots()[index] & kCellOffsetMask;
+  prefetch_bytes(data_ + offset, data_ + std::min(offset + 2 * kCacheLineSize, size_));
 }
 
 std::string_view Page::read_key(size_t index, KeyBuffer& buffer) const {

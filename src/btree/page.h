@@ -63,6 +63,12 @@ class Page {
 
   SearchResult search_key(std::string_view key) const;
 
+  // Starts to load the header and the slots of a typical leaf into the CPU cache. Reads nothing.
+  void prefetch_slots() const;
+
+  // Searches the slots, and starts to load the other bytes that a change of `key` accesses.
+  void prefetch_change(std::string_view key) const;
+
   // Returns the index of the child whose range holds `key`, which must be in this page's range.
   size_t find_child_index(std::string_view key) const {
     const SearchResult result = search_key(key);

@@ -58,6 +58,9 @@ class PageCache {
     return entry.page_number == page_number ? entry.frame : fill_lookaside_entry(page_number);
   }
 
+  // Unlike Frame::get_page, it does not wait for a read of `frame`.
+  void prefetch_slots(Frame& frame) const { Page(frame.get_bytes(), page_size_).prefetch_slots(); }
+
   // Returns the page's frame, and starts to load it if it is absent.
   std::shared_ptr<Frame> request_frame(const PagePointer& pointer);
 

@@ -6,6 +6,8 @@
 namespace quorumfs::btree {
 namespace {
 
+constexpr size_t kPrefetchGroupSize = 32;
+
 Task<Result<std::unique_ptr<TreeState>>> open_state(Runtime& runtime, Disk& disk,
                                                     TreeOptions options, bool discards_contents) {
   auto store =
@@ -31,20 +33,50 @@ Status validate_changes(const ChangeSet& change_set) {
   return {};
 }
 
-// Descends once to each leaf that holds a changed key.
-void request_leaves(TreeState& state, PageLoader& loader, std::span<const RecordChange> changes) {
+// Descends once to each leaf that holds a changed key. Unless there is a miss, returns the leaf of
+// each change.
+std::vector<PageNumber> request_leaves(TreeState& state, PageLoader& loader,
+                                       std::span<const RecordChange> changes) {
+  std::vector<PageNumber> leaves(changes.size());
   HeadPath path(state);
   KeyBuffer key_buffer;
-  for (auto change = changes.begin(); change != changes.end();) {
-    if (!path.descend_to_leaf(loader, (change++)->key)) continue;
+  for (size_t index = 0; index < changes.size();) {
+    if (!path.descend_to_leaf(loader, changes[index].key)) {
+      ++index;
+      continue;
+    }
+    const PageNumber leaf = path.get_last_page_number();
     const std::string_view end_key = path.read_end_key(key_buffer);
-    while (change != changes.end() && is_before_end(change->key, end_key)) ++change;
+    do {
+      leaves[index++] = leaf;
+    } while (index < changes.size() && is_before_end(changes[index].key, end_key));
+  }
+  return leaves;
+}
+
+// Loads what the changes in [begin, begin + kPrefetchGroupSize) access into the CPU cache, in two
+// rounds of overlapping misses. `leaves` are only hints, because earlier edits may replace them.
+void prefetch_changes(PageCache& cache, std::span<const RecordChange> changes,
+                      std::span<const PageNumber> leaves, size_t begin) {
+  const size_t end = std::min(begin + kPrefetchGroupSize, changes.size());
+  for (size_t index = begin; index < end; ++index) {
+    if (index > 0 && leaves[index] == leaves[index - 1]) continue;
+    if (Frame* frame = cache.find_frame(leaves[index])) cache.prefetch_slots(*frame);
+  }
+  for (size_t index = begin; index < end; ++index) {
+    Frame* const frame = cache.find_frame(leaves[index]);
+    if (frame != nullptr) frame->get_page().prefetch_change(changes[index].key);
   }
 }
 
-void edit_records(TreeState& state, const ChangeSet& change_set) {
+void edit_records(TreeState& state, const ChangeSet& change_set,
+                  std::span<const PageNumber> leaves) {
   LeafEditor editor(state);
-  for (const auto& [key, value] : change_set.changes) {
+  for (size_t index = 0; index < change_set.changes.size(); ++index) {
+    if (index % kPrefetchGroupSize == 0) {
+      prefetch_changes(state.cache, change_set.changes, leaves, index);
+    }
+    const auto& [key, value] = change_set.changes[index];
     if (value) {
       editor.put_record({key, *value, change_set.txid});
     } else {
@@ -79,14 +111,15 @@ Task<Status> Tree::apply(const ChangeSet& change_set) {
   QFS_CO_TRY(validate_changes(change_set));
   if (!state.writer.has_capacity()) co_await state.writer.wait_for_capacity();
   PageLoader loader(state.cache);
-  QFS_CO_TRY(
-      co_await loader.run_until_loaded([&] { request_leaves(state, loader, change_set.changes); }));
+  std::vector<PageNumber> leaves;
+  QFS_CO_TRY(co_await loader.run_until_loaded(
+      [&] { leaves = request_leaves(state, loader, change_set.changes); }));
   QFS_CO_TRY(state.check_head_visible());
   if (change_set.txid <= get_txid()) {
     co_return make_error(ErrorCode::invalid_argument, "txid={} does not exceed tree_txid={}",
                          change_set.txid, get_txid());
   }
-  edit_records(state, change_set);
+  edit_records(state, change_set, leaves);
   state.history.get_head().txid = change_set.txid;
   if (change_set.creates_snapshot) state.snapshots[change_set.txid] = state.history.pin_head();
   for (const Txid txid : change_set.deleted_snapshots) state.snapshots.erase(txid);

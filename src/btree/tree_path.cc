@@ -1,18 +1,6 @@
 #include "btree/tree_path.h"
 
 namespace quorumfs::btree {
-namespace {
-
-// The header and the slots of a typical leaf occupy this fraction of the page.
-constexpr size_t kSlotAreaDivisor = 10;
-
-void prefetch_slots(Frame& frame, size_t page_size) {
-  for (size_t offset = 0; offset < page_size / kSlotAreaDivisor; offset += kCacheLineSize) {
-    __builtin_prefetch(frame.get_bytes() + offset);
-  }
-}
-
-}  // namespace
 
 bool TreePath::descend_to_key(PageLoader& loader, const PagePointer& root, std::string_view key,
                               size_t level) {
@@ -24,8 +12,7 @@ bool TreePath::descend_to_key(PageLoader& loader, const PagePointer& root, std::
     step.index_in_parent = page.find_child_index(key);
     step.frame = loader.find_frame(page.get_child(step.index_in_parent));
     if (page.get_level() == 1 && step.frame != nullptr) {
-      // The leaf is not read here, so the cache misses of consecutive descents overlap.
-      prefetch_slots(*step.frame, steps_.back().frame->page_size);
+      // The leaf is not read here, so that the caller can prefetch it.
       steps_.push_back(step);
       return true;
     }

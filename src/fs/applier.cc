@@ -1,6 +1,7 @@
 #include "fs/applier.h"
 
 #include "base/log.h"
+#include "btree/block_pool.h"
 #include "fs/command_execution.h"
 #include "fs/inodes.h"
 #include "fs/path_resolution.h"
@@ -91,6 +92,14 @@ void prefetch_directories(PathCache& path_cache, const DecodedRecords& records,
   }
   prefetch_paths(path_cache, cursors);
   for (const PathCursor& cursor : cursors) records.directories.prefetch_value(cursor.directory);
+  for (const PathCursor& cursor : cursors) {  // prefetch_value loads only the first cache line.
+    const auto* bytes =
+        reinterpret_cast<const char*>(records.directories.find_value(cursor.directory));
+    if (bytes == nullptr) continue;
+    for (ptrdiff_t offset = sizeof(Inode); offset > 0; offset -= btree::kCacheLineSize) {
+      __builtin_prefetch(bytes + offset);
+    }
+  }
 }
 
 Task<Result<std::vector<CommandResult>>> run_commands(Runtime& runtime, Transaction& transaction,
