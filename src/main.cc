@@ -1,4 +1,4 @@
-#include "cli/command_table.h"
+#include "cli/commands/command_table.h"
 
 // Read by jemalloc. With an arena for each thread, freed chunk buffers multiply the resident
 // memory. The shards keep small allocations from contending. See journal/posix-conformance.md.

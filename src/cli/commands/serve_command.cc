@@ -1,6 +1,6 @@
 #include "base/log.h"
-#include "cli/command.h"
-#include "cli/command_table.h"
+#include "cli/commands/command.h"
+#include "cli/commands/command_groups.h"
 #include "cli/deployment/authority.h"
 #include "cli/deployment/bootstrap_token.h"
 #include "cli/deployment/node_config.h"

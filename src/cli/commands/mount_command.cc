@@ -4,9 +4,9 @@
 
 #include "base/log.h"
 #include "base/text.h"
-#include "cli/command_table.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/daemon.h"
-#include "cli/remote_command.h"
 #include "mount/mount.h"
 
 namespace quorumfs::cli {

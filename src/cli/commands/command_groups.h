@@ -1,17 +1,10 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
 namespace CLI {
 class App;
 }
 
 namespace quorumfs::cli {
-
-// Runs the command that `arguments` select and returns the exit status. The first argument is the
-// program's path.
-int run_command_line(std::vector<std::string> arguments);
 
 // The command groups. Each is defined in the file of its name.
 void add_cluster_commands(CLI::App& program);

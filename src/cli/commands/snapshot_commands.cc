@@ -1,9 +1,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "cli/command_table.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/output.h"
-#include "cli/remote_command.h"
 
 namespace quorumfs::cli {
 namespace {

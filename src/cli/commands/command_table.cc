@@ -1,8 +1,9 @@
-#include "cli/command_table.h"
+#include "cli/commands/command_table.h"
 
 #include <filesystem>
 
-#include "cli/command.h"
+#include "cli/commands/command.h"
+#include "cli/commands/command_groups.h"
 
 namespace quorumfs::cli {
 namespace {

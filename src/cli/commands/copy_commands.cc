@@ -2,8 +2,8 @@
 
 #include "base/task_scope.h"
 #include "base/text.h"
-#include "cli/command.h"
-#include "cli/command_table.h"
+#include "cli/commands/command.h"
+#include "cli/commands/command_groups.h"
 #include "cli/copy/tree_copier.h"
 #include "cli/progress_line.h"
 #include "cli/snapshot_access.h"

@@ -1,7 +1,7 @@
 #include "base/text.h"
 #include "cli/admin/cluster_health.h"
-#include "cli/command_table.h"
-#include "cli/remote_command.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "protocol/enum_names.h"
 
 namespace quorumfs::cli {

@@ -4,10 +4,10 @@
 #include "base/text.h"
 #include "cli/backup/backup_receiver.h"
 #include "cli/backup/backup_sender.h"
-#include "cli/command_table.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/posix_file.h"
 #include "cli/progress_line.h"
-#include "cli/remote_command.h"
 #include "cli/snapshot_access.h"
 
 namespace quorumfs::cli {

@@ -4,9 +4,9 @@
 
 #include "base/semaphore.h"
 #include "base/text.h"
-#include "cli/command_table.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/progress_line.h"
-#include "cli/remote_command.h"
 #include "client/path_access.h"
 
 namespace quorumfs::cli {

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/change_format.h"
-#include "cli/command_table.h"
-#include "cli/remote_command.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/snapshot_access.h"
 
 namespace quorumfs::cli {

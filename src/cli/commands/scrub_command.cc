@@ -1,6 +1,6 @@
 #include "base/text.h"
-#include "cli/command_table.h"
-#include "cli/remote_command.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 
 namespace quorumfs::cli {
 namespace {

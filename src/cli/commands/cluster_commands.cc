@@ -3,9 +3,9 @@
 
 #include "base/text.h"
 #include "cli/admin/status_report.h"
-#include "cli/command_table.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/local/local_cluster.h"
-#include "cli/remote_command.h"
 #include "client/client_config.h"
 #include "protocol/enum_names.h"
 

@@ -1,8 +1,8 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "cli/command.h"
-#include "cli/command_table.h"
+#include "cli/commands/command.h"
+#include "cli/commands/command_groups.h"
 #include "cli/deployment/deployment.h"
 #include "cli/output.h"
 

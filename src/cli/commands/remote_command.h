@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/admin/admin_client.h"
-#include "cli/command.h"
+#include "cli/commands/command.h"
 #include "client/client.h"
 #include "client/client_config.h"
 #include "io/event_loop.h"

@@ -1,4 +1,4 @@
-#include "cli/remote_command.h"
+#include "cli/commands/remote_command.h"
 
 #include <filesystem>
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "cli/command_table.h"
+#include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/output.h"
-#include "cli/remote_command.h"
 #include "protocol/rpc_server.h"
 
 namespace quorumfs::cli {

@@ -6,8 +6,8 @@
 #include "cli/bench/load_generator.h"
 #include "cli/bench/report.h"
 #include "cli/bench/tree_setup.h"
-#include "cli/command.h"
-#include "cli/command_table.h"
+#include "cli/commands/command.h"
+#include "cli/commands/command_groups.h"
 #include "client/path_access.h"
 
 namespace quorumfs::cli {
