@@ -39,10 +39,10 @@ Result<std::unique_ptr<Client>> Client::create(Runtime& runtime, Network& networ
                                                ClientOptions options) {
   QFS_TRY(check_options(options));
   return std::unique_ptr<Client>(
-      new Client(std::make_unique<Components>(runtime, network, std::move(options))));
+      new Client(std::make_unique<ClientComponents>(runtime, network, std::move(options))));
 }
 
-Client::Client(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+Client::Client(std::unique_ptr<ClientComponents> components) : components_(std::move(components)) {}
 
 Client::~Client() = default;
 

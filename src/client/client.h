@@ -12,6 +12,8 @@
 
 namespace quorumfs::client {
 
+struct ClientComponents;
+
 // Keeps the pages of one directory listing on one transaction. Use one for each open directory.
 struct ListingView {
   Txid snapshot_txid = 0;  // Zero selects the live tree.
@@ -127,9 +129,7 @@ class Client {
   Task<Status> release_locks(FileHandle& file, LockFamily family, uint64_t owner);
 
  private:
-  struct Components;
-
-  explicit Client(std::unique_ptr<Components> components);
+  explicit Client(std::unique_ptr<ClientComponents> components);
 
   template <typename Answer>
   static Task<Result<Answer>> extract_answer(Task<Result<QueryResponse>> exchange) {
@@ -152,7 +152,7 @@ class Client {
   Task<Status> write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
                             uint64_t& started_size);
 
-  std::unique_ptr<Components> components_;
+  std::unique_ptr<ClientComponents> components_;
 };
 
 }  // namespace quorumfs::client

@@ -20,8 +20,8 @@ bool reveals_namespace(ErrorCode code) {
 
 }  // namespace
 
-Client::Components::Components(Runtime& client_runtime, Network& network,
-                               ClientOptions client_options)
+ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
+                                   ClientOptions client_options)
     : runtime(client_runtime),
       options(std::move(client_options)),
       router(runtime, network, options),
@@ -30,7 +30,7 @@ Client::Components::Components(Runtime& client_runtime, Network& network,
       write_memory(std::min(options.memory_limit / 4, RpcChannel::kMaxQueuedSize)),
       locks(router, queries) {}
 
-const std::shared_ptr<Session>& Client::Components::get_session() {
+const std::shared_ptr<Session>& ClientComponents::get_session() {
   if (session && !session->has_ended()) return session;
   leases.reset();
   session = std::make_shared<Session>(router, options);
@@ -40,7 +40,7 @@ const std::shared_ptr<Session>& Client::Components::get_session() {
   return session;
 }
 
-Task<Result<std::shared_ptr<Session>>> Client::Components::confirm_session() {
+Task<Result<std::shared_ptr<Session>>> ClientComponents::confirm_session() {
   while (!get_session()->is_confirmed()) {
     const std::shared_ptr<Session> candidate = session;
     const Status status = co_await candidate->wait_until_confirmed();
@@ -49,8 +49,8 @@ Task<Result<std::shared_ptr<Session>>> Client::Components::confirm_session() {
   co_return session;
 }
 
-Task<Result<MutationResult>> Client::Components::run_mutation(std::shared_ptr<Session> owner,
-                                                              MutateRequest request, Buffer data) {
+Task<Result<MutationResult>> ClientComponents::run_mutation(std::shared_ptr<Session> owner,
+                                                            MutateRequest request, Buffer data) {
   QFS_CO_TRY(check_writable());
   if (data.size() > kMaxChunkSize) {
     co_return make_error(ErrorCode::invalid_argument,
@@ -86,13 +86,13 @@ Task<Result<MutationResult>> Client::Components::run_mutation(std::shared_ptr<Se
   co_return result;
 }
 
-LeaseManager* Client::Components::get_leases(Txid view_txid) {
+LeaseManager* ClientComponents::get_leases(Txid view_txid) {
   if (!options.uses_leases || view_txid != 0) return nullptr;
   get_session();
   return leases.get();
 }
 
-Status Client::Components::check_writable() const {
+Status ClientComponents::check_writable() const {
   if (!router.is_lagging() || options.is_writable) return {};
   return make_error(ErrorCode::read_only, "the client is read-only: preferred_node={}",
                     options.preferred_node);

@@ -1,7 +1,6 @@
 // The private state of Client, shared by the files that implement it.
 #pragma once
 
-#include "client/client.h"
 #include "client/file_reader.h"
 #include "client/lease_manager.h"
 #include "client/lock_manager.h"
@@ -9,8 +8,8 @@
 
 namespace quorumfs::client {
 
-struct Client::Components {
-  Components(Runtime& client_runtime, Network& network, ClientOptions client_options);
+struct ClientComponents {
+  ClientComponents(Runtime& client_runtime, Network& network, ClientOptions client_options);
 
   // Returns the current session, which may still be opening. Replaces one that has ended.
   const std::shared_ptr<Session>& get_session();

@@ -2,7 +2,7 @@
 
 #include <sys/utsname.h>
 
-#include "client/config_file.h"
+#include "client/node_list.h"
 
 namespace quorumfs::client {
 namespace {

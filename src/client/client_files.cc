@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
+#include "client/client.h"
 #include "client/client_components.h"
 
 namespace quorumfs::client {

@@ -11,7 +11,6 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "protocol/topology.h"
 
 namespace quorumfs::client {
 
@@ -72,19 +71,8 @@ class ConfigFile {
   std::filesystem::path path_;
   toml::table root_;
   std::vector<const toml::table*> opened_tables_;
-  std::set<const toml::node*> read_nodes_;
+  std::set<const toml::node*> visited_values_;
   std::set<std::pair<uint32_t, std::string>> errors_;  // Line number and message.
 };
-
-// Accepts 1 to 63 letters, digits, '-', '_' and '.', starting with a letter or digit. Such a name
-// is valid as a directory name and in a certificate.
-Status check_name(std::string_view name);
-
-// Reads the name, role, address and rack of each table, and checks that there is a master and that
-// the names and addresses are unique. Leaves the IDs zero.
-std::vector<NodeDescriptor> read_nodes(const ConfigTable& root);
-
-// Like read_nodes, for the files that `init` writes, in which each node also has a unique `id`.
-std::vector<NodeDescriptor> read_nodes_with_ids(const ConfigTable& root);
 
 }  // namespace quorumfs::client

@@ -51,7 +51,4 @@ class Node {
   virtual NodeStatus get_status() = 0;
 };
 
-// Recovers the node from its disks and returns once it listens.
-Task<Result<std::unique_ptr<Node>>> start_node(Environment environment, NodeOptions options);
-
 }  // namespace quorumfs::node

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/start_node.h"
 #include "protocol/enum_names.h"
 
 namespace quorumfs {

@@ -9,6 +9,7 @@
 #include "io/mapped_counter.h"
 #include "io/termination_signal.h"
 #include "io/tls_network.h"
+#include "node/start_node.h"
 
 namespace quorumfs::cli {
 namespace {

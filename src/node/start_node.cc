@@ -1,4 +1,4 @@
-#include "node/node.h"
+#include "node/start_node.h"
 
 #include "node/cache.h"
 #include "node/master.h"
