@@ -32,15 +32,8 @@ Result<Buffer> PosixFile::read_at(uint64_t offset, size_t size) const {
   return read_fully(descriptor_, path_, offset, Buffer::allocate(size));
 }
 
-Status PosixFile::write_at(uint64_t offset, std::string_view bytes) const {
-  while (!bytes.empty()) {
-    const ssize_t written_size =
-        pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    QFS_TRY(check_system_call(written_size, "write", path_));
-    bytes.remove_prefix(written_size);
-    offset += written_size;
-  }
-  return {};
+Status PosixFile::write_at(uint64_t offset, Buffer data) const {
+  return write_fully(descriptor_, path_, offset, {std::move(data)}, /*flags=*/0);
 }
 
 Result<uint64_t> PosixFile::seek_from(uint64_t offset, int whence) const {

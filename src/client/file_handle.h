@@ -27,7 +27,6 @@ class FileHandle {
   InodeId get_inode() const { return attributes_.inode; }
   Location get_location() const { return {.base = attributes_.inode}; }
   const Attributes& get_attributes_at_open() const { return attributes_; }
-  Txid get_view_txid() const { return view_txid_; }
   bool was_created() const { return was_created_; }
 
  private:

@@ -1,4 +1,4 @@
-// Helpers for programs that name files by path.
+// Callers and locations for programs that name files by path.
 #pragma once
 
 #include "protocol/file_types.h"

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/task.h"
 #include "protocol/client_messages.h"
 
 namespace quorumfs::client {
@@ -12,6 +13,11 @@ Result<Answer> take_answer(Result<QueryResponse>&& response) {
   if (auto* answer = std::get_if<Answer>(&*response->answer)) return std::move(*answer);
   return make_error(ErrorCode::corruption, "answer does not match the query: answer_index={}",
                     response->answer->index());
+}
+
+inline Task<Status> discard_result(Task<Result<MutationResult>> mutation) {
+  QFS_CO_TRY(co_await mutation);
+  co_return {};
 }
 
 // Returns the attributes in `result`, for an operation that always reports them.

@@ -8,8 +8,6 @@
 
 namespace quorumfs {
 
-constexpr size_t kMaxCredentialNameSize = 64;  // The X.509 limit for a common name.
-
 // All fields are in PEM format. The authority's own credential is self-signed.
 struct Credential {
   std::string authority_certificate;

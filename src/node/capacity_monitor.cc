@@ -41,8 +41,8 @@ CapacityMonitor::CapacityMonitor(Environment environment, RpcServer& server, Pee
 }
 
 void CapacityMonitor::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.push_back({"disk_total_bytes", static_cast<double>(disk_space_.total_bytes)});
-  metrics.push_back({"disk_available_bytes", static_cast<double>(disk_space_.available_bytes)});
+  metrics.emplace_back("disk_total_bytes", disk_space_.total_bytes);
+  metrics.emplace_back("disk_available_bytes", disk_space_.available_bytes);
 }
 
 Task<Result<VolumeUsage>> CapacityMonitor::read_usage() {

@@ -57,12 +57,12 @@ Task<Status> FullCopy::run_scrub(ScrubProgress& progress) {
 
 void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
   const btree::TreeStatistics tree = parts_.tree.get_statistics();
-  metrics.push_back({"tree_bytes", static_cast<double>(tree.used_bytes)});
-  metrics.push_back({"page_cache_bytes", static_cast<double>(tree.cached_bytes)});
-  metrics.push_back({"page_reads_total", static_cast<double>(tree.page_read_count)});
-  metrics.push_back({"page_writes_total", static_cast<double>(tree.page_write_count)});
-  metrics.push_back({"checkpoints_total", static_cast<double>(tree.checkpoint_count)});
-  metrics.push_back({"checkpoint_txid", static_cast<double>(parts_.tree.get_checkpoint_txid())});
+  metrics.emplace_back("tree_bytes", tree.used_bytes);
+  metrics.emplace_back("page_cache_bytes", tree.cached_bytes);
+  metrics.emplace_back("page_reads_total", tree.page_read_count);
+  metrics.emplace_back("page_writes_total", tree.page_write_count);
+  metrics.emplace_back("checkpoints_total", tree.checkpoint_count);
+  metrics.emplace_back("checkpoint_txid", parts_.tree.get_checkpoint_txid());
   resync_.append_metrics(metrics);
   tree_service_.append_metrics(metrics);
   parts_.chunks.append_metrics(metrics);

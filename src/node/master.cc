@@ -137,12 +137,11 @@ NodeStatus Master::get_status() {
                     .is_sequencer = log_->is_sequencer(),
                     .applied_txid = txid,
                     .root_digest = tree_->get_digest(),
-                    .data_complete = chunks_->is_data_complete(),
-                    .metrics = {{"term", static_cast<double>(log.term)},
-                                {"takeovers_total", static_cast<double>(log.takeover_count)},
-                                {"log_write_seconds", to_seconds(log.disk_latency)},
-                                {"lag_transactions",
-                                 static_cast<double>(std::max(log.commit_txid, txid) - txid)}}};
+                    .data_complete = chunks_->is_data_complete()};
+  status.metrics.emplace_back("term", log.term);
+  status.metrics.emplace_back("takeovers_total", log.takeover_count);
+  status.metrics.emplace_back("log_write_seconds", to_seconds(log.disk_latency));
+  status.metrics.emplace_back("lag_transactions", std::max(log.commit_txid, txid) - txid);
   full_copy_->append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
   mutations_->append_metrics(status.metrics);

@@ -40,10 +40,10 @@ void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
 }
 
 void MutationService::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.push_back({"mutations_total", static_cast<double>(mutation_count_)});
-  metrics.push_back({"mutation_seconds_total", to_seconds(total_latency_)});
-  metrics.push_back({"written_bytes_total", static_cast<double>(written_bytes_)});
-  metrics.push_back({"pending_mutations", static_cast<double>(admission_.get_request_count())});
+  metrics.emplace_back("mutations_total", mutation_count_);
+  metrics.emplace_back("mutation_seconds_total", to_seconds(total_latency_));
+  metrics.emplace_back("written_bytes_total", written_bytes_);
+  metrics.emplace_back("pending_mutations", admission_.get_request_count());
 }
 
 Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity& peer,

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "consensus/quorum.h"
+
 namespace quorumfs::node {
 
 size_t PeerChannels::get_majority_size() const {
-  return std::ranges::count_if(membership_.members, &consensus::Member::is_voter) / 2 + 1;
+  return consensus::count_voters(membership_) / 2 + 1;
 }
 
 std::vector<std::shared_ptr<RpcChannel>> PeerChannels::list_channels() {

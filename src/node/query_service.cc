@@ -31,8 +31,8 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
 }
 
 void QueryService::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.push_back({"queries_total", static_cast<double>(query_count_)});
-  metrics.push_back({"query_seconds_total", to_seconds(total_latency_)});
+  metrics.emplace_back("queries_total", query_count_);
+  metrics.emplace_back("query_seconds_total", to_seconds(total_latency_));
 }
 
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,

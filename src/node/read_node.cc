@@ -43,8 +43,7 @@ NodeStatus ReadNode::get_status() {
     status.state_reason = fmt::format("catching up from {}", upstream_.get_node()->name);
   }
   const Txid highest_txid = std::max(upstream_.get_highest_txid().value_or(0), feed_.get_txid());
-  status.metrics.push_back(
-      {"lag_transactions", static_cast<double>(highest_txid - feed_.get_txid())});
+  status.metrics.emplace_back("lag_transactions", highest_txid - feed_.get_txid());
   upstream_.append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
   return status;

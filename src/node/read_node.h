@@ -45,7 +45,6 @@ class ReadNode : public Node {
 
   const Environment& get_environment() const { return environment_; }
   const NodeOptions& get_options() const { return options_; }
-  const std::vector<NodeDescriptor>& get_topology() const { return topology_; }
   RpcServer& get_server() { return server_; }
   replication::Upstream& get_upstream() { return upstream_; }
   replication::ChangeFeed& get_feed() { return feed_; }

@@ -105,9 +105,9 @@ Task<Status> ChangeFeed::wait_for_txid(Txid txid, Duration timeout) {
 }
 
 void ChangeFeed::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.push_back({"feed_transactions", static_cast<double>(slots_.size())});
-  metrics.push_back({"feed_bytes", static_cast<double>(size_)});
-  metrics.push_back({"feed_sent_bytes_total", static_cast<double>(sent_bytes_)});
+  metrics.emplace_back("feed_transactions", slots_.size());
+  metrics.emplace_back("feed_bytes", size_);
+  metrics.emplace_back("feed_sent_bytes_total", sent_bytes_);
 }
 
 void ChangeFeed::mark_urgent() { urgency_end_time_ = runtime_.get_time() + kUrgencyDuration; }

@@ -108,10 +108,10 @@ Task<Status> RangeFiller::scrub_ranges(ScrubProgress& progress) {
 }
 
 void RangeFiller::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.push_back({"cache_ranges", static_cast<double>(cache_.get_range_count())});
-  metrics.push_back({"cache_record_bytes", static_cast<double>(cache_.get_size())});
-  metrics.push_back({"cache_fetched_ranges_total", static_cast<double>(fetched_count_)});
-  metrics.push_back({"cache_revalidated_ranges_total", static_cast<double>(revalidated_count_)});
+  metrics.emplace_back("cache_ranges", cache_.get_range_count());
+  metrics.emplace_back("cache_record_bytes", cache_.get_size());
+  metrics.emplace_back("cache_fetched_ranges_total", fetched_count_);
+  metrics.emplace_back("cache_revalidated_ranges_total", revalidated_count_);
 }
 
 std::optional<StaleRange> RangeFiller::find_stale_range(std::string_view key) {

@@ -27,16 +27,16 @@ Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid) {
 }
 
 void Resync::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.push_back({"resyncs_total", static_cast<double>(switch_count_)});
-  metrics.push_back({"resync_pages_total", static_cast<double>(progress_.totals.page_count)});
-  metrics.push_back({"resync_records_total", static_cast<double>(progress_.totals.record_count)});
-  metrics.push_back({"resync_bytes_total", static_cast<double>(progress_.totals.byte_count)});
+  metrics.emplace_back("resyncs_total", switch_count_);
+  metrics.emplace_back("resync_pages_total", progress_.totals.page_count);
+  metrics.emplace_back("resync_records_total", progress_.totals.record_count);
+  metrics.emplace_back("resync_bytes_total", progress_.totals.byte_count);
   if (!receiver_.has_value()) return;
   const double ratio = progress_.finished_ratio;
-  metrics.push_back({"resync_progress_ratio", ratio});
+  metrics.emplace_back("resync_progress_ratio", ratio);
   if (ratio == 0) return;
   const double elapsed_seconds = to_seconds(runtime_.get_time() - stage_start_time_);
-  metrics.push_back({"resync_remaining_seconds", elapsed_seconds * (1 - ratio) / ratio});
+  metrics.emplace_back("resync_remaining_seconds", elapsed_seconds * (1 - ratio) / ratio);
 }
 
 // Each pass transfers what changed during the previous one, until they are short or stop shrinking.

@@ -47,8 +47,8 @@ TreeService::TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree,
 }
 
 void TreeService::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.push_back({"served_diff_bytes_total", static_cast<double>(diff_bytes_)});
-  metrics.push_back({"served_fills_total", static_cast<double>(fill_count_)});
+  metrics.emplace_back("served_diff_bytes_total", diff_bytes_);
+  metrics.emplace_back("served_fills_total", fill_count_);
 }
 
 Task<Result<TreeSummary>> TreeService::handle_request(PinRootRequest request) {

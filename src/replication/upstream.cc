@@ -104,8 +104,8 @@ std::vector<NodeDescriptor> Upstream::list_nodes() const {
 
 void Upstream::append_metrics(std::vector<Metric>& metrics) const {
   const NodeId node = selected_ == nullptr ? NodeId() : get_node()->id;
-  metrics.push_back({"upstream_node_id", static_cast<double>(node)});
-  metrics.push_back({"upstream_changes_total", static_cast<double>(change_count_)});
+  metrics.emplace_back("upstream_node_id", to_underlying(node));
+  metrics.emplace_back("upstream_changes_total", change_count_);
 }
 
 bool Upstream::is_transient(const Error& error) {

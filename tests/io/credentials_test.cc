@@ -8,6 +8,8 @@
 namespace quorumfs {
 namespace {
 
+constexpr size_t kMaxCredentialNameSize = 64;  // The X.509 limit for a common name.
+
 TEST(CredentialsTest, SavesAndLoadsAnIdentity) {
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "clients/artist";

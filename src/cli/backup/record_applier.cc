@@ -233,8 +233,7 @@ Task<Status> RecordApplier::run_mutation_once(Operation operation, ErrorCode rep
 }
 
 Task<Status> RecordApplier::run_mutation(Operation operation, Buffer data) {
-  QFS_CO_TRY(co_await client_.mutate({}, std::move(operation), std::move(data)));
-  co_return {};
+  return client::discard_result(client_.mutate({}, std::move(operation), std::move(data)));
 }
 
 }  // namespace quorumfs::cli

@@ -116,8 +116,7 @@ class LibraryAccess final : public FileAccess {
   }
 
   Task<Status> run_mutation(Operation operation, Buffer data = {}) {
-    QFS_CO_TRY(co_await client_->mutate(caller_, std::move(operation), std::move(data)));
-    co_return {};
+    return client::discard_result(client_->mutate(caller_, std::move(operation), std::move(data)));
   }
 
   client::ClientThread& thread_;

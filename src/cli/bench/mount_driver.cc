@@ -23,7 +23,7 @@ class MountFile final : public OpenFile {
   }
 
   Task<Status> write_at(uint64_t offset, Buffer data) override {
-    QFS_CO_TRY(file_.write_at(offset, data.view()));
+    QFS_CO_TRY(file_.write_at(offset, std::move(data)));
     co_return syncs_writes_ ? file_.sync() : Status();
   }
 

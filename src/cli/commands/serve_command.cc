@@ -49,8 +49,8 @@ Task<Status> run_node(EventLoop& loop, node::Environment environment, const Node
   StatusServer status_server(loop, network, config.options.nodes, [&] {
     NodeStatus status =
         node ? node->get_status() : NodeStatus{config.options.self, NodeState::catching_up};
-    status.metrics.push_back({"credential_expiry_timestamp_seconds",
-                              to_seconds(credential_expiry_time.time_since_epoch())});
+    status.metrics.emplace_back("credential_expiry_timestamp_seconds",
+                                to_seconds(credential_expiry_time.time_since_epoch()));
     return status;
   });
   QFS_CO_TRY(status_server.listen(config.http_address));

@@ -112,8 +112,7 @@ class ClusterTree final : public FileTree {
   }
 
   Task<Status> run_mutation(Operation operation, Buffer data = {}) {
-    QFS_CO_TRY(co_await client_.mutate(caller_, std::move(operation), std::move(data)));
-    co_return {};
+    return client::discard_result(client_.mutate(caller_, std::move(operation), std::move(data)));
   }
 
   Task<Result<TreeFile>> add_file(std::string path, Operation operation, Buffer data) {

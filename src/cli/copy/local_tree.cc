@@ -76,7 +76,7 @@ Result<std::vector<Xattr>> read_path_xattrs(const std::string& path) {
 
 Status write_path(const std::string& path, int flags, uint64_t offset, const Buffer& data) {
   PosixFile file = QFS_TRY(PosixFile::open(path, O_WRONLY | O_NOFOLLOW | flags, 0600));
-  QFS_TRY(file.write_at(offset, data.view()));
+  QFS_TRY(file.write_at(offset, data));
   return file.close();
 }
 
