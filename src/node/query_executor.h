@@ -27,7 +27,7 @@ inline Task<Result<QueryResponse>> read_answer(btree::RecordSource& source,
 // True if the client will ask for the next page of a listing at the txid of `response`.
 inline bool needs_retained_view(const QueryRequest& request,
                                 const Result<QueryResponse>& response) {
-  if (!request.retains_view || !response.has_value() || !response->answer.has_value()) return false;
+  if (!request.retains_view || !response || !response->answer) return false;
   const auto* page = std::get_if<DirectoryPage>(&*response->answer);
   return page != nullptr && !page->is_last;
 }

@@ -121,7 +121,7 @@ Task<> ReadNode::run_catch_up() {
   while (true) {
     const uint64_t repair_count = requested_repair_count_;
     const Status status = co_await catch_up();
-    if (status.has_value()) {
+    if (status) {
       finished_repair_count_ = repair_count;
       co_return;
     }
@@ -135,13 +135,13 @@ Task<Status> ReadNode::follow_feed() {
   while (!needs_repair()) {
     auto batch = co_await upstream_.poll_feed(feed_.get_txid(), includes_chunks, feed_.is_urgent());
     if (batch.has_error(ErrorCode::txid_not_covered)) co_return batch.error();
-    if (batch.has_value()) QFS_CO_TRY(co_await apply_batch(batch.take_value()));
+    if (batch) QFS_CO_TRY(co_await apply_batch(batch.take_value()));
   }
   co_return {};
 }
 
 Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
-  if (batch.base_digest.has_value() && *batch.base_digest != feed_.get_root_digest()) {
+  if (batch.base_digest && *batch.base_digest != feed_.get_root_digest()) {
     // A node that is not live may be repairing a fork of its own.
     if (!batch.position.route.is_live) co_return {};
     co_return report_digest_mismatch(*batch.base_digest);
@@ -166,7 +166,7 @@ Task<> ReadNode::refresh_topology() {
     co_await environment_.runtime.sleep_for(kTopologyInterval);
     if (!upstream_.get_route().is_live) continue;
     auto nodes = co_await upstream_.call(GetTopologyRequest());
-    if (!nodes.has_value() || std::ranges::none_of(*nodes, is_master)) continue;
+    if (!nodes || std::ranges::none_of(*nodes, is_master)) continue;
     std::erase_if(*nodes, std::not_fn(is_master));
     std::ranges::remove_copy_if(options_.nodes, std::back_inserter(*nodes), is_master);
     topology_ = nodes.take_value();

@@ -32,7 +32,7 @@ Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& req
                                 : read_answer(reader, request, path_cache_));
 
   if (diff != nullptr && response.has_error(ErrorCode::txid_not_covered)) co_return response;
-  if (!response.has_value()) {
+  if (!response) {
     if (response.has_error(ErrorCode::corruption)) report_damage_(response.error());
     co_return make_error(ErrorCode::unavailable, "cannot read the tree: {}", response.error());
   }

@@ -20,7 +20,7 @@ Error make_source_error(const RpcChannel& channel, const Error& error) {
 template <typename Request>
 Task<Result<typename Request::Response>> call_source(RpcChannel& channel, const Request& request) {
   auto response = co_await channel.call(request, kCallTimeout);
-  if (response.has_value()) co_return response;
+  if (response) co_return response;
   co_return make_source_error(channel, response.error());
 }
 
@@ -40,7 +40,7 @@ Task<Result<bool>> DiffTransfer::run_stage() {
   pending_ranges_ = {{.weight = 1}};
   QFS_CO_TRY(co_await transfer_pending_ranges(receiver_.get_txid()));
   const Status status = receiver_.finish_stage(target_.txid, target_.digest);
-  if (status.has_value()) co_return true;
+  if (status) co_return true;
 
   QFS_LOG(warning, "repairing the tree by range digests: {}", status.error());
   QFS_CO_TRY(co_await queue_differing_ranges());
@@ -54,13 +54,13 @@ Task<Status> DiffTransfer::transfer_pending_ranges(Txid base_txid) {
     workers.spawn(run_worker(*channels_[index % channels_.size()], base_txid));
   }
   co_await workers.join_all();
-  if (local_error_.has_value()) co_return *local_error_;
+  if (local_error_) co_return *local_error_;
   if (!pending_ranges_.empty()) co_return source_error_;
   co_return {};
 }
 
 Task<> DiffTransfer::run_worker(RpcChannel& channel, Txid base_txid) {
-  while (!local_error_.has_value()) {
+  while (!local_error_) {
     while (pending_ranges_.empty() && active_range_count_ > 0) co_await state_changed_.wait();
     if (pending_ranges_.empty()) co_return;
     PendingRange range = std::move(pending_ranges_.back());
@@ -74,7 +74,7 @@ Task<> DiffTransfer::run_worker(RpcChannel& channel, Txid base_txid) {
       source_error_ = status.error();
       co_return;
     }
-    if (!status.has_value()) local_error_ = status.error();
+    if (!status) local_error_ = status.error();
   }
 }
 
@@ -93,7 +93,7 @@ Task<Status> DiffTransfer::transfer_batch(RpcChannel& channel, Txid base_txid,
   if (status.has_error(ErrorCode::invalid_argument)) {
     co_return make_source_error(channel, status.error());
   }
-  if (status.has_value()) record_batch(response, range);
+  if (status) record_batch(response, range);
   co_return status;
 }
 

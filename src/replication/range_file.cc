@@ -26,7 +26,7 @@ std::vector<RecordRange> collect_ranges(const RangeCache& cache, std::string key
   std::vector<RecordRange> ranges;
   for (uint64_t size = 0; size < kTargetBlockSize;) {
     const std::optional<std::string_view> begin = cache.find_next_range(key);
-    if (!begin.has_value()) break;
+    if (!begin) break;
     size += estimate_memory_size(ranges.emplace_back(cache.copy_range(*begin)));
     key = ranges.back().keys.end;
     if (key.empty()) break;

@@ -45,7 +45,7 @@ Task<Status> RangeFiller::load_range(std::string key) {
     if (is_new) position->second = std::make_shared<Fill>();
     const std::shared_ptr<Fill> fill = position->second;
     if (is_new) fill_tasks_.spawn(run_fill(key, fill));
-    while (!fill->status.has_value()) co_await fill->finished.wait();
+    while (!fill->status) co_await fill->finished.wait();
     QFS_CO_TRY(*fill->status);
   }
   co_return make_error(ErrorCode::unavailable, "filled range did not stay valid: attempt_count={}",
@@ -138,11 +138,11 @@ Task<Status> RangeFiller::fetch_range(std::string key) {
 Task<Result<FillResponse>> RangeFiller::request_fill(const FillRequest& request) {
   FillResponse response = QFS_CO_TRY(co_await upstream_.call(request));
   const std::optional<RecordRange>& range = response.range;
-  if (range.has_value() ? !range->keys.contains(request.key) : !request.stale_range.has_value()) {
+  if (range ? !range->keys.contains(request.key) : !request.stale_range) {
     co_return make_error(ErrorCode::corruption, "fill lacks the requested key: txid={}",
                          response.txid);
   }
-  if (range.has_value()) QFS_CO_TRY(validate_range(*range));
+  if (range) QFS_CO_TRY(validate_range(*range));
   co_return response;
 }
 
@@ -159,7 +159,7 @@ void RangeFiller::install_range(const FillRequest& request, FillResponse respons
   if (state == State::readable || state == State::pending) return;
 
   RecordRange range;
-  if (response.range.has_value()) {
+  if (response.range) {
     range = std::move(*response.range);
     if (state == State::stale) cache_.take_range(request.key);
     ++fetched_count_;
@@ -217,7 +217,7 @@ Task<Result<FillResponse>> RangeFiller::handle_fill(FillRequest request) {
   QFS_CO_TRY(co_await load_range(request.key));
   const RecordRange& range = *cache_.find_range(request.key).range;
   const std::optional<StaleRange>& stale = request.stale_range;
-  if (stale.has_value() && range.change_txid <= stale->txid &&
+  if (stale && range.change_txid <= stale->txid &&
       btree::intersect_ranges(range.keys, stale->keys) == stale->keys &&
       sum_record_hashes(select_records(range, stale->keys)) == stale->digest) {
     co_return FillResponse{cache_.get_txid(), {}, feed_.get_root_digest()};

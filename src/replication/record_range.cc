@@ -58,7 +58,7 @@ int64_t apply_change(RecordRange& range, const btree::RecordChange& change, Txid
   auto record = range.records.begin() + find_lower_bound(range, change.key);
   const bool exists = record != range.records.end() && record->key == change.key;
   const int64_t old_size = exists ? get_record_size(*record) : 0;
-  if (!change.value.has_value()) {
+  if (!change.value) {
     if (exists) range.records.erase(record);
     return -old_size;
   }

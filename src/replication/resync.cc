@@ -31,7 +31,7 @@ void Resync::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("resync_pages_total", progress_.totals.page_count);
   metrics.emplace_back("resync_records_total", progress_.totals.record_count);
   metrics.emplace_back("resync_bytes_total", progress_.totals.byte_count);
-  if (!receiver_.has_value()) return;
+  if (!receiver_) return;
   const double ratio = progress_.finished_ratio;
   metrics.emplace_back("resync_progress_ratio", ratio);
   if (ratio == 0) return;
@@ -87,7 +87,7 @@ Task<Status> Resync::prepare_receiver(const TreeSummary& target) {
     is_damaged_ = false;
     on_switch_();
   }
-  if (receiver_.has_value()) co_return {};
+  if (receiver_) co_return {};
   const bool keeps_records = !has_diverged_ && has_equal_snapshots(target);
   receiver_.emplace(tree_,
                     keeps_records ? btree::DiffBase::current_root : btree::DiffBase::empty_tree);

@@ -26,7 +26,7 @@ Task<Responses<Request>> collect_responses(Runtime& runtime, std::vector<RpcChan
   Notifier call_finished;
   const auto call_node = [&](RpcChannel* channel) -> Task<> {
     auto response = co_await channel->call(request, kCallTimeout);
-    if (response.has_value() && is_usable(*response)) {
+    if (response && is_usable(*response)) {
       responses.emplace_back(channel, response.take_value());
       deadline = std::min(deadline, runtime.get_time() + kSlowNodeTimeout);
     }

@@ -100,7 +100,7 @@ Task<Result<FillResponse>> TreeService::handle_request(FillRequest request) {
   QFS_CO_TRY(co_await feed_.wait_for_txid(request.minimum_txid));
   const btree::PinnedRoot root = tree_.pin_root();
   ++fill_count_;
-  if (stale.has_value() && stale->txid <= root->get_txid()) {
+  if (stale && stale->txid <= root->get_txid()) {
     btree::DiffProducer producer(tree_, root, {stale->txid, stale->keys, /*max_batch_size=*/1});
     const btree::DiffBatch changes = QFS_CO_TRY(co_await producer.produce_batch());
     if (changes.is_last && changes.ranges.empty()) {

@@ -46,7 +46,7 @@ void Upstream::set_candidates(const std::vector<NodeDescriptor>& nodes) {
 }
 
 Task<Txid> Upstream::wait_for_live_node() {
-  while (!highest_txid_.has_value() || selected_ == nullptr) {
+  while (!highest_txid_ || selected_ == nullptr) {
     request_selection();
     co_await selection_finished_.wait();
   }
@@ -62,7 +62,7 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunk
       PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks, is_urgent},
       heartbeat_interval_ + response_timeout_);
 
-  if (batch.has_value()) {
+  if (batch) {
     record_position(batch->position);
     if (batch->position.txid > after_txid + batch->transactions.size()) next_poll_time_ = {};
     heartbeat_interval_ = batch->transactions.empty()
@@ -75,7 +75,7 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunk
     candidate->feed_channel.reset_connection();
   }
   if (candidate != selected_ || batch.has_error(ErrorCode::txid_not_covered)) co_return batch;
-  if (batch.has_value() && is_healthy(batch->position)) {
+  if (batch && is_healthy(batch->position)) {
     candidate->position = batch->position;
     adopt_route(batch->position.route);
   } else {
@@ -163,7 +163,7 @@ Task<> Upstream::probe_candidate(std::shared_ptr<Candidate> candidate) {
   const MonotonicTime start_time = runtime_.get_time();
   Result<FeedPosition> position = co_await candidate->feed_channel.call(
       GetFeedPositionRequest(), kProbeInterval + response_timeout_);
-  if (position.has_value()) {
+  if (position) {
     record_position(*position);
     candidate->position = position.take_value();
     // If every answer arrives after its round, the timeout is too short for this network.
@@ -183,7 +183,7 @@ std::shared_ptr<Upstream::Candidate> Upstream::find_best_candidate() const {
   // Without a healthy candidate, the most advanced one can still fill misses.
   std::shared_ptr<Candidate> best;
   for (const auto& candidate : candidates_) {
-    if (!candidate->position.has_value() || !is_acyclic(*candidate->position)) continue;
+    if (!candidate->position || !is_acyclic(*candidate->position)) continue;
     if (is_healthy(*candidate->position)) return candidate;
     if (best == nullptr || candidate->position->txid > best->position->txid) best = candidate;
   }

@@ -34,7 +34,7 @@ class Upstream {
       const std::shared_ptr<Candidate> candidate = selected_;
       auto response =
           co_await candidate->request_channel->call(request, deadline - runtime_.get_time());
-      if (response.has_value() || !is_transient(response.error())) co_return response;
+      if (response || !is_transient(response.error())) co_return response;
       error = std::move(response.error());
       if (candidate == selected_) co_await runtime_.wait_for(selection_finished_, kRetryInterval);
     }
