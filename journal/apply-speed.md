@@ -68,3 +68,45 @@ The first did not reduce the bytes that a master read in the first 5 s of `studi
   Each would save up to one of the five records of a create.
 - Prefetching across log entries. The misses of one entry load together, but entries wait for each other.
 - Copying and checksumming checkpoint pages on a worker thread. They had 1% to 2% of the samples.
+
+## Second round
+
+**Method.** Three masters in tmpfs on 16 cores, while other work kept the machine's load average between
+40 and 130. `studio` had 300,000 files and `--size-divisor 1000`. One binary's throughput varied by 25%, so
+single changes are judged by their share of one master's event loop in `perf`. The first three were
+built together and are told apart by function.
+
+| Change | Function | `create` | `studio` |
+| --- | --- | --- | --- |
+| Settle a delta in the directory inode if that is rewritten anyway, and journal it for the parent | Settling | 5% to 0% | 4.6% to 3.7% |
+| Its cost | Journaling | 0.5% to 1.0% | 0.4% to 0.8% |
+| Result records of 512 bytes | Flushing results | 3.0% to 2.0% | Unchanged |
+| A bitmap of unused sequences | Decoding spilled results | 1.3% to 0.1% | Unchanged |
+| Walk the paths of 16 commands level by level, with prefetches | Path cache | 1.5% to 0.3% | 4.5% to 3.3% |
+| Prefetch all cache lines of their decoded parents | `get_inode` | 2.5% to 0.4% | 4.1% to 3.1% |
+| Prefetch the slots and cells of 32 changes just before editing them | `Tree::apply` | 24% to 19% | 9.3% to 8.8% |
+
+The two rows for paths and parents omit the prefetch pass itself, which takes back most of their gain under
+`studio`. The last row is from two runs of each build; later runs of the new one gave 18% to 24% under `create`.
+
+| All changes, alternating runs | Before | After |
+| --- | --- | --- |
+| `create`, 3 s, per second | 49,900, 53,800, 54,800 | 66,900, 68,200, 57,500 |
+| Populating `studio`, seconds | 9.3, 8.4, 8.9 | 7.9, 6.7, 7.2 |
+| `studio`, 15 s, per second | 64,700, 78,400, 72,800 | 70,500, 74,000, 71,000 |
+| `studio`, 4 s, per second | 69,400, 74,600, 85,900 | 61,900, 69,100, 72,500 |
+
+Creates gained about a fifth and `studio` gained nothing. Its short runs were slower: each profile of
+the new build held a checkpoint and none of the old did, probably because populating ended at another phase
+of the 5 s checkpoint interval.
+
+**What failed.** Prefetching the leaves of the entries of 16 commands, and of 16 totals records, through
+a batch call of `RecordSource`. Running commands became about 5% slower relative to `Tree::apply`, and
+settling no faster: the extra descent costs what the overlap saves.
+
+**Wrong guess.** A session's requests do not arrive in order, because a busy client spreads them over all
+masters. Each late one decoded spilled results, which may be why smaller result records alone had gained nothing.
+
+**Next bottleneck.** Under `studio`, `fs` and `btree` have less than half of the loop, so they cannot double
+its throughput: commands 17%, queries 9.5%, `Tree::apply` 8.5%, totals 4.5%, encoding changes and results
+2.7%. `send` alone has 11%. Under `create`: commands 22%, `Tree::apply` 19% (splits 5%), `send` 12%.

@@ -54,3 +54,5 @@ not in overload. A build without totals changed 4.40 records per create; its tim
   0.20 ms. Slaves, caches and scrub have no path cache; scrub's first step held the loop for 3.4 ms.
 - The longest steps of apply, probably those that settled, took 2 to 4 ms on the loaded machine. 16 shards with a step every 256
   deltas halve the step's work and keep the journal's size, for 4.89 records per create instead of 4.87.
+- A directory whose inode is rewritten anyway now settles its own deltas there. The figures are in the
+  second round of [apply-speed.md](apply-speed.md).
