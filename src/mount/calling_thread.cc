@@ -146,9 +146,11 @@ Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t threa
   co_return get_required_access(co_await read_system_call(runtime, thread_id));
 }
 
-Task<bool> may_be_renaming(Runtime& runtime, pid_t thread_id) {
+Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
-  co_return call.empty() || absl::c_linear_search(kRenameCalls, call[0]);
+  if (call.empty()) co_return PathUse::unknown;
+  if (absl::c_linear_search(kRenameCalls, call[0])) co_return PathUse::rename;
+  co_return call[0] != SYS_chdir&& get_required_access(call) ? PathUse::access : PathUse::other;
 }
 
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {

@@ -34,8 +34,15 @@ bool has_interrupting_signal(pid_t thread_id);
 // FIFO, socket or device at its path, or nullopt if the call is unknown.
 Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id);
 
-// Returns true if the thread is blocked in a rename, or if its system call is unknown.
-Task<bool> may_be_renaming(Runtime& runtime, pid_t thread_id);
+enum class PathUse : uint8_t {
+  unknown,  // /proc does not show the call.
+  rename,
+  access,  // Another call that queries, changes or opens the file.
+  other,   // It may keep the kernel's entry, as chdir and mount do.
+};
+
+// Classifies the system call in which the thread is blocked.
+Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id);
 
 // Returns true if the thread is blocked in a call that changes a path or opens it for writing.
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);

@@ -47,9 +47,10 @@ FuseSession::FuseSession(EventLoop& loop, MountState& state, EventLoop::Callback
 template <auto kOperation, OperationKind kKind, typename... Arguments>
 void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Arguments... arguments) {
   FuseSession& session = get_session(handle);
-  auto request =
-      std::make_unique<Request>(session.state_, session.state_.nodes.get_node(node_id),
-                                *fuse_req_ctx(handle), std::move(session.current_message_), handle);
+  auto request = std::make_unique<Request>(session.state_, session.state_.nodes.get_node(node_id),
+                                           *fuse_req_ctx(handle),
+                                           std::move(session.current_message_), handle, node_id);
+  session.state_.cached_directories.confirm_move(request->node, request->context.pid);
   auto operation = kOperation(*request, retain_argument(arguments)...);
   session.runner_.start_request(std::move(request), kKind, std::move(operation));
 }
@@ -61,7 +62,9 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
       .lookup = dispatch_request<look_up_name, query>,
       .forget =
           [](fuse_req_t handle, fuse_ino_t node_id, uint64_t reference_count) {
-            get_session(handle).state_.nodes.release_id(node_id, reference_count);
+            MountState& state = get_session(handle).state_;
+            state.nodes.release_id(node_id, reference_count);
+            state.cached_directories.remove_references(InodeId{node_id}, reference_count);
             fuse_reply_none(handle);
           },
       .getattr = dispatch_request<get_attributes, query>,
@@ -122,6 +125,7 @@ Status FuseSession::mount_filesystem(const std::string& mount_point, const std::
                       options);
   }
 
+  state_.session = session_.get();
   const int descriptor = fuse_session_fd(session_.get());
   const fuse_custom_io io{
       .writev = write_reply,

@@ -24,6 +24,17 @@ Task<> wait_for_closed_files(Request& request) {
   while (mount.unlocking_inodes.contains(request.node.inode)) co_await mount.unlock_finished.wait();
 }
 
+// lseek(SEEK_END) ignores the size that it asked for if the kernel has meanwhile applied another
+// reply, even an older one. This makes the kernel discard the replies to all earlier requests.
+// The negative offset leaves the pages alone, so it cannot block.
+void discard_pending_attributes(const Request& request) {
+  fuse_lowlevel_notify_inval_inode(request.mount.session, request.node_id, -1, 0);
+}
+
+bool excludes_all_locks(const FileLock& lock) {
+  return lock.type == LockType::exclusive && lock.begin == 0 && lock.end == UINT64_MAX;
+}
+
 Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool waits) {
   OpenFile& file = request.mount.files.get_object(info.fh);
   if (lock.type != LockType::unlocked) {
@@ -31,10 +42,14 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
     co_await wait_for_closed_files(request);
   }
   // A signal must not fail a call that meets no conflict, so the first attempt does not wait.
-  const Status status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/false);
-  if (!waits || !status.has_error(ErrorCode::would_block)) co_return status;
-  request.start_lock_wait();
-  co_return co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);
+  Status status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/false);
+  if (waits && status.has_error(ErrorCode::would_block)) {
+    request.start_lock_wait();
+    status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);
+  }
+  // After a weaker lock, this could discard the reply to another holder's lseek.
+  if (status && excludes_all_locks(lock)) discard_pending_attributes(request);
+  co_return status;
 }
 
 }  // namespace

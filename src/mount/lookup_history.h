@@ -21,6 +21,7 @@ class LookupHistory {
   struct Lookups {
     Lookup previous;
     Lookup current;
+    uint32_t attempted_move = 0;  // The alias number of a DirectoryTable::Move.
   };
 
   // The reference is valid until the next call.

@@ -23,20 +23,43 @@ Task<Status> check_special_file_access(Request& request, const Attributes& file)
 // If both names of a rename resolve to one kernel inode, the kernel reports success by itself. That
 // is wrong if another client renamed the file between the two lookups. So the second name gets
 // another kernel inode than the first, and the masters decide.
-Task<bool> choose_alias(Request& request, std::string_view name, InodeId inode) {
+Task<bool> is_second_rename_name(Request& request, std::string_view name, InodeId inode) {
   const pid_t thread_id = request.context.pid;
   LookupHistory& history = request.mount.lookups;
-  auto& [previous, current] = history.get_lookups(thread_id);
+  auto& [previous, current, attempted_move] = history.get_lookups(thread_id);
   const size_t entry_hash = absl::HashOf(request.node.inode, name);
   // The kernel repeats a lookup whose result differs from its cached entry.
   if (current.entry_hash != entry_hash) previous = current;
   current = {entry_hash, inode};
   if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;
 
-  const bool is_renaming = co_await may_be_renaming(request.mount.runtime, thread_id);
+  const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);
+  const bool is_renaming = use == PathUse::rename || use == PathUse::unknown;
   LookupHistory::Lookups& lookups = history.get_lookups(thread_id);
   (is_renaming ? lookups.current : lookups.previous).inode = {};
   co_return is_renaming;
+}
+
+// Returns an alias number if another client moved `directory` and the kernel cannot move its entry,
+// which is so in a rename and probably so when it repeats the lookup after ESTALE. Otherwise zero.
+Task<uint32_t> choose_directory_alias(Request& request, InodeId directory) {
+  DirectoryTable& directories = request.mount.cached_directories;
+  if (directories.record_lookup(directory, request.node) == nullptr) co_return 0;
+  const pid_t thread_id = request.context.pid;
+  const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);
+  DirectoryTable::Move* move = directories.record_lookup(directory, request.node);
+  if (move == nullptr) co_return 0;
+
+  uint32_t& attempted_move = request.mount.lookups.get_lookups(thread_id).attempted_move;
+  const bool is_repeated = std::exchange(attempted_move, 0) == move->alias_number;
+  if (use == PathUse::rename || (use != PathUse::other && is_repeated)) {
+    move->was_alias_last = true;
+    co_return move->alias_number;
+  }
+  move->thread_id = thread_id;
+  // The first reply after an alias only makes the kernel discard the alias.
+  if (!std::exchange(move->was_alias_last, false)) attempted_move = move->alias_number;
+  co_return 0;
 }
 
 // Most lookups under a lease do not depend on the caller's groups, which cost a read of /proc.
@@ -67,7 +90,8 @@ EntryTask look_up_file(Request& request, const char* name) {
       co_await is_changing_path(request.mount.runtime, request.context.pid)) {
     co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", result.error());
   }
-  const bool is_alias = co_await choose_alias(request, name, result ? result->inode : InodeId{});
+  const bool is_second_name =
+      co_await is_second_rename_name(request, name, result ? result->inode : InodeId{});
   if (result.has_error(ErrorCode::not_found) && request.node.has_cacheable_entries) {
     co_return fuse_entry_out{.nodeid = 0, .entry_valid = kSnapshotCacheSeconds};
   }
@@ -76,9 +100,12 @@ EntryTask look_up_file(Request& request, const char* name) {
     QFS_CO_TRY(co_await check_special_file_access(request, attributes));
   }
   Node node = make_node(request.node, attributes);
-  node.is_alias = is_alias;
+  if (node.is_live() && S_ISDIR(attributes.mode)) {
+    node.alias_number = co_await choose_directory_alias(request, node.inode);
+  }
+  if (is_second_name) node.alias_number = request.mount.cached_directories.allocate_alias_number();
   fuse_entry_out reply = make_entry_reply(request, node, attributes);
-  if (!is_alias && may_cache_entry(request, name, attributes)) {
+  if (node.alias_number == 0 && may_cache_entry(request, name, attributes)) {
     reply.entry_valid_nsec = kDirectoryCacheTime.count();
   }
   co_return reply;

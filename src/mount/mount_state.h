@@ -7,6 +7,8 @@
 #include "base/semaphore.h"
 #include "client/client.h"
 #include "mount/calling_thread.h"
+#include "mount/directory_table.h"
+#include "mount/libfuse.h"
 #include "mount/lookup_history.h"
 #include "mount/node_table.h"
 #include "mount/write_buffers.h"
@@ -57,8 +59,10 @@ struct MountState {
   bool kernel_checks_permissions = false;  // The default_permissions option.
   bool caches_directories = false;         // See MountOptions.
   bool buffers_writes = false;
+  fuse_session* session = nullptr;  // For notifications. Set before the first request.
   GroupReader groups;
   LookupHistory lookups;
+  DirectoryTable cached_directories;
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;
   WriteBuffers write_buffers{runtime, client};

@@ -11,7 +11,7 @@ EntryTask add_entry(Request& request, Operation change) {
   co_return make_entry_reply(request, {attributes.inode}, attributes);
 }
 
-Task<Status> change_entry(Request& request, std::string_view name, Operation change) {
+Task<Status> remove_entry(Request& request, std::string_view name, Operation change) {
   if (name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
   QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(std::move(change))));
   co_return {};
@@ -56,11 +56,11 @@ EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id) 
 }
 
 Task<Status> remove_file(Request& request, const char* name) {
-  return change_entry(request, name, operation::Unlink{{request.node.inode, name}});
+  return remove_entry(request, name, operation::Unlink{{request.node.inode, name}});
 }
 
 Task<Status> remove_directory(Request& request, const char* name) {
-  return change_entry(request, name, operation::RemoveDirectory{{request.node.inode, name}});
+  return remove_entry(request, name, operation::RemoveDirectory{{request.node.inode, name}});
 }
 
 Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
@@ -68,10 +68,16 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   request.mount.lookups.get_lookups(request.context.pid) = {};  // Avoids a needless alias.
   const operation::RenameMode mode = QFS_CO_TRY(to_rename_mode(flags));
   const Node new_parent = request.mount.nodes.get_node(new_parent_id);
-  if (!new_parent.is_live()) co_return ErrorCode::read_only;
-  co_return co_await change_entry(
-      request, name,
-      operation::Rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode});
+  if (!new_parent.is_live() || name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
+  const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
+  const auto result = convert_stale_directory(co_await request.run_mutation(rename));
+  const Attributes moved = QFS_CO_TRY(client::get_result_attributes(result));
+  DirectoryTable& directories = request.mount.cached_directories;
+  directories.record_rename(moved.inode, new_parent);
+  if (mode == operation::RenameMode::exchange) {
+    directories.record_rename(result->replaced_inode, request.node);
+  }
+  co_return {};
 }
 
 }  // namespace quorumfs::mount

@@ -24,7 +24,7 @@ uint64_t Node::get_inode_number() const {
 
 uint64_t NodeTable::acquire_id(const Node& node) {
   const uint64_t inode = to_underlying(node.inode);
-  if (node.is_live() && !node.is_alias) return inode;
+  if (node.is_live() && node.alias_number == 0) return inode;
   Node base = node;
   base.inode = InodeId{inode & ~kLowHalfMask};
   const auto [entry, is_new] = slot_numbers_.try_emplace(base);

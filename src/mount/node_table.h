@@ -33,7 +33,7 @@ struct Node {
   // A directory in a snapshot that every user may search. Only then may the kernel cache its
   // entries, since a cached entry is used without a permission check.
   bool has_cacheable_entries = false;
-  bool is_alias = false;  // Makes a second kernel inode for a live file.
+  uint32_t alias_number = 0;  // Each other value makes another kernel inode for a live file.
 };
 
 // Maps nodes to the kernel's node IDs. The ID of a live file is its inode number, which needs no

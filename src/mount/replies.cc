@@ -45,6 +45,9 @@ fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attribute
 }
 
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes) {
+  if (S_ISDIR(attributes.mode) && child.is_live() && child.alias_number == 0) {
+    request.mount.cached_directories.add_reference(child.inode, request.node);
+  }
   const fuse_attr_out reply = make_attribute_reply(child, attributes);
   return {.nodeid = request.mount.nodes.acquire_id(child),
           .entry_valid = request.node.has_cacheable_entries ? kSnapshotCacheSeconds : 0,

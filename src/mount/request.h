@@ -44,6 +44,7 @@ struct Request {
   fuse_ctx context;
   Buffer message;               // Owns the names and data that the operation's arguments point to.
   fuse_req_t handle = nullptr;  // Null once the request has been answered.
+  uint64_t node_id = 0;         // The kernel's ID of `node`.
   bool is_interrupted = false;
   bool waits_for_lock = false;
   Notifier state_changed;

@@ -2,11 +2,12 @@
 
 import contextlib
 import errno
+import fcntl
 import functools
 import multiprocessing
 import os
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -141,3 +142,79 @@ def test_readers_progress_while_files_are_overwritten_and_deleted(cluster: Clust
                 path.stat()
 
     run_in_processes(change_files, *[read_files] * 32)
+
+
+def test_directory_is_renamed_by_two_mounts_in_turn(cluster: Cluster) -> None:
+    roots = mount_two_masters(cluster)
+    for index in range(3):
+        (roots[0] / str(index)).mkdir()
+    (roots[0] / "0/job").mkdir()
+    for index in range(12):
+        root = roots[index % 2]
+        (root / f"{index % 3}/job").rename(root / f"{(index + 1) % 3}/job")
+    assert all((root / "0/job").is_dir() for root in roots)
+
+
+def test_moved_directory_is_found_during_other_renames(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    for path in ("old", "new", "left/busy", "right"):
+        (first / path).mkdir(parents=True)
+    finished = multiprocessing.Event()
+
+    def rename_continuously() -> None:
+        while not finished.is_set():
+            (first / "left/busy").rename(first / "right/busy")
+            (first / "right/busy").rename(first / "left/busy")
+
+    def find_moved_directories() -> None:
+        try:
+            for index in range(50):
+                (second / f"old/{index}").mkdir()
+                inode = (first / f"old/{index}").stat().st_ino
+                (second / f"old/{index}").rename(second / f"new/{index}")
+                assert (first / f"new/{index}").stat().st_ino == inode
+        finally:
+            finished.set()
+
+    run_in_processes(rename_continuously, find_moved_directories)
+
+
+def test_working_directory_keeps_its_path_after_a_remote_replacement(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    for path in ("staging/build/output", "current"):
+        (first / path).mkdir(parents=True)
+    (second / "staging/build").rename(second / "current")
+    with contextlib.chdir(first / "current"):
+        (first / "current/output").rename(first / "output")
+        (first / "current").stat()
+        assert Path.cwd() == first / "current"
+
+
+def test_seeking_to_the_end_is_exact_under_a_lock(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    (first / "log").touch()
+    finished = multiprocessing.RawValue("b", 0)
+
+    def repeat_on_one_core(function: Callable[[], object]) -> None:
+        # A batch thread does not preempt the others, so the kernel applies its replies late.
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        while not finished.value:
+            function()
+
+    def write_in_turn() -> None:
+        try:
+            with open_descriptor(first / "log") as even, open_descriptor(second / "log") as odd:
+                for size in range(500):
+                    descriptor = odd if size % 2 else even
+                    fcntl.flock(descriptor, fcntl.LOCK_EX)
+                    assert os.lseek(descriptor, 0, os.SEEK_END) == size
+                    os.write(descriptor, b"x")
+                    fcntl.flock(descriptor, fcntl.LOCK_UN)
+        finally:
+            finished.value = 1
+
+    functions = [(first / "log").stat, (second / "log").stat, random.random]
+    run_in_processes(
+        write_in_turn, *[functools.partial(repeat_on_one_core, each) for each in functions]
+    )

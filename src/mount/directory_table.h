@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <sys/types.h>
+
+#include "mount/node_table.h"
+
+namespace quorumfs::mount {
+
+// The parent under which the kernel caches each live directory. It holds only the directories that
+// the kernel references.
+//
+// When a lookup finds a cached directory under another parent, the kernel tries to move its entry.
+// That fails with ESTALE while any thread, the caller included, renames across directories or has
+// locked the old parent. An alias is a new kernel inode, which needs no move.
+class DirectoryTable {
+ public:
+  // A change of parent that the kernel may not have applied.
+  struct Move {
+    uint32_t alias_number = 0;  // Unique to this move, or zero if there is none.
+    pid_t thread_id = 0;        // The thread that last received the directory's own node ID.
+    bool was_alias_last = false;
+  };
+
+  // Count the kernel's references to the directory's own node ID.
+  void add_reference(InodeId directory, const Node& parent);
+  void remove_references(InodeId directory, uint64_t reference_count);
+
+  // Records that a lookup found `directory` in `parent`. Returns its unconfirmed move or null. The
+  // pointer is valid until the next change of a reference count.
+  Move* record_lookup(InodeId directory, const Node& parent);
+
+  // Records a rename through this mount, which the kernel applies by itself.
+  void record_rename(InodeId directory, const Node& parent);
+
+  // A request about `node` from the thread that attempted its move proves that the move succeeded.
+  void confirm_move(const Node& node, pid_t thread_id);
+
+  // Never returns zero.
+  uint32_t allocate_alias_number();
+
+ private:
+  using ParentKey = std::pair<InodeId, uint32_t>;
+
+  struct Directory {
+    ParentKey parent;
+    uint64_t reference_count = 0;
+    Move move;
+  };
+
+  static ParentKey make_key(const Node& parent) { return {parent.inode, parent.alias_number}; }
+  Directory* find_directory(InodeId directory);
+
+  absl::btree_map<InodeId, Directory> directories_;
+  uint32_t last_alias_number_ = 0;
+};
+
+}  // namespace quorumfs::mount
