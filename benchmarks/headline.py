@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--size-divisor", type=int, default=1000)
     parser.add_argument("--mounts", type=int, default=0, help="0 uses the client library")
+    parser.add_argument("--client-skew", type=float, default=1, help="0 loads all clients equally")
     parser.add_argument("--caches", type=int, default=1)
     parser.add_argument("--page-cache-size", default="1GiB")
     parser.add_argument(
@@ -117,6 +118,7 @@ def summarize_report(report: Any) -> dict[str, Any]:
 def measure_rates(cluster: Cluster, arguments: argparse.Namespace) -> None:
     cluster.start_all_nodes(caches=arguments.caches, page_cache_size=arguments.page_cache_size)
     options = ["bench", "studio", f"--files={arguments.files}"]
+    options.append(f"--client-skew={arguments.client_skew}")
     options.append(f"--size-divisor={arguments.size_divisor}")
     cluster.run_client_command(*options, "--populate-only", timeout=3600)
     options += mount_nodes(cluster, arguments.mounts)
