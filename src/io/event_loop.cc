@@ -28,16 +28,16 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-// Returns the second field of a schedstat file: the time spent runnable but not running.
-std::optional<Duration> read_run_delay(const FileDescriptor& statistics) {
+// Returns the integer at `index` in a short /proc file whose fields end with a space or a slash.
+std::optional<int64_t> read_integer_field(const FileDescriptor& file, size_t index) {
   std::array<char, 80> text{};
-  const ssize_t size = pread(statistics.get(), text.data(), text.size(), 0);
+  const ssize_t size = pread(file.get(), text.data(), text.size(), 0);
   if (size <= 0) return std::nullopt;
-  const std::pair<absl::string_view, absl::string_view> fields =
-      absl::StrSplit(absl::string_view(text.data(), size), ' ');
-  int64_t nanoseconds = 0;
-  if (!absl::SimpleAtoi(fields.second, &nanoseconds)) return std::nullopt;
-  return Duration(nanoseconds);
+  const std::vector<absl::string_view> fields =
+      absl::StrSplit(absl::string_view(text.data(), size), absl::ByAnyChar(" /"));
+  int64_t value = 0;
+  if (index >= fields.size() || !absl::SimpleAtoi(fields[index], &value)) return std::nullopt;
+  return value;
 }
 
 }  // namespace
@@ -94,6 +94,7 @@ EventLoop::EventLoop(Descriptors descriptors)
       workers_("worker", std::clamp<size_t>(get_core_count(), 2, kMaxWorkerCount)) {}
 
 void EventLoop::run() {
+  load_average_ = FileDescriptor(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
   scheduler_statistics_ = FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
   while (true) {
     run_coroutines(timer_expiry_time_);
@@ -159,9 +160,11 @@ void EventLoop::wait_for_events() {
 // Returns true if there is something to do.
 bool EventLoop::poll_briefly(MonotonicTime start_time, std::optional<MonotonicTime> deadline) {
   if (polling_policy_.should_poll(start_time) && polling_policy_.is_sample_due(start_time)) {
-    const std::optional<Duration> run_delay = read_run_delay(scheduler_statistics_);
-    if (!run_delay) return false;
-    polling_policy_.record_run_delay(start_time, *run_delay);
+    const std::optional<int64_t> run_delay = read_integer_field(scheduler_statistics_, 1);
+    const std::optional<int64_t> runnable_count = read_integer_field(load_average_, 3);
+    if (!run_delay || !runnable_count) return false;
+    static const double core_count = std::thread::hardware_concurrency();
+    polling_policy_.record_load(start_time, Duration(*run_delay), *runnable_count / core_count);
   }
   if (!polling_policy_.should_poll(start_time)) return false;
   const MonotonicTime end_time = std::min(start_time + PollingPolicy::kMaxPollDuration,

@@ -20,8 +20,9 @@ class PollingPolicy {
 
   bool is_sample_due(MonotonicTime now) const { return now >= sample_time_ + kSampleInterval; }
 
-  // Reports the total time that the thread has spent waiting for a core.
-  void record_run_delay(MonotonicTime now, Duration total_run_delay);
+  // Reports the total time that the thread has spent waiting for a core, and the machine's
+  // current number of runnable threads per core.
+  void record_load(MonotonicTime now, Duration total_run_delay, double runnable_ratio);
 
  private:
   static constexpr int kMinScore = 8;

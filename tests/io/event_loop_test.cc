@@ -118,13 +118,22 @@ TEST(PollingPolicyTest, PollsOnlyWhileIdlePeriodsAreShort) {
   EXPECT_FALSE(policy.should_poll(now));
 }
 
+TEST(PollingPolicyTest, StopsWhenFewCoresAreIdle) {
+  PollingPolicy policy;
+  for (int index = 0; index < 100; ++index) policy.record_idle_period(20us);
+  policy.record_load(MonotonicTime(1s), 0s, 0.5);
+  EXPECT_TRUE(policy.should_poll(MonotonicTime(1s)));
+  policy.record_load(MonotonicTime(2s), 0s, 0.9);
+  EXPECT_FALSE(policy.should_poll(MonotonicTime(2s)));
+}
+
 TEST(PollingPolicyTest, RarelyPollsWhileCoresAreOversubscribed) {
   PollingPolicy policy;
   for (int index = 0; index < 100; ++index) policy.record_idle_period(20us);
   Duration polled_duration{};
   for (MonotonicTime now; now < MonotonicTime(10s); now += 1ms) {
     if (!policy.should_poll(now)) continue;
-    if (policy.is_sample_due(now)) policy.record_run_delay(now, now.time_since_epoch() / 2);
+    if (policy.is_sample_due(now)) policy.record_load(now, now.time_since_epoch() / 2, 0);
     polled_duration += 1ms;
   }
   EXPECT_LT(polled_duration, 200ms);
