@@ -40,3 +40,9 @@ on a follower in each run; the last is 64 requests in flight.
 A 1 ms window with yields, suspended above 40% run delay, and durable direct writes through io_uring.
 A loop with more than about 1,000 events per second therefore occupies a core if one is free. Threads
 for bulk connections never poll.
+
+Run delay missed one case: with 14 mounts or 40 read nodes on one machine, every loop had a core and
+the applications had none. Polling now also stops while over 75% of the cores have a runnable thread.
+In one pair of overloaded runs that raised 14 mounts from 8,100 to 19,100 ops/s, and 45 nodes from 18,100
+to 28,500. The host was short of cores too, and more so during the first of each pair, so the gain is
+overstated.
