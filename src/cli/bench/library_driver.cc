@@ -39,7 +39,12 @@ class LibraryAccess final : public FileAccess {
   Task<Status> open_client(client::ClientOptions options) {
     client_ = QFS_CO_TRY(
         client::Client::create(thread_.get_runtime(), thread_.get_network(), std::move(options)));
-    co_return co_await client_->connect();
+    QFS_CO_TRY(co_await client_->connect());
+    // A lagging client opens its session with its first mutation, which belongs to the setup.
+    if (client_->is_lagging() && client_->is_writable()) {
+      std::ignore = co_await client_->mutate({}, operation::SetAttributes{});
+    }
+    co_return {};
   }
 
   Task<Status> close_client() {
