@@ -183,8 +183,9 @@ Task<> DiskCache::save_indexes() {
     segment.saved_entry_count = segment.entries.size();
     const Status status =
         co_await write_state_file(disk_, get_index_path(id), encode_to_buffer(segment.entries));
-    if (!status)
+    if (!status) {
       QFS_LOG(warning, "cannot save cache index: segment={} error={}", id, status.error());
+    }
   }
   co_await store_.sync_buffered_chunks();
 }

@@ -84,8 +84,9 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
                                         Txid view_txid) {
   const Location location{parent, std::move(name)};
   LeaseManager* leases = components_->get_leases(view_txid);
-  if (leases == nullptr)
+  if (leases == nullptr) {
     co_return co_await query(caller, query::GetAttributes{location}, view_txid);
+  }
   if (auto answer = leases->lookup(caller, parent, location.path)) co_return std::move(*answer);
 
   const std::shared_ptr<Session> session = components_->session;
@@ -105,8 +106,9 @@ Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, ui
   if (const auto file = find_leased_file(caller, {inode}, access_mask, view_txid)) co_return *file;
   const auto recent = components_->recent_lookups.find_file(inode, get_observed_txid(),
                                                             components_->runtime.get_time());
-  if (recent && view_txid == 0 && is_access_certain(caller, *recent, access_mask))
+  if (recent && view_txid == 0 && is_access_certain(caller, *recent, access_mask)) {
     co_return *recent;
+  }
   co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 

@@ -34,8 +34,9 @@ const std::shared_ptr<Session>& ClientComponents::get_session() {
   if (session && !session->has_ended()) return session;
   leases.reset();
   session = std::make_shared<Session>(router, options);
-  if (options.uses_leases)
+  if (options.uses_leases) {
     leases = std::make_unique<LeaseManager>(router, queries, *session, options.lease_hold_time);
+  }
   heartbeats.spawn(run_session(session));
   return session;
 }

@@ -92,8 +92,9 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
 
 Task<Result<BufferChain>> Client::read_file(FileHandle& file, uint64_t offset, uint64_t size) {
   const auto leased_file = find_leased_file(file.caller_, file.get_location(), 0, file.view_txid_);
-  if (leased_file && offset >= leased_file->size && !file.session_->has_ended())
+  if (leased_file && offset >= leased_file->size && !file.session_->has_ended()) {
     co_return BufferChain();
+  }
   auto bytes = co_await components_->reader.read_file(
       file.caller_,
       {.location = file.get_location(), .offset = offset, .size = size, .is_open = true},

@@ -142,8 +142,9 @@ Status ConfigFile::check_complete() {
   opened_tables_.push_back(&root_);
   for (const toml::table* table : opened_tables_) {
     for (const auto& [key, node] : *table) {
-      if (!visited_values_.contains(&node))
+      if (!visited_values_.contains(&node)) {
         ConfigTable(*this, *table).add_error(key, "unknown key");
+      }
     }
   }
   if (errors_.empty()) return {};

@@ -124,8 +124,9 @@ void LeaseManager::request_entries(const Caller& caller, InodeId directory) {
   if (router_.is_lagging()) return;  // Readers behind read nodes must not delay writers.
   Demand& demand = get_candidate(directory).entries;
   const MonotonicTime now = runtime_.get_time();
-  if (now - std::exchange(demand.last_lookup_time, now) > kMaxBurstInterval)
+  if (now - std::exchange(demand.last_lookup_time, now) > kMaxBurstInterval) {
     demand.lookup_count = 0;
+  }
   request_lease(caller, {{.base = directory}, LeaseScope::entries}, demand);
 }
 

@@ -110,8 +110,9 @@ std::vector<Buffer> CommandQueue::take_batch() {
     commands_.pop_front();
   }
   // Acknowledging to several proposers would double the messages (journal/commit-path.md).
-  if (sole_proposer != nullptr)
+  if (sole_proposer != nullptr) {
     sole_proposer->progress.proposed_txid = state_.log.get_last().txid + 1;
+  }
   queued_size_ -= size;
   return batch;
 }

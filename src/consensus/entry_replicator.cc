@@ -58,8 +58,9 @@ void EntryReplicator::send_append(Peer& peer, Txid previous_txid) {
   progress.sent_txid = append.transfer.batch.get_last_txid();
   progress.sent.commit_txid = append.transfer.batch.commit_txid;
   progress.append_time = state_.now;
-  if (progress.sent_txid == state_.log.get_last().txid)
+  if (progress.sent_txid == state_.log.get_last().txid) {
     append.command_number = progress.command_number;
+  }
   state_.send_message(peer, std::move(append));
 }
 
@@ -74,8 +75,9 @@ void EntryReplicator::handle_append(Peer& peer, const Append& append) {
   const EntryBatch& batch = append.transfer.batch;
   state_.matched_txid = std::max(state_.matched_txid, batch.get_last_txid());
   for (const NodeId id : append.proposers) {
-    if (Peer* proposer = state_.find_peer(id))
+    if (Peer* proposer = state_.find_peer(id)) {
       proposer->progress.proposed_txid = batch.get_last_txid();
+    }
   }
   if (batch.entries.empty()) peer.progress.sent = {};
 }

@@ -145,8 +145,9 @@ void LogStore::record_batch(const BatchHeader& header, const EntryBatch& batch) 
   while (!start_points_.empty() && start_points_.back().previous_txid >= batch.previous.txid) {
     start_points_.pop_back();
   }
-  if (header.cursor != superblock_.start)
+  if (header.cursor != superblock_.start) {
     start_points_.push_back({header.cursor, batch.previous.txid});
+  }
   commit_txid_ = std::max(commit_txid_, batch.commit_txid);
   write_sequence_ = std::max(write_sequence_, header.write_sequence);
   end_ = get_cursor_after(header);

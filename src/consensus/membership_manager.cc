@@ -79,10 +79,12 @@ void MembershipManager::request_change(uint64_t change_id, PendingChange& pendin
 std::optional<Status> MembershipManager::advance_change(NodeId requester,
                                                         const MembershipChange& change) {
   if (!can_change_membership()) return std::nullopt;
-  if (const auto* addition = std::get_if<AddMember>(&change))
+  if (const auto* addition = std::get_if<AddMember>(&change)) {
     return advance_addition(addition->node);
-  if (const auto* removal = std::get_if<RemoveMember>(&change))
+  }
+  if (const auto* removal = std::get_if<RemoveMember>(&change)) {
     return advance_removal(removal->name);
+  }
   // The requester sees its new incarnation in its applied state, and needs no response.
   renew_incarnation(requester, std::get<RenewIncarnation>(change).run_id);
   return std::nullopt;

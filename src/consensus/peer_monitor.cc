@@ -109,8 +109,9 @@ MonotonicTime PeerMonitor::get_next_probe_time(const Peer& peer) const {
   if (!detector.is_responsive()) {
     // Backs off exponentially, and starts again with any message from the peer.
     const Duration silence = peer.probe_time - detector.get_last_message_time();
-    if (silence < kIdleProbeInterval)
+    if (silence < kIdleProbeInterval) {
       return peer.probe_time + std::max(silence, kFastProbeInterval);
+    }
   } else if (state_.now < fast_probe_end_time_ && !detector.is_awaiting_reply()) {
     return peer.probe_time + kFastProbeInterval;
   }

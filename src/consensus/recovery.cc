@@ -45,8 +45,9 @@ Status Recovery::trust_disk() {
 
 void Recovery::run_step() {
   if (!target_ || !state_.log.is_durable(target_->txid)) return;
-  if (state_.hard_state.disk_state == DiskState::stale && state_.data_epoch < target_->epoch)
+  if (state_.hard_state.disk_state == DiskState::stale && state_.data_epoch < target_->epoch) {
     return;
+  }
   QFS_LOG(info, "{} has caught up: txid={} incarnation={}", state_.self.name, target_->txid,
           target_->incarnation);
   state_.hard_state.disk_state = DiskState::verified;

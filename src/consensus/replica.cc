@@ -146,8 +146,9 @@ void Replica::handle_current_term_message(Peer& peer, Message& message) {
 }
 
 Status Replica::propose(Buffer command) {
-  if (availability_.get_availability() != Availability::serving)
+  if (availability_.get_availability() != Availability::serving) {
     return availability_.make_refusal();
+  }
   return command_queue_.add_own_command(std::move(command));
 }
 

@@ -32,7 +32,7 @@ Task<Status> wait_until_ready(EventLoop& loop, int descriptor, uint32_t events,
   const DescriptorWatch watch(loop, descriptor, events,
                               [&](uint32_t) { became_ready.notify_all(); });
   if (loop.get_time() < deadline && co_await loop.wait_until(became_ready, deadline)) co_return {};
-  co_return Error{ErrorCode::timeout, "the peer did not answer within the timeout"};
+  co_return make_error(ErrorCode::timeout, "the peer did not answer within the timeout");
 }
 
 class TlsNetwork final : public Network {
@@ -115,7 +115,7 @@ class TlsNetwork final : public Network {
     const MonotonicTime last_start_time = deadline - (deadline - loop_.get_time()) / 2;
     const Semaphore::Permit permit = co_await connect_mutex_.acquire();
     if (loop_.get_time() > last_start_time) {
-      co_return Error{ErrorCode::timeout, "too many handshakes are in progress"};
+      co_return make_error(ErrorCode::timeout, "too many handshakes are in progress");
     }
     co_return co_await loop_.offload_to(handshake_pool_, [] { return Status(); });
   }

@@ -101,7 +101,7 @@ Result<bool> TlsStream::continue_handshake() {
   const Status send_status = send_records();  // After a failure this sends the alert.
   QFS_TRY(is_complete);
   QFS_TRY(send_status);
-  if (!unsent_.empty()) return Error{ErrorCode::disconnected, "the send buffer is full"};
+  if (!unsent_.empty()) return make_error(ErrorCode::disconnected, "the send buffer is full");
   if (!*is_complete) return false;
 
   peer_ = QFS_TRY(read_identity(*SSL_get0_peer_certificate(ssl_.get())));
@@ -139,7 +139,7 @@ Result<bool> TlsStream::check_handshake_result(int result) {
   if (error_type != SSL_ERROR_SSL ||
       ERR_GET_REASON(ERR_peek_error()) == SSL_R_UNEXPECTED_EOF_WHILE_READING) {
     ERR_clear_error();
-    return Error{ErrorCode::disconnected, "the connection closed during the TLS handshake"};
+    return make_error(ErrorCode::disconnected, "the connection closed during the TLS handshake");
   }
   Error error = take_openssl_error(ErrorCode::unauthorized, "TLS handshake failed");
   if (const long code = SSL_get_verify_result(ssl_.get()); code != X509_V_OK) {
@@ -151,7 +151,7 @@ Result<bool> TlsStream::check_handshake_result(int result) {
 Status TlsStream::receive_records() {
   const std::span<char> buffer = get_input_buffer();
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
-  if (size == 0) return Error{ErrorCode::disconnected, "the peer closed the connection"};
+  if (size == 0) return make_error(ErrorCode::disconnected, "the peer closed the connection");
   if (size < 0 && errno != EAGAIN) return make_system_error(errno, "recv failed");
   input_ = std::string_view(buffer.data(), std::max<ssize_t>(size, 0));
   return {};

@@ -249,8 +249,9 @@ void Master::propose_command(fs::CommandBody body) {
 // Each term starts with a transaction, so this sees every takeover.
 void Master::run_maintenance(const fs::AppliedEntry& entry) {
   if (!log_ || !log_->is_sequencer()) return maintenance_.reset();
-  if (!maintenance_)
+  if (!maintenance_) {
     maintenance_.emplace(runtime_, *tree_, std::bind_front(&Master::propose_command, this));
+  }
   maintenance_->observe_entry(entry);
 }
 

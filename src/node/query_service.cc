@@ -12,8 +12,8 @@ constexpr size_t kMaxAttachedSliceCount = 16;
 Status authorize_query(const PeerIdentity& peer, const QueryRequest& request) {
   if (!std::holds_alternative<query::ListChanges>(request.query)) return {};
   if (kNodeAndAdminRoles.contains(peer.role) && request.caller.uid == 0) return {};
-  return Error{ErrorCode::unauthorized,
-               "listing changes needs an admin credential that allows root"};
+  return make_error(ErrorCode::unauthorized,
+                    "listing changes needs an admin credential that allows root");
 }
 
 }  // namespace

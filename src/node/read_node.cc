@@ -16,7 +16,7 @@ constexpr size_t kChangesPerYield = 512;
 
 bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
 
-Task<Status> refuse_query() { co_return Error{ErrorCode::unavailable, "node is catching up"}; }
+Task<Status> refuse_query() { co_return make_error(ErrorCode::unavailable, "node is catching up"); }
 
 }  // namespace
 

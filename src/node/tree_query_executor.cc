@@ -37,7 +37,7 @@ Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& req
     co_return make_error(ErrorCode::unavailable, "cannot read the tree: {}", response.error());
   }
   if (response->txid == 0) {
-    co_return Error{ErrorCode::unavailable, "the tree was emptied for repair"};
+    co_return make_error(ErrorCode::unavailable, "the tree was emptied for repair");
   }
   if (request.view_txid == 0 && needs_retained_view(request, response)) {
     retained_views_.retain_root(tree_.pin_root());

@@ -66,8 +66,9 @@ class ChunkCursor {
 
 // Returns the offset below which no chunk can be born in the segment.
 uint64_t get_final_size(const fs::SegmentRecord& segment) {
-  if (!fs::is_embedded_segment(segment.id))
+  if (!fs::is_embedded_segment(segment.id)) {
     return segment.is_sealed ? chunk::kAlignedSegmentSize : 0;
+  }
   return segment.is_sealed ? align_up(segment.end_offset, kDiskBlockSize) : segment.end_offset;
 }
 

@@ -100,8 +100,9 @@ class FullChunkReplica final : public MasterChunkReplica {
 
  private:
   static void add_problem(ScrubProgress& progress, std::string problem) {
-    if (progress.problems.size() < kMaxProblemCount)
+    if (progress.problems.size() < kMaxProblemCount) {
       progress.problems.push_back(std::move(problem));
+    }
   }
 
   std::vector<NodeDescriptor> list_sources() {
@@ -153,8 +154,9 @@ class FullChunkReplica final : public MasterChunkReplica {
       const fs::SegmentRecord segment = QFS_TRY(fs::decode_segment_record(value.value_or("")));
       if (!segment.is_sealed) continue;
       reclaimer_.record_sealed_segment(segment.id);
-      if (replicator_ && replicator_->get_open_segment() == segment.id)
+      if (replicator_ && replicator_->get_open_segment() == segment.id) {
         replicator_->close_segment();
+      }
     }
     return {};
   }
@@ -182,8 +184,9 @@ class FullChunkReplica final : public MasterChunkReplica {
       std::erase_if(records, [&](const auto& record) { return record.birth_txid > txid; });
       const auto outcome = co_await restore_with_retries(records);
       progress.chunk_count += records.size();
-      for (const fs::ChunkRecord& record : records)
+      for (const fs::ChunkRecord& record : records) {
         progress.chunk_bytes += record.chunk.stored_size;
+      }
       progress.repaired_count += outcome.fetched_count;
       for (const fs::ChunkRecord& record : outcome.unavailable) {
         const ChunkId id = record.chunk.id;

@@ -70,8 +70,9 @@ Task<Result<RootSummary>> ResyncSources::select_nodes(Txid minimum_txid) {
     return std::pair(!position.is_damaged, position.route.is_live);
   };
   auto best_rank = get_rank(positions.front().second);
-  for (const auto& [channel, position] : positions)
+  for (const auto& [channel, position] : positions) {
     best_rank = std::max(best_rank, get_rank(position));
+  }
   RootSummary newest_root;
   selected_channels_.clear();
   for (const auto& [channel, position] : positions) {

@@ -11,8 +11,9 @@ namespace {
 std::string make_mixed_bytes(Random& random, size_t size) {
   std::string bytes = make_random_bytes(random, size);
   for (size_t offset = 0; offset < size; offset += kBlockSize) {
-    if (random.draw_bool(0.5))
+    if (random.draw_bool(0.5)) {
       std::fill_n(&bytes[offset], std::min(kBlockSize, size - offset) / 2, 'x');
+    }
   }
   return bytes;
 }

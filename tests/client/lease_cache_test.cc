@@ -13,9 +13,11 @@ constexpr Attributes kFile{.inode = InodeId{3}, .mode = S_IFREG | 0644, .link_co
 class LeaseCacheTest : public testing::Test {
  public:
   // Calls `run_overlapping` while `change` is in flight.
-  void run_change(Operation change, const MutationResult& result = {.attributes = kFile},
-                  const std::function<void()>& run_overlapping = [] {}) {
-    const MutateRequest request{.id = {.sequence = 1, .sequence_floor = 1}, .operation = std::move(change)};
+  void run_change(
+      Operation change, const MutationResult& result = {.attributes = kFile},
+      const std::function<void()>& run_overlapping = [] {}) {
+    const MutateRequest request{.id = {.sequence = 1, .sequence_floor = 1},
+                                .operation = std::move(change)};
     PendingChange pending(cache, request);
     run_overlapping();
     pending.record_result(result);
@@ -23,7 +25,9 @@ class LeaseCacheTest : public testing::Test {
 
   void create_directory(const std::function<void()>& run_overlapping = [] {}) {
     run_change(operation::Create{{.path = "directory"}},
-               {.attributes = Attributes{kDirectory, S_IFDIR | 0755}, .was_created = true, .lease_scope = LeaseScope::entries},
+               {.attributes = Attributes{kDirectory, S_IFDIR | 0755},
+                .was_created = true,
+                .lease_scope = LeaseScope::entries},
                run_overlapping);
   }
 
@@ -44,7 +48,8 @@ TEST_F(LeaseCacheTest, TheResultsOfOverlappingChangesAreNotStored) {
       EXPECT_FALSE(is_known("file"));
     }
   }
-  run_change(operation::Unlink{location}, {.attributes = kFile}, [&] { run_change(operation::Create{location}); });
+  run_change(operation::Unlink{location}, {.attributes = kFile},
+             [&] { run_change(operation::Create{location}); });
   EXPECT_FALSE(is_known("file"));
 }
 
@@ -54,7 +59,9 @@ TEST_F(LeaseCacheTest, ALateAnswerDoesNotRestoreARemovedName) {
   run_change(operation::Unlink{location});
   cache.record_file(location, kFile, version, 0);
   EXPECT_FALSE(cache.find_file({}, kFile.inode, 0, 0));
-  cache.record_page({.directory = kDirectory, .entries = {{.name = "file", .inode = kFile.inode, .attributes = kFile}}}, version, 0);
+  cache.record_page({.directory = kDirectory,
+                     .entries = {{.name = "file", .inode = kFile.inode, .attributes = kFile}}},
+                    version, 0);
   EXPECT_FALSE(is_known("file"));
 }
 
@@ -75,8 +82,9 @@ TEST(EntryCacheTest, WholeDirectoriesAreEvicted) {
   EntryCache cache;
   for (uint64_t directory = 1; directory <= 140; ++directory) {
     cache.add_directory(InodeId{directory}, 0, /*is_empty=*/true);
-    for (int index = 0; index < 1000; ++index)
+    for (int index = 0; index < 1000; ++index) {
       cache.set_unknown({InodeId{directory}, std::to_string(index)});
+    }
   }
   EXPECT_FALSE(cache.has_directory(InodeId{1}));
   EXPECT_TRUE(cache.is_absent(InodeId{140}, "absent"));

@@ -32,14 +32,16 @@ TEST_F(ElectionTest, SurvivesTheLossOfTheSequencerAndItsSuccessor) {
 }
 
 TEST_F(ElectionTest, ReplacesASequencerThatCannotReceive) {
-  for (TestMaster* follower : followers)
+  for (TestMaster* follower : followers) {
     simulation.block_link(follower->machine, sequencer->machine);
+  }
   EXPECT_LT(commit_command(*followers[0]), 300ms);
 }
 
 TEST_F(ElectionTest, ReplacesASequencerThatCannotSend) {
-  for (TestMaster* follower : followers)
+  for (TestMaster* follower : followers) {
     simulation.block_link(sequencer->machine, follower->machine);
+  }
   EXPECT_LT(commit_command(*followers[0]), kTakeoverDuration);
 }
 

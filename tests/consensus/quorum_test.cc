@@ -22,10 +22,12 @@ bool is_quorum(std::string_view members) {
 }
 
 TEST(QuorumTest, NeedsAMajorityOfTheVoters) {
-  for (const char* members : {"v", "vv-", "vvv-", "vvv--", "vv-nn"})
+  for (const char* members : {"v", "vv-", "vvv-", "vvv--", "vv-nn"}) {
     EXPECT_TRUE(is_quorum(members)) << members;
-  for (const char* members : {"", "v-", "vv--", "vv---", "v--nn"})
+  }
+  for (const char* members : {"", "v-", "vv--", "vv---", "v--nn"}) {
     EXPECT_FALSE(is_quorum(members)) << members;
+  }
 }
 
 TEST(QuorumTest, DiscountsAsManyUnverifiedDisksAsCouldBeRestored) {

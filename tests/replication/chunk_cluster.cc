@@ -183,8 +183,9 @@ Task<> ChunkCluster::run_process(Node& node) {
     server.stop();
     node.service = node.replica = node.master = nullptr;
   };
-  if (node.replica != nullptr && node.applies_transactions)
+  if (node.replica != nullptr && node.applies_transactions) {
     co_await follow_transactions(node, *tree);
+  }
   co_await std::suspend_always();
 }
 

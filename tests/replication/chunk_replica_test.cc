@@ -171,8 +171,9 @@ class ChunkFaults : public ChunkCluster, public testing::WithParamInterface<uint
     simulation.unblock_all_links();
     if (fault == 1 || fault == 2) return;
     node.machine.lose_power();
-    if (fault == 3)
+    if (fault == 3) {
       node.disk.restore_image(random.draw_bool(0.5) ? old_image : SimulatedDisk::Image());
+    }
     start_node(node);
   }
 
@@ -196,8 +197,9 @@ class ChunkFaults : public ChunkCluster, public testing::WithParamInterface<uint
 };
 
 TEST_P(ChunkFaults, StoresConvergeToChunkTable) {
-  for (int round = 0; round < 20; ++round)
+  for (int round = 0; round < 20; ++round) {
     run_with_fault(nodes[random.draw_index(kSlaveIndex + 1)]);
+  }
   expect_only_listed_chunks();
   while (!chunks.empty()) free_chunk(chunks.begin()->first);
   expect_only_listed_chunks();

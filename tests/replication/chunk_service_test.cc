@@ -141,8 +141,9 @@ TEST_F(ChunkReads, CacheFetchesChunkOnceAndKeepsItAcrossRestart) {
     co_return chunk::verify_slice(QFS_CO_TRY(co_await cache.service->read_slice(range)), range);
   };
   std::vector<Task<Status>> reads;
-  for (uint32_t offset = 0; offset < kMiB; offset += 4096)
+  for (uint32_t offset = 0; offset < kMiB; offset += 4096) {
     reads.push_back(read_range({chunk, offset, 4096}));
+  }
   ASSERT_TRUE(simulation.run_task(run_concurrently(std::move(reads))));
   std::vector<Metric> metrics;
   cache.service->append_metrics(metrics);

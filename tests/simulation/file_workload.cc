@@ -100,8 +100,9 @@ class FileWorkload : public Workload {
   Task<Status> check_file(Actor& actor, size_t index, size_t minimum_index) {
     const Result<Buffer> content = co_await read_whole_file(actor, get_location(index));
     Version version;
-    if (!content.has_error(ErrorCode::not_found))
+    if (!content.has_error(ErrorCode::not_found)) {
       version = compute_checksum(QFS_CO_TRY(content).view());
+    }
     check_version(actor, index, minimum_index, version);
     co_return {};
   }

@@ -42,8 +42,9 @@ class LeaseWorkload : public Workload {
   }
 
   Task<Status> verify_final_state(Actor& actor) override {
-    for (const InodeId directory : directories_)
+    for (const InodeId directory : directories_) {
       QFS_CO_TRY(co_await check_directory(actor, directory));
+    }
     co_return {};
   }
 
@@ -88,8 +89,9 @@ class LeaseWorkload : public Workload {
     const auto by_name =
         QFS_CO_TRY(allow_absence(co_await client.lookup({}, name.base, name.path)));
     auto by_inode = before;
-    if (before)
+    if (before) {
       by_inode = QFS_CO_TRY(allow_absence(co_await client.get_attributes({}, before->inode)));
+    }
     if (by_name == before && by_inode == before) co_return {};
 
     const auto after =

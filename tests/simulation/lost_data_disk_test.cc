@@ -19,8 +19,9 @@ TEST(LostDataDisk, MasterWithIntactLogCountsForNothingUntilItHasCaughtUp) {
   disk.restore_image(image);
   masters[0]->start_process();
   simulation.run_for(5s);
-  for (const SimulatedNode* master : masters)
+  for (const SimulatedNode* master : masters) {
     EXPECT_NE(master->get_status().state, NodeState::serving);
+  }
 
   EXPECT_TRUE(cluster.wait_for_convergence());
 }

@@ -26,8 +26,9 @@ class RandomRun {
   }
 
   RunResult run_to_completion() {
-    if (const Status status = run_phases(); !status)
+    if (const Status status = run_phases(); !status) {
       violations_.expect(false, "{}", status.error());
+    }
     return {violations_.get_violations(), step_count_, simulation_.get_trace_hash()};
   }
 

@@ -48,8 +48,9 @@ TEST_F(BlockingClientTest, RenamesAndRemovesPaths) {
   EXPECT_EQ(client_->read_file("/names/a").value(), "/names/c");
   EXPECT_EQ(client_->list_directory("/names").value(), (std::vector<std::string>{"a", "b"}));
   EXPECT_TRUE(client_->remove_path("/names").has_error(ErrorCode::not_empty));
-  for (const char* path : {"/names/a", "/names/b", "/names"})
+  for (const char* path : {"/names/a", "/names/b", "/names"}) {
     EXPECT_TRUE(client_->remove_path(path));
+  }
   EXPECT_TRUE(client_->get_status("/names").has_error(ErrorCode::not_found));
 }
 

@@ -109,8 +109,9 @@ class ChangeGenerator {
     const uint64_t choice = step % 10;
     if (choice < 2) return client_.mutate({}, operation::Unlink{file});
     if (choice < 4) return write_file({file.base, file.path + ".new"});
-    if (choice < 5)
+    if (choice < 5) {
       return client_.mutate({}, operation::Rename{file, {file.base, file.path + ".old"}});
+    }
     if (choice < 6) return client_.mutate({}, operation::SetAttributes{file, 0600});
     return write_file(file);
   }
@@ -118,8 +119,9 @@ class ChangeGenerator {
   Task<Result<MutationResult>> run_step(uint64_t step, InodeId directory) {
     const Location file{directory, fmt::format("file-{}", get_file_index(step))};
     if (!options_.only_creates) {
-      if (step % kStepsPerDirectoryMove == 0)
+      if (step % kStepsPerDirectoryMove == 0) {
         co_return co_await move_directory(get_directory_index(step));
+      }
       const auto result = co_await change_file(step, file);
       if (!result.has_error(ErrorCode::not_found)) co_return result;
     }

@@ -96,8 +96,9 @@ Task<Status> verify_totals(client::Client& client, BackupStream& stream, InodeId
   const backup::Record record =
       QFS_CO_TRY(co_await client.get_runtime().offload([&] { return stream.read_record(); }));
   const auto* expected = std::get_if<backup::Trailer>(&record);
-  if (expected == nullptr)
-    co_return Error{ErrorCode::corruption, "the backup stream has no trailer"};
+  if (expected == nullptr) {
+    co_return make_error(ErrorCode::corruption, "the backup stream has no trailer");
+  }
   const auto totals = QFS_CO_TRY(co_await client.query({}, query::GetDirectoryTotals{{root}}));
   if (backup::make_trailer(totals) == *expected) co_return {};
   co_return make_error(ErrorCode::corruption,
@@ -151,7 +152,7 @@ Task<Result<Txid>> check_base(client::Client& client, const backup::Header& head
   if (!header.base) {
     const auto page = QFS_CO_TRY(co_await client.query({}, query::ListDirectory{{root}}));
     if (is_resumed || page.entries.empty()) co_return 0;
-    co_return Error{ErrorCode::not_empty, "a full stream needs an empty directory"};
+    co_return make_error(ErrorCode::not_empty, "a full stream needs an empty directory");
   }
   const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
   const auto base =

@@ -39,7 +39,7 @@ Result<backup::Header> BackupStream::read_header() {
   Preamble preamble;
   QFS_TRY(read_bytes(&preamble, sizeof preamble));
   if (preamble.magic != Preamble().magic) {
-    return Error{ErrorCode::corruption, "the input is not a backup stream"};
+    return make_error(ErrorCode::corruption, "the input is not a backup stream");
   }
   if (preamble.version != Preamble().version) {
     return make_error(ErrorCode::version_mismatch,
@@ -48,7 +48,7 @@ Result<backup::Header> BackupStream::read_header() {
   }
   const backup::Record record = QFS_TRY(read_record());
   if (const auto* header = std::get_if<backup::Header>(&record)) return *header;
-  return Error{ErrorCode::corruption, "the backup stream has no header"};
+  return make_error(ErrorCode::corruption, "the backup stream has no header");
 }
 
 Result<backup::Record> BackupStream::read_record() {

@@ -31,8 +31,9 @@ void LatencyHistogram::add_sample(Duration latency) {
 
 void LatencyHistogram::add_histogram(const LatencyHistogram& other) {
   buckets_.resize(std::max(buckets_.size(), other.buckets_.size()));
-  for (size_t index = 0; index < other.buckets_.size(); ++index)
+  for (size_t index = 0; index < other.buckets_.size(); ++index) {
     buckets_[index] += other.buckets_[index];
+  }
   count_ += other.count_;
   maximum_ = std::max(maximum_, other.maximum_);
 }

@@ -171,8 +171,9 @@ class LibraryDriver final : public Driver {
       while (batch.size() < kConnectBatchSize && clients_.size() < options.client_count) {
         const size_t index = clients_.size();
         client_options.client_name = fmt::format("{}/bench-{}", config.options.client_name, index);
-        if (!node_names.empty())
+        if (!node_names.empty()) {
           client_options.preferred_node = node_names[index % node_names.size()];
+        }
         clients_.push_back(std::make_unique<LibraryAccess>(*threads_[get_group(index)]));
         batch.push_back(start_task(get_group(index), clients_.back()->open_client(client_options)));
       }

@@ -134,8 +134,9 @@ class LoadGenerator {
       return std::pow(index + 1, -options_.client_skew);
     };
     double total_weight = 0;
-    for (size_t index = 0; index < driver_.get_client_count(); ++index)
+    for (size_t index = 0; index < driver_.get_client_count(); ++index) {
       total_weight += get_weight(index);
+    }
     for (size_t index = 0; index < driver_.get_client_count(); ++index) {
       schedules_[driver_.get_group(index)].add_client(
           index, options_.rate * get_weight(index) / total_weight);

@@ -106,8 +106,9 @@ Status run_blocking_task(Task<Status> task) {
 class MountDriver final : public Driver {
  public:
   explicit MountDriver(const BenchOptions& options) {
-    for (const std::string& path : options.mount_points)
+    for (const std::string& path : options.mount_points) {
       clients_.emplace_back(path, options.syncs_writes);
+    }
   }
 
   size_t get_client_count() const override { return clients_.size(); }

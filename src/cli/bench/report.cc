@@ -61,8 +61,9 @@ Json describe_run(const BenchOptions& options, const Measurements& measurements)
   Json by_type = Json::object();
   for (size_t type = 0; type < kOperationNames.size(); ++type) {
     const LatencyHistogram& latencies = measurements.latencies_by_type[type];
-    if (latencies.get_count() > 0)
+    if (latencies.get_count() > 0) {
       by_type[std::string(kOperationNames[type])] = describe_latencies(latencies);
+    }
   }
   return {{"options", describe_options(options)},
           {"start_unix_time", to_seconds(measurements.start_time.time_since_epoch())},

@@ -97,8 +97,9 @@ Task<Status> remove_entry(FileAccess& files, const Location& directory,
   if (!S_ISDIR(entry.file_type)) co_return co_await files.unlink_file(location);
   std::vector<DirectoryEntry> children;
   QFS_CO_TRY(co_await list_current_entries(files, location, children));
-  for (const DirectoryEntry& child : children)
+  for (const DirectoryEntry& child : children) {
     QFS_CO_TRY(co_await remove_entry(files, location, child));
+  }
   co_return co_await files.remove_directory(location);
 }
 

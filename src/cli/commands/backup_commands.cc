@@ -27,7 +27,8 @@ Status open_stream(const std::string& path, std::FILE* file) {
     return check_system_call(-1, "open", path);
   }
   if (isatty(fileno(file)) == 0) return {};
-  return Error{ErrorCode::invalid_argument, "the stream is a terminal; redirect it or use --file"};
+  return make_error(ErrorCode::invalid_argument,
+                    "the stream is a terminal; redirect it or use --file");
 }
 
 Task<Result<backup::SnapshotIdentity>> identify_snapshot(client::Client& client, std::string name) {

@@ -95,8 +95,9 @@ Status run_workload(const BenchOptions& options, Driver& driver, Driver& setup_d
   QFS_TRY(check_measurements(measurements));  // The files of a failed run stay for inspection.
   if (options.keeps_files) return {};
   const size_t task_count = std::clamp<size_t>(options.concurrency, setup_task_count, 2048);
-  for (const Location& directory : run_directories)
+  for (const Location& directory : run_directories) {
     QFS_TRY(remove_tree(setup_driver, directory, task_count));
+  }
   return {};
 }
 

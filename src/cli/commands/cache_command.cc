@@ -136,8 +136,8 @@ class CacheWarmer {
 
   Status check_eviction() const {
     if (oldest_warmed_segment_ >= oldest_cached_segment_) return {};
-    return Error{ErrorCode::no_space,
-                 "the cache has evicted some of the chunks; cache_size may be too small"};
+    return make_error(ErrorCode::no_space,
+                      "the cache has evicted some of the chunks; cache_size may be too small");
   }
 
   RpcChannel& channel_;
@@ -163,7 +163,7 @@ Result<std::vector<NodeDescriptor>> select_caches(const AdminClient& admin,
     return node.role != NodeRole::cache ||
            (!names.empty() && std::ranges::count(names, node.name) == 0);
   });
-  if (nodes.empty()) return Error{ErrorCode::not_found, "the cluster has no cache"};
+  if (nodes.empty()) return make_error(ErrorCode::not_found, "the cluster has no cache");
   return nodes;
 }
 

@@ -157,8 +157,9 @@ Task<Status> connect_and_copy(client::ClientThread& thread, client::ClientOption
 
 Status run_copy(const CopyOptions& options) {
   const Operand destination = parse_operand(options.destination);
-  if (destination.path.empty())
+  if (destination.path.empty()) {
     return make_error(ErrorCode::invalid_argument, "DESTINATION is empty");
+  }
   if (!destination.is_in_cluster && !parse_operand(options.source).is_in_cluster) {
     return make_error(ErrorCode::invalid_argument,
                       "neither path is in the cluster; write cluster paths as quorumfs:/path");

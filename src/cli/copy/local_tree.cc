@@ -120,8 +120,9 @@ Status apply_attributes(const std::string& path, const Attributes& original,
     const Status status = check_system_call(
         lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0), "lsetxattr", path);
     // ext4 reports a large value as ENOSPC, which must not end the whole copy.
-    if (!status && !is_xattr_refused(status))
+    if (!status && !is_xattr_refused(status)) {
       return Error{ErrorCode::io_error, status.error().message};
+    }
   }
   if (!S_ISLNK(original.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
   const timespec times[] = {to_timespec(original.access_time), to_timespec(original.modify_time)};
