@@ -4,6 +4,7 @@ import os
 import random
 import stat
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -116,10 +117,11 @@ def test_receive_resumes_after_it_is_killed(source: Cluster, destination: Cluste
         return int(os.getxattr(copy / "many", "quorumfs.byte_count"))
 
     old_byte_count, byte_limit = read_byte_count(), generator.randrange(MIB, 8 * MIB)
-    for has_progressed in [
+    conditions: list[Callable[[], bool]] = [
         lambda: read_byte_count() != old_byte_count,
         lambda: read_byte_count() > byte_limit,
-    ]:
+    ]
+    for has_progressed in conditions:
         with start_receive(destination, "--file", stream) as process:
             while process.poll() is None and not has_progressed():
                 pass

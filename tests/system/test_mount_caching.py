@@ -11,6 +11,12 @@ import pytest
 from harness import Cluster, wait_until
 from mount_support import expect_errno, mount_two_masters, open_descriptor, switch_user
 
+
+def replace_file(path: Path) -> None:
+    path.unlink()
+    path.write_text("replacement")
+
+
 CHANGES: dict[str, Callable[[Path], object]] = {
     "append": lambda path: path.open("ab", buffering=0).write(b"more"),
     "overwrite": lambda path: path.open("r+b", buffering=0).write(b"new"),
@@ -19,7 +25,7 @@ CHANGES: dict[str, Callable[[Path], object]] = {
     "utime": lambda path: os.utime(path, (1, 2)),
     "setxattr": lambda path: os.setxattr(path, "user.name", b"value"),
     "link": lambda path: os.link(path, path.parent.parent / "second-link"),
-    "replace": lambda path: (path.unlink(), path.write_text("replacement")),
+    "replace": replace_file,
 }
 
 
