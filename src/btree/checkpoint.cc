@@ -13,7 +13,7 @@ struct FrozenCheckpoint {
   Manifest manifest;
 };
 
-FrozenCheckpoint freeze_checkpoint(TreeState& state, Buffer local_state) {
+FrozenCheckpoint freeze_checkpoint(TreeState& state) {
   FrozenCheckpoint checkpoint{.root = state.pin_visible_root()};
   // A hidden head is recorded as a released root, so that a restart frees its pages.
   state.history.pin_head();
@@ -29,7 +29,6 @@ FrozenCheckpoint freeze_checkpoint(TreeState& state, Buffer local_state) {
   manifest.next_generation = state.allocator.get_generation();
   manifest.used_pages = Buffer::copy_from({reinterpret_cast<char*>(checkpoint.used_pages.data()),
                                            std::span(checkpoint.used_pages).size_bytes()});
-  manifest.local_state = std::move(local_state);
   return checkpoint;
 }
 
@@ -38,7 +37,6 @@ Task<> commit_checkpoint(TreeState& state, Semaphore::Permit /*permit*/,
   co_await state.store.write_manifest(checkpoint.manifest);
   state.allocator.finish_checkpoint(std::move(checkpoint.used_pages));
   state.checkpoint_root = checkpoint.root;
-  state.local_state = checkpoint.manifest.local_state;
   state.checkpoint_time = state.runtime.get_time();
   ++state.checkpoint_count;
   state.schedule_background_work();
@@ -49,8 +47,7 @@ Task<> commit_checkpoint(TreeState& state, Semaphore::Permit /*permit*/,
 
 Task<Status> run_checkpoint(TreeState& state, Semaphore::Permit permit, CheckpointHooks hooks) {
   while (state.history.has_unowned_pages()) co_await state.runtime.yield();
-  FrozenCheckpoint checkpoint = freeze_checkpoint(
-      state, hooks.capture_local_state ? hooks.capture_local_state() : state.local_state);
+  FrozenCheckpoint checkpoint = freeze_checkpoint(state);
   co_await state.writer.flush_pages();
   if (hooks.before_commit) QFS_CO_TRY(co_await hooks.before_commit(checkpoint.root->txid));
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/semaphore.h"
-#include "btree/tree.h"
+#include "btree/tree_state.h"
 
 namespace quorumfs::btree {
 

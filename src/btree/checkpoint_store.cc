@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "btree/page_cache.h"
-#include "btree/write_retry.h"
+#include "io/write_retry.h"
 
 namespace quorumfs::btree {
 namespace {

@@ -16,7 +16,7 @@ struct Manifest {
   std::vector<Generation> snapshot_generations;
   Generation next_generation = 1;
   Buffer used_pages;  // A PageBitmap.
-  Buffer local_state;
+  Buffer reserved;    // Empty.
 };
 
 // The files of a tree, and the switch from one checkpoint to the next.

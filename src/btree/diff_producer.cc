@@ -100,7 +100,6 @@ class BatchBuilder {
     DiffRange& diff = batch_.ranges.emplace_back();
     diff.range =
         options_.widens_to_leaves ? leaf_range : intersect_ranges(leaf_range, options_.range);
-    // In a cache, the fill of another range can raise a leaf's stamps above the tree's txid.
     diff.max_txid = std::min(pointer.max_txid, root_.txid);
     diff.deletion_txid = std::min(pointer.deletion_txid, root_.txid);
     diff.lists_all_keys = is_after_base(diff.deletion_txid);

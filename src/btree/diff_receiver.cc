@@ -52,15 +52,14 @@ void prefetch_leaves(TreeState& state, PageLoader& loader, std::span<const DiffR
   }
 }
 
-// Applies the parts of `diffs` in `limit` to the head, one leaf at a time.
-Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs, KeyRange limit,
-                         bool is_head_hidden) {
+// Applies `diffs` to the head, one leaf at a time.
+Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs) {
   PageLoader prefetcher(state.cache);
   QFS_CO_TRY(
       co_await prefetcher.run_until_loaded([&] { prefetch_leaves(state, prefetcher, diffs); }));
   size_t slice_cost = 0;
   for (const DiffRange& diff : diffs) {
-    KeyRange remaining = intersect_ranges(diff.range, limit);
+    KeyRange remaining = diff.range;
     while (is_before_end(remaining.begin, remaining.end)) {
       if (slice_cost >= kMaxSliceCost) {
         slice_cost = 0;
@@ -72,7 +71,6 @@ Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs, Key
       while (!path.descend_to_leaf(loader, remaining.begin)) {
         QFS_CO_TRY(co_await loader.load_misses());
       }
-      if (!is_head_hidden) QFS_CO_TRY(state.check_head_visible());
       KeyBuffer key_buffer;
       const KeyRange part =
           intersect_ranges(remaining, {.end = std::string(path.read_end_key(key_buffer))});
@@ -112,7 +110,7 @@ Task<Status> DiffReceiver::apply_batch(const DiffBatch& batch) {
   }
   is_stage_finished_ = false;
   min_target_txid_ = std::max(min_target_txid_, get_range_stamp(batch));
-  co_return co_await edit_ranges(state_, batch.ranges, {}, /*is_head_hidden=*/true);
+  co_return co_await edit_ranges(state_, batch.ranges);
 }
 
 Task<Result<Digest>> DiffReceiver::compute_range_digest(KeyRange range) {
@@ -153,16 +151,6 @@ void DiffReceiver::commit() {
   for (const PinnedRoot& root : retained_snapshots_) state_.snapshots[root->txid] = root;
   retained_snapshots_.clear();
   state_.receiver_base.reset();
-}
-
-Task<Status> fill_range(Tree& tree, const DiffBatch& batch, KeyRange limit) {
-  QFS_CO_TRY(validate_batch(batch));
-  co_return co_await edit_ranges(tree.get_state(), batch.ranges, limit, /*is_head_hidden=*/false);
-}
-
-Task<Status> drop_range(Tree& tree, KeyRange range) {
-  const DiffRange diff{.range = std::move(range), .lists_all_keys = true};
-  co_return co_await edit_ranges(tree.get_state(), {&diff, 1}, {}, /*is_head_hidden=*/false);
 }
 
 }  // namespace quorumfs::btree

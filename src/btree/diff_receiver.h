@@ -59,15 +59,4 @@ class DiffReceiver {
   bool is_committed_ = false;
 };
 
-// A cache holds a partial tree and edits the live root directly with the next two functions. They
-// keep the tree's txid (an empty ChangeSet advances it) and work in slices, so the caller must not
-// serve or change the affected keys until they return.
-
-// Validates `batch` and applies the part of it that lies in `limit`. A batch from base 0 fills a
-// range; one from a later base revalidates it.
-Task<Status> fill_range(Tree& tree, const DiffBatch& batch, KeyRange limit = {});
-
-// Removes the records in `range` without stamping a deletion.
-Task<Status> drop_range(Tree& tree, KeyRange range);
-
 }  // namespace quorumfs::btree

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "btree/write_retry.h"
+#include "io/write_retry.h"
 
 namespace quorumfs::btree {
 namespace {

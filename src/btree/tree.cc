@@ -165,8 +165,6 @@ Txid Tree::get_checkpoint_txid() const { return state_->checkpoint_root->txid; }
 
 PinnedRoot Tree::pin_checkpoint_root() const { return state_->checkpoint_root; }
 
-const Buffer& Tree::get_local_state() const { return state_->local_state; }
-
 Task<Status> Tree::reset() {
   TreeState& state = *state_;
   Semaphore::Permit permit = co_await state.checkpoint_mutex.acquire();
@@ -176,7 +174,6 @@ Task<Status> Tree::reset() {
   state.reset_generation = state.allocator.get_generation();
   state.history.reset_history();
   state.snapshots.clear();
-  state.local_state = {};
   co_return co_await run_checkpoint(state, std::move(permit), {});
 }
 

@@ -26,15 +26,6 @@ struct TreeStatistics {
   uint64_t checkpoint_count = 0;
 };
 
-struct CheckpointHooks {
-  // Called as the root is frozen, with no suspension in between. The result is stored atomically
-  // with the checkpoint. Without this hook the previous local state is kept.
-  std::function<Buffer()> capture_local_state;
-  // Awaited after the root at the given txid is frozen and before the superblock is written. An
-  // error abandons the checkpoint.
-  std::function<Task<Status>(Txid)> before_commit;
-};
-
 // A copy-on-write B+tree on disk, behind a bounded page cache. See also tree_reader.h,
 // diff_producer.h, diff_receiver.h, range_digest.h and verify.h.
 //
@@ -79,12 +70,11 @@ class Tree {
   bool is_checkpoint_needed() const;
   Task<> wait_until_checkpoint_needed();
 
-  // These three describe the last durable checkpoint.
+  // Both describe the last durable checkpoint.
   Txid get_checkpoint_txid() const;
   PinnedRoot pin_checkpoint_root() const;
-  const Buffer& get_local_state() const;
 
-  // Durably makes this an empty tree at txid 0, without snapshots or local state, and reads no
+  // Durably makes this an empty tree at txid 0, without snapshots, and reads no
   // page. Reads of roots that were pinned earlier then fail with txid_not_covered. Fails with
   // `busy` while a DiffReceiver is active.
   Task<Status> reset();

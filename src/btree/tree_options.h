@@ -1,7 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/task.h"
 #include "base/units.h"
 
 namespace quorumfs::btree {
@@ -19,6 +23,12 @@ struct TreeOptions {
   uint64_t checkpoint_threshold = 128 * kMiB;
   // Free space that is not returned to the filesystem, so that checkpoints work on a full disk.
   uint64_t reserve_size = 8 * kMiB;
+};
+
+struct CheckpointHooks {
+  // Awaited after the root at the given txid is frozen and before the superblock is written. An
+  // error abandons the checkpoint.
+  std::function<Task<Status>(Txid)> before_commit;
 };
 
 }  // namespace quorumfs::btree

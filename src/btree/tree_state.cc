@@ -34,7 +34,6 @@ TreeState::TreeState(Runtime& tree_runtime, TreeOptions tree_options,
                 draw_first_generation(manifest, runtime.get_random())),
       writer(runtime, store.get_page_file(), cache, allocator, options.reserve_size),
       history(runtime, cache, allocator, [this] { schedule_background_work(); }),
-      local_state(manifest.local_state),
       checkpoint_time(runtime.get_time()) {
   for (const Root& root : manifest.roots) {
     const PinnedRoot pin = history.retain_root(root);

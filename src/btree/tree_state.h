@@ -54,7 +54,6 @@ struct TreeState {
 
   Semaphore checkpoint_mutex{1};
   PinnedRoot checkpoint_root;
-  Buffer local_state;
   MonotonicTime checkpoint_time;
   uint64_t checkpoint_count = 0;
   std::optional<MonotonicTime> notified_checkpoint_deadline;

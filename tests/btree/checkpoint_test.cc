@@ -3,29 +3,26 @@
 namespace quorumfs::btree {
 namespace {
 
-// The models at the last completed checkpoint and at the one in progress.
 struct CheckpointHistory {
-  Model completed;
-  Model started;
+  std::map<Txid, Model> models;
+  Txid completed_txid = 0;
+  Txid started_txid = 0;
 };
 
-Buffer encode_local_state(Txid txid) { return Buffer::copy_from(std::string(txid * 50, 's')); }
-
 Task<> run_checkpoints(ModeledTree& node, CheckpointHistory& history, Random& random) {
-  const auto capture_local_state = [&] {
-    history.started = node.model;
-    return encode_local_state(node.model.txid);
-  };
+  Txid requested_txid = 0;
   const auto before_commit = [&](Txid txid) -> Task<Status> {
-    EXPECT_EQ(txid, history.started.txid);
+    EXPECT_GE(txid, requested_txid);
+    history.started_txid = txid;
     co_return random.draw_bool(0.1) ? Status(ErrorCode::io_error) : Status();
   };
   while (true) {
     co_await node.machine.sleep_for(random.draw_duration(0ms, 10ms));
-    if (co_await node.tree->write_checkpoint({capture_local_state, before_commit})) {
-      history.completed = history.started;
+    requested_txid = node.tree->get_txid();
+    if (co_await node.tree->write_checkpoint({before_commit})) {
+      history.completed_txid = history.started_txid;
     }
-    EXPECT_EQ(node.tree->get_checkpoint_txid(), history.completed.txid);
+    EXPECT_EQ(node.tree->get_checkpoint_txid(), history.completed_txid);
   }
 }
 
@@ -39,9 +36,11 @@ class PowerLossTest : public SeededTest {
       node.lose_power();
     }
     ASSERT_TRUE(node.open_tree());
-    if (node.tree->get_txid() == history.started.txid) history.completed = history.started;
-    node.model = history.started = history.completed;
-    EXPECT_EQ(node.tree->get_local_state(), encode_local_state(node.model.txid));
+    if (node.tree->get_txid() == history.started_txid)
+      history.completed_txid = history.started_txid;
+    history.started_txid = history.completed_txid;
+    node.model = history.models[history.completed_txid];
+    ASSERT_EQ(node.tree->get_txid(), history.completed_txid);
     // Otherwise the next changes overlap with the reclamation of the checkpoint's released roots.
     if (random.draw_bool(0.5)) return;
     node.expect_model();
@@ -60,6 +59,7 @@ TEST_P(PowerLossTest, RestartDuringChangesRecoversLastCheckpoint) {
     PinnedRoot pin;
     for (size_t count = random.draw_index(30); count > 0; --count) {
       node.apply_random_changes();
+      history.models[node.model.txid] = node.model;
       if (random.draw_bool(0.2)) pin = node.tree->pin_root();
     }
     simulation.run_for(random.draw_duration(0ms, 2ms));
@@ -79,7 +79,7 @@ TEST_P(PowerLossTest, RestartDuringResyncRecoversVisibleRoot) {
       simulation.run_for(random.draw_duration(0ms, 5ms));
       if (random.draw_bool(0.5)) continue;
       receiver.commit();
-      node.model = source.model;
+      node.model = history.models[source.model.txid] = source.model;
     }
     ASSERT_NO_FATAL_FAILURE(restart_and_check());
   }

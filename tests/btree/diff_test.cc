@@ -49,28 +49,6 @@ TEST_P(DiffPropertyTest, InterruptedDiffResumesWithLaterTarget) {
   destination.expect_valid_structure();
 }
 
-TEST_P(DiffPropertyTest, PartialTreeFillsRevalidatesAndDropsRanges) {
-  ModeledTree source(simulation);
-  ModeledTree cache(simulation);
-  const auto fill_from_source = [&](const DiffOptions& options, const KeyRange& limit) {
-    for (const DiffBatch& batch : source.produce_diff(source.tree->pin_root(), options)) {
-      cache.run_checked(fill_range(*cache.tree, batch, limit));
-    }
-    cache.expect_records(nullptr, select_records(source.model.records, options.range));
-  };
-  for (int round = 0; round < 8; ++round) {
-    const KeyRange range = draw_range(random);
-    source.apply_random_changes(5);
-    fill_from_source({.range = range, .widens_to_leaves = true}, range);
-    const Txid fill_txid = source.model.txid;
-    source.apply_random_changes(5);
-    fill_from_source({.base_txid = fill_txid, .range = range}, {});
-    cache.expect_valid_structure();
-    cache.run_checked(drop_range(*cache.tree, range));
-    cache.expect_records(nullptr, {});
-  }
-}
-
 TEST_P(DiffPropertyTest, FilledRangeIsUnchangedSinceItsStamp) {
   ModeledTree source(simulation);
   std::map<Txid, Records> history;
