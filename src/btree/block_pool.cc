@@ -51,8 +51,9 @@ void BlockPool::add_spare_region() {
   const auto region = std::make_shared<HugePageRegion>(kRegionSize);
   // Not MADV_POPULATE_WRITE, which blocks mmap calls of other threads for its whole duration.
   const auto populate_region = [region] {
-    for (size_t offset = 0; offset < kRegionSize; offset += kBasePageSize)
+    for (size_t offset = 0; offset < kRegionSize; offset += kBasePageSize) {
       region->data()[offset] = 0;
+    }
     return true;
   };
   spare_regions_.push_back({region, runtime_.offload(populate_region)});

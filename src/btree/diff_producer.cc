@@ -81,8 +81,9 @@ class BatchBuilder {
       const PagePointer child = page.get_child(index);
       if (!is_changed(child)) continue;
       if (walk_page(child, get_child_range(page, index, page_range.end), begin)) continue;
-      if (loader_.has_misses() && page.get_level() == 1)
+      if (loader_.has_misses() && page.get_level() == 1) {
         prefetch_leaves(page, index + 1, end_index);
+      }
       return false;
     }
     return true;

@@ -37,8 +37,9 @@ size_t edit_leaf(TreeState& state, const DiffRange& diff, const KeyRange& range)
              !std::ranges::binary_search(records, key, {}, &DiffRecord::key);
     });
   }
-  for (const DiffRecord& record : records)
+  for (const DiffRecord& record : records) {
     editor.put_record({record.key, record.value, record.txid});
+  }
   return records.size();
 }
 

@@ -51,8 +51,9 @@ size_t count_slots_below(std::span<const uint64_t> slots, uint64_t bound) {
   while (size >= kArity) {
     const size_t step = size / kArity;
     size_t step_count = 0;
-    for (size_t pivot = 1; pivot < kArity; ++pivot)
+    for (size_t pivot = 1; pivot < kArity; ++pivot) {
       step_count += first[pivot * step - 1] < bound ? 1 : 0;
+    }
     first += step_count * step;
     size -= (kArity - 1) * step;
   }

@@ -209,8 +209,9 @@ Task<Status> RootHistory::collect_dead_pages(PagePointer root) {
       const Page page = frame->get_page();
       entry_count = page.get_entry_count();
       PageFinder successor(loader, get_successor());
-      if (pointer == root && successor.contains_page(root.page_number, page.get_level(), {}))
+      if (pointer == root && successor.contains_page(root.page_number, page.get_level(), {})) {
         return;
+      }
       const auto children = list_dead_children(page, predecessor_generation, successor);
       if (loader.has_misses()) return;
       dead_pages_.insert(pointer.page_number);

@@ -71,8 +71,9 @@ Status begin_entry(Transaction& transaction, const consensus::LogEntry& entry) {
 void prefetch_commands(Transaction& transaction, std::span<const Command> commands) {
   const size_t max_access_count = transaction.get_access_count() + kSliceAccessCount;
   for (const Command& command : commands.first(std::min(commands.size(), kPrefetchCommandCount))) {
-    if (transaction.get_access_count() < max_access_count)
+    if (transaction.get_access_count() < max_access_count) {
       collect_misses(transaction, command.body);
+    }
   }
 }
 

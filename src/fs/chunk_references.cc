@@ -103,8 +103,9 @@ void add_chunk_reference(Transaction& transaction, const ChunkReference& chunk) 
     remove_from_deadlist(transaction, *record);
     record->death_txid = 0;
   }
-  if (record->reference_count++ == 0)
+  if (record->reference_count++ == 0) {
     transaction.get_volume().live_chunk_bytes += chunk.stored_size;
+  }
   put_chunk(transaction, *record);
 }
 

@@ -31,7 +31,6 @@ struct SegmentRecord {
 
 // Chunk keys sort like their IDs, and so do segment keys.
 btree::KeyRange get_chunk_key_range();
-btree::KeyRange get_segment_key_range();
 std::string encode_chunk_key(ChunkId id);
 std::string encode_segment_key(SegmentId id);
 Result<ChunkId> decode_chunk_key(std::string_view key);
@@ -39,12 +38,9 @@ Result<ChunkRecord> decode_chunk_record(std::string_view key, std::string_view v
 Result<SegmentRecord> decode_segment_record(std::string_view value);
 
 Result<std::optional<ChunkRecord>> find_chunk(btree::RecordSource& source, ChunkId id);
-Result<std::optional<SegmentRecord>> find_segment(btree::RecordSource& source, SegmentId id);
 
-// Each returns the first `max_count` records whose ID is at least `first`.
+// Returns the first `max_count` records whose ID is at least `first`.
 Result<std::vector<ChunkRecord>> list_chunks(btree::RecordSource& source, ChunkId first,
                                              size_t max_count);
-Result<std::vector<SegmentRecord>> list_segments(btree::RecordSource& source, SegmentId first,
-                                                 size_t max_count);
 
 }  // namespace quorumfs::fs

@@ -65,8 +65,9 @@ Result<uint64_t> clone_extents(Transaction& transaction, Inode& file,
     QFS_TRY(punch_range(transaction, file, offset, extent.get_begin() + shift));
     QFS_TRY(write_extent(transaction, file, extent.get_begin() + shift, extent));
     offset = extent.end + shift;
-    if (transaction.get_write_count() >= kMaxCloneWriteCount)
+    if (transaction.get_write_count() >= kMaxCloneWriteCount) {
       return extent.end - clone.source_offset;
+    }
   }
   QFS_TRY(punch_range(transaction, file, offset, map.end + shift));
   file.size = std::max(file.size, map.end + shift);

@@ -3,38 +3,10 @@
 #include "fs/case_folding.h"
 
 namespace quorumfs::fs {
-namespace {
-
-constexpr int kFoldedHashBits = 36;
-constexpr int kExactHashBits = 24;
-
-}  // namespace
-
-uint64_t hash_name(std::string_view name) {
-  const FoldedName folded = fold_case(name);
-  const Checksum folded_checksum = compute_checksum(
-      {reinterpret_cast<const char*>(folded.data()), folded.size() * sizeof(char16_t)});
-  // Never zero, which leaves the lowest offsets to "." and "..".
-  const uint64_t folded_hash = std::max<uint64_t>(folded_checksum >> (64 - kFoldedHashBits), 1);
-  return folded_hash << kExactHashBits | hash_exact_name(name);
-}
-
-uint64_t hash_exact_name(std::string_view name) {
-  return compute_checksum(name) >> (64 - kExactHashBits);
-}
-
-uint64_t get_exact_name_hash(const Link& link) {
-  return link.entry_offset / kBucketSlotCount % (uint64_t{1} << kExactHashBits);
-}
-
-EntryBucket read_bucket(Reader& reader, InodeId directory, uint64_t name_hash) {
-  return reader.find_value<EntryBucket>(make_key(directory, InodePart::entry, name_hash))
-      .value_or(EntryBucket());
-}
 
 std::optional<StoredEntry> find_linked_entry(Reader& reader, const Link& link) {
   const uint64_t name_hash = link.entry_offset / kBucketSlotCount;
-  for (const StoredEntry& entry : read_bucket(reader, link.directory, name_hash)) {
+  for (const StoredEntry& entry : reader.read_bucket(link.directory, name_hash)) {
     if (entry.get_offset(name_hash) == link.entry_offset) return entry;
   }
   return std::nullopt;

@@ -85,7 +85,7 @@ Status count_entry(Transaction& transaction, const Link& link, const StoredEntry
 Result<Link> insert_entry(Transaction& transaction, const ResolvedName& name, const Inode& inode) {
   const InodeId directory = name.parent.id;
   const uint64_t name_hash = hash_name(name.name);
-  EntryBucket bucket = read_bucket(transaction, directory, name_hash);
+  EntryBucket bucket = transaction.read_bucket(directory, name_hash);
   StoredEntry entry{0, static_cast<uint8_t>(IFTODT(inode.mode)), inode.id, name.name};
   while (entry.slot < bucket.size() && bucket[entry.slot].slot == entry.slot) ++entry.slot;
   if (entry.slot >= kBucketSlotCount) return ErrorCode::no_space;
@@ -171,7 +171,7 @@ Status remove_link(Transaction& transaction, const ResolvedName& name, Inode& in
 Result<Link> detach_link(Transaction& transaction, const ResolvedName& name) {
   const InodeId directory = name.parent.id;
   const uint64_t name_hash = hash_name(name.name);
-  EntryBucket bucket = read_bucket(transaction, directory, name_hash);
+  EntryBucket bucket = transaction.read_bucket(directory, name_hash);
   const auto* position = std::ranges::find(bucket, name.name, &StoredEntry::name);
   if (position == bucket.end()) return ErrorCode::not_found;
   const StoredEntry entry = *position;

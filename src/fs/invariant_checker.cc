@@ -77,8 +77,9 @@ class SliceChecker {
  private:
   template <typename... Arguments>
   void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (state_.report.problems.size() == kMaxProblemCount || reader_.get_source().has_misses())
+    if (state_.report.problems.size() == kMaxProblemCount || reader_.get_source().has_misses()) {
       return;
+    }
     state_.report.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
@@ -225,8 +226,9 @@ class SliceChecker {
 
   Totals read_exact_totals(InodeId directory) {
     Totals totals = read_settled_totals(reader_, directory);
-    if (const auto delta = unsettled_.find(directory); delta != unsettled_.end())
+    if (const auto delta = unsettled_.find(directory); delta != unsettled_.end()) {
       totals += delta->second;
+    }
     return totals;
   }
 

@@ -177,8 +177,9 @@ MutationResult grant_lease(const OperationContext& context, const Inode& inode, 
   result.lease_epoch = session.get_reported_lease_epoch();
 
   Lease lease = read_own_lease(context, inode.id, session.lease_epoch);
-  if (lease.scope != LeaseScope::none && transaction.has_record(lease.get_recall_key()))
+  if (lease.scope != LeaseScope::none && transaction.has_record(lease.get_recall_key())) {
     return result;
+  }
   result.lease_scope = std::min(scope, get_grantable_scope(inode, session, transaction.get_time()));
   if (result.lease_scope > lease.scope) {
     remove_lease(transaction, lease);

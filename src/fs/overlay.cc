@@ -38,8 +38,9 @@ void Overlay::scan_records(std::string_view begin, std::string_view end, Visitor
   const auto visit_writes_before = [&](std::string_view bound) {
     for (; is_active && write != index_.end(); ++write) {
       if (!bound.empty() && write->change->key >= bound) return;
-      if (write->change->value)
+      if (write->change->value) {
         is_active = visitor({write->change->key, *write->change->value, txid_});
+      }
     }
   };
   base_.scan_records(begin, end, [&](const btree::RecordView& record) {

@@ -1,6 +1,6 @@
 #include "fs/path_cache.h"
 
-#include "fs/directory_entries.h"
+#include "fs/entry_bucket.h"
 
 namespace quorumfs::fs {
 

@@ -114,7 +114,7 @@ class QueryRunner {
 
   // list_changes answers it for a snapshot.
   Result<ChangePage> operator()(const query::ListChanges&) {
-    return Error{ErrorCode::invalid_argument, "the target of a diff must be a snapshot"};
+    return make_error(ErrorCode::invalid_argument, "the target of a diff must be a snapshot");
   }
 
   Result<VolumeUsage> operator()(const query::GetVolumeUsage&) {
@@ -158,8 +158,9 @@ class QueryRunner {
 
   void attach_attributes(DirectoryPage& page) {
     for (DirectoryEntry& entry : page.entries) {
-      if (const auto inode = reader_.get_inode(entry.inode))
+      if (const auto inode = reader_.get_inode(entry.inode)) {
         entry.attributes = inode->get_attributes();
+      }
     }
   }
 
@@ -185,8 +186,6 @@ Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller,
       },
       query);
 }
-
-btree::KeyRange get_query_key_range() { return make_key_range(KeySpace::volume, KeySpace::inode); }
 
 Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source) {
   Reader reader(source);

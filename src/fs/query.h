@@ -17,10 +17,7 @@ constexpr uint32_t kMaxExtentCount = 512;         // Extents in a FileContents.
 Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
                               PathCache* path_cache = nullptr);
 
-// The keys that queries read. Only TestLock reads others, so it needs a full copy of the tree.
-btree::KeyRange get_query_key_range();
-
-// All zero in an empty tree. Its keys lie in the query key range.
+// All zero in an empty tree.
 Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source);
 
 // Returns up to 4,096 of the directories whose leases `session` must release.

@@ -1,7 +1,5 @@
 #include "fs/reader.h"
 
-#include "fs/directory_entries.h"
-
 namespace quorumfs::fs {
 
 void Reader::report_error(Error error) {
@@ -32,8 +30,13 @@ Result<Inode> Reader::get_inode(InodeId id) {
   return *inode;
 }
 
+EntryBucket Reader::read_bucket(InodeId directory, uint64_t name_hash) {
+  return find_value<EntryBucket>(make_key(directory, InodePart::entry, name_hash))
+      .value_or(EntryBucket());
+}
+
 Result<Inode> Reader::get_child(InodeId directory, std::string_view name) {
-  for (const StoredEntry& entry : read_bucket(*this, directory, hash_name(name))) {
+  for (const StoredEntry& entry : read_bucket(directory, hash_name(name))) {
     if (entry.name != name) continue;
     Result<Inode> child = get_inode(entry.inode);
     if (path_cache_ != nullptr && child && child->is_directory()) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "btree/record_source.h"
+#include "fs/entry_bucket.h"
 #include "fs/key.h"
 #include "fs/path_cache.h"
 #include "fs/records.h"
@@ -89,6 +90,8 @@ class Reader {
 
   // Fails with stale_inode.
   virtual Result<Inode> get_inode(InodeId id);
+
+  EntryBucket read_bucket(InodeId directory, uint64_t name_hash);
 
   // Returns the file that `name` refers to in `directory`. Fails with not_found.
   Result<Inode> get_child(InodeId directory, std::string_view name);

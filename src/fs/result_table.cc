@@ -38,8 +38,9 @@ std::optional<OperationResult> find_spilled_result(Reader& reader, const Request
   const Key prefix = make_key(id.session, SessionPart::spilled_results);
   reader.scan_prefix(prefix, Key(prefix, id.sequence), [&](KeyParser key, std::string_view value) {
     key.read_integer();
-    if (const uint64_t first_sequence = key.read_integer(); first_sequence > id.sequence)
+    if (const uint64_t first_sequence = key.read_integer(); first_sequence > id.sequence) {
       return true;
+    }
     auto results = reader.decode_value<ResultBatch>(value);
     if (results) result = find_result(reader, *results, id.sequence);
     return !result;

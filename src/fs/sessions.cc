@@ -67,8 +67,9 @@ OperationResult run_operation(const OperationContext& context, const operation::
 OperationResult run_operation(const OperationContext& context,
                               const operation::RenewSession& renewal) {
   Transaction& transaction = context.transaction;
-  for (const InodeId inode : renewal.closed_inodes)
+  for (const InodeId inode : renewal.closed_inodes) {
     remove_opener(transaction, inode, context.session);
+  }
   for (const InodeId inode : renewal.opened_inodes) add_opener(transaction, inode, context.session);
 
   Session session = *transaction.find_session(context.session);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "chunk/chunk_codec.h"
+#include "fs/mutation_checks.h"
 #include "node/root_squash.h"
 
 namespace quorumfs::node {

@@ -36,8 +36,9 @@ class PowerLossTest : public SeededTest {
       node.lose_power();
     }
     ASSERT_TRUE(node.open_tree());
-    if (node.tree->get_txid() == history.started_txid)
+    if (node.tree->get_txid() == history.started_txid) {
       history.completed_txid = history.started_txid;
+    }
     history.started_txid = history.completed_txid;
     node.model = history.models[history.completed_txid];
     ASSERT_EQ(node.tree->get_txid(), history.completed_txid);

@@ -62,8 +62,9 @@ TEST_P(DiffPropertyTest, FilledRangeIsUnchangedSinceItsStamp) {
     ASSERT_TRUE(batch.covered_range.contains(key));
     ASSERT_EQ(batch.ranges.size(), 1);
     Records filled;
-    for (const auto& record : batch.ranges[0].records)
+    for (const auto& record : batch.ranges[0].records) {
       filled[record.key] = {record.value, record.txid};
+    }
     for (const auto& [txid, records] : history) {
       if (txid < get_range_stamp(batch)) continue;
       ASSERT_TRUE(filled == select_records(records, batch.covered_range));

@@ -21,8 +21,9 @@ class StructureChecker {
     PageLoader loader(cache_);
     Buffer bytes;
     QFS_CO_TRY(co_await loader.run_until_loaded([&] {
-      if (Frame* frame = loader.find_frame(pointer))
+      if (Frame* frame = loader.find_frame(pointer)) {
         bytes = Buffer::copy_from({frame->get_bytes(), frame->page_size});
+      }
     }));
     const Page page(bytes.mutable_data(), bytes.size());
     Digest digest;
@@ -101,8 +102,9 @@ Records select_records(const Records& records, const KeyRange& range) {
 
 Digest compute_model_digest(const Records& records) {
   Digest digest;
-  for (const auto& [key, record] : records)
+  for (const auto& [key, record] : records) {
     digest += hash_record({key, record.first, record.second});
+  }
   return digest;
 }
 
@@ -248,8 +250,9 @@ void ModeledTree::expect_valid_structure() {
   ASSERT_EQ(tree->get_statistics().released_root_count, 0);
   TreeState& state = tree->get_state();
   StructureChecker checker(state.cache);
-  for (const Root& root : state.history.list_roots())
+  for (const Root& root : state.history.list_roots()) {
     run_checked(checker.check_page(root.pointer, {}));
+  }
   run_checked(checker.check_page(state.history.get_head().pointer, {}));
   EXPECT_EQ(state.allocator.get_used_count(), checker.get_page_count());
 }

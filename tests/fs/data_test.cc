@@ -1,5 +1,6 @@
 #include "chunk/chunk_codec.h"
 #include "fs/chunk_table.h"
+#include "fs/reader.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {
@@ -115,7 +116,10 @@ TEST_F(DataTest, StoredChunkNeedsTheCurrentEpochAndAnOpenSegment) {
 TEST_F(DataTest, FullEmbeddedSegmentIsSealed) {
   const std::string data = make_random_bytes(kMiB);
   for (uint64_t size = 0; size < kEmbeddedSegmentSize; size += kMiB) write_file("file", 0, data);
-  const auto segments = *read_records([](auto& source) { return list_segments(source, {}, 8); });
+  const auto segments = *read_records([](auto& source) {
+    return Result<std::vector<SegmentRecord>>(
+        Reader(source).list_values<SegmentRecord>(KeySpace::segment));
+  });
   ASSERT_EQ(segments.size(), 2U);
   EXPECT_TRUE(segments[0].is_sealed);
   EXPECT_EQ(segments[0].chunk_count, 0U);

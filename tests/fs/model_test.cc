@@ -70,8 +70,9 @@ class Model {
     const std::string data = read_range(clone.source, clone.source_offset, clone.size);
     const auto [lower, upper] = std::minmax(clone.source_offset, clone.destination_offset);
     const File source = find_file(clone.source);
-    if (!source || (source == find_file(clone.destination) && upper - lower < data.size()))
+    if (!source || (source == find_file(clone.destination) && upper - lower < data.size())) {
       return false;
+    }
     return apply_operation(operation::Write{clone.destination, clone.destination_offset}, data);
   }
 
@@ -114,8 +115,9 @@ class Model {
   bool may_rename(const std::string& source, const std::string& destination,
                   operation::RenameMode mode) const {
     if (source.empty() || !files_.contains(source) || !has_parent(destination)) return false;
-    if (destination.starts_with(source + "/") || source.starts_with(destination + "/"))
+    if (destination.starts_with(source + "/") || source.starts_with(destination + "/")) {
       return false;
+    }
     if (!files_.contains(destination)) return mode != operation::RenameMode::exchange;
     if (mode != operation::RenameMode::replace) return mode == operation::RenameMode::exchange;
     return source == destination ||
@@ -210,8 +212,9 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     const bool changes_data = random.draw_bool(0.3);
     const Location file = draw_existing_path();
     std::vector<Request> requests(1 + random.draw_index(changes_data ? 600 : 20));
-    for (Request& request : requests)
+    for (Request& request : requests) {
       request = changes_data ? draw_data_request(file) : draw_namespace_request();
+    }
     return requests;
   }
 
@@ -236,8 +239,9 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     std::vector<Request> requests = draw_batch();
     std::vector<CommandBody> commands;
     commands.reserve(requests.size());
-    for (const auto& [operation, data] : requests)
+    for (const auto& [operation, data] : requests) {
       commands.emplace_back(volume.root.make_mutation(operation, data));
+    }
     for (const auto& [index, result] : apply_commands(commands)) {
       auto& [operation, data] = requests[index];
       if (auto* clone = std::get_if<operation::CloneRange>(&operation);
@@ -264,8 +268,9 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
 
   Listing list_model() const {
     Listing listing;
-    for (const auto& [path, file] : model.get_files())
+    for (const auto& [path, file] : model.get_files()) {
       listing[path] = file ? compute_checksum(*file) : 0;
+    }
     return listing;
   }
 

@@ -1,4 +1,5 @@
 #include "base/codec.h"
+#include "fs/mutation_checks.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {
@@ -49,8 +50,9 @@ TEST_F(SessionTest, ReorderedCopiesRunOnceAndGetTheFirstResult) {
   }
   EXPECT_EQ(get_attributes("file").size, kRequestCount);
 
-  for (int count = 0; count < 3; ++count)
+  for (int count = 0; count < 3; ++count) {
     EXPECT_OUTCOME(success, run_mutation(client, RenewSession()));
+  }
   EXPECT_EQ(count_records(KeySpace::session_part), 2U);
   EXPECT_OUTCOME(invalid_argument, apply_command(copies.front()));
 }

@@ -4,6 +4,7 @@
 #include "chunk/chunk_codec.h"
 #include "fs/chunk_table.h"
 #include "fs/invariant_checker.h"
+#include "fs/mutation_checks.h"
 
 namespace quorumfs::fs {
 

@@ -1,4 +1,4 @@
-#include "fs/command.h"
+#include "fs/mutation_checks.h"
 
 #include "base/text.h"
 #include "fs/xattrs.h"
@@ -101,7 +101,7 @@ Status check_snapshot_duration(std::string_view name, Duration value) {
 Status check_operation(const operation::SetSnapshotSchedule& update) {
   QFS_TRY(check_limit("schedule_name_size", update.name.size(), kMaxScheduleNameSize));
   QFS_TRY(check_limit("keep_count", update.keep_count, kMaxKeepCount));
-  if (update.keep_count == 0) return Error{ErrorCode::invalid_argument, "keep_count is zero"};
+  if (update.keep_count == 0) return make_error(ErrorCode::invalid_argument, "keep_count is zero");
   QFS_TRY(check_snapshot_duration("interval", update.interval));
   return check_snapshot_name(update.name);
 }
