@@ -14,7 +14,7 @@ constexpr uint64_t kMaxReadAheadSize = 32 * kMiB;
 constexpr size_t kMaxPrefetchCount = 256;
 // The kernel may deliver the pieces of one large read out of order.
 constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
-// How often a read starts again because the file was overwritten and a chunk freed.
+// How often a read starts again because the file changed while it was read.
 constexpr size_t kMaxRestartCount = 16;
 constexpr Duration kMissingChunkRetryInterval = 50ms;
 
@@ -63,15 +63,34 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
   const bool is_sequential = pattern != nullptr && pattern->prefetch_end > 0;
   read.max_attached_size = is_sequential ? 0 : max_attached_size_;
 
+  const uint64_t begin = read.offset;
+  const bool is_atomic = view_txid == 0 && end - begin <= kMaxChunkSize;
+  QueryRequest request{.caller = std::move(caller), .view_txid = view_txid, .is_leased = is_leased};
   BufferChain chain;
+  Attributes chain_version;
   RestartState restart;
+  // A fragmented range takes several queries. From the second attempt on, they share one view.
+  const auto discard_parts = [&] {
+    chain.clear();
+    read.offset = begin;
+    request.view_txid = 0;
+    request.retains_view = true;
+  };
   while (true) {
     read.size = query_end - read.offset;
-    FileContents contents = QFS_CO_TRY(take_answer<FileContents>(
-        co_await queries_.send_query({.caller = caller,
-                                      .query = read,
-                                      .view_txid = view_txid,
-                                      .is_leased = std::exchange(is_leased, false)})));
+    request.query = read;
+    auto response = co_await queries_.send_query(request);
+    request.is_leased = false;
+    const Txid txid = response ? response->txid : 0;
+    auto answer = take_answer<FileContents>(std::move(response));
+    const bool must_match = is_atomic && read.offset != begin;
+    if (must_match && (answer ? answer->attributes != chain_version
+                              : answer.has_error(ErrorCode::txid_not_covered))) {
+      QFS_CO_TRY(count_restart(restart, chain_version.inode));
+      discard_parts();
+      continue;
+    }
+    FileContents contents = QFS_CO_TRY(std::move(answer));
     const uint64_t file_end = std::min(end, contents.attributes.size);
     if (read.offset >= file_end) co_return chain;
     QFS_CO_TRY(check_extents(contents, read.offset));
@@ -81,6 +100,7 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
     auto part = co_await read_extents(contents, read.offset, part_end, is_sequential);
     if (!part) {
       QFS_CO_TRY(co_await prepare_restart(restart, contents.attributes, read.offset, part.error()));
+      if (must_match) discard_parts();
       continue;
     }
     std::ranges::move(*part, std::back_inserter(chain));
@@ -88,7 +108,16 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
     // The name may refer to another file by the time of the next query.
     read.location = {.base = contents.attributes.inode};
     read.offset = part_end;
+    chain_version = contents.attributes;
+    if (request.retains_view) request.view_txid = txid;
   }
+}
+
+Status FileReader::count_restart(RestartState& state, InodeId inode) {
+  if (++state.restart_count <= kMaxRestartCount) return {};
+  return make_error(ErrorCode::io_error,
+                    "the file changed during each attempt to read it: inode={} attempt_count={}",
+                    inode, state.restart_count);
 }
 
 Task<Status> FileReader::prepare_restart(RestartState& state, const Attributes& version,
@@ -99,7 +128,7 @@ Task<Status> FileReader::prepare_restart(RestartState& state, const Attributes& 
   if (error.code == ErrorCode::timeout) co_return make_failure(ErrorCode::timeout);
   Runtime& runtime = router_.get_runtime();
   if (std::exchange(state.failed_version, version) != version) {
-    if (++state.restart_count > kMaxRestartCount) co_return make_failure(ErrorCode::io_error);
+    QFS_CO_TRY(count_restart(state, version.inode));
     state.deadline = runtime.get_time() + router_.get_timeout();
     co_return {};
   }

@@ -13,7 +13,7 @@ class FileReader {
   FileReader(Router& router, QuerySender& queries, const ClientOptions& options);
 
   // Reads the range in `read`. `pattern` is the descriptor's, or null for no read-ahead. See
-  // QueryRequest for `is_leased`.
+  // QueryRequest for `is_leased`. A read of up to kMaxChunkSize shows one version of the file.
   Task<Result<BufferChain>> read_file(Caller caller, query::ReadFile read, Txid view_txid,
                                       ReadPattern* pattern, bool is_leased = false);
 
@@ -23,6 +23,8 @@ class FileReader {
     size_t restart_count = 0;
     MonotonicTime deadline;
   };
+
+  static Status count_restart(RestartState& state, InodeId inode);
 
   // Succeeds when a read of `version` that failed with `error` should start again.
   Task<Status> prepare_restart(RestartState& state, const Attributes& version, uint64_t offset,

@@ -24,10 +24,13 @@ inline Task<Result<QueryResponse>> read_answer(btree::RecordSource& source,
   });
 }
 
-// True if the client will ask for the next page of a listing at the txid of `response`.
+// True if the client will ask for the rest of a listing or a read at the txid of `response`.
 inline bool needs_retained_view(const QueryRequest& request,
                                 const Result<QueryResponse>& response) {
   if (!request.retains_view || !response || !response->answer) return false;
+  if (const auto* contents = std::get_if<FileContents>(&*response->answer)) {
+    return contents->end_offset < contents->attributes.size;
+  }
   const auto* page = std::get_if<DirectoryPage>(&*response->answer);
   return page != nullptr && !page->is_last;
 }

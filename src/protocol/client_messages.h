@@ -46,7 +46,7 @@ struct QueryRequest {
   Query query;
   Txid minimum_txid = 0;  // The highest txid that the client has seen.
   // Zero selects the newest tree. Otherwise a snapshot's txid, or the txid of an incomplete
-  // DirectoryPage that this node recently returned with `retains_view`. Fails with
+  // DirectoryPage or FileContents that this node recently returned with `retains_view`. Fails with
   // txid_not_covered.
   Txid view_txid = 0;
   bool retains_view = false;

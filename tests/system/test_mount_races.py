@@ -218,3 +218,33 @@ def test_seeking_to_the_end_is_exact_under_a_lock(cluster: Cluster) -> None:
     run_in_processes(
         write_in_turn, *[functools.partial(repeat_on_one_core, each) for each in functions]
     )
+
+
+@pytest.mark.parametrize("node_name", ["master-2", "cache-1"])
+def test_read_of_a_fragmented_file_shows_one_version(cluster: Cluster, node_name: str) -> None:
+    path = cluster.mount_node("master-1").path / "file"
+    offsets = range(0, 1_000_000, 400)  # Five times the extents of one query.
+    with open_descriptor(path) as descriptor:
+        for offset in offsets:
+            os.pwrite(descriptor, bytes(4), offset)
+    reader_path = cluster.mount_node(node_name).path / "file"
+    finished = multiprocessing.Event()
+
+    def increment_both_ends() -> None:
+        with open_descriptor(path) as descriptor:
+            version = 0
+            while not finished.is_set():
+                version += 1
+                for offset in (offsets[0], offsets[-1]):
+                    os.pwrite(descriptor, version.to_bytes(4), offset)
+
+    def compare_both_ends() -> None:
+        try:
+            with open_descriptor(reader_path, os.O_RDONLY) as descriptor:
+                for _ in range(300):
+                    data = os.pread(descriptor, offsets.stop, 0)
+                    assert int.from_bytes(data[:4]) - int.from_bytes(data[-4:]) in (0, 1)
+        finally:
+            finished.set()
+
+    run_in_processes(increment_both_ends, compare_both_ends)
