@@ -46,8 +46,8 @@ class TlsNetwork final : public Network {
   Future<ConnectionResult> connect(std::string address, TrafficClass traffic_class,
                                    Duration timeout) override {
     Future<ConnectionResult> future;
-    auto attempt = open_connection(address, traffic_class, loop_.get_time() + timeout);
-    tasks_.spawn(report_attempt(std::move(attempt), std::move(address), future));
+    auto attempt = open_connection(std::move(address), traffic_class, loop_.get_time() + timeout);
+    tasks_.spawn(report_attempt(std::move(attempt), future));
     return future;
   }
 
@@ -84,13 +84,10 @@ class TlsNetwork final : public Network {
     co_return co_await future;
   }
 
-  static Task<> report_attempt(Task<ConnectionResult> attempt, std::string address,
-                               Future<ConnectionResult> future) {
+  static Task<> report_attempt(Task<ConnectionResult> attempt, Future<ConnectionResult> future) {
     ConnectionResult result = co_await attempt;
-    if (!result) {
-      const bool is_refused = result.has_error(ErrorCode::unauthorized);
-      result = make_error(is_refused ? ErrorCode::unauthorized : ErrorCode::unreachable,
-                          "cannot connect to {}: {}", address, result.error());
+    if (!result && !result.has_error(ErrorCode::unauthorized)) {
+      result = make_error(ErrorCode::unreachable, "{}", result.error());
     }
     future.set_value(std::move(result));
   }
