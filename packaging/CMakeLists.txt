@@ -16,7 +16,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/quorumfs.1.gz DESTINATION ${CMAKE_INST
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME quorumfs)
 install(FILES quorumfs@.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION share/quorumfs)
-install(DIRECTORY ../docs/ TYPE DOC)
+install(DIRECTORY ../docs ../examples TYPE DOC PATTERN client EXCLUDE)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
 foreach(layer base io protocol chunk client)
@@ -29,7 +29,7 @@ set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/quorumfs)
 install(EXPORT quorumfs-targets NAMESPACE quorumfs:: DESTINATION ${package_directory})
 install(FILES quorumfs-config.cmake ../cmake/client_dependencies.cmake
         DESTINATION ${package_directory})
-install(DIRECTORY ../examples DESTINATION share/doc/libquorumfs-dev)
+install(DIRECTORY ../examples/client DESTINATION share/doc/libquorumfs-dev/examples)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "QuorumFS maintainers")

@@ -28,6 +28,12 @@ def test_example_builds_against_the_packaged_library(prefix: Path, cluster: Clus
     assert (cluster.mount_node().path / "greeting").read_text() == "hello"
 
 
+def test_packaged_example_configuration_is_accepted(prefix: Path) -> None:
+    config_path = prefix / "share/doc/quorumfs/examples/cluster.toml"
+    options = f"--config={config_path}", f"--output-directory={prefix.parent / 'deployment'}"
+    run_command(prefix / "bin/quorumfs", "init", *options)
+
+
 def test_package_has_mount_helper_man_page_and_completion(prefix: Path) -> None:
     assert "CONFIG MOUNTPOINT" in run_command(prefix / "sbin/mount.quorumfs", "--help").stdout
     man_page = run_command("zcat", prefix / "share/man/man1/quorumfs.1.gz").stdout
