@@ -77,7 +77,3 @@ def disks(cluster: Cluster) -> Iterator[dict[str, LoopDisk]]:
 @pytest.fixture
 def is_full_size(request: pytest.FixtureRequest) -> bool:
     return bool(request.config.getoption("--full-size"))
-
-
-def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--full-size", action="store_true", help="use full data sizes and durations")

@@ -1,0 +1,7 @@
+"""Without a path argument, pytest 7.2 loads system/conftest.py too late to add an option."""
+
+import pytest
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--full-size", action="store_true", help="use full data sizes and durations")
