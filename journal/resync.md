@@ -64,6 +64,20 @@ The comparison of two tree sizes failed at first, in two ways:
 - Clustered changes cost 21 to 169 pages, whatever the size. The probable cause is that the missed
   transactions also settled directory totals of the preceding creates. The test now settles them first.
 
+Both are changes to a failing test, so a model that did not make them ran it once at the sizes of the
+requirement (`-k tenfold --full-size --timeout 0 -rP`, commit `b4c8ab1`):
+
+| 400 changes | Files | Pages | Records | Bytes | Start to serving |
+| --- | --- | --- | --- | --- | --- |
+| Clustered | 250,000 | 30 | 970 | 77,751 | 0.71 s |
+| Clustered | 2,500,000 | 32 (1.07x) | 1,136 (1.17x) | 70,383 (0.91x) | 0.41 s |
+| Spread | 250,000 | 637 | 1,210 | 547,119 | 0.68 s |
+| Spread | 2,500,000 | 916 (1.44x) | 1,169 (0.97x) | 477,954 (0.87x) | 0.82 s |
+
+The requirement holds. The default sizes give nearly the same factor for spread changes, 1.41, and a
+diff that walked the tree would give 10, so they are a fair substitute. The figures exclude the totals
+of earlier changes; a master that stops right after a burst of creates also receives those.
+
 ## Known costs
 
 - If all sources of a stage fail, that stage starts again; finished snapshot stages are kept.
