@@ -139,6 +139,7 @@ TEST_P(TlsNetworkTest, SurvivesTheDescriptorLimit) {
   while (!connect(*client)) {
     ASSERT_FALSE(descriptors.empty());
     descriptors.pop_back();
+    accepted.clear();  // The server's end of a failed attempt would keep the freed descriptor.
   }
 }
 
