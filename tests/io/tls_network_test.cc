@@ -124,6 +124,9 @@ TEST_P(TlsNetworkTest, ReportsAClosedPeerAndDropsLaterFrames) {
 }
 
 TEST_P(TlsNetworkTest, SurvivesTheDescriptorLimit) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "UBSan's vptr check opens a pipe, and reports an error if it cannot";
+#endif
   run_until([] { return true; });  // The loop opens a descriptor when it first runs.
   rlimit original_limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);

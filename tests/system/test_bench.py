@@ -38,3 +38,8 @@ def test_wrong_data_fails_the_run(scratch_directory: Path) -> None:
     result = run_quorumfs(*arguments, check=False)
     assert result.returncode == 1
     assert "wrong bytes" in result.stderr
+
+
+def test_workload_without_mutations(cluster: Cluster) -> None:
+    result = cluster.run_client_command("bench", "stream-read", "--file-size=2MiB", "--json")
+    assert json.loads(result.stdout)["operations"] == 8

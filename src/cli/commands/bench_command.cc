@@ -83,17 +83,17 @@ Status run_workload(const BenchOptions& options, Driver& driver, Driver& setup_d
       fmt::format("{}/run-{:08x}{:08x}", options.directory, entropy(), entropy());
   // The kernel runs one mkdir at a time in a directory. With one parent for all actors, a short
   // pause would add actors whose mkdir calls occupy every thread, which would add more actors.
-  const size_t directory_count = workload.has_mutations ? (driver.has_event_loops() ? 1 : 64) : 0;
+  const size_t directory_count = driver.has_event_loops() ? 1 : 64;
   std::vector<Location> run_directories;
   for (size_t index = 0; index < directory_count; ++index) {
     run_directories.push_back(client::make_location(fmt::format("{}-{}", run_prefix, index)));
-    QFS_TRY(create_directories(setup_driver, run_directories.back()));
+    if (workload.has_mutations) QFS_TRY(create_directories(setup_driver, run_directories.back()));
   }
   if (workload.has_mutations) QFS_TRY(wait_until_visible(driver, run_directories.back()));
   const Measurements measurements = generate_load(driver, workload, options, run_directories);
   print_report(options, measurements);
   QFS_TRY(check_measurements(measurements));  // The files of a failed run stay for inspection.
-  if (options.keeps_files) return {};
+  if (!workload.has_mutations || options.keeps_files) return {};
   const size_t task_count = std::clamp<size_t>(options.concurrency, setup_task_count, 2048);
   for (const Location& directory : run_directories) {
     QFS_TRY(remove_tree(setup_driver, directory, task_count));
