@@ -1,15 +1,9 @@
+#include "io/posix_time.h"
 #include "mount/operations.h"
 #include "mount/snapshot_list.h"
 
 namespace quorumfs::mount {
 namespace {
-
-// WallTime covers the years 1678 to 2262. Like other filesystems, this clamps other times.
-WallTime to_wall_time(const timespec& time) {
-  constexpr int64_t kMaxSeconds = Duration::max() / 1s - 1;
-  const std::chrono::seconds seconds(std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds));
-  return WallTime(seconds + Duration(time.tv_nsec));
-}
 
 operation::SetAttributes make_update(const Node& node, const struct stat& values, int field_mask) {
   operation::SetAttributes update{.location = node.get_location()};

@@ -77,8 +77,9 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
 // The kernel uses a cached entry for every user, so one without any identity must be able to find
 // it.
 bool may_cache_entry(Request& request, const char* name, const Attributes& file) {
-  if (!request.mount.caches_directories || !request.node.is_live() || !S_ISDIR(file.mode))
+  if (!request.mount.caches_directories || !request.node.is_live() || !S_ISDIR(file.mode)) {
     return false;
+  }
   const auto answer =
       request.mount.client.find_leased_entry({UINT32_MAX, UINT32_MAX}, request.node.inode, name);
   return answer && *answer && (*answer)->inode == file.inode;

@@ -1,14 +1,16 @@
 #include "mount/replies.h"
 
+#include "io/posix_time.h"
+
 namespace quorumfs::mount {
 namespace {
 
 constexpr uint64_t kStatBlockSize = 512;
 
 void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
-  const Duration fraction = time.time_since_epoch() % 1s;
-  seconds = std::chrono::floor<std::chrono::seconds>(time).time_since_epoch().count();
-  nanoseconds = (fraction < 0s ? fraction + 1s : fraction).count();
+  const timespec parts = to_timespec(time);
+  seconds = parts.tv_sec;
+  nanoseconds = parts.tv_nsec;
 }
 
 fuse_attr convert_attributes(const Node& node, const Attributes& attributes) {

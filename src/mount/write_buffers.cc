@@ -1,7 +1,5 @@
 #include "mount/write_buffers.h"
 
-#include "mount/mount_state.h"
-
 namespace quorumfs::mount {
 namespace {
 

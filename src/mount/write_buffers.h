@@ -5,10 +5,9 @@
 #include "base/notifier.h"
 #include "base/task_scope.h"
 #include "client/client.h"
+#include "mount/open_file.h"
 
 namespace quorumfs::mount {
-
-struct OpenFile;
 
 // Joins consecutive small writes to a file into one mutation, for MountOptions::buffers_writes. A
 // failure is stored in the `write_status` of the OpenFile, which must outlive its buffer.

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <set>
+
+#include "base/semaphore.h"
+#include "client/client.h"
+
+namespace quorumfs::mount {
+
+struct OpenFile {
+  std::unique_ptr<client::FileHandle> handle;
+  // Those who took a lock through this file and have not closed it since.
+  std::set<std::pair<LockFamily, uint64_t>> lock_owners;
+  // The kernel sends the pieces of a large asynchronous write concurrently.
+  Semaphore append_mutex{1};
+  Status write_status;  // Once a buffered write has failed, so does each write, fsync and close.
+};
+
+}  // namespace quorumfs::mount
