@@ -27,6 +27,7 @@ from harness.history.drivers import Driver, MountDriver
 from harness.history.operation import Operation, record_call
 
 ROOT = "history"
+SNAPSHOT_PREFIX = "history-"  # Other snapshots may predate ROOT, or be deleted at any time.
 REGISTER_KEYS = [f"registers/{index}.{size}" for index in range(2) for size in SIZES]
 DIRECTORY_KEYS = [f"directories/{index}" for index in range(6)]
 NAMES = ("a", "b", "c")
@@ -72,7 +73,7 @@ class Worker:
         random.choices(list(weights), list(weights.values()))[0]()
 
     def create_snapshot(self, config_path: Path) -> None:
-        name = next(self.values)
+        name = SNAPSHOT_PREFIX + next(self.values)
 
         def run_snapshot_command() -> None:
             result = run_quorumfs("snapshot", "create", name, "--config", config_path, check=False)
@@ -147,8 +148,8 @@ class Worker:
             names = list(self.driver.list_directory(f"{ROOT}/.snapshots"))
         except OSError:
             return
-        if names:
-            snapshot = random.choice(names)
+        if recorded_names := [name for name in names if name.startswith(SNAPSHOT_PREFIX)]:
+            snapshot = random.choice(recorded_names)
             self._read_register(register_key, snapshot)
             self._list_directory(directory_key, snapshot)
 
