@@ -65,17 +65,18 @@ Task<Status> remove_directory(Request& request, const char* name) {
 
 Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
                          const char* new_name, unsigned flags) {
-  request.mount.lookups.get_lookups(request.context.pid) = {};  // Avoids a needless alias.
+  // Clearing the history avoids a needless alias.
+  const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::RenameMode mode = QFS_CO_TRY(to_rename_mode(flags));
   const Node new_parent = request.mount.nodes.get_node(new_parent_id);
   if (!new_parent.is_live() || name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
-  const auto result = convert_stale_directory(co_await request.run_mutation(rename));
-  const Attributes moved = QFS_CO_TRY(client::get_result_attributes(result));
+  QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(rename)));
+  // The kernel moves the entries that it looked up, even if the names have changed since.
   DirectoryTable& directories = request.mount.cached_directories;
-  directories.record_rename(moved.inode, new_parent);
+  directories.record_rename(lookups.previous.inode, new_parent);
   if (mode == operation::RenameMode::exchange) {
-    directories.record_rename(result->replaced_inode, request.node);
+    directories.record_rename(lookups.current.inode, request.node);
   }
   co_return {};
 }

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import random
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,6 +16,7 @@ from mount_support import (
     kill_sequencer_and_first_master,
     mount_two_masters,
     open_descriptor,
+    run_in_processes,
 )
 
 AT_FDCWD = -100
@@ -149,3 +151,19 @@ def test_virtual_attributes(cluster: Cluster) -> None:
     assert os.getxattr(root, "quorumfs.byte_count") == b"5"
     assert os.getxattr(root, "quorumfs.file_count") == b"1"
     assert os.listxattr(root) == []
+
+
+def test_two_mounts_exchange_directories_concurrently(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    paths = [f"{index}/directory" for index in range(4)]
+    for path in paths:
+        (first / path).mkdir(parents=True)
+    inodes = {(first / path).stat().st_ino for path in paths}
+
+    def exchange_directories(root: Path) -> None:
+        for _ in range(300):
+            source, destination = random.sample(paths, 2)
+            rename_with_flags(root / source, root / destination, RENAME_EXCHANGE)
+
+    run_in_processes(lambda: exchange_directories(first), lambda: exchange_directories(second))
+    assert {(second / path).stat().st_ino for path in paths} == inodes
