@@ -1,0 +1,41 @@
+# What bends at scale
+
+[docs/sizing.md](../docs/sizing.md) has the figures. The tree sizes and the log replay were measured before
+the second round of [apply-speed.md](apply-speed.md), the sessions at `1db52d2`, and the rest at `315c390`.
+
+## What held
+
+- Faults on separate machines, with real power loss. A rehearsal on 15 machines recorded 41,587 operations
+  and the run on 145 recorded 32,842, both without a violation. The timeouts adapted to the 2 ms network
+  without configuration: takeovers came 56 and 72 ms after the last message, and a sequencer with a throttled
+  disk resigned by itself.
+- The simulator passed seeds 0 to 99,999 at `315c390`.
+- Ten minutes at 30,000 ops/s on one 8-core machine had no takeover.
+
+## What did not
+
+**Read nodes shed their overload onto the masters.** A cache that is 40 ms behind refuses a query, and a
+slow one is hedged. In both cases the client's ranking reaches the masters after four read nodes. That hides
+one stalled cache well. When all caches are slow together, it moves their load to the five nodes that can least
+afford it.
+
+- At 50,000 ops/s the sampled masters' loops were at 100% while a cache's was at 33% and a slave's at 62%.
+  The run was repeated in case a scrub had disturbed it, and rose only from 30,000 to about 37,000 ops/s.
+- Fifty sessions on each single-core cache asked for 16 MiB each at once. The slowest client needed
+  21 s, reads waited beyond the 10 s timeout, and each chunk left the masters about 890 times.
+
+Not tried yet: a budget for the reads that a lagging client may send to masters, a read-ahead window that
+shrinks as latency grows, and a read timeout that counts from the node's last progress.
+
+**A tree larger than the page cache** gave 51% to 59% of the throughput, against a target of 70%. Apply does
+not prefetch across log entries. 25 million files did not fit: five copies filled the disk at 21 million.
+
+**Resync** reached 407,000 records/s clustered and 154,000 spread, against 500,000, and raised foreground p99
+about fourfold, against twofold. Five masters and the load shared eight cores.
+
+## Wrong guess: the allocator
+
+The first stream-write run on a fresh machine gave 160 MiB/s with one jemalloc arena, and the next two, with
+huge pages or 32 arenas, gave 250 to 360. In the opposite order, huge pages gave 160 and one arena 330 to 400.
+The first run on a virtual machine pays for touching its memory. On `studio`, three machines showed no
+difference between the three settings either.
