@@ -18,21 +18,6 @@ Task<Result<std::unique_ptr<TreeState>>> open_state(Runtime& runtime, Disk& disk
                                         file_size);
 }
 
-Status validate_changes(const ChangeSet& change_set) {
-  std::string_view previous_key;
-  for (const auto& [key, value] : change_set.changes) {
-    const size_t value_size = value ? value->size() : 0;
-    if (compare_keys(key, previous_key) <= 0 || key.size() > kMaxKeySize ||
-        value_size > kMaxValueSize) {
-      return make_error(ErrorCode::invalid_argument,
-                        "change is out of order or too large: txid={} key_size={} value_size={}",
-                        change_set.txid, key.size(), value_size);
-    }
-    previous_key = key;
-  }
-  return {};
-}
-
 // Descends once to each leaf that holds a changed key. Unless there is a miss, returns the leaf of
 // each change.
 std::vector<PageNumber> request_leaves(TreeState& state, PageLoader& loader,
@@ -86,6 +71,21 @@ void edit_records(TreeState& state, const ChangeSet& change_set,
 }
 
 }  // namespace
+
+Status validate_changes(const ChangeSet& change_set) {
+  std::string_view previous_key;
+  for (const auto& [key, value] : change_set.changes) {
+    const size_t value_size = value ? value->size() : 0;
+    if (compare_keys(key, previous_key) <= 0 || key.size() > kMaxKeySize ||
+        value_size > kMaxValueSize) {
+      return make_error(ErrorCode::invalid_argument,
+                        "change is out of order or too large: txid={} key_size={} value_size={}",
+                        change_set.txid, key.size(), value_size);
+    }
+    previous_key = key;
+  }
+  return {};
+}
 
 Task<Result<std::unique_ptr<Tree>>> Tree::open(Runtime& runtime, Disk& disk, TreeOptions options) {
   auto state = QFS_CO_TRY(co_await open_state(runtime, disk, options, /*discards_contents=*/false));

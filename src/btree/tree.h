@@ -14,6 +14,9 @@ namespace quorumfs::btree {
 
 struct TreeState;
 
+// Fails with invalid_argument unless the changes are sorted, distinct and within the size limits.
+Status validate_changes(const ChangeSet& change_set);
+
 struct TreeStatistics {
   uint64_t page_size = 0;
   uint64_t used_bytes = 0;          // Pages of the live tree and of all retained roots.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "btree/tree.h"
+
 namespace quorumfs::replication {
 namespace {
 
@@ -28,16 +30,8 @@ Result<FeedEntry> decode_transaction(FeedTransaction transaction, Txid expected_
     return make_error(ErrorCode::corruption, "feed is out of order: txid={} expected_txid={}",
                       change_set.txid, expected_txid);
   }
-  std::string_view previous_key;
-  for (const btree::RecordChange& change : change_set.changes) {
-    const size_t value_size = change.value.value_or("").size();
-    if (change.key <= previous_key || change.key.size() > btree::kMaxKeySize ||
-        value_size > btree::kMaxValueSize) {
-      return make_error(ErrorCode::corruption,
-                        "change is unsorted or too large: txid={} key_size={} value_size={}",
-                        change_set.txid, change.key.size(), value_size);
-    }
-    previous_key = change.key;
+  if (const Status status = btree::validate_changes(change_set); !status) {
+    return Error{ErrorCode::corruption, status.error().message};
   }
   return FeedEntry{.changes = {std::move(change_set), {transaction.encoded_changes}},
                    .root_digest = transaction.root_digest,
