@@ -45,9 +45,9 @@ Task<> Session::open() {
                                               {.request_class = RequestClass::mutation,
                                                .has_timeout = false,
                                                .minimum_hedge_delay = kOpenHedgeDelay});
-    if (has_ended()) co_return;
+    if (result && result->session) id_ = result->session->session;
+    if (has_ended()) co_return open_finished_.notify_all();
     if (result && result->session) {
-      id_ = result->session->session;
       timeout_ = result->session->timeout;
       record_renewal(*result, send_time);
       co_return set_state(State::open);
@@ -145,9 +145,11 @@ Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_tim
 }
 
 Task<> Session::close() {
-  const bool was_open = state_ == State::open;
+  const State previous_state = state_;
   set_state(State::ended);  // First, because the cluster drops the leases before it replies.
-  if (!was_open) co_return;
+  // The request in flight will open a session, and only its reply has the ID to close.
+  if (previous_state == State::opening) co_await open_finished_.wait();
+  if (previous_state == State::ended || id_ == SessionId{}) co_return;
   const MutateRequest request{.id = {id_, next_sequence_, next_sequence_},
                               .operation = operation::CloseSession{}};
   // After a failure the session expires.

@@ -67,6 +67,7 @@ class Session {
   SessionId id_{};
   Duration timeout_{};
   Notifier state_changed_;
+  Notifier open_finished_;
 
   Semaphore call_slots_{kMaxConcurrentCallCount};
   uint64_t next_sequence_ = 1;

@@ -72,6 +72,18 @@ TEST_F(SessionTest, ASentMutationIsNotRepeatedInANewSession) {
   EXPECT_TRUE(list_operations<operation::Unlink>().empty());
 }
 
+TEST_F(SessionTest, ClosesASessionThatIsStillOpening) {
+  client = Client::create(client_machine, client_machine.get_network(), options).value();
+  for (Node& node : nodes) node.delay = 100ms;
+  {
+    const BackgroundCall call(unlink_file());
+    simulation.run_for(50ms);
+  }
+  run_task(client->close_session());
+  EXPECT_EQ(session_count, 1);
+  EXPECT_EQ(list_operations<operation::CloseSession>().size(), 1);
+}
+
 TEST_F(SessionTest, ClosingGivesUpWithoutAQuorum) {
   start_client();
   for (Node& node : nodes) node.refusal = ErrorCode::no_quorum;
