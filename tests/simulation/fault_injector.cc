@@ -4,9 +4,10 @@
 
 namespace quorumfs {
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster,
+FaultInjector::FaultInjector(SimulatedCluster& cluster, CapacityModel& capacity,
                              std::vector<SimulatedMachine*> client_machines)
     : cluster_(cluster),
+      capacity_(capacity),
       simulation_(cluster.get_simulation()),
       random_(simulation_.get_random()()),
       client_machines_(std::move(client_machines)),
@@ -118,9 +119,9 @@ void FaultInjector::fail_disk_operations() {
 }
 
 void FaultInjector::fill_disk() {
-  SimulatedDisk& disk = draw_node().get_machine().get_disk();
-  disk.set_capacity(disk.get_allocated_size());
-  schedule_undo([&disk] { disk.set_capacity(1024 * kGiB); });
+  const SimulatedNode& node = draw_node();
+  capacity_.set_disk_full(node, true);
+  schedule_undo([this, &node] { capacity_.set_disk_full(node, false); });
 }
 
 void FaultInjector::wipe_disk() {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "simulation/capacity_model.h"
 #include "simulation/simulated_cluster.h"
 
 namespace quorumfs {
@@ -11,7 +12,8 @@ namespace quorumfs {
 // the masters has lost data at any time. Each run enables a random subset of the kinds of fault.
 class FaultInjector {
  public:
-  FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedMachine*> client_machines);
+  FaultInjector(SimulatedCluster& cluster, CapacityModel& capacity,
+                std::vector<SimulatedMachine*> client_machines);
 
   // Runs the simulation for `duration`.
   void inject_faults(Duration duration);
@@ -56,6 +58,7 @@ class FaultInjector {
   SimulatedNode& draw_node();
 
   SimulatedCluster& cluster_;
+  CapacityModel& capacity_;
   Simulation& simulation_;
   Random random_;
   const std::vector<SimulatedMachine*> client_machines_;

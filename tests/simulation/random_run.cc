@@ -7,8 +7,6 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kFaultDuration = 12s;
-// The replicated capacity follows a disk that is no longer full within this time.
-constexpr Duration kCapacityUpdateDelay = 3s;
 constexpr int kProgressStepCount = 10;
 
 ClusterShape draw_shape(Random& random) {
@@ -42,7 +40,7 @@ class RandomRun {
     QFS_TRY(cluster_.wait_for_convergence());
 
     for (Actor& actor : actors_) tasks_.spawn(run_actor(actor));
-    FaultInjector injector(cluster_, client_machines_);
+    FaultInjector injector(cluster_, capacity_, client_machines_);
     injector.inject_faults(kFaultDuration);
     is_stopping_ = true;
     QFS_TRY(injector.remove_faults());
@@ -76,9 +74,12 @@ class RandomRun {
 
   Task<> run_actor(Actor& actor) {
     while (!is_stopping_) {
+      const MonotonicTime start_time = simulation_.get_time();
       if (const Status status = co_await run_step(actor); !status) {
-        violations_.expect(is_fault_error(status.error()),
-                           "unexpected error: client={} code={}: {}", actor.index,
+        const bool is_expected = status.has_error(ErrorCode::no_space)
+                                     ? capacity_.may_have_been_full_since(start_time)
+                                     : is_fault_error(status.error());
+        violations_.expect(is_expected, "unexpected error: client={} code={}: {}", actor.index,
                            to_string(status.error().code), status.error());
       }
       co_await actor.runtime.sleep_for(actor.runtime.get_random().draw_duration(0ms, 50ms));
@@ -121,6 +122,7 @@ class RandomRun {
 
   Simulation simulation_;
   SimulatedCluster cluster_;
+  CapacityModel capacity_{cluster_};
   ViolationLog violations_;
   const std::array<std::unique_ptr<Workload>, 4> workloads_{
       create_append_workload(), create_namespace_workload(), create_file_workload(),

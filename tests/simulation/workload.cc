@@ -14,7 +14,7 @@ void ViolationLog::add_violation(std::string violation) {
 
 bool is_fault_error(const Error& error) {
   return error.code == ErrorCode::no_quorum || error.code == ErrorCode::timeout ||
-         error.code == ErrorCode::session_expired || error.code == ErrorCode::no_space;
+         error.code == ErrorCode::session_expired;
 }
 
 bool has_unknown_outcome(const Result<MutationResult>& result) {

@@ -44,6 +44,7 @@ class SimulatedDisk : public Disk {
 
   // No operation completes while the disk is stalled.
   void set_stalled(bool is_stalled);
+  bool is_stalled() const { return is_stalled_; }
 
   // A write that would allocate beyond `capacity` fails with no_space.
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
