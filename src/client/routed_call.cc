@@ -155,7 +155,7 @@ size_t RoutedCall::get_excess_call_count(NodeLink& link) const {
 NodeLink::ChannelUse RoutedCall::begin_copy(NodeLink& link) {
   const bool is_bulk = route_.request_class == RequestClass::bulk_read ||
                        route_.request_class == RequestClass::bulk_write;
-  router_.start_monitoring(link);
+  router_.start_monitoring(link, route_.request_class);
   NodeLink::Channel& channel = is_bulk ? link.select_bulk_channel() : link.get_control_channel();
   copies_.back().channel = &channel.rpc;
   return NodeLink::ChannelUse(channel);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 
 namespace quorumfs::client {
@@ -90,19 +91,22 @@ void Router::refresh_links(Destination destination, MonotonicTime now) {
   MonotonicTime& refresh_time = next_refresh_times_[to_underlying(destination)];
   if (now < refresh_time) return;
   refresh_time = now + runtime_.get_random().draw_duration(kRefreshInterval / 2, kRefreshInterval);
-  probe_best_links(destination, kConnectedLinkCount, now);
+  probe_best_links(destination, kConnectedLinkCount, now, ProbeKind::topology);
 }
 
-void Router::probe_best_links(Destination destination, size_t count, MonotonicTime now) {
+void Router::probe_best_links(Destination destination, size_t count, MonotonicTime now,
+                              ProbeKind kind) {
   for (NodeLink* link : get_links(destination)) {
     if (link->is_silent()) continue;
-    start_probe(*link, now);
+    start_probe(*link, now, kind);
     if (--count == 0) break;
   }
 }
 
-Task<> Router::monitor_node(NodeLink& link) {
-  Duration interval = kMinMonitorInterval;
+Task<> Router::monitor_node(NodeLink& link, RequestClass first_request_class) {
+  // A single request of the usual latency gets no probe, or a busy node would get twice the load.
+  Duration interval = std::clamp(hedge_policy_.get_delay(first_request_class), kMinMonitorInterval,
+                                 kMaxMonitorInterval);
   while (true) {
     const uint64_t previous_count = link.get_response_count();
     co_await runtime_.sleep_for(interval);
@@ -117,28 +121,38 @@ Task<> Router::monitor_node(NodeLink& link) {
   link.end_monitoring();
 }
 
-void Router::start_probe(NodeLink& link, MonotonicTime now) {
-  if (link.begin_probe(now)) tasks_.spawn(probe_node(link));
+void Router::start_probe(NodeLink& link, MonotonicTime now, ProbeKind kind) {
+  if (link.begin_probe(now)) tasks_.spawn(probe_node(link, kind));
 }
 
-Task<> Router::probe_node(NodeLink& link) {
+Task<> Router::probe_node(NodeLink& link, ProbeKind kind) {
   const MonotonicTime probe_time = runtime_.get_time();
   TaskScope detector;
   detector.spawn(detect_silence(link));
-  const auto nodes =
-      co_await link.get_control_channel().rpc.call(GetTopologyRequest{}, kConnectionResetTimeout);
+  const Status status = co_await send_probe(link, kind);
   const MonotonicTime now = runtime_.get_time();
-  if (nodes.has_error(ErrorCode::timeout)) {
+  if (status.has_error(ErrorCode::timeout)) {
     if (link.is_silent()) link.reset_connections();
-  } else if (nodes.has_error(ErrorCode::unreachable) || nodes.has_error(ErrorCode::disconnected)) {
-    mark_silent(link, nodes.error());
+  } else if (status.has_error(ErrorCode::unreachable) ||
+             status.has_error(ErrorCode::disconnected)) {
+    mark_silent(link, status.error());
   } else {
     const Duration latency = now - probe_time;
     if (latency < kMaxProbeSample) probe_latency_ += (latency - probe_latency_) / 4;
     record_response(link, now, latency);
-    if (nodes) merge_topology(*nodes);
   }
   link.end_probe(now);
+}
+
+Task<Status> Router::send_probe(NodeLink& link, ProbeKind kind) {
+  RpcChannel& channel = link.get_control_channel().rpc;
+  if (kind == ProbeKind::topology) {
+    merge_topology(
+        QFS_CO_TRY(co_await channel.call(GetTopologyRequest{}, kConnectionResetTimeout)));
+  } else {
+    QFS_CO_TRY(co_await channel.call(PingRequest{}, kConnectionResetTimeout));
+  }
+  co_return {};
 }
 
 // Runs for as long as the probe does, because a node may answer an earlier request and then stop.
@@ -192,7 +206,8 @@ void Router::mark_silent(NodeLink& link, Error reason) {
   notify_observers();
 
   // The standby takes over, and may have failed too.
-  probe_best_links(link.is_master() ? Destination::master : Destination::reader, 1, now);
+  probe_best_links(link.is_master() ? Destination::master : Destination::reader, 1, now,
+                   ProbeKind::ping);
   const MonotonicTime standby_time =
       now + runtime_.get_random().draw_duration(0s, kMaxStandbyDelay);
   for (MonotonicTime& time : next_refresh_times_) time = std::min(time, standby_time);

@@ -30,6 +30,8 @@ class Router {
     Notifier notifier;
   };
 
+  enum class ProbeKind : uint8_t { ping, topology };
+
   Router(Runtime& runtime, Network& network, const ClientOptions& options);
 
   Runtime& get_runtime() const { return runtime_; }
@@ -50,11 +52,11 @@ class Router {
   void refresh_links(Destination destination, MonotonicTime now);
 
   // Probes the node whenever it stops responding, for as long as it has calls in progress.
-  void start_monitoring(NodeLink& link) {
-    if (link.begin_monitoring()) tasks_.spawn(monitor_node(link));
+  void start_monitoring(NodeLink& link, RequestClass request_class) {
+    if (link.begin_monitoring()) tasks_.spawn(monitor_node(link, request_class));
   }
 
-  void start_probe(NodeLink& link, MonotonicTime now);
+  void start_probe(NodeLink& link, MonotonicTime now, ProbeKind kind = ProbeKind::ping);
   void record_response(NodeLink& link, MonotonicTime now, Duration latency);
   void demote_node(NodeLink& link);
   void mark_silent(NodeLink& link, Error reason);
@@ -62,9 +64,10 @@ class Router {
  private:
   std::vector<NodeLink*> rank_links(bool selects_masters, const NodeDescriptor* preferred);
   void merge_topology(const std::vector<NodeDescriptor>& nodes);
-  void probe_best_links(Destination destination, size_t count, MonotonicTime now);
-  Task<> monitor_node(NodeLink& link);
-  Task<> probe_node(NodeLink& link);
+  void probe_best_links(Destination destination, size_t count, MonotonicTime now, ProbeKind kind);
+  Task<> monitor_node(NodeLink& link, RequestClass first_request_class);
+  Task<> probe_node(NodeLink& link, ProbeKind kind);
+  Task<Status> send_probe(NodeLink& link, ProbeKind kind);
   Task<> detect_silence(NodeLink& link);
   Duration get_handshake_allowance() const;
   void notify_observers();

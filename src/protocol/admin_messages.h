@@ -91,4 +91,10 @@ struct GetPeerActivityRequest {
   using Response = std::vector<PeerActivity>;
 };
 
+// Shows that the node's event loop runs. Every role may send it.
+struct PingRequest {
+  static constexpr MessageType kType{31};
+  using Response = EmptyResponse;
+};
+
 }  // namespace quorumfs

@@ -44,6 +44,10 @@ RpcServer::RpcServer(Runtime& runtime, Network& network) : runtime_(runtime), ne
   add_request_handler<GetPeerActivityRequest>(
       kAdminRoles,
       [this](const PeerIdentity&, GetPeerActivityRequest) { return list_peer_activity(); });
+  add_request_handler<PingRequest>(
+      kAllRoles, [](const PeerIdentity&, PingRequest) -> Task<Result<EmptyResponse>> {
+        co_return EmptyResponse{};
+      });
 }
 
 RpcServer::~RpcServer() = default;

@@ -117,6 +117,17 @@ TEST_F(RoutingTest, AddsFewCopiesWhenEveryMasterIsSlow) {
   EXPECT_LE(count_requests(), 1030);
 }
 
+TEST_F(RoutingTest, SendsNoProbeForARequestOfTheUsualLatency) {
+  start_client();
+  for (Node& node : nodes) node.delay = 15ms;
+  const uint64_t frame_count = client_machine.get_network().get_sent_frame_count();
+  for (int index = 0; index < 100; ++index) {
+    measure_mutation();
+    simulation.run_for(100ms);
+  }
+  EXPECT_LT(client_machine.get_network().get_sent_frame_count() - frame_count, 130);
+}
+
 TEST_F(RoutingTest, BacksOffWhileOverloaded) {
   start_client();
   set_master_refusal(ErrorCode::overloaded);
