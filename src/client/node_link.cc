@@ -11,6 +11,7 @@ constexpr size_t kBusyChannelCallCount = 2;
 constexpr size_t kMinCallsPerChannel = 32;
 // Also the time that a node gets to catch up after it was silent.
 constexpr Duration kDemotionDuration = 1s;
+constexpr Duration kMinOutageDuration = 1s;
 constexpr Duration kSilentProbeInterval = 50ms;
 constexpr size_t kMaxLostHedgeCount = 3;
 constexpr Duration kLostHedgeWindow = 1s;
@@ -64,10 +65,14 @@ void NodeLink::demote(MonotonicTime now) {
 }
 
 void NodeLink::mark_silent(MonotonicTime now, Error reason) {
-  demote(now);
-  is_silent_ = true;
+  if (!std::exchange(is_silent_, true)) down_time_ = now + kMinOutageDuration;
+  if (reason.code != ErrorCode::timeout) down_time_ = now;
   is_handshake_overdue_ |= reason.code == ErrorCode::timeout && !is_connected();
   silence_reason_ = std::move(reason);
+}
+
+void NodeLink::record_refused_query(MonotonicTime now) {
+  out_of_service_time_ = std::min(out_of_service_time_, now + kMinOutageDuration);
 }
 
 bool NodeLink::begin_probe(MonotonicTime now) {

@@ -67,6 +67,15 @@ class NodeLink {
   const Error& get_silence_reason() const { return silence_reason_; }
   uint64_t get_response_count() const { return response_count_; }
 
+  // True if a connection has failed, or the node has been silent for longer than an overload
+  // explains.
+  bool is_down(MonotonicTime now) const { return is_silent_ && now >= down_time_; }
+
+  // True if the node has refused every query for that long.
+  bool is_out_of_service(MonotonicTime now) const { return now >= out_of_service_time_; }
+  void record_refused_query(MonotonicTime now);
+  void record_answered_query() { out_of_service_time_ = MonotonicTime::max(); }
+
   // Returns false if a probe is in progress or it is too early for the next.
   bool begin_probe(MonotonicTime now);
   void end_probe(MonotonicTime now);
@@ -86,6 +95,8 @@ class NodeLink {
   bool is_silent_ = false;
   bool is_handshake_overdue_ = false;
   Error silence_reason_;
+  MonotonicTime down_time_;
+  MonotonicTime out_of_service_time_ = MonotonicTime::max();
   uint64_t demotion_count_ = 0;
   MonotonicTime demotion_end_time_;
   uint64_t response_count_ = 0;

@@ -12,6 +12,8 @@ constexpr size_t kMaxRejectionCount = 3;
 // Beyond this many large writes or other requests on one master, the next master takes some.
 constexpr size_t kBusyMasterWriteCount = 4;
 constexpr size_t kBusyMasterCallCount = 16;
+constexpr Duration kMinBulkFailoverDelay = 100ms;
+constexpr Duration kMaxBulkFailoverDelay = 1s;
 constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMinOverloadDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 200ms;
@@ -92,7 +94,23 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   return link != nullptr && policy.take_token(now) ? link : nullptr;
 }
 
+// A read node that has missed a probe may be busy with transfers, and an abandoned transfer still
+// completes. So each further copy waits longer.
+MonotonicTime RoutedCall::get_earliest_failover_time() const {
+  MonotonicTime time = next_send_time_;
+  if (route_.request_class != RequestClass::bulk_read) return time;
+  Duration delay =
+      std::max(router_.get_hedge_policy().get_delay(route_.request_class), kMinBulkFailoverDelay);
+  for (const Copy& copy : copies_) {
+    if (!copy.is_in_flight || copy.link->is_master()) continue;
+    time = std::max(time, copy.send_time + delay);
+    delay = std::min(4 * delay, kMaxBulkFailoverDelay);
+  }
+  return time;
+}
+
 NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
+  next_send_time_ = get_earliest_failover_time();
   if (now < next_send_time_) return nullptr;
   const bool is_rejected = rejection_count_ > 0 && !has_transient_failure_;
   if (!is_rejected || rejection_count_ < kMaxRejectionCount) {
@@ -111,15 +129,27 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
 }
 
 NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
-  NodeLink* master =
-      prefers_masters_ ? select_link_from(Destination::master, now, may_connect) : nullptr;
-  if (master != nullptr && !master->is_demoted(now)) return master;
-  return select_link_from(route_.destination, now, may_connect);
+  const std::vector<NodeLink*>& links = router_.get_links(route_.destination);
+  NodeLink* link = nullptr;
+  if (prefers_masters_)
+    link = select_link_from(router_.get_links(Destination::master), now, may_connect);
+  if (link == nullptr || link->is_demoted(now)) link = select_link_from(links, now, may_connect);
+  if (link == nullptr || !link->is_master() || admit_to_masters(now)) return link;
+  return select_link_from({links.begin(), std::ranges::find_if(links, &NodeLink::is_master)}, now,
+                          may_connect);
 }
 
-NodeLink* RoutedCall::select_link_from(Destination destination, MonotonicTime now,
+bool RoutedCall::admit_to_masters(MonotonicTime now) {
+  // A read node that lacks a good copy of a chunk, or cannot reach one, is not merely slow.
+  const bool has_failed_read =
+      rejection_count_ > 0 || route_.first_rank > 0 ||
+      (has_transient_failure_ && route_.destination == Destination::chunk_holder);
+  return has_failed_read || timer_.get_elapsed() >= router_.get_timeout() / 2 ||
+         router_.admit_to_masters(route_.destination, now);
+}
+
+NodeLink* RoutedCall::select_link_from(std::span<NodeLink* const> links, MonotonicTime now,
                                        bool may_connect) {
-  const std::vector<NodeLink*>& links = router_.get_links(destination);
   NodeLink* least_busy = nullptr;
   NodeLink* first_demoted = nullptr;
   for (size_t index = 0; index < links.size(); ++index) {
@@ -165,6 +195,7 @@ void RoutedCall::record_success(NodeLink& link) {
   const MonotonicTime now = router_.get_runtime().get_time();
   const Duration latency = now - find_copy(link)->send_time;
   router_.record_response(link, now, latency);
+  if (route_.destination == Destination::reader) link.record_answered_query();
   router_.get_hedge_policy().record_latency(route_.request_class, latency);
   for (const Copy& copy : copies_) {
     // After a takeover all copies finish together, which says nothing about their nodes.
@@ -188,8 +219,10 @@ void RoutedCall::record_failure(NodeLink& link, Error error) {
   has_transient_failure_ |= kind == FailureKind::node || kind == FailureKind::back_off;
   if (kind == FailureKind::transport) router_.mark_silent(link, error);
   if (kind == FailureKind::node) router_.demote_node(link);
-  // The other read nodes may follow the same stalled master.
-  prefers_masters_ |= kind == FailureKind::node && route_.request_class == RequestClass::query;
+  if (kind == FailureKind::node && route_.destination == Destination::reader) {
+    link.record_refused_query(now);
+    prefers_masters_ = true;  // The other read nodes may follow the same stalled master.
+  }
   if (kind == FailureKind::back_off) {
     delay_next_copy(now, error.code == ErrorCode::overloaded ? kMinOverloadDelay : kMinRetryDelay);
     if (timer_.get_elapsed() < kMaxSameNodeRetryTime) copies_.erase(copy);

@@ -1,6 +1,8 @@
 // Sends one request to the cluster, as copies to several nodes if necessary.
 #pragma once
 
+#include <span>
+
 #include "client/router.h"
 #include "client/wait_timer.h"
 
@@ -19,6 +21,7 @@ struct Route {
 // - at once if the nodes of all earlier ones refused it or were demoted (failover);
 // - within the budget of HedgePolicy if the earlier ones are merely slow;
 // - after a back-off if a node asked for that, or every node has refused it.
+// A request that read nodes can serve goes to a master only if Router::admit_to_masters agrees.
 class RoutedCall {
  public:
   // Bounds how long a node that answers probes can hold a copy without answering it.
@@ -43,7 +46,9 @@ class RoutedCall {
  private:
   struct Copy {
     // True if the copy is expected to be answered.
-    bool is_viable() const { return is_in_flight && link->get_demotion_count() == demotion_count; }
+    bool is_viable() const {
+      return is_in_flight && !link->is_silent() && link->get_demotion_count() == demotion_count;
+    }
 
     NodeLink* link = nullptr;
     MonotonicTime send_time;
@@ -55,7 +60,9 @@ class RoutedCall {
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
   NodeLink* select_link(MonotonicTime now, bool may_connect);
-  NodeLink* select_link_from(Destination destination, MonotonicTime now, bool may_connect);
+  NodeLink* select_link_from(std::span<NodeLink* const> links, MonotonicTime now, bool may_connect);
+  bool admit_to_masters(MonotonicTime now);
+  MonotonicTime get_earliest_failover_time() const;
   size_t get_excess_call_count(NodeLink& link) const;
   Copy* find_copy(const NodeLink& link);
   void delay_next_copy(MonotonicTime now, Duration minimum_delay);

@@ -1,6 +1,7 @@
 #include "client/router.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "protocol/admin_messages.h"
@@ -85,6 +86,16 @@ void Router::merge_topology(const std::vector<NodeDescriptor>& nodes) {
     readers.push_back(&link);
     chunk_holders.push_back(&link);
   }
+}
+
+bool Router::admit_to_masters(Destination destination, MonotonicTime now) {
+  const bool is_query = destination != Destination::chunk_holder;
+  for (const NodeLink* link : get_links(destination) | std::views::take(kConnectedLinkCount)) {
+    if (link->is_master()) break;
+    if (link->is_down(now) || (is_query && link->is_out_of_service(now))) continue;
+    return is_query && fallback_budget_.admit_query(now);
+  }
+  return true;
 }
 
 void Router::refresh_links(Destination destination, MonotonicTime now) {

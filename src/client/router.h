@@ -3,6 +3,7 @@
 #include <list>
 
 #include "client/client_options.h"
+#include "client/fallback_budget.h"
 #include "client/hedge_policy.h"
 #include "client/node_link.h"
 
@@ -45,6 +46,10 @@ class Router {
     return rankings_[to_underlying(destination)];
   }
 
+  // Returns false if a request for `destination` must stay with the read nodes. They are many, so
+  // the masters could not take over their load when all are slow. See journal/read-overload.md.
+  bool admit_to_masters(Destination destination, MonotonicTime now);
+
   void add_observer(Observer& observer) { observers_.push_back(observer); }
 
   // Periodically probes the best two nodes for `destination`. That refreshes the topology and keeps
@@ -79,6 +84,7 @@ class Router {
   std::list<NodeLink> links_;  // Never erased, because calls in progress point to them.
   std::array<std::vector<NodeLink*>, 3> rankings_;  // By Destination.
   HedgePolicy hedge_policy_;
+  FallbackBudget fallback_budget_;
   Duration probe_latency_{};                         // A moving average.
   std::array<MonotonicTime, 3> next_refresh_times_;  // By Destination.
   AutoUnlinkList<Observer> observers_;
