@@ -11,6 +11,7 @@ constexpr uint64_t kEntryOverhead = 2 * kKiB;  // Also covers the coroutine fram
 constexpr size_t kMaxSourceCount = 3;
 // Below this size, decoding takes less time than the hand-off to another thread.
 constexpr size_t kMinOffloadedSize = 256 * kKiB;
+constexpr Duration kReadAheadTime = 250ms;
 
 uint64_t get_charged_size(const ChunkRange& range) { return range.size + kEntryOverhead; }
 
@@ -59,9 +60,12 @@ Task<Result<Buffer>> ChunkCache::read_range(Entry& entry, const ChunkRange& rang
 
 Task<> ChunkCache::fill_entry(std::shared_ptr<Entry> entry) {
   const uint64_t charged_size = get_charged_size(entry->range);
+  const uint64_t queued_size = pending_size_;
+  const MonotonicTime start_time = router_.get_runtime().get_time();
   const Semaphore::Permit permit = co_await fetch_memory_.acquire(charged_size);
   entry->bytes = co_await fetch_range(entry->range);
   pending_size_ -= charged_size;
+  update_read_ahead_limit(queued_size, router_.get_runtime().get_time() - start_time);
   if (!*entry->bytes && entry->is_linked()) remove_entry(*entry);
   entry->fetch_finished.notify_all();
 }
@@ -84,6 +88,12 @@ Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
     if (bytes) break;
   }
   co_return bytes;
+}
+
+// A fetch that waited `latency` for `queued_size` bytes, its own included, measured the throughput.
+void ChunkCache::update_read_ahead_limit(uint64_t queued_size, Duration latency) {
+  const double size = queued_size * to_seconds(kReadAheadTime) / to_seconds(latency + 1us);
+  read_ahead_limit_ = (read_ahead_limit_ + std::min<uint64_t>(size, capacity_ / 4) + 1) / 2;
 }
 
 void ChunkCache::remove_entry(Entry& entry) {

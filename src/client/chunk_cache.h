@@ -31,19 +31,23 @@ class ChunkCache {
   // Returns false if so much is in flight that read-ahead would delay the reads being waited for.
   bool may_prefetch() const { return pending_size_ < capacity_ / 3; }
 
-  uint64_t get_capacity() const { return capacity_; }
+  // Returns how many bytes a stream should request in advance. It shrinks when the source is slow,
+  // so that the queue of a saturated node stays short.
+  uint64_t get_read_ahead_limit() const { return read_ahead_limit_; }
 
  private:
   using Key = std::pair<ChunkId, uint32_t>;  // The second part is the range's offset.
 
   Task<> fill_entry(std::shared_ptr<Entry> entry);
   Task<Result<Buffer>> fetch_range(ChunkRange range);
+  void update_read_ahead_limit(uint64_t queued_size, Duration latency);
   void remove_entry(Entry& entry);
 
   Router& router_;
   const uint64_t capacity_;
   uint64_t size_ = 0;
   uint64_t pending_size_ = 0;
+  uint64_t read_ahead_limit_ = 0;
   absl::btree_map<Key, std::shared_ptr<Entry>> entries_;
   AutoUnlinkList<Entry> eviction_order_;
   Semaphore fetch_memory_;

@@ -149,8 +149,9 @@ uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint
   pattern.sequential_size += std::min(end - offset, kMaxReadAheadSize);
   if (!is_sequential) return end;
 
-  const uint64_t window = std::min({std::max(4 * pattern.sequential_size, kMinReadAheadSize),
-                                    kMaxReadAheadSize, chunks_.get_capacity() / 4});
+  const uint64_t window =
+      std::clamp(std::min(4 * pattern.sequential_size, chunks_.get_read_ahead_limit()),
+                 kMinReadAheadSize, kMaxReadAheadSize);
   // The window moves in steps, so that most queries return only the extents that are read.
   if (pattern.prefetch_end >= end + window * 7 / 8) return end;
   pattern.prefetch_end = std::min(end + window, kMaxFileSize);
