@@ -11,6 +11,7 @@ import pytest
 
 from harness import Cluster, ClusterFactory, run_command
 from harness.disk import LoopDisk, get_data_directory
+from harness.mount import enter_private_mount_namespace
 from harness.network import RoutedCluster, enter_namespace
 
 # /var/tmp is on a disk even where /tmp is a tmpfs.
@@ -18,6 +19,14 @@ SCRATCH_ROOT = os.environ.get("QUORUMFS_TEST_DIRECTORY", "/var/tmp")
 
 # Smaller than the defaults, so that many clusters fit on one machine.
 CLUSTER_OPTIONS: dict[str, str | int] = {"log_size": "16MiB", "page_cache_size": "64MiB"}
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_worker() -> None:
+    """smbd and stress-ng visit every mount point, and would block on another worker's faults."""
+    os.umask(0o022)
+    if os.geteuid() == 0:
+        enter_private_mount_namespace()
 
 
 @pytest.fixture

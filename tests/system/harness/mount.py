@@ -1,5 +1,6 @@
 """A FUSE mount and its daemon."""
 
+import ctypes
 import signal
 import subprocess
 from pathlib import Path
@@ -7,10 +8,21 @@ from pathlib import Path
 from harness.command import BINARY, run_command
 from harness.polling import wait_until
 
+CLONE_NEWNS = 0x20000
+
+
+def enter_private_mount_namespace() -> None:
+    """Leaves this thread and its new children with only the QuorumFS mounts that they create."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(ctypes.get_errno(), "cannot create a mount namespace")
+    run_command("mount", "--make-rprivate", "/")
+    # An inherited copy would also keep its daemon running after the original is unmounted.
+    run_command("umount", "--all", "--lazy", "--no-canonicalize", "--types=fuse.quorumfs")
+
 
 def is_mounted(path: Path) -> bool:
     """Reads the mount table, because a stat would block on a paused daemon."""
-    return f" {path} " in Path("/proc/self/mounts").read_text()
+    return f" {path} " in Path("/proc/thread-self/mounts").read_text()
 
 
 class Mount:
