@@ -150,8 +150,8 @@ uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint
   if (!is_sequential) return end;
 
   const uint64_t window =
-      std::clamp(std::min(4 * pattern.sequential_size, chunks_.get_read_ahead_limit()),
-                 kMinReadAheadSize, kMaxReadAheadSize);
+      std::min({std::max(4 * pattern.sequential_size, kMinReadAheadSize), kMaxReadAheadSize,
+                align_down(chunks_.get_read_ahead_limit(), kMinReadAheadSize)});
   // The window moves in steps, so that most queries return only the extents that are read.
   if (pattern.prefetch_end >= end + window * 7 / 8) return end;
   pattern.prefetch_end = std::min(end + window, kMaxFileSize);

@@ -12,6 +12,7 @@ constexpr size_t kMinCallsPerChannel = 32;
 // Also the time that a node gets to catch up after it was silent.
 constexpr Duration kDemotionDuration = 1s;
 constexpr Duration kMinOutageDuration = 1s;
+constexpr int kAllowanceDecayDivisor = 10;
 constexpr Duration kSilentProbeInterval = 50ms;
 constexpr size_t kMaxLostHedgeCount = 3;
 constexpr Duration kLostHedgeWindow = 1s;
@@ -69,6 +70,17 @@ void NodeLink::mark_silent(MonotonicTime now, Error reason) {
   if (reason.code != ErrorCode::timeout) down_time_ = now;
   is_handshake_overdue_ |= reason.code == ErrorCode::timeout && !is_connected();
   silence_reason_ = std::move(reason);
+}
+
+Duration NodeLink::get_probe_allowance(MonotonicTime now) const {
+  return std::max(probe_allowance_ - (now - probe_allowance_time_) / kAllowanceDecayDivisor,
+                  Duration());
+}
+
+void NodeLink::record_probe_latency(MonotonicTime now, Duration latency) {
+  if (is_master() || is_down(now)) return;
+  probe_allowance_ = std::clamp(2 * latency, get_probe_allowance(now), kMinOutageDuration);
+  probe_allowance_time_ = now;
 }
 
 void NodeLink::record_refused_query(MonotonicTime now) {

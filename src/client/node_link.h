@@ -67,6 +67,14 @@ class NodeLink {
   const Error& get_silence_reason() const { return silence_reason_; }
   uint64_t get_response_count() const { return response_count_; }
 
+  // Returns the extra time that a probe gets because the node has recently answered one late.
+  Duration get_probe_allowance(MonotonicTime now) const;
+  void record_probe_latency(MonotonicTime now, Duration latency);
+
+  // Returns when a transfer last completed.
+  MonotonicTime get_transfer_time() const { return transfer_time_; }
+  void record_transfer(MonotonicTime now) { transfer_time_ = now; }
+
   // True if a connection has failed, or the node has been silent for longer than an overload
   // explains.
   bool is_down(MonotonicTime now) const { return is_silent_ && now >= down_time_; }
@@ -101,6 +109,9 @@ class NodeLink {
   MonotonicTime demotion_end_time_;
   uint64_t response_count_ = 0;
   MonotonicTime next_probe_time_;
+  Duration probe_allowance_{};  // At probe_allowance_time_.
+  MonotonicTime probe_allowance_time_;
+  MonotonicTime transfer_time_;
   size_t lost_hedge_count_ = 0;
   MonotonicTime lost_hedge_reset_time_;
 };

@@ -12,6 +12,7 @@ constexpr size_t kMaxRejectionCount = 3;
 // Beyond this many large writes or other requests on one master, the next master takes some.
 constexpr size_t kBusyMasterWriteCount = 4;
 constexpr size_t kBusyMasterCallCount = 16;
+
 constexpr Duration kMinBulkFailoverDelay = 100ms;
 constexpr Duration kMaxBulkFailoverDelay = 1s;
 constexpr Duration kMinRetryDelay = 500us;
@@ -83,7 +84,13 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   HedgePolicy& policy = router_.get_hedge_policy();
   const Duration delay =
       std::max(policy.get_delay(route_.request_class), route_.minimum_hedge_delay);
-  const MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
+  MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
+  // A read node hedges its own disk and sources, so if it answers probes, it is slow from load.
+  if (last_copy.is_read_node_transfer) {
+    hedge_time =
+        std::max(hedge_time, std::max(last_copy.send_time, last_copy.link->get_transfer_time()) +
+                                 router_.get_timeout() / 2);
+  }
   if (now < hedge_time) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;
@@ -98,11 +105,11 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
 // completes. So each further copy waits longer.
 MonotonicTime RoutedCall::get_earliest_failover_time() const {
   MonotonicTime time = next_send_time_;
-  if (route_.request_class != RequestClass::bulk_read) return time;
+
   Duration delay =
       std::max(router_.get_hedge_policy().get_delay(route_.request_class), kMinBulkFailoverDelay);
   for (const Copy& copy : copies_) {
-    if (!copy.is_in_flight || copy.link->is_master()) continue;
+    if (!copy.is_in_flight || !copy.is_read_node_transfer) continue;
     time = std::max(time, copy.send_time + delay);
     delay = std::min(4 * delay, kMaxBulkFailoverDelay);
   }
@@ -188,6 +195,7 @@ NodeLink::ChannelUse RoutedCall::begin_copy(NodeLink& link) {
   router_.start_monitoring(link, route_.request_class);
   NodeLink::Channel& channel = is_bulk ? link.select_bulk_channel() : link.get_control_channel();
   copies_.back().channel = &channel.rpc;
+  copies_.back().is_read_node_transfer = is_bulk && !link.is_master();
   return NodeLink::ChannelUse(channel);
 }
 
@@ -196,6 +204,7 @@ void RoutedCall::record_success(NodeLink& link) {
   const Duration latency = now - find_copy(link)->send_time;
   router_.record_response(link, now, latency);
   if (route_.destination == Destination::reader) link.record_answered_query();
+  if (route_.request_class == RequestClass::bulk_read) link.record_transfer(now);
   router_.get_hedge_policy().record_latency(route_.request_class, latency);
   for (const Copy& copy : copies_) {
     // After a takeover all copies finish together, which says nothing about their nodes.

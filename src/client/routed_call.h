@@ -47,13 +47,15 @@ class RoutedCall {
   struct Copy {
     // True if the copy is expected to be answered.
     bool is_viable() const {
-      return is_in_flight && !link->is_silent() && link->get_demotion_count() == demotion_count;
+      return is_in_flight && !link->is_silent() &&
+             (is_read_node_transfer || link->get_demotion_count() == demotion_count);
     }
 
     NodeLink* link = nullptr;
     MonotonicTime send_time;
     uint64_t demotion_count = 0;  // Of the link, at send_time.
     bool is_in_flight = true;
+    bool is_read_node_transfer = false;
     const RpcChannel* channel = nullptr;
   };
 

@@ -150,6 +150,7 @@ Task<> Router::probe_node(NodeLink& link, ProbeKind kind) {
   } else {
     const Duration latency = now - probe_time;
     if (latency < kMaxProbeSample) probe_latency_ += (latency - probe_latency_) / 4;
+    link.record_probe_latency(now, latency);
     record_response(link, now, latency);
   }
   link.end_probe(now);
@@ -170,7 +171,8 @@ Task<Status> Router::send_probe(NodeLink& link, ProbeKind kind) {
 Task<> Router::detect_silence(NodeLink& link) {
   while (true) {
     const uint64_t response_count = link.get_response_count();
-    Duration timeout = kMinSilenceTimeout + 3 * probe_latency_;
+    Duration timeout = kMinSilenceTimeout +
+                       std::max(3 * probe_latency_, link.get_probe_allowance(runtime_.get_time()));
     if (!link.is_connected()) timeout += get_handshake_allowance();
     co_await runtime_.sleep_for(timeout);
     // If this process was the one that stalled, the probe may have left only now.

@@ -174,7 +174,10 @@ Result<QueryAnswer> ScriptedCluster::answer_query(const Query& query) {
 
 Task<Result<ChunkSlice>> ScriptedCluster::handle_chunk_read(Node& node, ChunkRange range) {
   ++chunk_read_count;
+  ++node.chunk_read_count;
   co_await node.machine->sleep_for(chunk_delay);
+  const Semaphore::Permit permit = co_await node.chunk_transfer_slot.acquire();
+  co_await node.machine->sleep_for(node.chunk_transfer_time);
   if (range.chunk.id.segment != SegmentId{file_version_}) co_return ErrorCode::not_found;
   Buffer encoded = Buffer::copy_from(chunks_[range.chunk.id.offset].view());
   if (node.corrupts_chunks) encoded.mutable_data()[encoded.size() - 1] ^= 1;

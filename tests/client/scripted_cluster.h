@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/semaphore.h"
 #include "client/client.h"
 #include "protocol/rpc_server.h"
 #include "support/simulation.h"
@@ -37,7 +38,10 @@ class ScriptedCluster : public testing::Test {
     std::optional<ErrorCode> refusal;  // Of mutations and queries.
     std::optional<Txid> frozen_txid;
     bool corrupts_chunks = false;
+    Duration chunk_transfer_time{};  // The node sends one chunk at a time.
+    Semaphore chunk_transfer_slot{1};
     size_t request_count = 0;  // Mutations and queries.
+    size_t chunk_read_count = 0;
   };
 
   ScriptedCluster();
