@@ -109,9 +109,13 @@ Task<Result<Buffer>> ChunkReader::read_any_copy(ChunkReference chunk) {
   HedgedRead<Buffer> read(runtime_, tasks_);
   co_await read.try_source(read_local_copy(chunk), disk_monitor_.get_hedge_delay(minimum_delay));
   if (read.has_succeeded()) co_return co_await read.take_result();
+  const MonotonicTime start_time = runtime_.get_time();
   for (const auto& peer : peers_.rank_peers(options_.get_sources(), minimum_delay)) {
-    co_await read.try_source(fetch_copy(peer, chunk),
-                             peer->get_monitor().get_hedge_delay(minimum_delay));
+    Duration delay = peer->get_monitor().get_hedge_delay(minimum_delay);
+    // Many caches share their sources, so each further hedge must wait longer.
+    if (options_.sources_may_forward)
+      delay = std::max(delay, minimum_delay + (runtime_.get_time() - start_time));
+    co_await read.try_source(fetch_copy(peer, chunk), delay);
   }
   Buffer encoded = QFS_CO_TRY(co_await read.take_result());
   options_.on_fetch({chunk, encoded});

@@ -15,6 +15,7 @@ constexpr Duration kUrgentPollInterval = 500us;
 constexpr Duration kMinHeartbeatInterval = 10ms;
 constexpr Duration kMaxHeartbeatInterval = 75ms;
 constexpr Duration kMaxResponseTimeout = 5s;
+constexpr int kTimeoutDecayDivisor = 16;
 constexpr Duration kProbeInterval = 1s;
 // How long a node without an upstream waits for a better candidate than one that has answered.
 constexpr Duration kFailoverProbeTime = 20ms;
@@ -57,18 +58,19 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunk
   co_await runtime_.sleep_until(next_poll_time_);
   while (needs_selection_) co_await selection_finished_.wait();
   const std::shared_ptr<Candidate> candidate = selected_;
-  next_poll_time_ = runtime_.get_time() + (is_urgent ? kUrgentPollInterval : kPollInterval);
+  const MonotonicTime start_time = runtime_.get_time();
+  next_poll_time_ = start_time + (is_urgent ? kUrgentPollInterval : kPollInterval);
   Result<FeedBatch> batch = co_await candidate->feed_channel.call(
       PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks, is_urgent},
       heartbeat_interval_ + response_timeout_);
 
   if (batch) {
     record_position(batch->position);
+    adapt_response_timeout(runtime_.get_time() - start_time);
     if (batch->position.txid > after_txid + batch->transactions.size()) next_poll_time_ = {};
     heartbeat_interval_ = batch->transactions.empty()
                               ? std::min(2 * heartbeat_interval_, kMaxHeartbeatInterval)
                               : kMinHeartbeatInterval;
-    response_timeout_ = std::max(kMinResponseTimeout, response_timeout_ * 255 / 256);
   } else if (batch.has_error(ErrorCode::timeout)) {
     // On a slow link a full batch may need longer than the minimum.
     response_timeout_ = std::min(kMaxResponseTimeout, response_timeout_ * 2);
@@ -83,6 +85,15 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunk
     request_selection();
   }
   co_return batch;
+}
+
+// A slow response means that either end is busy, and a change of upstream would add handshakes to
+// that and move the load toward the masters. So the timeout rises at once, and falls over seconds.
+void Upstream::adapt_response_timeout(Duration poll_latency) {
+  const Duration required_timeout = kMinResponseTimeout + 3 * (poll_latency - heartbeat_interval_);
+  response_timeout_ = std::clamp(
+      std::max(required_timeout, response_timeout_ - poll_latency / kTimeoutDecayDivisor),
+      kMinResponseTimeout, kMaxResponseTimeout);
 }
 
 const NodeDescriptor* Upstream::get_node() const {

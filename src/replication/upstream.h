@@ -71,6 +71,7 @@ class Upstream {
   };
 
   static bool is_transient(const Error& error);
+  void adapt_response_timeout(Duration poll_latency);
   bool is_acyclic(const FeedPosition& position) const;
   bool is_healthy(const FeedPosition& position) const;
   Task<> run_selection();
