@@ -25,3 +25,25 @@ The promises hold at the system call, but the model and the simulator have no ke
 
 The planted histories also found a bug in the checker: an operation whose interval was empty ended the
 search as if it had succeeded.
+
+## Failures of the harness
+
+**Workers shared the mount table.** One CI run failed in the system stage, and the end of its log did
+not name the test; `scripts/test` now repeats failures in its summary. A rerun failed in `fusermount3 -u`
+with `EBUSY`, on a mount that its test no longer used. Wrong guess: `mkfs.ext4`, which reads the mount
+table but stats only the sources. A FUSE filesystem that logged its callers showed that `smbd` stats
+every mount point when a client connects. That takes 10 s on a mount without a quorum, and `smbclient`
+times out after 20 s. Beside three fault tests, a Samba test failed after 22 s and then passed after
+19 s. With a mount namespace per worker it took 4.8 and 4.2 s. That this was the failure in CI is an
+inference. The `link` stressor of `stress-ng` also visits every mount point.
+
+**A recorder ignored SIGTERM.** Python runs signal handlers only in the main thread, which waited with
+no timeout. The thread that creates snapshots changes its signal mask around each `vfork`, so it can
+dequeue the signal first. A program reduced to those two threads hung in 16 of 300 runs, and in none
+of 300 with the recorder's present polling loop.
+
+## ENOSPC in the simulator
+
+The simulator accepted `ENOSPC` during any fault, so it could not have found the third failure of the
+table. `CapacityModel` now accepts it only after a majority of the masters may have measured a full
+disk, and only until a majority with space has served under a sequencer for 1.5 s.

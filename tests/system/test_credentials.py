@@ -41,6 +41,7 @@ def test_read_only_credential_cannot_write(cluster: Cluster) -> None:
     (root / "file").write_text("old")
     (root / "file").chmod(0o666)
     root.chmod(0o777)
+    cluster.wait_for_equal_digests()
     config_path = cluster.directory / "clients/read-only/client.toml"
     for node in ("master-1", "slave-1", "cache-1"):
         with contextlib.closing(LibraryDriver(config_path, node)) as driver:
