@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kMaxApplyDuration = 500us;
 constexpr Duration kResyncRetryInterval = 100ms;
 constexpr size_t kRoundNotifierCount = 64;
+constexpr Txid kMaxPrefetchDistance = 128;
+constexpr size_t kMaxStepPrefetchCount = 256;  // In commands.
 
 class LogDriver final : public ReplicatedLog {
  public:
@@ -133,6 +135,20 @@ class LogDriver final : public ReplicatedLog {
     if (state_.needs_resync() || state_.can_apply_entry()) apply_needed_.notify_all();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
     step_finished_.notify_all();
+    if (!state_.needs_resync()) prefetch_entries();
+  }
+
+  void prefetch_entries() {
+    const Txid applied_txid = std::max(state_.applied.txid, state_.log.get_base().txid);
+    const Txid last_txid =
+        std::min(state_.log.get_last().txid, applied_txid + kMaxPrefetchDistance);
+    prefetched_txid_ = std::max(std::min(prefetched_txid_, last_txid), applied_txid);
+    for (size_t count = 0; prefetched_txid_ < last_txid && count < kMaxStepPrefetchCount;) {
+      const LogEntry& entry = *state_.log.get_entry(prefetched_txid_ + 1);
+      if (!state_machine_.prefetch_entry(entry)) return;
+      ++prefetched_txid_;
+      count += entry.commands.size();
+    }
   }
 
   bool is_checkpoint_needed() const {
@@ -248,6 +264,7 @@ class LogDriver final : public ReplicatedLog {
   Replica replica_;
   const ReplicaState& state_ = replica_.get_state();
   Txid checkpoint_txid_ = 0;
+  Txid prefetched_txid_ = 0;
   Notifier step_needed_;
   Notifier step_finished_;
   Notifier write_needed_;

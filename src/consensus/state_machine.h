@@ -19,6 +19,10 @@ class StateMachine {
   // state is damaged and unchanged; the log then calls resync_state.
   virtual Task<Status> apply_entry(const LogEntry& entry) = 0;
 
+  // Announces an entry that will probably be applied soon; it may not be committed yet. Returns
+  // false to be offered the same entry again later.
+  virtual bool prefetch_entry(const LogEntry& /*entry*/) { return true; }
+
   // Replaces the state, durably, with a committed state from one of `sources` at or after
   // `minimum_txid` and the applied position. The log calls it again after an error.
   virtual Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) = 0;

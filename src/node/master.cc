@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "fs/maintenance.h"
+#include "fs/prefetcher.h"
 #include "node/capacity_monitor.h"
 #include "node/digest_monitor.h"
 #include "node/full_copy.h"
@@ -38,6 +39,9 @@ class Master final : public Node, private consensus::StateMachine {
  private:
   const consensus::AppliedState& get_applied_state() const override { return applied_state_; }
   Task<Status> apply_entry(const consensus::LogEntry& entry) override;
+  bool prefetch_entry(const consensus::LogEntry& entry) override {
+    return prefetcher_.prefetch_entry(entry);
+  }
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
   Task<> wait_for_data(Txid txid) override { return chunks_->wait_for_data(txid); }
 
@@ -60,6 +64,7 @@ class Master final : public Node, private consensus::StateMachine {
   consensus::AppliedState applied_state_;
   bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
   fs::Applier applier_;
+  fs::Prefetcher prefetcher_;
   replication::ChangeFeed feed_;
   PeerChannels peers_;
   DigestMonitor digests_;
@@ -82,6 +87,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       tree_(std::move(tree)),
       server_(runtime_, environment.network),
       applier_(runtime_, *tree_),
+      prefetcher_(fs::make_source_opener(*tree_), applier_.get_path_cache()),
       feed_(runtime_, server_, options_.feed_size,
             [this] { return replication::FeedRoute{is_live()}; }),
       peers_(runtime_, environment.network, options_.self.id, applied_state_.membership),
