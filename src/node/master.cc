@@ -35,6 +35,7 @@ class Master final : public Node, private consensus::StateMachine {
 
   Task<Status> open_and_serve();
   NodeStatus get_status() override;
+  Task<> shut_down() override;
 
  private:
   const consensus::AppliedState& get_applied_state() const override { return applied_state_; }
@@ -154,6 +155,17 @@ NodeStatus Master::get_status() {
   queries_->append_metrics(status.metrics);
   capacity_->append_metrics(status.metrics);
   return status;
+}
+
+// The log stops first, so that a takeover does not wait for the checkpoint.
+Task<> Master::shut_down() {
+  server_.stop();
+  tasks_.cancel_all();
+  capacity_.reset();
+  queries_.reset();
+  mutations_.reset();
+  log_.reset();
+  co_await full_copy_->wait_for_checkpoint();
 }
 
 Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {

@@ -49,6 +49,9 @@ class Node {
  public:
   virtual ~Node() = default;
   virtual NodeStatus get_status() = 0;
+
+  // Stops serving and saves what shortens the next start. Only destruction may follow, at any time.
+  virtual Task<> shut_down() { co_return; }
 };
 
 }  // namespace quorumfs::node

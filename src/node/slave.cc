@@ -17,6 +17,10 @@ class Slave final : public ReadNode {
 
   Task<Status> open_and_serve();
   NodeStatus get_status() override;
+  Task<> shut_down() override {
+    stop_serving();
+    co_await full_copy_->wait_for_checkpoint();
+  }
 
  private:
   Task<Status> apply_entry(replication::FeedEntry entry) override;

@@ -9,6 +9,7 @@ from harness import Cluster, ClusterFactory, run_command
 from harness.bench import run_background_bench
 from harness.disk import erase_disk
 from harness.load import run_checked_load
+from harness.polling import wait_until
 from harness.resync import (
     ABSENT_MASTER,
     DISTRIBUTIONS,
@@ -132,3 +133,15 @@ def test_returning_master_learns_truncations_and_deleted_ranges(cluster: Cluster
         assert len(os.listdir(returned / view / "group-0")) == directory_count
         run_command("diff", "-r", root / view, returned / view)
     cluster.run_client_command("scrub")
+
+
+@pytest.mark.parametrize("name", [ABSENT_MASTER, "slave-1"])
+def test_clean_shutdown_takes_a_checkpoint(start_cluster: ClusterFactory, name: str) -> None:
+    cluster = start_cluster(caches=0, checkpoint_interval="1h")
+    cluster.run_client_command("snapshot", "create", "last")
+    cluster.wait_for_equal_digests()
+    applied_txid = cluster.get_statuses()[name].applied_txid
+    cluster.stop_all_nodes()
+    cluster.start_node(name)  # Alone, it can neither commit nor resync.
+    metrics = wait_until(lambda: cluster.get_statuses()[name].metrics, f"{name} answers")
+    assert metrics["checkpoint_txid"] >= applied_txid

@@ -15,6 +15,7 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr Duration kRevocationPollInterval = 2s;
+constexpr Duration kShutdownTimeout = 3s;
 
 struct ServeOptions {
   std::string config_path;
@@ -35,6 +36,21 @@ Task<> poll_revocations(Runtime& runtime, Network& network, std::string director
     co_await runtime.sleep_for(kRevocationPollInterval);
     const Status status = co_await load_revocations(runtime, network, directory);
     if (!status) QFS_LOG(error, "cannot reload the revocation list: {}", status.error());
+  }
+}
+
+// A stalled or full disk must not keep the process running.
+Task<> stop_node(Runtime& runtime, std::unique_ptr<node::Node> node) {
+  Notifier shutdown_finished;
+  const auto shut_down = [&]() -> Task<> {
+    co_await node->shut_down();
+    shutdown_finished.notify_all();
+  };
+  TaskScope tasks;
+  tasks.spawn(shut_down());
+  if (!co_await runtime.wait_for(shutdown_finished, kShutdownTimeout)) {
+    QFS_LOG(warning, "stopping without a final checkpoint: timeout_seconds={}",
+            to_seconds(kShutdownTimeout));
   }
 }
 
@@ -64,6 +80,7 @@ Task<Status> run_node(EventLoop& loop, node::Environment environment, const Node
   TerminationSignal termination(loop);
   co_await termination.wait();
   QFS_LOG(info, "stopping");
+  co_await stop_node(loop, std::move(node));
   co_return {};
 }
 
