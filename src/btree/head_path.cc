@@ -58,13 +58,10 @@ void HeadPath::make_writable(size_t last_depth) {
     if (frame->birth_generation == generation) continue;
     PagePointer pointer = get_pointer(depth, index);
     if (state_.history.is_exclusive(pointer)) {
-      frame->birth_generation = generation;
-      state_.cache.mark_modified(*frame);
+      frame = &state_.cache.modify_frame(*frame, generation);
     } else {
-      Frame& copy = state_.history.create_page();
-      std::memcpy(copy.get_bytes(), frame->get_bytes(), get_page_size());
+      frame = &state_.cache.copy_frame(*frame, state_.allocator.allocate_page(), generation);
       state_.history.release_page(pointer);
-      frame = &copy;
     }
     pointer.page_number = frame->page_number;
     pointer.birth_generation = generation;

@@ -5,9 +5,6 @@ namespace {
 
 constexpr size_t kMinFrameLimit = 8;
 constexpr size_t kMaxConcurrentReadCount = 64;
-// After this many frames in a row, eviction ignores reference bits, and after twice as many it
-// stops. Without a limit one eviction could sweep the whole cache.
-constexpr size_t kMaxSkippedFrameCount = 256;
 
 }  // namespace
 
@@ -16,7 +13,8 @@ PageCache::PageCache(Runtime& runtime, std::shared_ptr<File> file, size_t page_s
     : file_(std::move(file)),
       page_size_(page_size),
       frame_limit_(std::max(cache_size / page_size, kMinFrameLimit)),
-      frame_pool_(runtime, sizeof(Frame) + page_size),
+      frame_pool_(std::make_shared<BlockPool>(runtime, sizeof(Frame) + page_size)),
+      policy_(frame_limit_),
       lookaside_table_(std::bit_ceil(frame_limit_)),
       read_slots_(kMaxConcurrentReadCount) {
   frames_.reserve(frame_limit_);
@@ -26,28 +24,22 @@ std::shared_ptr<Frame> PageCache::request_frame(const PagePointer& pointer) {
   std::shared_ptr<Frame>& frame = frames_[pointer.page_number];
   if (frame == nullptr) {
     frame = make_frame(pointer.page_number, pointer.birth_generation);
+    policy_.admit_frame(*frame);
     tasks_.spawn(load_frame(frame));
   }
   return frame;
 }
 
-Task<Result<Buffer>> PageCache::read_page(PageNumber page_number, Generation birth_generation) {
-  const Semaphore::Permit permit = co_await read_slots_.acquire();
-  ++read_count_;
-  const uint64_t offset = get_page_offset(page_number);
-  Buffer bytes = QFS_CO_TRY(co_await file_->read(offset, page_size_));
-  if (bytes.size() != page_size_ ||
-      !Page(bytes.mutable_data(), page_size_).is_intact(page_number, birth_generation)) {
-    co_return make_error(ErrorCode::corruption,
-                         "tree page checksum mismatch: page_number={} offset={} generation={}",
-                         page_number, offset, birth_generation);
-  }
-  co_return bytes;
+Task<Result<std::shared_ptr<Frame>>> PageCache::read_page(const PagePointer& pointer) {
+  const std::shared_ptr<Frame> frame = make_frame(pointer.page_number, pointer.birth_generation);
+  QFS_CO_TRY(co_await read_frame(frame));
+  co_return frame;
 }
 
 Frame& PageCache::create_frame(PageNumber page_number, Generation birth_generation) {
   discard_frame(page_number);
   Frame& frame = *(frames_[page_number] = make_frame(page_number, birth_generation));
+  policy_.admit_frame(frame);
   mark_dirty(frame);
   return frame;
 }
@@ -56,46 +48,49 @@ void PageCache::mark_dirty(Frame& frame) {
   if (frame.state != Frame::State::dirty) mark_modified(frame);
 }
 
-void PageCache::mark_modified(Frame& frame) {
-  if (frame.state != Frame::State::dirty) ++dirty_count_;
-  frame.state = Frame::State::dirty;
-  frame.dirty_sequence = next_dirty_sequence_++;
-  frame.unlink();
-  dirty_frames_.push_back(frame);
+Frame& PageCache::modify_frame(Frame& frame, Generation birth_generation) {
+  if (frame.has_running_write) return copy_frame(frame, frame.page_number, birth_generation);
+  frame.birth_generation = birth_generation;
+  mark_modified(frame);
+  return frame;
+}
+
+Frame& PageCache::copy_frame(Frame& frame, PageNumber page_number, Generation birth_generation) {
+  const std::shared_ptr<Frame> source = frames_.at(frame.page_number);
+  if (frame.state == Frame::State::clean && frame.get_page().is_leaf()) {
+    discard_frame(frame.page_number);
+    discard_frame(page_number);
+    frame.page_number = page_number;
+    frames_[page_number] = source;
+    return modify_frame(frame, birth_generation);
+  }
+  Frame& copy = create_frame(page_number, birth_generation);
+  std::memcpy(copy.get_bytes(), frame.get_bytes(), page_size_);
+  copy.usage = frame.usage;
+  if (frame.state != Frame::State::clean) frame.usage = {};
+  return copy;
 }
 
 void PageCache::discard_frame(PageNumber page_number) {
   const auto iterator = frames_.find(page_number);
   if (iterator == frames_.end()) return;
-  if (iterator->second->state == Frame::State::dirty) --dirty_count_;
-  iterator->second->unlink();
+  unlink_frame(*iterator->second);
   frames_.erase(iterator);
   get_lookaside_entry(page_number) = {};
 }
 
 void PageCache::discard_all_frames() {
-  clean_frames_.clear();
-  dirty_frames_.clear();
+  for (const auto& [page_number, frame] : frames_) unlink_frame(*frame);
   frames_.clear();
   std::ranges::fill(lookaside_table_, LookasideEntry());
-  dirty_count_ = 0;
 }
 
 void PageCache::evict_frames() {
-  size_t skipped_count = 0;
-  while (frames_.size() > frame_limit_ && !clean_frames_.empty() &&
-         skipped_count < 2 * kMaxSkippedFrameCount) {
-    Frame& frame = clean_frames_.front();
-    const bool has_second_chance =
-        std::exchange(frame.is_referenced, false) && skipped_count < kMaxSkippedFrameCount;
-    if (has_second_chance || frames_.at(frame.page_number).use_count() > 1) {
-      frame.unlink();
-      clean_frames_.push_back(frame);
-      ++skipped_count;
-    } else {
-      discard_frame(frame.page_number);
-      skipped_count = 0;
-    }
+  while (frames_.size() > frame_limit_) {
+    const Frame* const victim = policy_.find_victim(
+        [this](const Frame& frame) { return frames_.at(frame.page_number).use_count() == 1; });
+    if (victim == nullptr) return;
+    discard_frame(victim->page_number);
   }
 }
 
@@ -105,17 +100,18 @@ uint64_t PageCache::get_dirty_sequence_begin() const {
 
 std::shared_ptr<Frame> PageCache::begin_write() {
   Frame& frame = dirty_frames_.front();
-  frame.unlink();
+  unlink_frame(frame);
   frame.state = Frame::State::writing;
+  frame.has_running_write = true;
   ++write_count_;
-  --dirty_count_;
   return frames_.at(frame.page_number);
 }
 
 void PageCache::finish_write(Frame& frame) {
+  frame.has_running_write = false;
   if (frame.state != Frame::State::writing || !contains_frame(frame)) return;
   frame.state = Frame::State::clean;
-  clean_frames_.push_back(frame);
+  policy_.insert_frame(frame);
 }
 
 Frame* PageCache::fill_lookaside_entry(PageNumber page_number) {
@@ -126,13 +122,13 @@ Frame* PageCache::fill_lookaside_entry(PageNumber page_number) {
 }
 
 std::shared_ptr<Frame> PageCache::make_frame(PageNumber page_number, Generation birth_generation) {
-  auto* const frame = new (frame_pool_.allocate_block()) Frame();
+  auto* const frame = new (frame_pool_->allocate_block()) Frame();
   frame->page_number = page_number;
   frame->birth_generation = birth_generation;
   frame->page_size = page_size_;
-  return {frame, [this](Frame* released_frame) {
+  return {frame, [pool = frame_pool_](Frame* released_frame) {
             std::destroy_at(released_frame);
-            frame_pool_.free_block(released_frame);
+            pool->free_block(released_frame);
           }};
 }
 
@@ -141,20 +137,50 @@ bool PageCache::contains_frame(const Frame& frame) const {
   return iterator != frames_.end() && iterator->second.get() == &frame;
 }
 
+void PageCache::unlink_frame(Frame& frame) {
+  if (!frame.is_linked()) return;
+  if (frame.state == Frame::State::clean) return policy_.remove_frame(frame);
+  frame.unlink();
+  --dirty_count_;
+}
+
+void PageCache::mark_modified(Frame& frame) {
+  unlink_frame(frame);
+  frame.state = Frame::State::dirty;
+  frame.dirty_sequence = next_dirty_sequence_++;
+  dirty_frames_.push_back(frame);
+  ++dirty_count_;
+}
+
+Task<Status> PageCache::read_frame(std::shared_ptr<Frame> frame) {
+  const Semaphore::Permit permit = co_await read_slots_.acquire();
+  ++read_count_;
+  const uint64_t offset = get_page_offset(frame->page_number);
+  const auto is_intact = std::make_shared<bool>();
+  QFS_CO_TRY(co_await file_->read_block(offset, page_size_, [=](std::span<char> bytes) {
+    std::ranges::copy(bytes, frame->get_bytes());
+    *is_intact = bytes.size() == frame->page_size &&
+                 frame->get_page().is_intact(frame->page_number, frame->birth_generation);
+  }));
+  if (*is_intact) co_return {};
+  co_return make_error(ErrorCode::corruption,
+                       "tree page checksum mismatch: page_number={} offset={} generation={}",
+                       frame->page_number, offset, frame->birth_generation);
+}
+
 Task<> PageCache::load_frame(std::shared_ptr<Frame> frame) {
-  Result<Buffer> bytes = co_await read_page(frame->page_number, frame->birth_generation);
+  const Status status = co_await read_frame(frame);
   frame->state = Frame::State::failed;
   frame->load_finished.notify_all();
   // A page that was freed during the read is no error: its readers retry from a newer root.
   if (!contains_frame(*frame)) co_return;
-  if (!bytes) {
-    frame->load_status = std::move(bytes.error());
+  if (!status) {
+    frame->load_status = status;
     discard_frame(frame->page_number);
     co_return;
   }
-  std::memcpy(frame->get_bytes(), bytes->data(), page_size_);
   frame->state = Frame::State::clean;
-  clean_frames_.push_back(*frame);
+  policy_.insert_frame(*frame);
   evict_frames();
 }
 

@@ -5,7 +5,7 @@
 #include "base/semaphore.h"
 #include "base/task_scope.h"
 #include "btree/block_pool.h"
-#include "btree/page.h"
+#include "btree/eviction_policy.h"
 #include "btree/tree_options.h"
 #include "io/disk.h"
 
@@ -14,28 +14,7 @@ namespace quorumfs::btree {
 // The superblocks precede page 0 in the page file.
 constexpr uint64_t kFirstPageOffset = kMaxPageSize;
 
-// One page in memory. Its bytes directly follow this object. The cache does not evict a frame that
-// has another owner.
-struct Frame : AutoUnlinkHook {
-  enum class State : uint8_t { loading, failed, clean, dirty, writing };
-
-  bool is_loaded() const { return state >= State::clean; }
-  char* get_bytes() { return reinterpret_cast<char*>(this + 1); }
-  Page get_page() { return {get_bytes(), page_size}; }
-
-  Status load_status;
-  Notifier load_finished;
-  uint64_t dirty_sequence = 0;  // Orders frames by the time at which they became dirty.
-
-  // Every access needs these, so they are next to the page's header.
-  PageNumber page_number = 0;
-  Generation birth_generation = 0;
-  uint32_t page_size = 0;
-  State state = State::loading;
-  bool is_referenced = false;
-};
-
-// Maps page numbers to frames, reads absent pages and evicts clean ones by the CLOCK algorithm.
+// Maps page numbers to frames, reads absent pages and evicts clean ones.
 // Eviction happens only in evict_frames and when a read completes, so a frame stays valid until its
 // user suspends.
 class PageCache {
@@ -58,6 +37,8 @@ class PageCache {
     return entry.page_number == page_number ? entry.frame : fill_lookaside_entry(page_number);
   }
 
+  void record_access(Frame& frame) const { policy_.record_access(frame); }
+
   // Unlike Frame::get_page, it does not wait for a read of `frame`.
   void prefetch_slots(Frame& frame) const { Page(frame.get_bytes(), page_size_).prefetch_slots(); }
 
@@ -65,15 +46,20 @@ class PageCache {
   std::shared_ptr<Frame> request_frame(const PagePointer& pointer);
 
   // Reads and verifies the copy on disk, without caching it.
-  Task<Result<Buffer>> read_page(PageNumber page_number, Generation birth_generation);
+  Task<Result<std::shared_ptr<Frame>>> read_page(const PagePointer& pointer);
 
   // Returns a dirty frame with uninitialized bytes for a newly allocated page.
   Frame& create_frame(PageNumber page_number, Generation birth_generation);
   void mark_dirty(Frame& frame);
 
-  // Also makes `frame` the last to be written, so that a page that keeps changing is not written
-  // repeatedly. No retained root may refer to the page, because a running flush skips it.
-  void mark_modified(Frame& frame);
+  // Returns the dirty frame in which the page of `frame` may change, as `birth_generation`. It is
+  // the last to be written, so that a page that keeps changing is not written repeatedly. No
+  // retained root may refer to the page, because a running flush skips it.
+  Frame& modify_frame(Frame& frame, Generation birth_generation);
+
+  // Returns a dirty frame for a newly allocated page that has the bytes of `frame` and supersedes
+  // it. A clean leaf gives up its frame, so a reader of the old version loads that again.
+  Frame& copy_frame(Frame& frame, PageNumber page_number, Generation birth_generation);
 
   void discard_frame(PageNumber page_number);
   void discard_all_frames();
@@ -100,13 +86,17 @@ class PageCache {
   Frame* fill_lookaside_entry(PageNumber page_number);
   std::shared_ptr<Frame> make_frame(PageNumber page_number, Generation birth_generation);
   bool contains_frame(const Frame& frame) const;
+  void unlink_frame(Frame& frame);
+  void mark_modified(Frame& frame);
+  Task<Status> read_frame(std::shared_ptr<Frame> frame);
   Task<> load_frame(std::shared_ptr<Frame> frame);
 
   const std::shared_ptr<File> file_;
   const size_t page_size_;
   const size_t frame_limit_;
-  BlockPool frame_pool_;
-  AutoUnlinkList<Frame> clean_frames_;
+  // Shared with the frames, because those of a running read or write outlive the cache.
+  const std::shared_ptr<BlockPool> frame_pool_;
+  EvictionPolicy policy_;
   AutoUnlinkList<Frame> dirty_frames_;
   absl::flat_hash_map<PageNumber, std::shared_ptr<Frame>> frames_;
   // A direct-mapped index of loaded frames. Page numbers are dense, so it needs few cache lines.

@@ -7,12 +7,12 @@ namespace quorumfs::btree {
 // Only an access by a later operation gives a page a second chance, so pages that are read once do
 // not displace the hot ones.
 PageLoader::~PageLoader() {
-  for (const std::shared_ptr<Frame>& frame : held_frames_) frame->is_referenced = false;
+  for (const std::shared_ptr<Frame>& frame : held_frames_) frame->usage.access_count = 0;
 }
 
 Frame* PageLoader::find_frame(const PagePointer& pointer) {
   if (Frame* frame = cache_.find_frame(pointer.page_number)) {
-    frame->is_referenced = true;
+    cache_.record_access(*frame);
     return frame;
   }
   std::shared_ptr<Frame> frame = cache_.request_frame(pointer);

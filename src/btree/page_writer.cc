@@ -14,6 +14,17 @@ constexpr uint64_t kMaxPunchSize = 16 * kMiB;
 // Only space that stayed spare for this long is deallocated, so a steady load punches no holes.
 constexpr Duration kPunchDelay = 5s;
 
+using FrameList = std::vector<std::shared_ptr<Frame>>;
+
+// Runs on another thread.
+void copy_pages(const FrameList& frames, std::span<char> output) {
+  for (const std::shared_ptr<Frame>& frame : frames) {
+    Page image = frame->get_page().copy_to(output.data());
+    image.store_checksum(frame->page_number, frame->birth_generation);
+    output = output.subspan(image.get_size());
+  }
+}
+
 }  // namespace
 
 PageWriter::PageWriter(Runtime& runtime, std::shared_ptr<File> file, PageCache& cache,
@@ -66,7 +77,7 @@ Task<> PageWriter::run_writer() {
 }
 
 Task<> PageWriter::write_batch() {
-  std::vector<std::shared_ptr<Frame>> frames;
+  FrameList frames;
   while (cache_.get_dirty_count() > 0 && frames.size() * cache_.get_page_size() < kMaxBatchSize) {
     frames.push_back(cache_.begin_write());
   }
@@ -87,19 +98,12 @@ Task<> PageWriter::write_batch() {
   cache_.evict_frames();
 }
 
-// Not a coroutine: it copies the pages at once, so the tree may change them during the write.
 Task<> PageWriter::write_run(std::span<const std::shared_ptr<Frame>> frames) {
-  const size_t page_size = cache_.get_page_size();
-  Buffer images = Buffer::allocate_aligned(frames.size() * page_size);
-  char* image = images.mutable_data();
-  for (const std::shared_ptr<Frame>& frame : frames) {
-    std::memcpy(image, frame->get_bytes(), page_size);
-    Page(image, page_size).store_checksum(frame->page_number, frame->birth_generation);
-    image += page_size;
-  }
   const uint64_t offset = cache_.get_page_offset(frames.front()->page_number);
-  return write_or_abort(runtime_,
-                        [this, offset, images] { return file_->write(offset, {images}); });
+  return write_or_abort(runtime_, [this, offset, frames] {
+    return file_->write_block(offset, frames.size() * cache_.get_page_size(),
+                              std::bind_front(copy_pages, FrameList(frames.begin(), frames.end())));
+  });
 }
 
 Task<> PageWriter::punch_spare_run() {

@@ -34,19 +34,19 @@ class RootVerifier {
  private:
   Task<Status> verify_page(PagePointer pointer) {
     PageCache& cache = state_.cache;
-    Result<Buffer> bytes = co_await cache.read_page(pointer.page_number, pointer.birth_generation);
+    const Result<std::shared_ptr<Frame>> stored = co_await cache.read_page(pointer);
     QFS_CO_TRY(state_.check_pin(root_));
     ++report_.page_count;
     report_.byte_count += cache.get_page_size();
-    if (bytes) {
-      add_children(Page(bytes->mutable_data(), bytes->size()));
+    if (stored) {
+      add_children((*stored)->get_page());
     } else if (Frame* const frame = cache.find_frame(pointer.page_number)) {
-      QFS_LOG(warning, "rewriting a tree page from memory: {}", bytes.error());
+      QFS_LOG(warning, "rewriting a tree page from memory: {}", stored.error());
       ++report_.repaired_page_count;
       cache.mark_dirty(*frame);
       add_children(frame->get_page());
     } else {
-      QFS_LOG(error, "tree page is damaged: {}", bytes.error());
+      QFS_LOG(error, "tree page is damaged: {}", stored.error());
       ++report_.damaged_page_count;
     }
     co_return {};

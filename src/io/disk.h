@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -17,6 +20,10 @@ namespace quorumfs {
 // Power loss may drop, reorder or tear (at 512-byte boundaries) any write that is not yet durable.
 class File {
  public:
+  // Runs on another thread, so it must own all that it uses. It is destroyed on the caller's
+  // thread.
+  using BlockFunction = absl::AnyInvocable<void(std::span<char> bytes)>;
+
   virtual ~File() = default;
 
   // Returns fewer than `size` bytes only at the end of the file. Holes read as zeros.
@@ -26,6 +33,11 @@ class File {
 
   // Like write, but `data` is durable on completion (RWF_DSYNC). Other writes are not affected.
   virtual Future<Status> write_durably(uint64_t offset, BufferChain data) = 0;
+
+  // A direct read and write that keep the work on their bytes off the event loop. `consume`
+  // receives the bytes of a successful read, and `produce` fills the `size` bytes to write.
+  virtual Future<Status> read_block(uint64_t offset, size_t size, BlockFunction consume) = 0;
+  virtual Future<Status> write_block(uint64_t offset, size_t size, BlockFunction produce) = 0;
 
   // Makes the operations that completed before this call durable (fdatasync).
   virtual Future<Status> sync() = 0;

@@ -38,12 +38,11 @@ void IoRing::submit_requests() {
     Request* request = waiting_requests_.front().release();
     waiting_requests_.pop_front();
     io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-    io_uring_prep_rw(request->is_durable_write ? IORING_OP_WRITE : IORING_OP_READ, entry,
+    io_uring_prep_rw(request->kind == Kind::read ? IORING_OP_READ : IORING_OP_WRITE, entry,
                      request->descriptor, request->bytes.data(), request->bytes.size(),
                      request->offset);
-    if (request->is_durable_write) entry->rw_flags = RWF_DSYNC;
-    // An inline attempt would block this thread if the filesystem had to read an extent block.
-    io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+    if (request->kind == Kind::durable_write) entry->rw_flags = RWF_DSYNC;
+    if (!request->may_block) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     io_uring_sqe_set_data(entry, request);
   }
   while (io_uring_sq_ready(ring_.get()) > 0) {
@@ -63,6 +62,13 @@ void IoRing::handle_completions() {
     request->on_completion(result);
   }
   if (!waiting_requests_.empty()) submission_.schedule();
+}
+
+Status check_write_result(int result, size_t size, std::string_view path) {
+  if (std::cmp_equal(result, size)) return {};
+  // A direct write is short only if the disk fills during it.
+  return make_system_error(result < 0 ? -result : ENOSPC,
+                           fmt::format("write failed: path={}", path));
 }
 
 }  // namespace quorumfs

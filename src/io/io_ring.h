@@ -14,11 +14,16 @@ namespace quorumfs {
 // queue depth this way without a thread each. The destructor waits for all requests.
 class IoRing {
  public:
+  enum class Kind : uint8_t { read, write, durable_write };
+
   struct Request {
     int descriptor = -1;
     uint64_t offset = 0;
     std::span<char> bytes;
-    bool is_durable_write = false;
+    Kind kind = Kind::read;
+    // Saves the wake-up of a kernel thread, but blocks the loop if the filesystem has to read an
+    // extent block or wait for its journal.
+    bool may_block = false;
     // Receives a byte count or a negated errno. It keeps `descriptor` and `bytes` alive.
     absl::AnyInvocable<void(int result)> on_completion;
   };
@@ -43,5 +48,8 @@ class IoRing {
   DeferredCall submission_;
   std::optional<DescriptorWatch> watch_;
 };
+
+// Converts the `result` of a direct write of `size` bytes.
+Status check_write_result(int result, size_t size, std::string_view path);
 
 }  // namespace quorumfs

@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "io/blocking_io.h"
 #include "io/io_ring.h"
+#include "io/transfer_thread.h"
 
 namespace quorumfs {
 namespace {
@@ -32,6 +33,8 @@ struct FileExecutors {
   WorkerPool& write_pool;
   WorkerPool& read_pool;
   IoRing* ring;  // Null if io_uring is blocked.
+  TransferThread& block_reader;
+  TransferThread& block_writer;
 };
 
 class LocalFile final : public File, public std::enable_shared_from_this<LocalFile> {
@@ -63,6 +66,14 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
     return write_with_flags(offset, std::move(data), RWF_DSYNC);
   }
 
+  Future<Status> read_block(uint64_t offset, size_t size, BlockFunction consume) override {
+    return transfer_block(offset, size, /*is_write=*/false, std::move(consume));
+  }
+
+  Future<Status> write_block(uint64_t offset, size_t size, BlockFunction produce) override {
+    return transfer_block(offset, size, /*is_write=*/true, std::move(produce));
+  }
+
   Future<Status> sync() override {
     return run_system_call("fdatasync", [](int descriptor) { return fdatasync(descriptor); });
   }
@@ -91,18 +102,25 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
  private:
   bool can_use_ring() const { return file_->is_direct && executors_.ring != nullptr; }
 
+  Future<Status> transfer_block(uint64_t offset, size_t size, bool is_write,
+                                BlockFunction process_block) {
+    Future<Status> future;
+    TransferThread& thread = is_write ? executors_.block_writer : executors_.block_reader;
+    thread.start_transfer(
+        {file_->descriptor, file_->path.native(), offset, size, is_write, std::move(process_block),
+         [future, file = file_](Status status) { future.set_value(std::move(status)); }});
+    return future;
+  }
+
   Future<Status> write_through_ring(uint64_t offset, Buffer data) {
     Future<Status> future;
     auto on_completion = [=, self = shared_from_this()](int result) {
-      if (std::cmp_equal(result, data.size())) return future.set_value({});
-      // A direct write is short only if the disk fills during it.
-      future.set_value(make_system_error(result < 0 ? -result : ENOSPC,
-                                         "write failed: path=" + self->file_->path.native()));
+      future.set_value(check_write_result(result, data.size(), self->file_->path.native()));
     };
     executors_.ring->start_request({.descriptor = file_->descriptor.get(),
                                     .offset = offset,
                                     .bytes = {data.mutable_data(), data.size()},
-                                    .is_durable_write = true,
+                                    .kind = IoRing::Kind::durable_write,
                                     .on_completion = std::move(on_completion)});
     return future;
   }
@@ -232,7 +250,8 @@ class LocalDisk final : public Disk {
                    Future<Result<std::shared_ptr<File>>> output) {
     Result<OpenFile> file = co_await opened_file;
     if (!file) co_return output.set_value(file.error());
-    const FileExecutors executors{loop_, write_pool, read_pool_, ring_.get()};
+    const FileExecutors executors{loop_,       write_pool,    read_pool_,
+                                  ring_.get(), block_reader_, block_writer_};
     output.set_value(std::make_shared<LocalFile>(executors, file.take_value()));
   }
 
@@ -242,6 +261,8 @@ class LocalDisk final : public Disk {
   std::map<std::string, WorkerPool> write_pools_;  // By subdirectory.
   WorkerPool read_pool_{"disk-read", kMaxThreadsPerPool};
   std::unique_ptr<IoRing> ring_;
+  TransferThread block_reader_{loop_, "block-read"};
+  TransferThread block_writer_{loop_, "block-write"};
   TaskScope tasks_;
 };
 

@@ -86,6 +86,33 @@ TEST_P(LocalDiskTest, RunsMoreDirectReadsThanTheQueueDepth) {
   });
 }
 
+TEST_P(LocalDiskTest, ProcessesBlocksOnAnotherThread) {
+  run_with_disk([](Disk& disk) -> Task<> {
+    constexpr size_t kBlockCount = 600;  // Above the queue depth.
+    const auto file = (co_await disk.open_file("file", {.create = true, .direct = true})).value();
+    const std::thread::id loop_thread = std::this_thread::get_id();
+    std::vector<Future<Status>> transfers(kBlockCount);
+    for (size_t index = 0; index < kBlockCount; ++index) {
+      transfers[index] =
+          file->write_block(index * kDiskBlockSize, kDiskBlockSize, [=](std::span<char> bytes) {
+            EXPECT_NE(std::this_thread::get_id(), loop_thread);
+            make_block(index).view().copy(bytes.data(), bytes.size());
+          });
+    }
+    for (const Future<Status>& transfer : transfers) EXPECT_TRUE(co_await transfer);
+    // The last read reaches the end of the file.
+    for (size_t index = 0; index < kBlockCount; ++index) {
+      transfers[index] =
+          file->read_block(index * kDiskBlockSize, 2 * kDiskBlockSize, [=](std::span<char> bytes) {
+            EXPECT_NE(std::this_thread::get_id(), loop_thread);
+            EXPECT_EQ(bytes.size(), std::min<size_t>(kBlockCount - index, 2) * kDiskBlockSize);
+            EXPECT_EQ(std::string_view(bytes.data(), kDiskBlockSize), make_block(index).view());
+          });
+    }
+    for (const Future<Status>& transfer : transfers) EXPECT_TRUE(co_await transfer);
+  });
+}
+
 TEST_P(LocalDiskTest, FinishesOperationsAfterTheFileIsDestroyed) {
   run_with_disk([](Disk& disk) -> Task<> {
     const auto file = (co_await disk.open_file("file", {.create = true, .direct = true})).value();

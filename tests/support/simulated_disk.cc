@@ -31,14 +31,30 @@ class SimulatedDisk::OpenFile : public File {
       : disk_(disk), state_(std::move(state)), is_direct_(is_direct) {}
 
   Future<Result<Buffer>> read(uint64_t offset, size_t size) override {
-    check_alignment(offset | size);
+    return disk_.submit_operation(make_reader(offset, size));
+  }
+
+  Future<Status> read_block(uint64_t offset, size_t size, BlockFunction consume) override {
     return disk_.submit_operation(
-        [&disk = disk_, state = state_, offset, size]() -> Result<Buffer> {
-          QFS_TRY(disk.draw_io_error());
-          ++disk.statistics_.read_count;
-          disk.statistics_.read_bytes += size;
-          return state->cached.read(offset, size);
+        [read_bytes = make_reader(offset, size), consume = std::move(consume)]() mutable -> Status {
+          Buffer bytes = QFS_TRY(read_bytes());
+          consume({bytes.mutable_data(), bytes.size()});
+          return {};
         });
+  }
+
+  // A real thread may call `produce` at any time before the completion, so this calls it twice.
+  Future<Status> write_block(uint64_t offset, size_t size, BlockFunction produce) override {
+    Buffer bytes = Buffer::allocate_aligned(size);
+    produce({bytes.mutable_data(), size});
+    check_alignment(offset | size);
+    auto check_source = [bytes, produce = std::move(produce)]() mutable {
+      Buffer later_bytes = Buffer::allocate_aligned(bytes.size());
+      produce({later_bytes.mutable_data(), later_bytes.size()});
+      QFS_ASSERT(later_bytes == bytes, "the source of a block changed during its write");
+    };
+    return disk_.submit_modification(state_, {Modification::Kind::write, offset, size, bytes},
+                                     std::move(check_source));
   }
 
   Future<Status> write(uint64_t offset, BufferChain data) override {
@@ -82,6 +98,16 @@ class SimulatedDisk::OpenFile : public File {
  private:
   void check_alignment(uint64_t value) const {
     QFS_ASSERT(!is_direct_ || value % kDiskBlockSize == 0, "unaligned direct I/O");
+  }
+
+  std::function<Result<Buffer>()> make_reader(uint64_t offset, size_t size) const {
+    check_alignment(offset | size);
+    return [&disk = disk_, state = state_, offset, size]() -> Result<Buffer> {
+      QFS_TRY(disk.draw_io_error());
+      ++disk.statistics_.read_count;
+      disk.statistics_.read_bytes += size;
+      return state->cached.read(offset, size);
+    };
   }
 
   Future<Status> submit_write(uint64_t offset, const BufferChain& data, bool is_durable) {
@@ -226,23 +252,26 @@ void SimulatedDisk::schedule_completion(absl::AnyInvocable<void()> completion) {
 }
 
 Future<Status> SimulatedDisk::submit_modification(std::shared_ptr<FileState> file,
-                                                  Modification modification) {
+                                                  Modification modification,
+                                                  absl::AnyInvocable<void()> on_completion) {
   const uint64_t write_number = statistics_.write_count++;
   statistics_.written_bytes += modification.data.size();
   pending_writes_[write_number] = {std::move(file), std::move(modification)};
-  return submit_operation([this, write_number]() -> Status {
-    PendingWrite write = std::move(pending_writes_.extract(write_number).mapped());
-    QFS_TRY(draw_io_error());
-    if (write.modification.kind == Modification::Kind::write) {
-      const uint64_t size = write.file->cached.get_unallocated_size(write.modification.offset,
-                                                                    write.modification.size);
-      if (size > 0 && get_allocated_size() + size > capacity_) {
-        return make_error(ErrorCode::no_space, "disk is full: capacity={}", capacity_);
-      }
-    }
-    write.file->add_modification(std::move(write.modification));
-    return {};
-  });
+  return submit_operation(
+      [this, write_number, on_completion = std::move(on_completion)]() mutable -> Status {
+        if (on_completion) on_completion();
+        PendingWrite write = std::move(pending_writes_.extract(write_number).mapped());
+        QFS_TRY(draw_io_error());
+        if (write.modification.kind == Modification::Kind::write) {
+          const uint64_t size = write.file->cached.get_unallocated_size(write.modification.offset,
+                                                                        write.modification.size);
+          if (size > 0 && get_allocated_size() + size > capacity_) {
+            return make_error(ErrorCode::no_space, "disk is full: capacity={}", capacity_);
+          }
+        }
+        write.file->add_modification(std::move(write.modification));
+        return {};
+      });
 }
 
 Status SimulatedDisk::draw_io_error() {

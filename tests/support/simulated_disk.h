@@ -102,7 +102,8 @@ class SimulatedDisk : public Disk {
   auto submit_operation(Operation operation) -> Future<decltype(operation())>;
   void schedule_completion(absl::AnyInvocable<void()> completion);
 
-  Future<Status> submit_modification(std::shared_ptr<FileState> file, Modification modification);
+  Future<Status> submit_modification(std::shared_ptr<FileState> file, Modification modification,
+                                     absl::AnyInvocable<void()> on_completion = {});
   Status draw_io_error();
   void abandon_operations();
   void discard_unsynced_writes();
