@@ -8,8 +8,14 @@
 namespace quorumfs::btree {
 namespace {
 
-// Bounds both the time on the event loop and the data that a log write can queue behind.
-constexpr uint64_t kMaxBatchSize = 1 * kMiB;
+// A log write can queue behind one batch. So a flush spreads its pages over this many batches, as
+// far as the bounds of their size allow, and starts one per interval.
+constexpr size_t kFlushBatchCount = 256;
+constexpr Duration kFlushBatchInterval = 2ms;
+constexpr uint64_t kMinBatchSize = 128 * kKiB;
+constexpr uint64_t kMaxBatchSize = 2 * kMiB;
+// The disk starts on one run of a batch while the next is copied.
+constexpr uint64_t kMaxRunSize = 256 * kKiB;
 constexpr uint64_t kMaxPunchSize = 16 * kMiB;
 // Only space that stayed spare for this long is deallocated, so a steady load punches no holes.
 constexpr Duration kPunchDelay = 5s;
@@ -50,6 +56,7 @@ void PageWriter::schedule_work() {
 
 Task<> PageWriter::flush_pages() {
   const uint64_t sequence = requested_sequence_ = cache_.get_dirty_sequence_end();
+  flush_page_count_ = cache_.get_dirty_count();
   work_added_.notify_all();
   while (written_sequence_ < sequence) co_await pages_written_.wait();
   if (const Status status = co_await file_->sync(); !status) {
@@ -58,16 +65,19 @@ Task<> PageWriter::flush_pages() {
 }
 
 bool PageWriter::has_pages_to_write() const {
-  return cache_.get_dirty_sequence_begin() < requested_sequence_ ||
-         cache_.get_dirty_count() > cache_.get_frame_limit() / 2;
+  return cache_.get_dirty_sequence_begin() < requested_sequence_ || has_excess_dirty_pages();
 }
 
 Task<> PageWriter::run_writer() {
   while (true) {
     written_sequence_ = cache_.get_dirty_sequence_begin();
     pages_written_.notify_all();
-    if (has_pages_to_write()) {
-      co_await write_batch();
+    if (has_excess_dirty_pages()) {
+      co_await write_batch(cache_.get_frame_limit() / 16);
+    } else if (has_pages_to_write() && runtime_.get_time() < next_batch_time_) {
+      co_await runtime_.sleep_until(next_batch_time_);
+    } else if (has_pages_to_write()) {
+      co_await write_batch(flush_page_count_ / kFlushBatchCount);
     } else if (punch_page_count_ > 0) {
       co_await punch_spare_run();
     } else {
@@ -76,9 +86,12 @@ Task<> PageWriter::run_writer() {
   }
 }
 
-Task<> PageWriter::write_batch() {
+Task<> PageWriter::write_batch(size_t page_count) {
+  const size_t page_size = cache_.get_page_size();
+  page_count = std::clamp(page_count, kMinBatchSize / page_size, kMaxBatchSize / page_size);
+  next_batch_time_ = runtime_.get_time() + kFlushBatchInterval;
   FrameList frames;
-  while (cache_.get_dirty_count() > 0 && frames.size() * cache_.get_page_size() < kMaxBatchSize) {
+  while (cache_.get_dirty_count() > 0 && frames.size() < page_count) {
     frames.push_back(cache_.begin_write());
   }
   // The next change gives each of these pages a new birth generation, so no two images on disk have
@@ -88,7 +101,8 @@ Task<> PageWriter::write_batch() {
   std::ranges::sort(frames, {}, &Frame::page_number);
   TaskScope writes;
   for (size_t begin = 0, end = 1; begin < frames.size(); ++end) {
-    if (end == frames.size() || frames[end]->page_number != frames[end - 1]->page_number + 1) {
+    if (end == frames.size() || (end - begin) * page_size == kMaxRunSize ||
+        frames[end]->page_number != frames[end - 1]->page_number + 1) {
       writes.spawn(write_run(std::span(frames).subspan(begin, end - begin)));
       begin = end;
     }

@@ -15,7 +15,7 @@ class PageWriter {
              PageAllocator& allocator, uint64_t reserve_size);
 
   // Back-pressure for code that dirties pages.
-  bool has_capacity() const { return cache_.get_dirty_count() <= cache_.get_frame_limit() * 3 / 4; }
+  bool has_capacity() const { return cache_.get_dirty_count() <= cache_.get_frame_limit() * 7 / 8; }
   Task<> wait_for_capacity();
 
   // Call after pages became dirty or spare.
@@ -25,10 +25,13 @@ class PageWriter {
   Task<> flush_pages();
 
  private:
+  bool has_excess_dirty_pages() const {
+    return cache_.get_dirty_count() > cache_.get_frame_limit() * 3 / 4;
+  }
   bool has_pages_to_write() const;
   bool has_excess_space() const { return allocator_.get_spare_count() > reserve_page_count_; }
   Task<> run_writer();
-  Task<> write_batch();
+  Task<> write_batch(size_t page_count);
   Task<> write_run(std::span<const std::shared_ptr<Frame>> frames);
   Task<> punch_spare_run();
   Task<> wait_for_work();
@@ -41,6 +44,8 @@ class PageWriter {
   uint64_t requested_sequence_ = 0;  // Frames with a lower dirty_sequence must be written.
   uint64_t written_sequence_ = 0;    // Frames with a lower dirty_sequence were written.
   uint64_t punch_page_count_ = 0;    // Spare pages that are still to be deallocated.
+  size_t flush_page_count_ = 0;      // The dirty pages at the start of the last flush.
+  MonotonicTime next_batch_time_;
   std::optional<MonotonicTime> punch_time_;
   Notifier work_added_;
   Notifier pages_written_;
