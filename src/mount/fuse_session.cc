@@ -52,7 +52,7 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
                                            std::move(session.current_message_), handle, node_id);
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
   auto operation = kOperation(*request, retain_argument(arguments)...);
-  session.runner_.start_request(std::move(request), kKind, std::move(operation));
+  session.runner_->start_request(std::move(request), kKind, std::move(operation));
 }
 
 fuse_lowlevel_ops FuseSession::make_operation_table() {
@@ -132,6 +132,7 @@ Status FuseSession::mount_filesystem(const std::string& mount_point, const std::
       .read = [](int input, void* data, size_t size, void*) { return read(input, data, size); }};
   QFS_ASSERT(fuse_session_custom_io(session_.get(), &io, descriptor) == 0);
   QFS_ASSERT(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0, "errno={}", errno);
+  runner_.emplace(loop_, descriptor);
   watch_.emplace(loop_, descriptor, EPOLLIN, [this](uint32_t) { receive_messages(); });
   return {};
 }

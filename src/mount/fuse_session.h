@@ -44,7 +44,7 @@ class FuseSession {
   Buffer current_message_;
   std::unique_ptr<fuse_session, SessionDeleter> session_;
   std::optional<DescriptorWatch> watch_;
-  RequestRunner runner_;
+  std::optional<RequestRunner> runner_;
 };
 
 }  // namespace quorumfs::mount

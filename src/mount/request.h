@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstring>
+
 #include "mount/libfuse.h"
 #include "mount/mount_state.h"
 
@@ -7,6 +9,12 @@ namespace quorumfs::mount {
 
 // One call from the kernel, about `node`.
 struct Request {
+  fuse_in_header get_header() const {
+    fuse_in_header header{};
+    std::memcpy(&header, message.data(), sizeof(header));
+    return header;
+  }
+
   Caller get_caller() const {
     return mount.groups.get_caller(context.pid, context.uid, context.gid);
   }

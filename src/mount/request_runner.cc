@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <climits>
-
 #include "base/log.h"
 
 namespace quorumfs::mount {
@@ -13,15 +11,6 @@ namespace {
 // blocked for longer than a takeover or a lease recall takes.
 constexpr Duration kMinInterruptibleAge = 2s;
 constexpr Duration kSignalCheckInterval = 100ms;
-
-// Copying a larger reply to the caller takes longer than waking another thread.
-constexpr size_t kMaxInlineReplySize = 256 * kKiB;
-
-fuse_req_t take_handle(Request& request) {
-  fuse_req_interrupt_func(request.handle, nullptr, nullptr);
-  request.state_changed.notify_all();
-  return std::exchange(request.handle, nullptr);
-}
 
 void record_interrupt(fuse_req_t /*handle*/, void* data) {
   Request& request = *static_cast<Request*>(data);
@@ -44,13 +33,6 @@ Task<> wait_for_outcome(Request& request) {
   }
 }
 
-void reply_with_chain(fuse_req_t handle, BufferChain data) {
-  if (data.size() >= IOV_MAX) data = {flatten_chain(data)};
-  absl::InlinedVector<iovec, 8> pieces;
-  for (Buffer& piece : data) pieces.push_back({piece.mutable_data(), piece.size()});
-  fuse_reply_iov(handle, pieces.data(), static_cast<int>(pieces.size()));
-}
-
 }  // namespace
 
 Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, OperationKind kind,
@@ -59,7 +41,7 @@ Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, Operat
     if (request->handle == nullptr) return;
     // EINTR would invite a retry, which could apply the mutation twice.
     const bool may_take_effect = kind != OperationKind::query && !request->waits_for_lock;
-    fuse_reply_err(take_handle(*request), may_take_effect ? EIO : EINTR);
+    send_reply(*request, may_take_effect ? EIO : EINTR);
   };
   fuse_req_interrupt_func(request->handle, record_interrupt, request.get());
   TaskScope scope;
@@ -73,18 +55,14 @@ void RequestRunner::send_error(Request& request, const Error& error) {
     QFS_LOG(warning, "request failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
             error);
   }
-  fuse_reply_err(take_handle(request), to_errno(error.code));
+  send_reply(request, to_errno(error.code));
 }
 
-void RequestRunner::send_bytes(Request& request, std::string_view bytes) {
-  fuse_reply_buf(take_handle(request), bytes.data(), bytes.size());
-}
-
-void RequestRunner::send_file_data(Request& request, BufferChain data) {
-  fuse_req_t handle = take_handle(request);
-  if (get_total_size(data) <= kMaxInlineReplySize) return reply_with_chain(handle, std::move(data));
-  reply_threads_.submit_job(
-      [handle, data = std::move(data)]() mutable { reply_with_chain(handle, std::move(data)); });
+void RequestRunner::send_reply(Request& request, int error_number, BufferChain body) {
+  fuse_req_interrupt_func(request.handle, nullptr, nullptr);
+  fuse_reply_none(std::exchange(request.handle, nullptr));  // Only frees libfuse's state.
+  request.state_changed.notify_all();
+  replies_.send_reply(request.get_header().unique, error_number, std::move(body));
 }
 
 }  // namespace quorumfs::mount

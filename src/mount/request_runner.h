@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/task_scope.h"
-#include "io/worker_pool.h"
 #include "mount/replies.h"
+#include "mount/reply_writer.h"
 
 namespace quorumfs::mount {
 
@@ -13,6 +13,8 @@ enum class OperationKind : uint8_t { query, mutation, write };
 // or with an error if it is interrupted or the runner is destroyed.
 class RequestRunner {
  public:
+  RequestRunner(EventLoop& loop, int descriptor) : replies_(loop, descriptor) {}
+
   // `operation` may refer to `request`.
   template <typename T>
   void start_request(std::unique_ptr<Request> request, OperationKind kind,
@@ -32,25 +34,21 @@ class RequestRunner {
     if (!result) {
       send_error(request, result.error());
     } else if constexpr (std::is_void_v<T>) {
-      send_bytes(request, {});
+      send_reply(request, 0);
     } else if constexpr (std::is_same_v<T, std::string>) {
-      send_bytes(request, *result);
+      send_reply(request, 0, {Buffer::copy_from(*result)});
     } else if constexpr (std::is_same_v<T, BufferChain>) {
-      send_file_data(request, result.take_value());
+      send_reply(request, 0, result.take_value());
     } else {
-      send_bytes(request, get_reply_bytes(*result));
+      send_reply(request, 0, {Buffer::copy_from(get_reply_bytes(*result))});
     }
   }
 
-  static Task<> supervise_request(std::unique_ptr<Request> request, OperationKind kind,
-                                  Task<> task);
-  static void send_error(Request& request, const Error& error);
-  static void send_bytes(Request& request, std::string_view bytes);
-  void send_file_data(Request& request, BufferChain data);
+  Task<> supervise_request(std::unique_ptr<Request> request, OperationKind kind, Task<> task);
+  void send_error(Request& request, const Error& error);
+  void send_reply(Request& request, int error_number, BufferChain body = {});
 
-  static constexpr size_t kMaxReplyThreadCount = 4;
-
-  WorkerPool reply_threads_{"fuse-reply", kMaxReplyThreadCount};
+  ReplyWriter replies_;
   TaskScope tasks_;
 };
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "io/event_loop.h"
+
+namespace quorumfs::mount {
+
+// Writes replies to /dev/fuse. Each write wakes the caller, which takes several times longer than
+// answering from a lease, so a busy loop leaves the writes to other threads. Replies may reach the
+// kernel in any order. Each belongs to a request in progress, which bounds the queue. The
+// destructor writes all of them.
+class ReplyWriter {
+ public:
+  ReplyWriter(EventLoop& loop, int descriptor);
+  ~ReplyWriter() { write_batch(); }
+
+  // `error_number` is an errno, or zero.
+  void send_reply(uint64_t request_id, int error_number, BufferChain body);
+
+ private:
+  struct Reply {
+    uint64_t request_id = 0;
+    int error_number = 0;
+    BufferChain body;
+  };
+
+  void write_batch();
+  void write_reply(Reply& reply) const;
+
+  const int descriptor_;
+  std::vector<Reply> batch_;  // The replies of this iteration of the loop.
+  DeferredCall batch_write_;
+  WorkerPool threads_;
+};
+
+}  // namespace quorumfs::mount
