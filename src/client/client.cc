@@ -112,6 +112,13 @@ Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, ui
   co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 
+std::optional<LeaseHold> Client::hold_leased_entry(InodeId parent, std::string_view name,
+                                                   InodeId directory) {
+  const auto answer = find_leased_entry({UINT32_MAX, UINT32_MAX}, parent, name);
+  if (!answer || !*answer || (*answer)->inode != directory) return std::nullopt;
+  return LeaseHold(components_->session, parent, directory);
+}
+
 std::optional<Result<Attributes>> Client::find_leased_entry(const Caller& caller, InodeId parent,
                                                             std::string_view name) {
   LeaseManager* leases = components_->get_leases(0);

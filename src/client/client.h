@@ -5,6 +5,7 @@
 
 #include "client/client_options.h"
 #include "client/file_handle.h"
+#include "client/lease_hold.h"
 #include "client/query_answer.h"
 #include "io/network.h"
 #include "io/runtime.h"
@@ -79,6 +80,10 @@ class Client {
   // Returns the answer of lookup if leases determine it. `caller` may omit any of its groups.
   std::optional<Result<Attributes>> find_leased_entry(const Caller& caller, InodeId parent,
                                                       std::string_view name);
+
+  // Returns a hold if leases prove that every user who looks up `name` finds `directory`.
+  std::optional<LeaseHold> hold_leased_entry(InodeId parent, std::string_view name,
+                                             InodeId directory);
 
   // Returns current attributes after checking `access_mask`, with no round trip under a lease.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,

@@ -35,7 +35,7 @@ const std::shared_ptr<Session>& ClientComponents::get_session() {
   leases.reset();
   session = std::make_shared<Session>(router, options);
   if (options.uses_leases) {
-    leases = std::make_unique<LeaseManager>(router, queries, *session, options.lease_hold_time);
+    leases = std::make_unique<LeaseManager>(router, queries, *session);
   }
   heartbeats.spawn(run_session(session));
   return session;

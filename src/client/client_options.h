@@ -23,8 +23,6 @@ struct ClientOptions {
   uint64_t memory_limit = 256 * kMiB;  // For cached chunks and file data in flight.
   // Leases serve only Client::lookup, so a client that does not call it should turn them off.
   bool uses_leases = true;
-  // An answer under a lease stays true for this long against other sessions, whose recalls wait.
-  Duration lease_hold_time{};
 };
 
 }  // namespace quorumfs::client

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "base/notifier.h"
 #include "client/entry_cache.h"
 #include "protocol/client_messages.h"
 
@@ -38,12 +39,19 @@ class LeaseCache {
   // Returns the offset after which the next page of `directory` starts, if one is needed.
   std::optional<uint64_t> get_listing_offset(InodeId directory);
 
+  uint64_t get_epoch() const { return epoch_; }
   bool is_term_valid(MonotonicTime now) const { return now < term_end_time_; }
   void extend_term(uint64_t epoch, MonotonicTime send_time);
 
   bool has_attributes(InodeId directory) { return find_trusted_lease(directory) != nullptr; }
   bool has_binding(InodeId directory);
   bool has_entries(InodeId directory) { return covers_response(directory, UINT64_MAX, UINT64_MAX); }
+
+  // See LeaseHold.
+  void add_hold(InodeId directory) { ++hold_counts_[directory]; }
+  void remove_hold(InodeId directory);
+  bool is_held(InodeId directory) const { return hold_counts_.contains(directory); }
+  auto wait_for_hold_end() { return hold_ended_.wait(); }
 
   // Counts all leases that the cluster has granted, trusted or not.
   size_t get_lease_count() const { return leases_.size(); }
@@ -87,6 +95,8 @@ class LeaseCache {
   absl::btree_map<InodeId, Lease> leases_;
   absl::flat_hash_map<std::pair<InodeId, std::string>, InodeId> children_;
   EntryCache entries_;  // Of the leases with LeaseScope::entries.
+  absl::flat_hash_map<InodeId, size_t> hold_counts_;
+  Notifier hold_ended_;
 
   uint64_t version_ = 0;
   std::array<Slot, 8192> slots_;

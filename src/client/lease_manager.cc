@@ -38,14 +38,12 @@ NodeLink* select_healthy_master(const Router& router, size_t rank, MonotonicTime
 
 }  // namespace
 
-LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session,
-                           Duration hold_time)
+LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session)
     : router_(router),
       runtime_(router.get_runtime()),
       queries_(queries),
       session_(session),
-      cache_(*session.get_leases()),
-      hold_time_(hold_time) {}
+      cache_(*session.get_leases()) {}
 
 std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, InodeId parent,
                                                        std::string_view name) {
@@ -97,7 +95,7 @@ Txid LeaseManager::get_minimum_txid() const {
 bool LeaseManager::confirm_lease_use() {
   const MonotonicTime now = runtime_.get_time();
   session_.record_lease_use(now);
-  return cache_.is_term_valid(now + hold_time_);
+  return cache_.is_term_valid(now);
 }
 
 LeaseManager::Candidate& LeaseManager::get_candidate(InodeId directory) {
@@ -228,8 +226,11 @@ Task<> LeaseManager::release_leases(std::vector<InodeId> directories) {
     const auto begin = directories.end() - std::min(directories.size(), kMaxReleaseCount);
     const MutateRequest release{.operation = operation::ReleaseLeases{{begin, directories.end()}}};
     directories.erase(begin, directories.end());
-    PendingChange suspension(cache_, release);  // Ends the use of the leases before the hold time.
-    if (hold_time_ > 0s) co_await runtime_.sleep_for(hold_time_);
+    PendingChange suspension(cache_, release);  // Ends the use of the leases at once.
+    for (const InodeId directory :
+         std::get<operation::ReleaseLeases>(release.operation).directories) {
+      while (cache_.is_held(directory)) co_await cache_.wait_for_hold_end();
+    }
     // After a failure the cluster revokes the leases by expiry.
     suspension.record_result(co_await session_.submit(release, false));
   }

@@ -11,7 +11,7 @@ namespace quorumfs::client {
 // looked up repeatedly, lists those directories, and releases those that are recalled or unused.
 class LeaseManager {
  public:
-  LeaseManager(Router& router, QuerySender& queries, Session& session, Duration hold_time);
+  LeaseManager(Router& router, QuerySender& queries, Session& session);
 
   // Returns the answer if valid leases determine it.
   std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
@@ -66,7 +66,6 @@ class LeaseManager {
   QuerySender& queries_;
   Session& session_;
   LeaseCache& cache_;
-  const Duration hold_time_;                // See ClientOptions::lease_hold_time.
   std::array<Candidate, 4096> candidates_;  // Indexed by a hash; a collision evicts.
   size_t pending_request_count_ = 0;
   absl::flat_hash_set<InodeId> listed_directories_;  // Those with a page in flight.

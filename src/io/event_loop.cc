@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "base/assert.h"
+#include "io/posix_time.h"
 
 namespace quorumfs {
 namespace {
@@ -20,12 +21,6 @@ uint64_t generate_seed() {
   uint64_t seed = 0;
   QFS_ASSERT(getentropy(&seed, sizeof(seed)) == 0, "errno={}", errno);
   return seed;
-}
-
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 // Returns the integer at `index` in a short /proc file whose fields end with a space or a slash.

@@ -20,4 +20,10 @@ inline timespec to_timespec(WallTime time) {
           .tv_nsec = (fraction < 0s ? fraction + 1s : fraction).count()};
 }
 
+inline Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace quorumfs

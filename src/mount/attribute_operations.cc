@@ -33,6 +33,11 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                                            fuse_file_info info) {
   operation::SetAttributes update = make_update(request.node, values, field_mask);
   update.is_open = update.size && info.fh != 0;
+  // The kernel checks no search permission for a cached entry.
+  const CachedEntries::Suspension suspension(request.mount.cached_entries, request.node.inode);
+  if (update.mode && S_ISDIR(values.st_mode) && !is_searchable_by_all(*update.mode)) {
+    co_await request.mount.cached_entries.wait_until_expired(request.node.inode);
+  }
   auto mutation = update.is_open
                       ? request.mount.client.mutate_file(request.get_file_handle(info), update)
                       : request.run_mutation(update);

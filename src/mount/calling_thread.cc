@@ -1,7 +1,9 @@
 #include "mount/calling_thread.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/syscall.h>
 
 #include <charconv>
@@ -15,6 +17,11 @@ namespace {
 constexpr size_t kMaxProcFileSize = 16 * kKiB;  // Holds kMaxGroupCount groups of 10 digits.
 constexpr int kMaxSystemCallReadCount = 1000;
 constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+
+// In /proc/PID/stat, counted from the state.
+constexpr size_t kFlagsFieldIndex = 6;
+constexpr size_t kUserTimeFieldIndex = 11;
+constexpr uint64_t kKernelThreadFlag = 0x00200000;  // The kernel's PF_KTHREAD.
 
 constexpr int kInterruptingSignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGABRT, SIGKILL,
                                         SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
@@ -127,6 +134,28 @@ Caller GroupReader::get_caller(pid_t thread_id, uid_t uid, gid_t gid) {
   std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);
   groups.resize(std::min(groups.size(), kMaxGroupCount));
   return {uid, gid, {groups.begin(), groups.end()}};
+}
+
+bool has_own_proc_filesystem() {
+  const FileDescriptor file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
+  // The field has one ID for each namespace, from that of /proc down to the process's own.
+  return parse_status_field(read_proc_file(file), "\nNSpid:", 10).size() == 1;
+}
+
+std::optional<ThreadState> read_thread_state(pid_t thread_id) {
+  const Buffer text = read_proc_file(open_proc_file(thread_id, "stat"));
+  // The command name is followed by a letter for the state, and then by numbers.
+  const size_t name_end = text.view().rfind(") ");
+  if (name_end == std::string_view::npos) {
+    const bool has_exited = sched_getscheduler(thread_id) < 0 && errno == ESRCH;
+    return has_exited ? std::optional(ThreadState{}) : std::nullopt;
+  }
+  const std::vector<std::string> fields =
+      absl::StrSplit(std::string(text.view().substr(name_end + 2)), ' ');
+  const auto get_number = [&](size_t index) { return parse_numbers(fields.at(index), 10).at(0); };
+  return ThreadState{.is_runnable = fields.front() == "R",
+                     .is_kernel_thread = (get_number(kFlagsFieldIndex) & kKernelThreadFlag) != 0,
+                     .user_ticks = get_number(kUserTimeFieldIndex)};
 }
 
 bool has_interrupting_signal(pid_t thread_id) {

@@ -26,6 +26,18 @@ class GroupReader {
   std::array<Entry, 256> entries_;  // Indexed by thread ID; a collision evicts.
 };
 
+// Returns true if /proc numbers threads as the kernel's requests do.
+bool has_own_proc_filesystem();
+
+struct ThreadState {
+  bool is_runnable = false;  // False also once the thread has exited.
+  bool is_kernel_thread = false;
+  uint64_t user_ticks = 0;  // CPU time in user mode.
+};
+
+// Returns nullopt if the thread exists, but its state cannot be read.
+std::optional<ThreadState> read_thread_state(pid_t thread_id);
+
 // Returns true if the thread has a pending signal that is meant to end a call or the process,
 // unlike SIGCHLD, SIGWINCH or a profiler's timer. Also true if /proc does not show the thread.
 bool has_interrupting_signal(pid_t thread_id);

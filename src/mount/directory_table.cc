@@ -15,6 +15,11 @@ void DirectoryTable::remove_references(InodeId directory, uint64_t reference_cou
   if (entry->reference_count == 0) directories_.erase(directory);
 }
 
+bool DirectoryTable::has_move(InodeId directory) {
+  const Directory* entry = find_directory(directory);
+  return entry != nullptr && entry->move.alias_number != 0;
+}
+
 DirectoryTable::Move* DirectoryTable::record_lookup(InodeId directory, const Node& parent) {
   Directory* entry = find_directory(directory);
   if (entry == nullptr) return nullptr;

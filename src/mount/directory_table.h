@@ -26,6 +26,9 @@ class DirectoryTable {
   void add_reference(InodeId directory, const Node& parent);
   void remove_references(InodeId directory, uint64_t reference_count);
 
+  bool has_directory(InodeId directory) const { return directories_.contains(directory); }
+  bool has_move(InodeId directory);
+
   // Records that a lookup found `directory` in `parent`. Returns its unconfirmed move or null. The
   // pointer is valid until the next change of a reference count.
   Move* record_lookup(InodeId directory, const Node& parent);

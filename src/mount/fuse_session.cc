@@ -20,6 +20,12 @@ FuseSession& get_session(fuse_req_t handle) {
   return *static_cast<FuseSession*>(fuse_req_userdata(handle));
 }
 
+// The kernel may queue the other requests, and deliver them after later ones of the same thread.
+bool blocks_caller(uint32_t opcode) {
+  return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_RELEASE &&
+         opcode != FUSE_RELEASEDIR;
+}
+
 // libfuse passes structures that live on its stack, so an operation gets copies of them. Strings
 // point into the message, which the request owns.
 template <typename T>
@@ -51,6 +57,9 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
                                            *fuse_req_ctx(handle),
                                            std::move(session.current_message_), handle, node_id);
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
+  if (blocks_caller(request->get_header().opcode)) {
+    session.state_.cached_entries.confirm_reply(request->context.pid);
+  }
   auto operation = kOperation(*request, retain_argument(arguments)...);
   session.runner_->start_request(std::move(request), kKind, std::move(operation));
 }

@@ -1,4 +1,4 @@
-#include "mount/mount.h"
+#include "mount/entry_timeouts.h"
 #include "mount/operations.h"
 #include "mount/snapshot_list.h"
 
@@ -26,7 +26,7 @@ Task<Status> check_special_file_access(Request& request, const Attributes& file)
 Task<bool> is_second_rename_name(Request& request, std::string_view name, InodeId inode) {
   const pid_t thread_id = request.context.pid;
   LookupHistory& history = request.mount.lookups;
-  auto& [previous, current, attempted_move] = history.get_lookups(thread_id);
+  auto& [previous, current, attempted_move, may_be_restarted] = history.get_lookups(thread_id);
   const size_t entry_hash = absl::HashOf(request.node.inode, name);
   // The kernel repeats a lookup whose result differs from its cached entry.
   if (current.entry_hash != entry_hash) previous = current;
@@ -74,17 +74,6 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   co_return co_await client.lookup(request.get_caller(), parent.inode, name, parent.view_txid);
 }
 
-// The kernel uses a cached entry for every user, so one without any identity must be able to find
-// it.
-bool may_cache_entry(Request& request, const char* name, const Attributes& file) {
-  if (!request.mount.caches_directories || !request.node.is_live() || !S_ISDIR(file.mode)) {
-    return false;
-  }
-  const auto answer =
-      request.mount.client.find_leased_entry({UINT32_MAX, UINT32_MAX}, request.node.inode, name);
-  return answer && *answer && (*answer)->inode == file.inode;
-}
-
 EntryTask look_up_file(Request& request, const char* name) {
   auto result = convert_stale_directory(co_await resolve_name(request, name));
   if (result.has_error(ErrorCode::timeout) &&
@@ -105,10 +94,10 @@ EntryTask look_up_file(Request& request, const char* name) {
     node.alias_number = co_await choose_directory_alias(request, node.inode);
   }
   if (is_second_name) node.alias_number = request.mount.cached_directories.allocate_alias_number();
+  const Duration timeout =
+      node.is_live() && S_ISDIR(attributes.mode) ? choose_entry_timeout(request, name, node) : 0ms;
   fuse_entry_out reply = make_entry_reply(request, node, attributes);
-  if (node.alias_number == 0 && may_cache_entry(request, name, attributes)) {
-    reply.entry_valid_nsec = kDirectoryCacheTime.count();
-  }
+  reply.entry_valid_nsec = timeout.count();
   co_return reply;
 }
 

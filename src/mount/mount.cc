@@ -53,7 +53,7 @@ Task<Status> connect_and_serve(EventLoop& loop, client::Client& client, const Mo
                    client,
                    NodeTable(root),
                    absl::c_linear_search(options.fuse_options, "default_permissions"),
-                   options.caches_directories,
+                   (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
                    options.buffers_writes};
 
   TerminationSignal signal(loop);

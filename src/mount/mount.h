@@ -8,11 +8,6 @@
 
 namespace quorumfs::mount {
 
-constexpr Duration kDirectoryCacheTime = 20ms;
-// The kernel rounds the timeout up to clock ticks of up to 10 ms, and accepts an entry for one
-// more.
-constexpr Duration kDirectoryHoldTime = kDirectoryCacheTime + 15ms;
-
 struct MountOptions {
   std::string mount_point;
   std::string source_name = "quorumfs";  // The first column of /proc/mounts.
@@ -20,11 +15,10 @@ struct MountOptions {
   // Passed to libfuse, such as "ro", "noexec" and "allow_other". A mount by root always has
   // allow_other, because the servers check each caller's permissions.
   std::vector<std::string> fuse_options;
-  // Lets the kernel cache leased subdirectory entries, which saves an upcall for each path
-  // component. Off, because a pause of the host can extend an entry beyond its lease and so break
-  // P2 and P3. Turn it on for deep trees whose directories are not renamed or removed by other
-  // hosts. The client's lease_hold_time must be kDirectoryHoldTime. See
-  // journal/mount-kernel-caching.md.
+  // Lets the kernel cache leased subdirectory entries, as it always does on a lagging mount, which
+  // saves an upcall for each path component. Off, because a pause of the daemon can extend an entry
+  // beyond its lease and so break P2 and P3. Turn it on for deep trees whose directories are not
+  // renamed or removed by other hosts. See journal/mount-kernel-caching.md.
   bool caches_directories = false;
   // Acknowledges small writes from memory, so that many share one commit. Off, because P1, P3 and
   // P5 then hold only from fsync or close. Turn it on for scratch trees that are written in tiny

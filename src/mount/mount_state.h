@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "mount/cached_entries.h"
 #include "mount/calling_thread.h"
 #include "mount/directory_table.h"
 #include "mount/libfuse.h"
@@ -57,6 +58,7 @@ struct MountState {
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;
   WriteBuffers write_buffers{runtime, client};
+  CachedEntries cached_entries{client};
 
   // The files whose locks are being released after close(2) has already returned.
   std::multiset<InodeId> unlocking_inodes;

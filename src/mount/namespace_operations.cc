@@ -1,5 +1,6 @@
 #include <cstdio>
 
+#include "mount/entry_timeouts.h"
 #include "mount/operations.h"
 
 namespace quorumfs::mount {
@@ -60,16 +61,25 @@ Task<Status> remove_file(Request& request, const char* name) {
 }
 
 Task<Status> remove_directory(Request& request, const char* name) {
-  return remove_entry(request, name, operation::RemoveDirectory{{request.node.inode, name}});
+  const CachedEntries::Suspension suspension(request.mount.cached_entries, request.node.inode);
+  const CachedEntries::Name names[] = {{request.node.inode, name}};
+  QFS_CO_TRY(co_await expire_entries(request, names));
+  co_return co_await remove_entry(request, name,
+                                  operation::RemoveDirectory{{request.node.inode, name}});
 }
 
 Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
                          const char* new_name, unsigned flags) {
-  // Clearing the history avoids a needless alias.
-  const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::RenameMode mode = QFS_CO_TRY(to_rename_mode(flags));
   const Node new_parent = request.mount.nodes.get_node(new_parent_id);
   if (!new_parent.is_live() || name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
+  CachedEntries& entries = request.mount.cached_entries;
+  const CachedEntries::Suspension suspensions[] = {{entries, request.node.inode},
+                                                   {entries, new_parent.inode}};
+  const CachedEntries::Name names[] = {{request.node.inode, name}, {new_parent.inode, new_name}};
+  QFS_CO_TRY(co_await expire_entries(request, names));
+  // Clearing the history avoids a needless alias.
+  const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
   QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(rename)));
   // The kernel moves the entries that it looked up, even if the names have changed since.

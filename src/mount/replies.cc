@@ -33,11 +33,15 @@ fuse_attr convert_attributes(const Node& node, const Attributes& attributes) {
 
 }  // namespace
 
-Node make_node(const Node& relative, const Attributes& attributes) {
+bool is_searchable_by_all(uint32_t mode) {
   constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  return (mode & kSearchBits) == kSearchBits;
+}
+
+Node make_node(const Node& relative, const Attributes& attributes) {
   Node node = relative.with_inode(attributes.inode);
-  node.has_cacheable_entries = node.is_in_snapshot() && S_ISDIR(attributes.mode) &&
-                               (attributes.mode & kSearchBits) == kSearchBits;
+  node.has_cacheable_entries =
+      node.is_in_snapshot() && S_ISDIR(attributes.mode) && is_searchable_by_all(attributes.mode);
   return node;
 }
 

@@ -24,8 +24,9 @@ ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor)
       batch_write_(loop, [this] { write_batch(); }),
       threads_("fuse-reply", kMaxThreadCount) {}
 
-void ReplyWriter::send_reply(uint64_t request_id, int error_number, BufferChain body) {
-  Reply reply{request_id, error_number, std::move(body)};
+void ReplyWriter::send_reply(uint64_t request_id, int error_number, BufferChain body,
+                             std::shared_ptr<WriteFlag> is_written) {
+  Reply reply{request_id, error_number, std::move(body), std::move(is_written)};
   if (get_total_size(reply.body) > kMaxInlineReplySize) {
     threads_.submit_job([this, reply = std::move(reply)]() mutable { write_reply(reply); });
   } else {
@@ -60,6 +61,7 @@ void ReplyWriter::write_reply(Reply& reply) const {
       errno != ENODEV) {
     QFS_LOG(warning, "{}", make_system_error(errno, "write failed: path=/dev/fuse"));
   }
+  if (reply.is_written) *reply.is_written = true;
 }
 
 }  // namespace quorumfs::mount

@@ -7,6 +7,8 @@
 
 namespace quorumfs::mount {
 
+using WriteFlag = std::atomic<bool>;
+
 // Writes replies to /dev/fuse. Each write wakes the caller, which takes several times longer than
 // answering from a lease, so a busy loop leaves the writes to other threads. Replies may reach the
 // kernel in any order. Each belongs to a request in progress, which bounds the queue. The
@@ -16,14 +18,16 @@ class ReplyWriter {
   ReplyWriter(EventLoop& loop, int descriptor);
   ~ReplyWriter() { write_batch(); }
 
-  // `error_number` is an errno, or zero.
-  void send_reply(uint64_t request_id, int error_number, BufferChain body);
+  // `error_number` is an errno, or zero. Any `is_written` is set once the kernel has the reply.
+  void send_reply(uint64_t request_id, int error_number, BufferChain body,
+                  std::shared_ptr<WriteFlag> is_written);
 
  private:
   struct Reply {
     uint64_t request_id = 0;
     int error_number = 0;
     BufferChain body;
+    std::shared_ptr<WriteFlag> is_written;
   };
 
   void write_batch();

@@ -56,6 +56,7 @@ struct Request {
   bool is_interrupted = false;
   bool waits_for_lock = false;
   Notifier state_changed;
+  std::shared_ptr<WriteFlag> is_reply_written;  // Set if CachedEntries tracks the reply.
 };
 
 }  // namespace quorumfs::mount

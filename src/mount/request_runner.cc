@@ -55,6 +55,9 @@ void RequestRunner::send_error(Request& request, const Error& error) {
     QFS_LOG(warning, "request failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
             error);
   }
+  if (to_errno(error.code) == ESTALE) {
+    request.mount.lookups.get_lookups(request.context.pid).may_be_restarted = true;
+  }
   send_reply(request, to_errno(error.code));
 }
 
@@ -62,7 +65,8 @@ void RequestRunner::send_reply(Request& request, int error_number, BufferChain b
   fuse_req_interrupt_func(request.handle, nullptr, nullptr);
   fuse_reply_none(std::exchange(request.handle, nullptr));  // Only frees libfuse's state.
   request.state_changed.notify_all();
-  replies_.send_reply(request.get_header().unique, error_number, std::move(body));
+  replies_.send_reply(request.get_header().unique, error_number, std::move(body),
+                      std::move(request.is_reply_written));
 }
 
 }  // namespace quorumfs::mount

@@ -38,6 +38,10 @@ class LeaseTest : public ScriptedCluster {
     return client->mutate({}, operation::Rename{{.path = path}, {.path = "other"}});
   }
 
+  std::optional<LeaseHold> hold_directory() {
+    return client->hold_leased_entry(kRootInode, "directory", get_inode("directory"));
+  }
+
   void recall_lease() {
     recalled_directories = {get_inode("directory")};
     ++txid;
@@ -248,18 +252,32 @@ TEST_F(LeaseTest, ALaggingStatReusesALookupOnlyBrieflyAndAtTheSameTxid) {
   EXPECT_FALSE(is_stat_local());
 }
 
-TEST_F(LeaseTest, ARecalledLeaseIsUnusedForTheHoldTimeBeforeItsRelease) {
-  options.lease_hold_time = 30ms;
-  start_client();
+TEST_F(LeaseTest, AHeldLeaseIsUnusedAfterItsRecallAndReleasedAfterTheHold) {
   acquire_leases();
+  auto hold = hold_directory();
+  ASSERT_TRUE(hold);
   recalled_directories = {get_inode("directory")};
   ++txid;
-  simulation.run_for(3ms);
+  simulation.run_for(30ms);
   EXPECT_FALSE(is_lookup_local());
-  simulation.run_for(25ms);
+  EXPECT_FALSE(hold_directory());
   EXPECT_FALSE(recalled_directories.empty());
-  simulation.run_for(10ms);
+  hold.reset();
+  simulation.run_for(3ms);
   EXPECT_TRUE(recalled_directories.empty());
+}
+
+TEST_F(LeaseTest, AHoldIsValidOnlyWithinTheTermAndTheEpoch) {
+  acquire_leases();
+  const auto hold = hold_directory();
+  const auto is_valid_for = [&](Duration duration) {
+    return hold && hold->is_valid_until(client->get_runtime().get_time() + duration);
+  };
+  EXPECT_TRUE(is_valid_for(0s));
+  EXPECT_FALSE(is_valid_for(kLeaseTerm));
+  ++lease_epoch;
+  simulation.run_for(500ms);
+  EXPECT_FALSE(is_valid_for(0s));
 }
 
 TEST_F(LeaseTest, ALaggingClientUsesALeaseOnceItsViewIncludesTheGrant) {

@@ -62,7 +62,6 @@ Status serve_until_unmounted(const MountCommandOptions& options,
   client::ClientConfig config = QFS_TRY(client::load_client_config(options.config_path));
   if (!options.node_name.empty()) config.options.preferred_node = options.node_name;
   if (options.is_writable) config.options.is_writable = true;
-  if (options.mount.caches_directories) config.options.lease_hold_time = mount::kDirectoryHoldTime;
   EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
   const auto client = QFS_TRY(client::Client::create(loop, *network, config.options));
@@ -108,7 +107,7 @@ void add_mount_command(CLI::App& program) {
                   "Let a lagging mount write, through the masters");
   parser.add_option("--snapshot", options.mount.snapshot_name, "Mount this snapshot");
   parser.add_flag("--cache-directories", options.mount.caches_directories,
-                  "Resolve paths faster; after a pause of this host they may be stale for 20 ms");
+                  "Resolve paths faster on a strict mount; a pause can make them stale for 90 ms");
   parser.add_flag("--writeback", options.mount.buffers_writes,
                   "Buffer small writes; they are durable and visible only after fsync or close");
   parser.add_flag("--foreground", options.stays_in_foreground, "Do not detach; log to stderr");
