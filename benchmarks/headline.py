@@ -1,11 +1,14 @@
 """Measures the headline: the studio workload at a fixed rate while masters fail.
 
-Run it as `scripts/benchmark headline`. It prints one JSON line for each rate.
+Run it as `scripts/benchmark headline`. It prints one JSON line for each rate, whose
+`costs_per_second` are measured before the first fault.
 """
 
 import argparse
+import collections
 import contextlib
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -79,6 +82,36 @@ def get_term(cluster: Cluster) -> int:
     return int(max(node.metrics.get("term", 0) for node in cluster.get_statuses().values()))
 
 
+def read_counters(cluster: Cluster, bench_pid: int) -> dict[str, float]:
+    """Returns CPU seconds by kind of process, and the mounts' replies to the kernel."""
+    counters: dict[str, float] = collections.defaultdict(float)
+    processes = [(name.split("-")[0], cluster.get_pid(name)) for name in cluster.get_node_names()]
+    processes += [("mount", mount.daemon.pid) for mount in cluster.mounts]
+    for kind, pid in [*processes, ("bench", bench_pid)]:
+        user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
+        counters[f"{kind}_cpu"] += (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+        if kind == "mount":
+            counters["mount_replies"] += int(Path(f"/proc/{pid}/io").read_text().split()[7])
+    if cluster.mounts:
+        fields = Path(f"/proc/{cluster.mounts[0].daemon.pid}/schedstat").read_text().split()
+        counters["busiest_mount_loop_cpu"] = int(fields[0]) / 1e9
+        counters["busiest_mount_loop_run_delay"] = int(fields[1]) / 1e9
+    for node in cluster.get_statuses().values():
+        for name in ("queries", "mutations"):
+            counters[name] += node.metrics.get(f"{name}_total", 0)
+    return counters
+
+
+def measure_costs(cluster: Cluster, bench_pid: int, seconds: float) -> dict[str, float]:
+    """Returns the increase per second of each counter."""
+    initial = read_counters(cluster, bench_pid)
+    start_time = time.monotonic()
+    time.sleep(seconds)
+    final = read_counters(cluster, bench_pid)
+    elapsed = time.monotonic() - start_time
+    return {name: round((final[name] - initial[name]) / elapsed, 2) for name in final}
+
+
 def run_bench(cluster: Cluster, options: list[str], duration: int, faults: list[str]) -> Any:
     command = [str(BINARY), *options, f"--duration={duration}s", "--warmup=3s", "--json"]
     with subprocess.Popen(
@@ -91,11 +124,12 @@ def run_bench(cluster: Cluster, options: list[str], duration: int, faults: list[
         if not any("Measuring for" in line for line in bench.stderr):
             raise RuntimeError(f"bench ended before its measurement: {command}")
         start_time = time.monotonic()
+        costs = measure_costs(cluster, bench.pid, duration / (len(faults) + 1) * 0.7)
         for index, fault in enumerate(faults, 1):
             fault_time = start_time + duration * index / (len(faults) + 1)
             time.sleep(max(0, fault_time - time.monotonic()))
             inject_fault(cluster, fault)
-        return json.loads(bench.communicate()[0])
+        return json.loads(bench.communicate()[0]) | {"costs_per_second": costs}
 
 
 def summarize_report(report: Any) -> dict[str, Any]:
@@ -129,6 +163,7 @@ def measure_rates(cluster: Cluster, arguments: argparse.Namespace) -> None:
             cluster, [*options, f"--rate={rate}"], arguments.duration, arguments.faults
         )
         summary = summarize_report(report) | {"elections": get_term(cluster) - first_term}
+        summary["costs_per_second"] = report["costs_per_second"]
         print(json.dumps(summary), flush=True)
         if arguments.output_directory:
             (arguments.output_directory / f"{index}-{rate}.json").write_text(json.dumps(report))
