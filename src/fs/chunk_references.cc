@@ -5,6 +5,15 @@ namespace {
 
 constexpr size_t kMaxExaminedChunkCount = 64;  // In one step.
 
+// A chunk is sparse if it is kSparseRatio times as large as its extents, each of which counts with
+// kExtentOverhead more bytes. That bounds the extents of a sparse chunk to 256.
+constexpr uint64_t kSparseRatio = 2;
+constexpr uint64_t kExtentOverhead = 2 * kKiB;
+
+// While a snapshot holds a chunk, a copy only adds to the usage. But with a snapshot schedule some
+// snapshot always holds it, so from this ratio on compaction does not wait.
+constexpr uint64_t kUrgentRatio = 8;
+
 struct DeadChunk {
   Txid death_txid = 0;
   ChunkId id;
@@ -70,7 +79,47 @@ bool is_in_snapshot(Transaction& transaction, const ChunkRecord& dead) {
   return find_next_snapshot(transaction, dead.birth_txid) < dead.death_txid;
 }
 
+// Returns the lowest txid of a snapshot that defers the compaction, or zero unless it is sparse.
+Txid get_deferring_txid(const ChunkRecord& record) {
+  const uint64_t used_size = record.referenced_size + record.reference_count * kExtentOverhead;
+  if (used_size == 0 || used_size * kSparseRatio > record.chunk.stored_size) return 0;
+  return used_size * kUrgentRatio > record.chunk.stored_size ? record.birth_txid : UINT64_MAX;
+}
+
+// Accounts in `record` and in the indexes for an extent that was added (+1) or removed (-1).
+void count_user(Transaction& transaction, ChunkRecord& record, const ChunkUser& user,
+                int64_t change) {
+  if (const auto key = find_partial_extent_key(user)) {
+    change > 0 ? transaction.put_key(*key) : transaction.erase_record(*key);
+  }
+  const ChunkRecord previous = record;
+  record.reference_count += change;
+  record.referenced_size += change * user.range.size;
+  if (get_deferring_txid(record) == get_deferring_txid(previous)) return;
+  if (const auto key = find_sparse_chunk_key(previous)) transaction.erase_record(*key);
+  if (const auto key = find_sparse_chunk_key(record)) transaction.put_key(*key);
+}
+
 }  // namespace
+
+std::optional<Key> find_partial_extent_key(const ChunkUser& user) {
+  const auto& [chunk, offset, size] = user.range;
+  if (size == chunk.logical_size) return std::nullopt;
+  return Key(KeySpace::partial_extent, chunk.id.segment, chunk.id.offset, offset, size, user.inode,
+             user.extent_end);
+}
+
+std::optional<Key> find_sparse_chunk_key(const ChunkRecord& record) {
+  const Txid txid = get_deferring_txid(record);
+  if (txid == 0) return std::nullopt;
+  return Key(KeySpace::sparse_chunk, txid, record.chunk.id.segment, record.chunk.id.offset);
+}
+
+bool is_compaction_candidate(Transaction& transaction, const ChunkReference& chunk) {
+  const std::optional<ChunkRecord> record = read_chunk(transaction, chunk.id);
+  const Txid txid = record && record->chunk == chunk ? get_deferring_txid(*record) : 0;
+  return txid != 0 && find_next_snapshot(transaction, txid) == transaction.get_txid();
+}
 
 ChunkReference embed_chunk(Transaction& transaction, ChunkReference chunk, const Buffer& encoded) {
   ChunkId& next = transaction.get_volume().next_embedded_chunk;
@@ -84,8 +133,10 @@ ChunkReference embed_chunk(Transaction& transaction, ChunkReference chunk, const
   return chunk;
 }
 
-Status check_segment_open(Reader& reader, SegmentId segment) {
-  return read_segment(reader, segment).is_sealed ? ErrorCode::retry : Status();
+Status check_stored_chunk(Transaction& transaction, const StoredChunk& stored) {
+  // A master that acknowledged the chunk in another epoch may have lost its disk since.
+  if (stored.membership_epoch != transaction.get_volume().membership_epoch) return ErrorCode::retry;
+  return read_segment(transaction, stored.chunk.id.segment).is_sealed ? ErrorCode::retry : Status();
 }
 
 void seal_segment(Transaction& transaction, SegmentId segment) {
@@ -94,7 +145,8 @@ void seal_segment(Transaction& transaction, SegmentId segment) {
   transaction.put_value(Key(KeySpace::segment, segment), record);
 }
 
-void add_chunk_reference(Transaction& transaction, const ChunkReference& chunk) {
+void add_chunk_reference(Transaction& transaction, const ChunkUser& user) {
+  const ChunkReference& chunk = user.range.chunk;
   std::optional<ChunkRecord> record = read_chunk(transaction, chunk.id);
   if (!record) {
     record = {.chunk = chunk, .birth_txid = transaction.get_txid()};
@@ -103,16 +155,17 @@ void add_chunk_reference(Transaction& transaction, const ChunkReference& chunk) 
     remove_from_deadlist(transaction, *record);
     record->death_txid = 0;
   }
-  if (record->reference_count++ == 0) {
-    transaction.get_volume().live_chunk_bytes += chunk.stored_size;
-  }
+  if (record->reference_count == 0) transaction.get_volume().live_chunk_bytes += chunk.stored_size;
+  count_user(transaction, *record, user, +1);
   put_chunk(transaction, *record);
 }
 
-void remove_chunk_reference(Transaction& transaction, ChunkId id) {
+void remove_chunk_reference(Transaction& transaction, const ChunkUser& user) {
+  const ChunkId id = user.range.chunk.id;
   std::optional<ChunkRecord> record = read_chunk(transaction, id);
   if (!record) return;  // Continuing lets the misses of many chunks load together.
-  if (--record->reference_count > 0) return put_chunk(transaction, *record);
+  count_user(transaction, *record, user, -1);
+  if (record->reference_count > 0) return put_chunk(transaction, *record);
 
   transaction.get_volume().live_chunk_bytes -= record->chunk.stored_size;
   record->death_txid = transaction.get_txid();

@@ -16,7 +16,8 @@ struct ChunkRecord {
   ChunkReference chunk;
   uint64_t reference_count = 0;  // Extents of the live tree.
   Txid birth_txid = 0;
-  Txid death_txid = 0;  // Zero while there is a reference.
+  Txid death_txid = 0;           // Zero while there is a reference.
+  uint64_t referenced_size = 0;  // The sum of the sizes of its extents.
 };
 
 // Exists from a segment's first chunk or its sealing, and is never removed. It is rewritten by each

@@ -64,9 +64,22 @@ struct RaiseSemanticsVersion {
 // Creates or deletes one snapshot, if that is due at the time of the transaction.
 struct RunSnapshotAction {};
 
+// A range of the decoded bytes of a chunk.
+struct ChunkInterval {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+// Moves all extents of `source` to `copy`, which is the concatenation of its `intervals`.
+struct CompactChunk {
+  ChunkReference source;
+  std::vector<ChunkInterval> intervals;
+  StoredChunk copy;
+};
+
 using CommandBody =
     std::variant<ClientMutation, SealSegment, ExpireLeases, ExpireSession, SetCapacity, RunFollowUp,
-                 RaiseSemanticsVersion, RunSnapshotAction>;
+                 RaiseSemanticsVersion, RunSnapshotAction, CompactChunk>;
 
 struct Command {
   uint64_t tag = 0;  // Returned with the result, so that the proposer can recognize it.

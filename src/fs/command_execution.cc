@@ -1,5 +1,6 @@
 #include "fs/command_execution.h"
 
+#include "fs/chunk_compaction.h"
 #include "fs/chunk_references.h"
 #include "fs/extent_changes.h"
 #include "fs/orphans.h"
@@ -101,10 +102,7 @@ struct CommandRunner {
 
   OperationResult operator()(const RunFollowUp& follow_up) const {
     run_jobs(transaction);
-    const Status status = reclaim_orphans(transaction, follow_up.orphan_watermark);
-    if (status) return make_result();
-    transaction.roll_back();
-    return status.error();
+    return finish_command(reclaim_orphans(transaction, follow_up.orphan_watermark));
   }
 
   OperationResult operator()(const RaiseSemanticsVersion& update) const {
@@ -116,6 +114,16 @@ struct CommandRunner {
   OperationResult operator()(const RunSnapshotAction&) const {
     QFS_TRY(run_snapshot_action(transaction));
     return make_result();
+  }
+
+  OperationResult operator()(const CompactChunk& compaction) const {
+    return finish_command(compact_chunk(transaction, compaction));
+  }
+
+  OperationResult finish_command(const Status& status) const {
+    if (status) return make_result();
+    transaction.roll_back();
+    return status.error();
   }
 
   MutationResult make_result() const { return {.txid = transaction.get_txid()}; }

@@ -19,7 +19,7 @@ void put_extent(Transaction& transaction, Inode& file, const Extent& extent) {
   transaction.put_value(make_key(file.id, InodePart::extent, extent.end), extent.value);
   add_allocated_size(transaction, file, extent.get_size());
   if (const ChunkRange* range = extent.get_chunk_range()) {
-    return add_chunk_reference(transaction, range->chunk);
+    return add_chunk_reference(transaction, {*range, file.id, extent.end});
   }
   transaction.get_volume().inline_bytes += extent.get_size();
 }
@@ -31,7 +31,7 @@ void trim_extent(Transaction& transaction, Inode& file, const Extent& extent, ui
   if (extent.get_begin() < begin) put_extent(transaction, file, extent.clip_to_range(0, begin));
   if (extent.end > end) put_extent(transaction, file, extent.clip_to_range(end, extent.end));
   add_allocated_size(transaction, file, -extent.get_size());
-  release_extent(transaction, extent);
+  release_extent(transaction, file.id, extent);
 }
 
 Status defer_punch(Transaction& transaction, Inode& file, uint64_t begin, uint64_t end) {
@@ -63,9 +63,9 @@ Status punch_range(Transaction& transaction, Inode& file, uint64_t begin, uint64
   return defer_punch(transaction, file, extents.back().end, end);
 }
 
-void release_extent(Transaction& transaction, const Extent& extent) {
+void release_extent(Transaction& transaction, InodeId inode, const Extent& extent) {
   if (const ChunkRange* range = extent.get_chunk_range()) {
-    return remove_chunk_reference(transaction, range->chunk.id);
+    return remove_chunk_reference(transaction, {*range, inode, extent.end});
   }
   transaction.get_volume().inline_bytes -= extent.get_size();
 }

@@ -14,7 +14,7 @@ void insert_extent(Transaction& transaction, Inode& file, Extent extent);
 Status punch_range(Transaction& transaction, Inode& file, uint64_t begin, uint64_t end);
 
 // Gives up the chunk reference or the inline bytes of an extent whose record is being erased.
-void release_extent(Transaction& transaction, const Extent& extent);
+void release_extent(Transaction& transaction, InodeId inode, const Extent& extent);
 
 // One step of JobKind::punch_extents. Returns whether the job is finished.
 bool continue_punches(Transaction& transaction, InodeId inode);

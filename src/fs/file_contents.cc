@@ -26,7 +26,6 @@ Status write_chunk_range(Transaction& transaction, Inode& file, uint64_t offset,
 
 Status write_chunk(Transaction& transaction, Inode& file, uint64_t offset,
                    const ChunkReference& chunk) {
-  QFS_TRY(check_segment_open(transaction, chunk.id.segment));
   return write_chunk_range(transaction, file, offset, {chunk, 0, chunk.logical_size});
 }
 
@@ -93,11 +92,10 @@ Status write_embedded_data(Transaction& transaction, Inode& file, uint64_t offse
   return write_inline_data(transaction, file, offset, bytes.view());
 }
 
-Result<ChunkReference> describe_data(const Volume& volume, const MutationData& data) {
+Result<ChunkReference> describe_data(Transaction& transaction, const MutationData& data) {
   const auto* stored = std::get_if<StoredChunk>(&data);
   if (stored == nullptr) return chunk::describe_chunk(std::get<Buffer>(data).view());
-  // A master that acknowledged the chunk in another epoch may have lost its disk since.
-  if (stored->membership_epoch != volume.membership_epoch) return ErrorCode::retry;
+  QFS_TRY(check_stored_chunk(transaction, *stored));
   return stored->chunk;
 }
 
@@ -107,7 +105,7 @@ Result<uint64_t> write_data(Transaction& transaction, Inode& file, uint64_t offs
                             const MutationData& data) {
   const auto* encoded = std::get_if<Buffer>(&data);
   if (encoded != nullptr && encoded->empty()) return 0;
-  const ChunkReference chunk = QFS_TRY(describe_data(transaction.get_volume(), data));
+  const ChunkReference chunk = QFS_TRY(describe_data(transaction, data));
   QFS_TRY(check_file_range(offset, chunk.logical_size));
   QFS_TRY(transaction.get_volume().check_space(chunk.stored_size));
   QFS_TRY(encoded != nullptr ? write_embedded_data(transaction, file, offset, chunk, *encoded)
@@ -135,6 +133,7 @@ Status check_file_range(uint64_t offset, uint64_t size) {
 }
 
 void mark_modified(const OperationContext& context, Inode& file) {
+  ++file.content_version;
   // Clients validate cached data by this time, so it must change even if it was set explicitly.
   const WallTime now = context.transaction.get_time();
   file.modify_time = file.modify_time == now ? now + 1ns : now;

@@ -4,7 +4,7 @@
 
 #include "base/text.h"
 #include "chunk/chunk_codec.h"
-#include "fs/chunk_table.h"
+#include "fs/chunk_references.h"
 #include "fs/directory_entries.h"
 #include "fs/extents.h"
 #include "fs/path_resolution.h"
@@ -34,10 +34,11 @@ struct CheckState {
   std::string next_key = std::string(1, '\0');  // Empty after the last record.
   std::optional<InodeTally> tally;
   Volume counted;
-  uint64_t reference_balance = 0;  // Extents, and the reference counts of chunks.
-  uint64_t deadlist_balance = 0;   // Dead chunks, and the deadlist.
-  uint64_t segment_balance = 0;    // Chunks, and the counters of segments.
-  uint64_t orphan_balance = 0;     // Inodes without links, and the orphan queue.
+  uint64_t reference_balance = 0;   // Extents, and the reference counts of chunks.
+  uint64_t deadlist_balance = 0;    // Dead chunks, and the deadlist.
+  uint64_t compaction_balance = 0;  // Partial extents and sparse chunks, and their keys.
+  uint64_t segment_balance = 0;     // Chunks, and the counters of segments.
+  uint64_t orphan_balance = 0;      // Inodes without links, and the orphan queue.
   InvariantReport report;
 };
 
@@ -47,9 +48,10 @@ uint64_t hash_element(const T& element, uint64_t count = 1) {
   return (compute_checksum(encode_to_string(element)) | 1) * count;
 }
 
-uint64_t hash_segment_usage(SegmentId segment, uint64_t chunk_count, uint64_t stored_bytes) {
-  return hash_element(ChunkId{segment, 0}, chunk_count) +
-         hash_element(ChunkId{segment, 1}, stored_bytes);
+// The hash of a sum of usages is the sum of their hashes.
+template <typename Id>
+uint64_t hash_usage(const Id& id, uint64_t count, uint64_t size) {
+  return hash_element(id, count) + hash_element(hash_element(id), size);
 }
 
 class SliceChecker {
@@ -108,6 +110,10 @@ class SliceChecker {
         return check_chunk(record);
       case KeySpace::dead_chunk:
         state_.deadlist_balance -= hash_element(record.key);
+        return;
+      case KeySpace::partial_extent:
+      case KeySpace::sparse_chunk:
+        state_.compaction_balance -= hash_element(record.key);
         return;
       case KeySpace::orphan:
         key.read_integer<Txid>();
@@ -206,7 +212,8 @@ class SliceChecker {
       add_problem("extent {}: inode={} end={} size={}", cause, id, end, extent.get_size());
     };
     if (const ChunkRange* range = extent.get_chunk_range()) {
-      state_.reference_balance += hash_element(range->chunk.id);
+      state_.reference_balance += hash_usage(range->chunk.id, 1, range->size);
+      expect_compaction_key(find_partial_extent_key({*range, id, end}));
       const auto record = find_chunk(reader_.get_source(), range->chunk.id).value_or(std::nullopt);
       if (!record || record->chunk != range->chunk) reject_extent("without a chunk");
       if (!chunk::check_range(*range)) reject_extent("exceeds its chunk");
@@ -222,6 +229,10 @@ class SliceChecker {
       reject_extent("exceeds its file");
     }
     tally.allocated_size += extent.get_size();
+  }
+
+  void expect_compaction_key(const std::optional<Key>& key) {
+    if (key) state_.compaction_balance += hash_element<std::string_view>(*key);
   }
 
   Totals read_exact_totals(InodeId directory) {
@@ -263,16 +274,17 @@ class SliceChecker {
 
   void check_segment(std::string_view value) {
     const auto segment = reader_.decode_value<SegmentRecord>(value).value_or(SegmentRecord());
-    state_.segment_balance +=
-        hash_segment_usage(segment.id, segment.chunk_count, segment.stored_bytes);
+    state_.segment_balance += hash_usage(segment.id, segment.chunk_count, segment.stored_bytes);
   }
 
   void check_chunk(const btree::RecordView& view) {
     const Result<ChunkRecord> record = decode_chunk_record(view.key, view.value);
     if (!record) return add_problem("malformed chunk record: {}", record.error());
     const ChunkReference& chunk = record->chunk;
-    state_.reference_balance -= hash_element(chunk.id, record->reference_count);
-    state_.segment_balance -= hash_segment_usage(chunk.id.segment, 1, chunk.stored_size);
+    expect_compaction_key(find_sparse_chunk_key(*record));
+    state_.reference_balance -=
+        hash_usage(chunk.id, record->reference_count, record->referenced_size);
+    state_.segment_balance -= hash_usage(chunk.id.segment, 1, chunk.stored_size);
     if (record->reference_count != 0) {
       state_.counted.live_chunk_bytes += chunk.stored_size;
       return;
@@ -296,6 +308,7 @@ class SliceChecker {
     compare_count("quota_count", stored.quota_count, counted.quota_count);
     if (state_.reference_balance != 0) add_problem("reference counts differ from the extents");
     if (state_.deadlist_balance != 0) add_problem("the deadlist differs from the dead chunks");
+    if (state_.compaction_balance != 0) add_problem("compaction keys differ from the extents");
     if (state_.segment_balance != 0) add_problem("segment counters differ from the chunks");
     if (state_.orphan_balance != 0) add_problem("the orphan queue differs from the orphans");
   }

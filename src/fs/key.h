@@ -23,17 +23,19 @@ enum class KeySpace : uint8_t {
   inode = 16,         // inode, InodePart, ...
 
   // Only full copies need these.
-  session = 32,  // session -> Session
-  session_part,  // session, SessionPart, ...
-  lease,         // directory, scope, session, lease epoch
-  lock,          // inode, session, family, owner, begin -> FileLock
-  opener,        // inode, session
-  orphan,        // txid, inode: the queue of files without links
-  open_orphan,   // inode: it left that queue until it is closed
-  job,           // JobKind, subject -> progress
-  segment,       // segment -> SegmentRecord
-  chunk,         // segment, offset -> ChunkRecord
-  dead_chunk,    // death txid, segment, offset
+  session = 32,    // session -> Session
+  session_part,    // session, SessionPart, ...
+  lease,           // directory, scope, session, lease epoch
+  lock,            // inode, session, family, owner, begin -> FileLock
+  opener,          // inode, session
+  orphan,          // txid, inode: the queue of files without links
+  open_orphan,     // inode: it left that queue until it is closed
+  job,             // JobKind, subject -> progress
+  segment,         // segment -> SegmentRecord
+  chunk,           // segment, offset -> ChunkRecord
+  dead_chunk,      // death txid, segment, offset
+  partial_extent,  // segment, offset, range offset, range size, inode, extent end
+  sparse_chunk,    // txid from which a snapshot defers its compaction, segment, offset
 };
 
 enum class InodePart : uint8_t {

@@ -102,7 +102,8 @@ bool continue_deleting_records(Transaction& transaction, InodeId inode) {
     transaction.erase_record(key);
     if (!key.starts_with(extent_prefix)) continue;
     if (const auto value = transaction.decode_value<ExtentValue>(bytes)) {
-      release_extent(transaction, {.value = *value});
+      KeyParser suffix(std::string_view(key).substr(std::string_view(extent_prefix).size()));
+      release_extent(transaction, inode, {suffix.read_integer(), *value});
     }
   }
   return records.size() < kMaxDeletedRecordCount;

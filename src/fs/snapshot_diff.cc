@@ -26,6 +26,7 @@ constexpr size_t kSliceLinkCount = 16;
 struct FileVersion {
   Attributes attributes;
   std::vector<Link> links;  // Empty if the file has no name in this snapshot.
+  uint64_t content_version = 0;
 };
 
 struct ChangedFile {
@@ -222,7 +223,8 @@ class PageBuilder {
     co_return co_await read_root(tree_, root, [id](Reader& reader) -> Result<FileVersion> {
       const Result<Inode> inode = reader.get_inode(id);
       if (!inode) return FileVersion();
-      return FileVersion{inode->get_attributes(), list_links(reader, *inode)};
+      return FileVersion{inode->get_attributes(), list_links(reader, *inode),
+                         inode->content_version};
     });
   }
 
@@ -283,9 +285,9 @@ class PageBuilder {
     attributes.link_count = file.target.attributes.link_count;
     attributes.change_time = file.target.attributes.change_time;
     if (attributes != file.target.attributes) co_return true;
-    const InodePart last_part = S_ISDIR(attributes.mode) ? InodePart::xattr : InodePart::extent;
-    const btree::KeyRange range{std::string(make_key(file.inode, InodePart::xattr)),
-                                std::string(make_key(file.inode, last_part).get_prefix_end())};
+    if (file.base.content_version != file.target.content_version) co_return true;
+    const Key prefix = make_key(file.inode, InodePart::xattr);
+    const btree::KeyRange range{std::string(prefix), std::string(prefix.get_prefix_end())};
     const Digest digest = QFS_CO_TRY(co_await base_->compute_range_digest(runtime_, tree_, range));
     co_return digest != QFS_CO_TRY(co_await target_.compute_range_digest(runtime_, tree_, range));
   }

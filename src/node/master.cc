@@ -12,6 +12,7 @@
 #include "node/query_service.h"
 #include "node/recall_service.h"
 #include "node/scrub_service.h"
+#include "replication/chunk_compactor.h"
 
 namespace quorumfs::node {
 namespace {
@@ -53,6 +54,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<Error> handle_read_error(Error error);
   void propose_command(fs::CommandBody body);
   void run_maintenance(const fs::AppliedEntry& entry);
+  void stop_maintenance();
   Task<Status> run_scrub(ScrubProgress& progress);
   Task<> checkpoint_when_log_fills();
   bool is_live() const;
@@ -73,6 +75,7 @@ class Master final : public Node, private consensus::StateMachine {
   std::unique_ptr<replication::MasterChunkReplica> chunks_;
   std::optional<FullCopy> full_copy_;
   std::optional<fs::Maintenance> maintenance_;
+  std::optional<replication::ChunkCompactor> compactor_;
   std::unique_ptr<consensus::ReplicatedLog> log_;
   std::optional<MutationService> mutations_;
   std::optional<QueryService> queries_;
@@ -186,7 +189,7 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
 }
 
 Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
-  maintenance_.reset();
+  stop_maintenance();
   for (const NodeDescriptor& node : options_.nodes) {
     if (node.role == NodeRole::slave && !has_forked_) sources.push_back(node);
   }
@@ -266,11 +269,19 @@ void Master::propose_command(fs::CommandBody body) {
 
 // Each term starts with a transaction, so this sees every takeover.
 void Master::run_maintenance(const fs::AppliedEntry& entry) {
-  if (!log_ || !log_->is_sequencer()) return maintenance_.reset();
+  if (!log_ || !log_->is_sequencer()) return stop_maintenance();
   if (!maintenance_) {
-    maintenance_.emplace(runtime_, *tree_, std::bind_front(&Master::propose_command, this));
+    const auto propose = std::bind_front(&Master::propose_command, this);
+    maintenance_.emplace(runtime_, *tree_, propose);
+    compactor_.emplace(runtime_, *tree_, *chunks_, propose);
   }
   maintenance_->observe_entry(entry);
+  compactor_->observe_changes(entry.changes.change_set);
+}
+
+void Master::stop_maintenance() {
+  maintenance_.reset();
+  compactor_.reset();
 }
 
 Task<Status> Master::run_scrub(ScrubProgress& progress) {

@@ -163,7 +163,8 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     return align_down(random.draw_index(140'000), 1 << random.draw_index(14));
   }
   std::string draw_data() {
-    return make_random_bytes(1 + random.draw_index(1 << random.draw_index(13)), random());
+    return make_random_bytes(
+        1 + random.draw_index(1 << random.draw_index(random.draw_bool(0.1) ? 18 : 13)), random());
   }
 
   Request draw_namespace_request() {
@@ -298,9 +299,11 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
 
 TEST_P(ModelTest, AgreesWithTheModelAndWithAReplica) {
   for (int round = 1; round <= 200 && !HasFailure(); ++round) {
+    const std::vector<CommandBody> compactions = volume.prepare_compactions();
     run_batch();
     if (random.draw_bool(0.1)) toggle_snapshot(std::to_string(random.draw_index(4)));
     if (random.draw_bool(0.2)) apply_commands({RunFollowUp{volume.tree.get_txid()}});
+    apply_commands(compactions);
     if (round % 20 != 0) continue;
     EXPECT_EQ(list_volume("", kNewestRoot), list_model());
     EXPECT_THAT(volume.find_problems(), testing::IsEmpty());

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "chunk/chunk_codec.h"
+#include "fs/chunk_compaction.h"
 #include "fs/chunk_table.h"
 #include "fs/invariant_checker.h"
 #include "fs/mutation_checks.h"
@@ -103,6 +104,25 @@ void TestVolume::finish_follow_ups() {
     ASSERT_LT(count, 1000);
     EXPECT_OUTCOME(success, apply_command(RunFollowUp{tree.get_txid()}));
   }
+}
+
+std::vector<CommandBody> TestVolume::prepare_compactions() {
+  const auto page = read_records([&](btree::RecordSource& source) {
+    return plan_compactions(source, {}, tree.get_txid(), SIZE_MAX);
+  });
+  std::vector<CommandBody> commands;
+  for (const auto& [source, intervals] : page.value().plans) {
+    const Buffer source_bytes = chunk::decode_chunk(chunks.at(source.id)).value();
+    std::string bytes;
+    for (const auto [begin, end] : intervals)
+      bytes += source_bytes.view().substr(begin, end - begin);
+    const Buffer encoded = chunk::encode_chunk(bytes);
+    ChunkReference copy = chunk::describe_chunk(encoded.view()).value();
+    copy.id = {SegmentId{UINT64_MAX}, chunks.size() * kMaxChunkSize};
+    chunks[copy.id] = encoded;
+    commands.emplace_back(CompactChunk{source, intervals, {copy, /*membership_epoch=*/1}});
+  }
+  return commands;
 }
 
 std::vector<std::string> TestVolume::find_problems() {

@@ -75,6 +75,9 @@ class TestVolume {
   // Finishes all jobs and reclaims all orphans that are not open.
   void finish_follow_ups();
 
+  // Copies the used ranges of every compaction candidate, and returns the commands to apply.
+  std::vector<CommandBody> prepare_compactions();
+
   std::vector<std::string> find_problems();
 
   Simulation simulation;

@@ -124,9 +124,9 @@ class RandomRun {
   SimulatedCluster cluster_;
   CapacityModel capacity_{cluster_};
   ViolationLog violations_;
-  const std::array<std::unique_ptr<Workload>, 4> workloads_{
+  const std::array<std::unique_ptr<Workload>, 5> workloads_{
       create_append_workload(), create_namespace_workload(), create_file_workload(),
-      create_lease_workload()};
+      create_overwrite_workload(), create_lease_workload()};
   std::vector<SimulatedMachine*> client_machines_;
   std::vector<std::unique_ptr<client::Client>> clients_;
   std::deque<Actor> actors_;

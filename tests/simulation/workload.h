@@ -49,6 +49,8 @@ std::unique_ptr<Workload> create_append_workload();
 std::unique_ptr<Workload> create_namespace_workload();
 // Files of all sizes that are replaced and deleted: the chunk path, reclamation and the diff.
 std::unique_ptr<Workload> create_file_workload();
+// Files that are punched and partly overwritten: compaction.
+std::unique_ptr<Workload> create_overwrite_workload();
 // Names and attributes that are answered under leases: P3 and P4.
 std::unique_ptr<Workload> create_lease_workload();
 
