@@ -84,8 +84,7 @@ Task<Result<Buffer>> ChunkStore::read_chunk(ChunkReference chunk) {
 Task<Result<ChunkSlice>> ChunkStore::read_slice(ChunkRange range) {
   const ChunkReference& chunk = range.chunk;
   if (const auto encoded = buffer_.find_chunk(chunk)) co_return slice_chunk(*encoded, range);
-  const Buffer prefix = QFS_CO_TRY(
-      co_await files_.read_range(chunk.id, std::min<size_t>(kMaxHeaderSize, chunk.stored_size)));
+  const Buffer prefix = QFS_CO_TRY(co_await read_prefix(chunk));
   if (is_hole(prefix)) co_return ErrorCode::not_found;
   const SliceBounds bounds = QFS_CO_TRY(locate_slice(prefix.view(), range));
   ChunkSlice slice{.header = prefix.slice(0, bounds.header_size)};
@@ -115,6 +114,16 @@ Task<std::vector<Result<Buffer>>> ChunkStore::read_chunks(std::span<const ChunkR
         }
         return std::move(results);
       });
+}
+
+Task<bool> ChunkStore::has_header(ChunkReference chunk) {
+  if (buffer_.find_chunk(chunk)) co_return true;
+  const Result<Buffer> prefix = co_await read_prefix(chunk);
+  co_return prefix.has_value() && locate_slice(prefix->view(), {chunk, 0, chunk.logical_size});
+}
+
+Task<Result<Buffer>> ChunkStore::read_prefix(const ChunkReference& chunk) {
+  return files_.read_range(chunk.id, std::min<size_t>(kMaxHeaderSize, chunk.stored_size));
 }
 
 Task<> ChunkStore::read_adjacent_chunks(std::span<const ChunkReference> chunks,

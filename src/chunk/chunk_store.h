@@ -31,9 +31,13 @@ class ChunkStore : public ChunkSource {
   // Like read_chunk for each of `chunks`, with one disk read for adjacent ones.
   Task<std::vector<Result<Buffer>>> read_chunks(std::span<const ChunkReference> chunks);
 
+  // A cheap test for the presence of `chunk`, which does not read its blocks.
+  Task<bool> has_header(ChunkReference chunk);
+
   SegmentFiles& get_files() { return files_; }
 
  private:
+  Task<Result<Buffer>> read_prefix(const ChunkReference& chunk);
   Task<> read_adjacent_chunks(std::span<const ChunkReference> chunks,
                               std::span<Result<Buffer>> copies);
 

@@ -18,6 +18,9 @@ constexpr size_t kMaxUnavailableCount = 65'536;
 constexpr size_t kMaxSuspectCount = 1024;
 constexpr size_t kPageSize = 4096;
 
+// A round of up to this size ends so soon that its order is not worth a probe of the sources.
+constexpr uint64_t kMaxUnorderedSize = 8 * kMiB;
+
 // A master outside the fastest majority applies a transaction before it has written the chunk.
 // Fetching at once would double the load on exactly the master that is slow.
 constexpr Duration kPushPollInterval = 50ms;
@@ -31,12 +34,16 @@ constexpr Duration kRetryInterval = 500ms;
 }  // namespace
 
 ChunkBackfiller::ChunkBackfiller(ChunkEnvironment environment, ChunkTableReader& table,
-                                 chunk::ChunkStore& store, ChunkRestorer& restorer)
+                                 chunk::ChunkStore& store, ChunkRestorer& restorer,
+                                 GetChunkSources get_sources)
     : runtime_(environment.runtime),
       disk_(environment.disk),
       table_(table),
       store_(store),
-      restorer_(restorer) {}
+      restorer_(restorer),
+      copy_counter_(environment, store, std::move(get_sources), [this](const auto& record) {
+        return record.birth_txid <= get_complete_txid() || was_pushed(record.chunk.id);
+      }) {}
 
 Task<> ChunkBackfiller::start_backfill() {
   examined_txid_ = (co_await chunk::decode_state_file<Txid>(disk_, kWatermarkPath)).value_or(0);
@@ -132,13 +139,7 @@ Task<> ChunkBackfiller::run_rounds() {
 Task<> ChunkBackfiller::restore_queued_chunks() {
   Records records = std::exchange(queue_, {});
   co_await wait_for_pushes(records);
-  for (std::span remaining(records); !remaining.empty();) {
-    round_->chunk_count = remaining.size();
-    const std::span page = remaining.first(std::min(remaining.size(), kPageSize));
-    std::ranges::sort(page, {}, [](const fs::ChunkRecord& record) { return record.chunk.id; });
-    co_await restore_page(page, ChunkRestorer::Priority::foreground);
-    remaining = remaining.subspan(page.size());
-  }
+  co_await restore_in_order(records, ChunkRestorer::Priority::foreground);
 }
 
 // Removes from `records` the chunks that arrive while pushes keep arriving.
@@ -154,23 +155,67 @@ Task<> ChunkBackfiller::wait_for_pushes(Records& records) {
   }
 }
 
-Task<Status> ChunkBackfiller::restore_changed_chunks(Txid target_txid) {
+// Calls `visit_page(records, is_only_page)` for the unexamined chunks born up to `target_txid`.
+template <typename Visitor>
+Task<Status> ChunkBackfiller::visit_changed_chunks(Txid target_txid, Visitor visit_page) {
   std::optional<std::string> key = fs::get_chunk_key_range().begin;
-  Records page;
-  while (key) {
-    auto changed = QFS_CO_TRY(co_await table_.diff_chunks(examined_txid_, *key));
-    key = std::move(changed.resume_key);
-    for (const fs::ChunkRecord& record : changed.records) {
-      if (record.birth_txid > examined_txid_ && record.birth_txid <= target_txid) {
-        page.push_back(record);
-      }
+  for (bool is_first_page = true; key; is_first_page = false) {
+    Records page;
+    while (key && page.size() < kPageSize) {
+      auto changed = QFS_CO_TRY(co_await table_.diff_chunks(examined_txid_, *key));
+      key = std::move(changed.resume_key);
+      std::ranges::copy_if(changed.records, std::back_inserter(page), [&](const auto& record) {
+        return record.birth_txid > examined_txid_ && record.birth_txid <= target_txid;
+      });
     }
     round_->chunk_count = page.size();
-    if (key && page.size() < kPageSize) continue;
-    co_await restore_page(page, ChunkRestorer::Priority::background);
-    page.clear();
+    co_await visit_page(page, is_first_page && !key);
   }
   co_return {};
+}
+
+// A diff need not fit in memory, so it takes one pass for each copy count that occurs. Counts
+// change between passes, so the last pass takes every chunk.
+Task<Status> ChunkBackfiller::restore_changed_chunks(Txid target_txid) {
+  constexpr auto kPriority = ChunkRestorer::Priority::background;
+  size_t min_count = 1;
+  size_t max_count = 1;
+  absl::btree_set<size_t> higher_counts;
+  bool is_finished = false;
+  const auto restore_selected = [&](const Records& page, bool is_only_page) -> Task<> {
+    is_finished = is_only_page;
+    if (is_only_page) co_return co_await restore_in_order(page, kPriority);
+    for (const auto& [count, records] : co_await copy_counter_.group_by_copy_count(page)) {
+      if (count > max_count) higher_counts.insert(count);
+      if (count >= min_count && count <= max_count) co_await restore_page(records, kPriority);
+    }
+  };
+  while (true) {
+    QFS_CO_TRY(co_await visit_changed_chunks(target_txid, restore_selected));
+    if (is_finished) co_return {};
+    if (higher_counts.size() <= 1) break;
+    min_count = std::exchange(max_count, *higher_counts.begin()) + 1;
+    higher_counts.clear();
+  }
+  co_return co_await visit_changed_chunks(
+      target_txid, [&](const Records& page, bool) { return restore_page(page, kPriority); });
+}
+
+Task<> ChunkBackfiller::restore_in_order(const Records& records, ChunkRestorer::Priority priority) {
+  uint64_t size = 0;
+  for (const fs::ChunkRecord& record : records) size += record.chunk.stored_size;
+  round_->chunk_count = records.size();
+  auto groups = size > kMaxUnorderedSize ? co_await copy_counter_.group_by_copy_count(records)
+                                         : ChunkCopyCounter::RecordsByCopyCount{{0, records}};
+  for (auto& [copy_count, group] : groups) {
+    for (std::span remaining(group); !remaining.empty();) {
+      const std::span page = remaining.first(std::min(remaining.size(), kPageSize));
+      std::ranges::sort(page, {}, [](const fs::ChunkRecord& record) { return record.chunk.id; });
+      co_await restore_page(page, priority);
+      round_->chunk_count -= page.size();
+      remaining = remaining.subspan(page.size());
+    }
+  }
 }
 
 Task<> ChunkBackfiller::restore_page(std::span<const fs::ChunkRecord> records,

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "replication/chunk_copy_counter.h"
 #include "replication/chunk_restorer.h"
 #include "replication/chunk_table_reader.h"
 
@@ -11,11 +12,12 @@ namespace quorumfs::replication {
 //
 // It works in rounds. A round takes the chunks born since the previous one from a queue that apply
 // fills or, after a restart, a resync or an overflow of that queue, from a diff of the chunk table.
+// Within a round, the chunks that the fewest sources have come first.
 // A persistent watermark holds a txid up to which every chunk is durable.
 class ChunkBackfiller {
  public:
   ChunkBackfiller(ChunkEnvironment environment, ChunkTableReader& table, chunk::ChunkStore& store,
-                  ChunkRestorer& restorer);
+                  ChunkRestorer& restorer, GetChunkSources get_sources);
 
   // Loads the watermark. Call it first.
   Task<> start_backfill();
@@ -59,6 +61,9 @@ class ChunkBackfiller {
   Task<> restore_queued_chunks();
   Task<> wait_for_pushes(Records& records);
   Task<Status> restore_changed_chunks(Txid target_txid);
+  template <typename Visitor>
+  Task<Status> visit_changed_chunks(Txid target_txid, Visitor visit_page);
+  Task<> restore_in_order(const Records& records, ChunkRestorer::Priority priority);
   Task<> restore_page(std::span<const fs::ChunkRecord> records, ChunkRestorer::Priority priority);
   void record_unavailable_chunks(const Records& records);
   Task<> run_repairs();
@@ -70,6 +75,7 @@ class ChunkBackfiller {
   ChunkTableReader& table_;
   chunk::ChunkStore& store_;
   ChunkRestorer& restorer_;
+  ChunkCopyCounter copy_counter_;
 
   Txid recorded_txid_ = 0;
   Txid examined_txid_ = 0;  // Each chunk born up to it is in the store or in `unavailable_`.

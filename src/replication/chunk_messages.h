@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "protocol/file_types.h"
+#include "fs/chunk_table.h"
 #include "protocol/message_type.h"
 
 namespace quorumfs::replication {
@@ -40,6 +40,16 @@ struct FetchChunkBatchRequest {
   using Response = std::vector<Buffer>;
 
   std::vector<ChunkReference> chunks;
+};
+
+constexpr size_t kMaxProbeChunkCount = 512;
+
+// Masters and slaves only. Returns 1 for each chunk that the node appears to have, and otherwise 0.
+struct ProbeChunksRequest {
+  static constexpr MessageType kType{63};
+  using Response = std::vector<uint8_t>;
+
+  std::vector<fs::ChunkRecord> records;
 };
 
 }  // namespace quorumfs::replication

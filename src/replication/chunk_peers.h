@@ -56,8 +56,9 @@ class ChunkPeer {
 
   // `size` is the number of chunk bytes in the request or its response.
   template <typename Request>
-  Task<Result<typename Request::Response>> send_request(const Request& request, uint64_t size) {
-    return monitor_.run_request(size, call_with_timeout(request));
+  Task<Result<typename Request::Response>> send_request(const Request& request, uint64_t size,
+                                                        Duration timeout = kCallTimeout) {
+    return monitor_.run_request(size, call_with_timeout(request, timeout));
   }
 
   const NodeDescriptor& get_node() const { return channel_.get_node(); }
@@ -65,8 +66,9 @@ class ChunkPeer {
 
  private:
   template <typename Request>
-  Task<Result<typename Request::Response>> call_with_timeout(const Request& request) {
-    auto response = co_await channel_.call(request, kCallTimeout);
+  Task<Result<typename Request::Response>> call_with_timeout(const Request& request,
+                                                             Duration timeout) {
+    auto response = co_await channel_.call(request, timeout);
     if (response.has_error(ErrorCode::timeout) &&
         monitor_.get_silent_duration() >= kCallTimeout / 2) {
       channel_.reset_connection();

@@ -40,7 +40,7 @@ class FullChunkReplica final : public MasterChunkReplica {
             {.get_sources = [this] { return list_sources(); },
              .get_client_request_count = [this] { return reader_.get_read_count() + write_count_; },
              .write_chunks = std::bind_front(&ChunkReclaimer::write_chunks, &reclaimer_)}),
-        backfiller_(environment, table_, store_, restorer_) {}
+        backfiller_(environment, table_, store_, restorer_, [this] { return list_sources(); }) {}
 
   Task<Status> open_replica() {
     QFS_CO_TRY(co_await store_.open_store());

@@ -23,6 +23,38 @@ TEST_F(ChunkBackfill, WipedMasterRestoresEveryChunkDespiteFrozenPeer) {
   EXPECT_TRUE(nodes[0].replica->is_data_complete());
 }
 
+// The parameter is the number of small chunks, which decides whether the diff has several pages.
+class ChunkBackfillOrder : public ChunkCluster, public testing::WithParamInterface<int> {};
+
+TEST_P(ChunkBackfillOrder, RestoresLeastReplicatedChunksFirst) {
+  for (int index = 0; index < GetParam(); ++index) write_embedded_chunk(500);
+  // Masters 0 to `level` miss the chunks of `level`.
+  std::array<std::vector<ChunkReference>, 2> levels;
+  for (size_t level = 0; level < levels.size(); ++level) {
+    simulation.run_for(1s);
+    nodes[level].machine.crash_process();
+    for (int index = 0; index < 60; ++index) {
+      levels[level].push_back(write_chunk(nodes[2 + index % 3]));
+    }
+  }
+  nodes[1].applies_transactions = false;
+  start_node(nodes[1]);
+  nodes[0].disk.restore_image({});
+  start_node(nodes[0]);
+
+  const auto count_restored = [&](size_t level) {
+    const SimulatedDisk::Image image = nodes[0].disk.save_image();
+    return std::ranges::count_if(levels[level], std::bind_front(has_durable_copy, image));
+  };
+  while (count_restored(0) == 0) simulation.run_for(1ms);
+  EXPECT_EQ(count_restored(1), 60);
+  EXPECT_LT(count_restored(0), 60);
+  wait_for_data(nodes[0]);
+  EXPECT_EQ(count_missing_chunks(nodes[0]), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallChunkCounts, ChunkBackfillOrder, testing::Values(0, 10'000));
+
 TEST_F(ChunkBackfill, RestartExaminesOnlyNewChunks) {
   for (int index = 0; index < 200; ++index) write_chunk(nodes[1]);
   simulation.run_for(6s);
