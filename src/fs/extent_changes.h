@@ -7,10 +7,12 @@
 
 namespace quorumfs::fs {
 
-// Adds an extent where there is no record, and extends the file to its end.
-void insert_extent(Transaction& transaction, Inode& file, Extent extent);
+// Replaces the contents of the extent's range, and extends the file to its end. Fails like
+// punch_range.
+Status insert_extent(Transaction& transaction, Inode& file, Extent extent);
 
-// Makes [begin, end) a hole. Fails with `retry` if too many punches of the file are pending.
+// Makes [begin, end) a hole. Fails with `retry` if too many punches of the file are pending, or if
+// an extent in the range still overlaps hidden records.
 Status punch_range(Transaction& transaction, Inode& file, uint64_t begin, uint64_t end);
 
 // Gives up the chunk reference or the inline bytes of an extent whose record is being erased.

@@ -52,7 +52,17 @@ ExtentList list_extent_records(Reader& reader, const Inode& file, uint64_t begin
 ExtentMap read_extent_map(Reader& reader, const Inode& file, uint64_t begin, uint64_t end,
                           size_t max_count) {
   const PunchList punches = read_pending_punches(reader, file);
-  const ExtentList records = list_extent_records(reader, file, begin, end, max_count);
+  // An extent that overlaps hidden records makes up a map of its own.
+  const PendingPunch* overwrite = nullptr;
+  for (const PendingPunch& punch : punches) {
+    if (!punch.has_overwrite_in(begin, end)) continue;
+    if (punch.has_overwrite_in(begin, begin + 1)) overwrite = &punch;
+    end = std::min(end, overwrite == &punch ? punch.end : punch.end - punch.overwrite_size);
+  }
+  const ExtentList records =
+      overwrite != nullptr
+          ? list_extent_records(reader, file, overwrite->end - 1, overwrite->end, 1)
+          : list_extent_records(reader, file, begin, end, max_count);
   ExtentMap map{.end = records.size() == max_count ? std::min(records.back().end, end) : end};
   for (const Extent& extent : records) {
     if (!is_extent_hidden(extent, punches)) map.extents.push_back(extent.clip_to_range(begin, end));

@@ -1,8 +1,9 @@
-// The extent records of a file never overlap. They are keyed by end offset, so one forward scan
-// finds all that overlap a range.
+// The visible extents of a file never overlap. Extent records are keyed by end offset, so one
+// forward scan finds all that overlap a range.
 //
 // Removing a range with many extents only records a PendingPunch, which hides them at once, and
-// leaves their removal to follow-up work.
+// leaves their removal to follow-up work. If a write removed them, its extent overlaps the hidden
+// records until then. That extent is found through its PendingPunch, and must not change.
 #pragma once
 
 #include <variant>
@@ -34,6 +35,11 @@ struct PendingPunch {
   uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t generation = 0;
+  uint64_t overwrite_size = 0;  // Of the visible extent that ends at `end` and covers the range.
+
+  bool has_overwrite_in(uint64_t range_begin, uint64_t range_end) const {
+    return std::max(range_begin, end - overwrite_size) < std::min(range_end, end);
+  }
 };
 
 using PunchList = std::vector<PendingPunch>;
@@ -42,13 +48,14 @@ using ExtentList = absl::InlinedVector<Extent, 2>;
 PunchList read_pending_punches(Reader& reader, const Inode& file);
 bool is_extent_hidden(const Extent& extent, const PunchList& punches);
 
-// Returns the first `max_count` records that overlap [begin, end), whole, hidden or not.
+// Returns the first `max_count` records that overlap [begin, end), whole, hidden or not. It may
+// miss an extent that overlaps hidden records.
 ExtentList list_extent_records(Reader& reader, const Inode& file, uint64_t begin, uint64_t end,
                                size_t max_count);
 
 struct ExtentMap {
   ExtentList extents;  // Visible, and clipped to the requested range.
-  uint64_t end = 0;    // Below the requested end if there were `max_count` records.
+  uint64_t end = 0;    // May be below the requested end, as after `max_count` records.
 };
 
 ExtentMap read_extent_map(Reader& reader, const Inode& file, uint64_t begin, uint64_t end,

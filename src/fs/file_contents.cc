@@ -18,10 +18,7 @@ constexpr uint64_t kInlineRunSize = 64 * kKiB;
 
 Status write_chunk_range(Transaction& transaction, Inode& file, uint64_t offset,
                          const ChunkRange& range) {
-  const uint64_t end = offset + range.size;
-  QFS_TRY(punch_range(transaction, file, offset, end));
-  insert_extent(transaction, file, {end, {.data = range}});
-  return {};
+  return insert_extent(transaction, file, {offset + range.size, {.data = range}});
 }
 
 Status write_chunk(Transaction& transaction, Inode& file, uint64_t offset,
@@ -39,7 +36,7 @@ std::string_view find_inline_data(Reader& reader, const Inode& file, uint64_t of
 
 Status write_inline_page(Transaction& transaction, Inode& file, uint64_t offset,
                          std::string_view bytes) {
-  uint64_t end = offset + bytes.size();
+  const uint64_t end = offset + bytes.size();
   std::string_view before;
   std::string_view after;
   if (offset % kInlinePageSize != 0 || end < file.size) {
@@ -49,10 +46,7 @@ Status write_inline_page(Transaction& transaction, Inode& file, uint64_t offset,
   }
   std::string merged;
   if (!before.empty() || !after.empty()) bytes = merged.append(before).append(bytes).append(after);
-  end += after.size();
-  QFS_TRY(punch_range(transaction, file, offset - before.size(), end));
-  insert_extent(transaction, file, {end, {.data = bytes}});
-  return {};
+  return insert_extent(transaction, file, {end + after.size(), {.data = bytes}});
 }
 
 // Moves the run that ends at `end` to a chunk if all its bytes are inline.

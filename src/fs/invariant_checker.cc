@@ -25,6 +25,7 @@ struct InodeTally {
   uint64_t xattr_bytes = 0;
   uint64_t allocated_size = 0;
   uint64_t extent_end = 0;
+  uint64_t hidden_extent_end = 0;
   Totals totals;
 };
 
@@ -223,12 +224,11 @@ class SliceChecker {
     if (!state_.tally) return;
 
     InodeTally& tally = *state_.tally;
-    if (extent.get_size() > end - std::exchange(tally.extent_end, end)) reject_extent("overlaps");
-    if (end > tally.inode.size &&
-        !is_extent_hidden(extent, read_pending_punches(reader_, tally.inode))) {
-      reject_extent("exceeds its file");
-    }
     tally.allocated_size += extent.get_size();
+    const bool is_hidden = is_extent_hidden(extent, read_pending_punches(reader_, tally.inode));
+    uint64_t& previous_end = is_hidden ? tally.hidden_extent_end : tally.extent_end;
+    if (extent.get_size() > end - std::exchange(previous_end, end)) reject_extent("overlaps");
+    if (end > tally.inode.size && !is_hidden) reject_extent("exceeds its file");
   }
 
   void expect_compaction_key(const std::optional<Key>& key) {

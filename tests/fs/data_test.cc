@@ -82,6 +82,40 @@ TEST_F(DataTest, LargeTruncationIsBoundedAndAtomic) {
   EXPECT_EQ(count_records(KeySpace::chunk), 2U);
 }
 
+TEST_F(DataTest, WriteOverManyExtentsCanBeReadAndChangedAtOnce) {
+  append_pieces(256, 4 * kKiB);
+  std::string expected = make_random_bytes(kMiB, 2);
+  write_file("file", 0, expected);
+  EXPECT_EQ(answer_query(query::ReadFile{file, 500'000, 10})->extents.size(), 1U);
+  write_file("file", 500'000, "new");
+  EXPECT_TRUE(read_file(file) == expected.replace(500'000, 3, "new"));
+}
+
+TEST_F(DataTest, WriteThatLeavesHiddenRecordsIsVisibleAndDelaysChangesOfItsRange) {
+  std::string expected = append_pieces(1, 50'000);
+  for (size_t offset = 0; offset < expected.size(); offset += 50) {
+    write_file("file", offset, "x");
+    expected[offset] = 'x';
+  }
+  const std::string data = make_random_bytes(40'000, 2);
+  write_file("file", 5010, data);
+  expected.replace(5010, data.size(), data);
+  for (uint64_t offset = 0; offset < data.size(); offset += 999) {
+    const FileContents contents = answer_query(query::ReadFile{file, 5010 + offset, 1}).value();
+    ASSERT_EQ(contents.extents.size(), 1U);
+    EXPECT_EQ(contents.extents[0].range.chunk.logical_size, data.size());
+  }
+  EXPECT_OUTCOME(retry, run_mutation(Write{file, 5008}, "new"));
+  EXPECT_OUTCOME(retry, run_mutation(SetAttributes{.location = file, .size = 45'009}));
+  write_file("file", 45'010, "new");
+  EXPECT_TRUE(read_file(file) == expected.replace(45'010, 3, "new"));
+  EXPECT_THAT(find_problems(), testing::IsEmpty());
+
+  finish_follow_ups();
+  write_file("file", 5008, "new");
+  EXPECT_TRUE(read_file(file) == expected.replace(5008, 3, "new"));
+}
+
 TEST_F(DataTest, LargeUnlinkNeverShowsAPartialFile) {
   append_pieces(1000, kExtentSize);
   EXPECT_LT(count_changes(Unlink{locate_path("file")}), 10U);
