@@ -83,6 +83,7 @@ EventLoop::EventLoop() : EventLoop(open_descriptors().value()) {}
 EventLoop::EventLoop(Descriptors descriptors)
     : random_(generate_seed()),
       epoll_(std::move(descriptors.epoll)),
+      load_meter_(get_time()),
       wake_event_(std::move(descriptors.wake_event)),
       // Edge-triggered, so the counter never has to be read.
       wake_watch_(*this, wake_event_.get(), EPOLLIN | EPOLLET, [](uint32_t) {}),
@@ -146,10 +147,12 @@ void EventLoop::wait_for_events() {
   const std::optional<MonotonicTime> deadline = get_next_deadline();
   if (has_posted_callbacks_ || (deadline && *deadline <= start_time)) {
     fetch_events(start_time, 0ns);
-    return;
+    return load_meter_.record_idle_period(start_time, 0ns);
   }
   if (!allows_polling_ || !poll_briefly(start_time, deadline)) block_until(deadline);
-  polling_policy_.record_idle_period(get_time() - start_time);
+  const MonotonicTime end_time = get_time();
+  polling_policy_.record_idle_period(end_time - start_time);
+  load_meter_.record_idle_period(end_time, end_time - start_time);
 }
 
 // Returns true if there is something to do.

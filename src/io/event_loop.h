@@ -10,6 +10,7 @@
 
 #include "base/task_scope.h"
 #include "io/file_descriptor.h"
+#include "io/load_meter.h"
 #include "io/polling_policy.h"
 #include "io/runtime.h"
 #include "io/worker_pool.h"
@@ -71,6 +72,8 @@ class EventLoop final : public Runtime {
 
   // For a loop whose events take much longer to handle than a wake-up.
   void disable_polling() { allows_polling_ = false; }
+
+  bool is_busy() const { return load_meter_.is_busy(); }
 
   // Handles events until stop is called.
   void run();
@@ -165,6 +168,7 @@ class EventLoop final : public Runtime {
   size_t sweep_event_count_ = 0;
   MonotonicTime timer_expiry_time_;
 
+  LoadMeter load_meter_;
   bool allows_polling_ = true;
   PollingPolicy polling_policy_;
   FileDescriptor scheduler_statistics_;

@@ -27,8 +27,9 @@ struct PeerIdentity {
   std::string host;  // The remote IP address, for display only.
 };
 
-// Control connections do their socket I/O and TLS on the event loop, with no thread hand-off. Bulk
-// connections do both on I/O threads. Handlers run on the event loop in either case.
+// Bulk connections do their socket I/O and TLS on I/O threads. Control connections do both on the
+// event loop, with no thread hand-off, except that a busy server moves those of its clients to an
+// I/O thread. Handlers always run on the event loop.
 enum class TrafficClass : uint8_t { control, bulk };
 
 // An ordered, reliable, mutually authenticated stream of frames. Destroying it closes it and stops

@@ -6,14 +6,23 @@ namespace quorumfs {
 
 TlsConnection::TlsConnection(EventLoop& loop, std::unique_ptr<TlsStream> stream,
                              EventLoop::Callback on_sent)
-    : loop_(loop),
-      peer_(stream->get_peer()),
-      stream_(std::move(stream)),
-      on_sent_(std::move(on_sent)),
-      flush_(loop, [this] {
-        flush_queue();
-        update_watch();
-      }) {}
+    : peer_(stream->get_peer()), stream_(std::move(stream)), on_sent_(std::move(on_sent)) {
+  attach_loop(loop);
+}
+
+void TlsConnection::detach_loop() {
+  watch_.reset();
+  flush_.reset();
+}
+
+void TlsConnection::attach_loop(EventLoop& loop) {
+  loop_ = &loop;
+  flush_.emplace(loop, [this] {
+    flush_queue();
+    update_watch();
+  });
+  flush_->schedule();
+}
 
 void TlsConnection::start_receiving(Handlers handlers) {
   handlers_ = std::move(handlers);
@@ -21,14 +30,14 @@ void TlsConnection::start_receiving(Handlers handlers) {
 }
 
 void TlsConnection::set_receiving_paused(bool is_paused) {
-  is_paused_ = is_paused;
-  flush_.schedule();  // The watch's handler may be running now.
+  if (std::exchange(is_paused_, is_paused) == is_paused) return;
+  flush_->schedule();  // The watch's handler may be running now.
 }
 
 void TlsConnection::send_frame(BufferChain frame) {
   if (!stream_ || has_send_failed_) return;
   // Otherwise a flush is scheduled already, or the watch is waiting for EPOLLOUT.
-  if (get_queued_size() == 0) flush_.schedule();
+  if (get_queued_size() == 0) flush_->schedule();
   writer_.push_frame(std::move(frame));
 }
 
@@ -97,7 +106,7 @@ void TlsConnection::update_watch() {
   } else if (watch_) {
     watch_->set_events(events);
   } else {
-    watch_.emplace(loop_, stream_->get_descriptor(), events,
+    watch_.emplace(*loop_, stream_->get_descriptor(), events,
                    [this](uint32_t ready_events) { handle_events(ready_events); });
   }
 }

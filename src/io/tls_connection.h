@@ -13,6 +13,11 @@ class TlsConnection final : public Connection {
   TlsConnection(EventLoop& loop, std::unique_ptr<TlsStream> stream,
                 EventLoop::Callback on_sent = nullptr);
 
+  // Together these move the connection to another thread, each called on the thread of its loop.
+  // Between them, the connection can only be destroyed.
+  void detach_loop();
+  void attach_loop(EventLoop& loop);
+
   void start_receiving(Handlers handlers) override;
   void set_receiving_paused(bool is_paused) override;
   void send_frame(BufferChain frame) override;
@@ -26,7 +31,7 @@ class TlsConnection final : public Connection {
   void flush_queue();
   void update_watch();
 
-  EventLoop& loop_;
+  EventLoop* loop_ = nullptr;
   const PeerIdentity peer_;
   std::unique_ptr<TlsStream> stream_;  // Null once the connection has closed.
   EventLoop::Callback on_sent_;
@@ -35,7 +40,7 @@ class TlsConnection final : public Connection {
   bool has_send_failed_ = false;
   FrameReader reader_;
   FrameWriter writer_;
-  DeferredCall flush_;
+  std::optional<DeferredCall> flush_;
   std::optional<DescriptorWatch> watch_;
 };
 

@@ -4,7 +4,8 @@
 
 #include "base/log.h"
 #include "base/semaphore.h"
-#include "io/bulk_connection.h"
+#include "io/io_threads.h"
+#include "io/movable_connection.h"
 #include "io/tcp_socket.h"
 #include "io/tls_connection.h"
 
@@ -18,6 +19,9 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr size_t kMaxIncomingHandshakeCount = 1024;  // Others wait in the kernel's backlog.
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr size_t kMaxResolverThreadCount = 8;
+constexpr size_t kMaxBulkThreadCount = 8;
+// With fewer cores, a thread for control connections would compete with the loop that it relieves.
+constexpr size_t kMinOffloadCoreCount = 4;
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -38,7 +42,7 @@ Task<Status> wait_until_ready(EventLoop& loop, int descriptor, uint32_t events,
 class TlsNetwork final : public Network {
  public:
   TlsNetwork(EventLoop& loop, OpenSslPointer<SSL_CTX> context)
-      : loop_(loop), context_(std::move(context)), bulk_threads_(loop) {}
+      : loop_(loop), context_(std::move(context)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler on_accept) override;
@@ -69,13 +73,24 @@ class TlsNetwork final : public Network {
       if (QFS_CO_TRY(is_complete)) break;
       QFS_CO_TRY(co_await wait_until_ready(loop_, stream->get_descriptor(), EPOLLIN, deadline));
     }
-    if (stream->get_traffic_class() == TrafficClass::bulk) {
-      co_return bulk_threads_.create_connection(std::move(stream));
-    }
-    co_return std::make_unique<TlsConnection>(loop_, std::move(stream));
+    co_return create_connection(std::move(stream), /*is_accepted=*/!requested_class);
   }
 
  private:
+  ConnectionResult create_connection(std::unique_ptr<TlsStream> stream, bool is_accepted) {
+    if (stream->get_traffic_class() == TrafficClass::bulk) {
+      return create_movable_connection(loop_, QFS_TRY(bulk_threads_.acquire_loop()),
+                                       std::move(stream), [] { return true; });
+    }
+    // A master's messages are few, and must not wait behind those of many clients.
+    if (!is_accepted || stream->get_peer().role == CredentialRole::master ||
+        get_core_count() < kMinOffloadCoreCount) {
+      return std::make_unique<TlsConnection>(loop_, std::move(stream));
+    }
+    return create_movable_connection(loop_, QFS_TRY(control_thread_.acquire_loop()),
+                                     std::move(stream), [this] { return loop_.is_busy(); });
+  }
+
   template <typename T>
   Task<Result<T>> await_until(Future<T> future, MonotonicTime deadline, std::string_view step) {
     if (!future.is_ready() && !co_await loop_.wait_until(future.get_notifier(), deadline)) {
@@ -140,7 +155,9 @@ class TlsNetwork final : public Network {
   WorkerPool handshake_pool_{"tls-handshake", kMaxHandshakeThreadCount};
   WorkerPool resolver_pool_{"resolver", kMaxResolverThreadCount};
   Semaphore connect_mutex_{1};
-  BulkThreads bulk_threads_;
+  IoThreads bulk_threads_{{.thread_name = "bulk-io",
+                           .max_thread_count = std::min(get_core_count(), kMaxBulkThreadCount)}};
+  IoThreads control_thread_{{.thread_name = "control-io", .allows_polling = true}};
   TaskScope tasks_;
 };
 

@@ -36,6 +36,16 @@ class TlsNetworkTest : public testing::TestWithParam<TrafficClass> {
     }());
   }
 
+  // Calls `step` in each iteration until the loop counts as busy, or as idle.
+  void change_load(bool is_busy, const std::function<void()>& step = [] {}) {
+    loop.run_task([&]() -> Task<> {
+      while (loop.is_busy() != is_busy) {
+        step();
+        co_await loop.sleep_for(is_busy ? 0ms : 5ms);
+      }
+    }());
+  }
+
   Result<std::unique_ptr<Connection>> connect(Network& network, Duration timeout = 30s) {
     return loop.run_task([&]() -> Task<Result<std::unique_ptr<Connection>>> {
       co_return co_await network.connect(address.to_string(), GetParam(), timeout);
@@ -98,6 +108,38 @@ TEST_P(TlsNetworkTest, DeliversFramesOfEverySizeInOrderInBothDirections) {
   EXPECT_TRUE(at_client.frames == frames);
   EXPECT_TRUE(at_server.frames == frames);
   run_until([&] { return connection->get_queued_size() == 0; });
+}
+
+TEST_P(TlsNetworkTest, KeepsFramesInOrderWhileTheLoadChanges) {
+  const auto connection = connect_and_accept();
+  Receiver at_client(*connection);
+  Receiver at_server(*accepted[0]);
+  std::vector<Buffer> frames;
+  const auto send_frames = [&] {
+    frames.push_back(Buffer::copy_from(std::to_string(frames.size())));
+    connection->send_frame({frames.back()});
+    accepted[0]->send_frame({frames.back()});
+  };
+  for (int round = 0; round < 8; ++round) change_load(round % 2 == 0, send_frames);
+  run_until([&] { return at_client.frames.size() + at_server.frames.size() == 2 * frames.size(); });
+  EXPECT_TRUE(at_client.frames == frames);
+  EXPECT_TRUE(at_server.frames == frames);
+  run_until([&] { return accepted[0]->get_queued_size() == 0; });
+}
+
+TEST_P(TlsNetworkTest, ClosesAConnectionThatIsMovingBetweenThreads) {
+  for (const int move_count : {1, 2}) {
+    change_load(/*is_busy=*/false);
+    const auto connection = connect_and_accept();
+    Receiver receiver(*connection);
+    for (int move = 0; move < move_count; ++move) {
+      change_load(move == 0);
+      accepted[0]->send_frame({make_frame(10)});
+      run_until([] { return true; });  // Starts the move, and handles no event.
+    }
+    accepted.clear();
+    run_until([&] { return receiver.is_closed; });
+  }
 }
 
 TEST_P(TlsNetworkTest, PausedReceiverAppliesBackPressure) {
