@@ -11,12 +11,11 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kTopologyInterval = 5s;
 // A client whose query is refused asks a master, which is sooner than a change of upstream.
-constexpr Duration kMaxQueryWait = 40ms;
+constexpr Duration kMinStallTimeout = 40ms;
+constexpr Duration kMaxQueryWait = 1s;
 constexpr size_t kChangesPerYield = 512;
 
 bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
-
-Task<Status> refuse_query() { co_return make_error(ErrorCode::unavailable, "node is catching up"); }
 
 }  // namespace
 
@@ -81,9 +80,21 @@ Error ReadNode::report_digest_mismatch(Digest upstream_digest) {
   return error;
 }
 
+// Only a stalled feed sends the client to a master. One that is behind but advances is overloaded,
+// probably like those of all other read nodes.
 Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
-  if (!is_readable()) return refuse_query();
-  return feed_.wait_for_txid(std::max(request.minimum_txid, request.view_txid), kMaxQueryWait);
+  const Txid minimum_txid = std::max(request.minimum_txid, request.view_txid);
+  const MonotonicTime deadline = environment_.runtime.get_time() + kMaxQueryWait;
+  while (is_readable()) {
+    if (feed_.get_txid() >= minimum_txid) co_return {};
+    const bool is_overdue = environment_.runtime.get_time() >= deadline;
+    const Duration stall_timeout =
+        std::min(kMinStallTimeout + upstream_.get_latency_allowance(), kMaxQueryWait);
+    if (!is_overdue && co_await feed_.wait_for_txid(feed_.get_txid() + 1, stall_timeout)) continue;
+    co_return make_error(is_overdue ? ErrorCode::overloaded : ErrorCode::unavailable,
+                         "node is behind: txid={} minimum_txid={}", feed_.get_txid(), minimum_txid);
+  }
+  co_return make_error(ErrorCode::unavailable, "node is catching up");
 }
 
 replication::ChunkEnvironment ReadNode::get_chunk_environment() {

@@ -12,6 +12,8 @@ constexpr uint64_t kMaxLoadingSize = 48 * kMiB;
 constexpr uint64_t kMaxPendingDiskSize = 256 * kMiB;
 static_assert(kMaxLoadingSize < ChunkPeer::kMaxPendingSize);
 
+constexpr Duration kMaxHedgeBackoff = 1s;
+
 // The least that a load counts towards kMaxLoadingSize, which bounds the number of loads.
 constexpr uint64_t kMinLoadSize = 32 * kKiB;
 
@@ -114,7 +116,8 @@ Task<Result<Buffer>> ChunkReader::read_any_copy(ChunkReference chunk) {
     Duration delay = peer->get_monitor().get_hedge_delay(minimum_delay);
     // Many caches share their sources, so each further hedge must wait longer.
     if (options_.sources_may_forward)
-      delay = std::max(delay, minimum_delay + (runtime_.get_time() - start_time));
+      delay = std::max(
+          delay, minimum_delay + std::min(runtime_.get_time() - start_time, kMaxHedgeBackoff));
     co_await read.try_source(fetch_copy(peer, chunk), delay);
   }
   Buffer encoded = QFS_CO_TRY(co_await read.take_result());

@@ -90,7 +90,9 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunk
 // A slow response means that either end is busy, and a change of upstream would add handshakes to
 // that and move the load toward the masters. So the timeout rises at once, and falls over seconds.
 void Upstream::adapt_response_timeout(Duration poll_latency) {
-  const Duration required_timeout = kMinResponseTimeout + 3 * (poll_latency - heartbeat_interval_);
+  // The limit keeps one pause of this process from disabling the timeout.
+  const Duration required_timeout = std::min(
+      kMinResponseTimeout + 3 * (poll_latency - heartbeat_interval_), 3 * response_timeout_);
   response_timeout_ = std::clamp(
       std::max(required_timeout, response_timeout_ - poll_latency / kTimeoutDecayDivisor),
       kMinResponseTimeout, kMaxResponseTimeout);

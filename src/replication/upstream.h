@@ -48,6 +48,9 @@ class Upstream {
   // is left out because it may follow this node.
   std::vector<NodeDescriptor> list_nodes() const;
 
+  // Returns how much longer than usual a poll may take at present, because of load or distance.
+  Duration get_latency_allowance() const { return response_timeout_ - kMinResponseTimeout; }
+
   // The route of this node.
   const FeedRoute& get_route() const { return route_; }
 

@@ -60,6 +60,24 @@ TEST_F(SlaveTest, RefusesQueriesAndRebuildsTreeAfterPageDamage) {
   expect_readable_without_master("build/250");
 }
 
+TEST_F(SlaveTest, QueryWaitsOnlyWhileTheFeedAdvances) {
+  start_and_converge();
+  const auto query_ahead = [&](Txid distance) {
+    const Txid txid = slave.node->get_status().applied_txid + distance;
+    return simulation.run_task(slave.channel->call(QueryRequest{.minimum_txid = txid}, 5s));
+  };
+  const MonotonicTime start_time = simulation.get_time();
+  EXPECT_TRUE(query_ahead(1).has_error(ErrorCode::unavailable));
+  EXPECT_LT(simulation.get_time() - start_time, 50ms);
+
+  for (int index = 0; index < 100; ++index) {
+    simulation.schedule_event(index * 20ms,
+                              [&] { EXPECT_TRUE(run_mutation(operation::SetAttributes{})); });
+  }
+  EXPECT_TRUE(query_ahead(10));
+  EXPECT_TRUE(query_ahead(1000).has_error(ErrorCode::overloaded));
+}
+
 TEST_F(SlaveTest, MasterEgressDoesNotGrowWithCaches) {
   for (int index = 0; index < 36; ++index) add_member(NodeRole::cache, fmt::format("c{}", index));
   start_and_converge();
