@@ -12,7 +12,12 @@ constexpr size_t kMinCallsPerChannel = 32;
 // Also the time that a node gets to catch up after it was silent.
 constexpr Duration kDemotionDuration = 1s;
 constexpr Duration kMinOutageDuration = 1s;
-constexpr int kAllowanceDecayDivisor = 10;
+constexpr Duration kMinTransferOutageDuration = 3s;
+constexpr Duration kTransferSuspensionDuration = 30s;
+constexpr Duration kMasterAllowanceStep = 30ms;
+constexpr Duration kReadNodeAllowanceStep = 400ms;
+constexpr Duration kMaxProbeAllowance = 2s;
+constexpr Duration kAllowanceLifetime = 10s;
 constexpr Duration kSilentProbeInterval = 50ms;
 constexpr size_t kMaxLostHedgeCount = 3;
 constexpr Duration kLostHedgeWindow = 1s;
@@ -66,25 +71,51 @@ void NodeLink::demote(MonotonicTime now) {
 }
 
 void NodeLink::mark_silent(MonotonicTime now, Error reason) {
-  if (!std::exchange(is_silent_, true)) down_time_ = now + kMinOutageDuration;
-  if (reason.code != ErrorCode::timeout) down_time_ = now;
+  if (!std::exchange(is_silent_, true)) silence_time_ = now;
   is_handshake_overdue_ |= reason.code == ErrorCode::timeout && !is_connected();
   silence_reason_ = std::move(reason);
 }
 
 Duration NodeLink::get_probe_allowance(MonotonicTime now) const {
-  return std::max(probe_allowance_ - (now - probe_allowance_time_) / kAllowanceDecayDivisor,
-                  Duration());
+  const Duration age = std::min(now - probe_allowance_time_, kAllowanceLifetime);
+  return std::chrono::round<Duration>(probe_allowance_ *
+                                      (1 - to_seconds(age) / to_seconds(kAllowanceLifetime)));
 }
 
 void NodeLink::record_probe_latency(MonotonicTime now, Duration latency) {
-  if (is_master() || is_down(now)) return;
-  probe_allowance_ = std::clamp(2 * latency, get_probe_allowance(now), kMinOutageDuration);
+  // One pause of a master must add little to the time in which its next one is detected.
+  const Duration allowance = get_probe_allowance(now);
+  const Duration limit =
+      4 * allowance + (is_master() ? kMasterAllowanceStep : kReadNodeAllowanceStep);
+  if (2 * latency <= allowance) return;
+  probe_allowance_ = std::min({2 * latency, limit, kMaxProbeAllowance});
   probe_allowance_time_ = now;
 }
 
+bool NodeLink::is_down(MonotonicTime now, Duration minimum_silence) const {
+  return is_silent_ &&
+         (silence_reason_.code != ErrorCode::timeout || now - silence_time_ >= minimum_silence);
+}
+
+bool NodeLink::has_query_outage(MonotonicTime now) const {
+  return is_down(now, kMinOutageDuration) || now >= query_outage_time_;
+}
+
+bool NodeLink::has_transfer_outage(MonotonicTime now) const {
+  return is_down(now, kMinTransferOutageDuration) || now < transfer_resume_time_;
+}
+
+void NodeLink::suspend_transfers(MonotonicTime now) {
+  transfer_resume_time_ = now + kTransferSuspensionDuration;
+}
+
+void NodeLink::record_transfer(MonotonicTime now) {
+  transfer_time_ = now;
+  transfer_resume_time_ = now;
+}
+
 void NodeLink::record_refused_query(MonotonicTime now) {
-  out_of_service_time_ = std::min(out_of_service_time_, now + kMinOutageDuration);
+  query_outage_time_ = std::min(query_outage_time_, now + kMinOutageDuration);
 }
 
 bool NodeLink::begin_probe(MonotonicTime now) {

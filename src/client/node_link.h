@@ -73,16 +73,16 @@ class NodeLink {
 
   // Returns when a transfer last completed.
   MonotonicTime get_transfer_time() const { return transfer_time_; }
-  void record_transfer(MonotonicTime now) { transfer_time_ = now; }
+  void record_transfer(MonotonicTime now);
+  void suspend_transfers(MonotonicTime now);
 
-  // True if a connection has failed, or the node has been silent for longer than an overload
-  // explains.
-  bool is_down(MonotonicTime now) const { return is_silent_ && now >= down_time_; }
+  // True if a connection has failed, or the node has been silent or has failed such requests for
+  // longer than an overload explains.
+  bool has_query_outage(MonotonicTime now) const;
+  bool has_transfer_outage(MonotonicTime now) const;
 
-  // True if the node has refused every query for that long.
-  bool is_out_of_service(MonotonicTime now) const { return now >= out_of_service_time_; }
   void record_refused_query(MonotonicTime now);
-  void record_answered_query() { out_of_service_time_ = MonotonicTime::max(); }
+  void record_answered_query() { query_outage_time_ = MonotonicTime::max(); }
 
   // Returns false if a probe is in progress or it is too early for the next.
   bool begin_probe(MonotonicTime now);
@@ -93,6 +93,8 @@ class NodeLink {
   void end_monitoring() { is_monitored_ = false; }
 
  private:
+  bool is_down(MonotonicTime now, Duration minimum_silence) const;
+
   Runtime& runtime_;
   Network& network_;
   Channel control_;
@@ -103,8 +105,8 @@ class NodeLink {
   bool is_silent_ = false;
   bool is_handshake_overdue_ = false;
   Error silence_reason_;
-  MonotonicTime down_time_;
-  MonotonicTime out_of_service_time_ = MonotonicTime::max();
+  MonotonicTime silence_time_;
+  MonotonicTime query_outage_time_ = MonotonicTime::max();
   uint64_t demotion_count_ = 0;
   MonotonicTime demotion_end_time_;
   uint64_t response_count_ = 0;
@@ -112,6 +114,7 @@ class NodeLink {
   Duration probe_allowance_{};  // At probe_allowance_time_.
   MonotonicTime probe_allowance_time_;
   MonotonicTime transfer_time_;
+  MonotonicTime transfer_resume_time_;
   size_t lost_hedge_count_ = 0;
   MonotonicTime lost_hedge_reset_time_;
 };

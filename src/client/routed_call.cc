@@ -86,19 +86,28 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
       std::max(policy.get_delay(route_.request_class), route_.minimum_hedge_delay);
   MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
   // A read node hedges its own disk and sources, so if it answers probes, it is slow from load.
-  if (last_copy.is_read_node_transfer) {
-    hedge_time =
-        std::max(hedge_time, std::max(last_copy.send_time, last_copy.link->get_transfer_time()) +
-                                 router_.get_timeout() / 2);
-  }
+  if (last_copy.is_read_node_transfer) hedge_time = std::max(hedge_time, get_stall_time(last_copy));
   if (now < hedge_time) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;
   }
+  if (last_copy.is_read_node_transfer) {
+    last_copy.link->suspend_transfers(now);
+    prefers_masters_ = copies_.size() > 1;
+  }
   const size_t viable_count = std::ranges::count_if(copies_, &Copy::is_viable);
   const bool may_connect = timer_.get_elapsed() >= kMinConnectingHedgeTime;
   NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now, may_connect) : nullptr;
-  return link != nullptr && policy.take_token(now) ? link : nullptr;
+  return link != nullptr && (last_copy.is_read_node_transfer || policy.take_token(now)) ? link
+                                                                                        : nullptr;
+}
+
+MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
+  const Duration period = router_.get_timeout() / 3;
+  // Other transfers extend the wait only once, because they may be hits while this one is a miss.
+  return std::clamp(transfer.link->get_transfer_time(), transfer.send_time,
+                    transfer.send_time + period) +
+         period;
 }
 
 // A read node that has missed a probe may be busy with transfers, and an abandoned transfer still
@@ -147,11 +156,9 @@ NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
 }
 
 bool RoutedCall::admit_to_masters(MonotonicTime now) {
-  // A read node that lacks a good copy of a chunk, or cannot reach one, is not merely slow.
-  const bool has_failed_read =
-      rejection_count_ > 0 || route_.first_rank > 0 ||
-      (has_transient_failure_ && route_.destination == Destination::chunk_holder);
-  return has_failed_read || timer_.get_elapsed() >= router_.get_timeout() / 2 ||
+  // The first two mean that a node had no good copy of a chunk.
+  return rejection_count_ > 0 || route_.first_rank > 0 ||
+         timer_.get_elapsed() >= router_.get_timeout() / 2 ||
          router_.admit_to_masters(route_.destination, now);
 }
 
@@ -164,9 +171,9 @@ NodeLink* RoutedCall::select_link_from(std::span<NodeLink* const> links, Monoton
     if (link->is_silent()) router_.start_probe(*link, now);
     if (link->is_silent() || find_copy(*link) != nullptr) continue;
     if (!may_connect && !link->is_connected()) continue;
-    if (link->is_demoted(now)) {
+    if (is_avoided(*link, now)) {
       // Two demotions suggest an overload, and more connections would add to it.
-      if (first_demoted != nullptr) may_connect = false;
+      if (first_demoted != nullptr && !reads_chunk_from_read_node(*link)) may_connect = false;
       if (first_demoted == nullptr) first_demoted = link;
       continue;
     }
@@ -178,6 +185,15 @@ NodeLink* RoutedCall::select_link_from(std::span<NodeLink* const> links, Monoton
     }
   }
   return least_busy != nullptr ? least_busy : first_demoted;
+}
+
+// A read node that is behind or loses hedges still serves chunks.
+bool RoutedCall::is_avoided(const NodeLink& link, MonotonicTime now) const {
+  return reads_chunk_from_read_node(link) ? link.has_transfer_outage(now) : link.is_demoted(now);
+}
+
+bool RoutedCall::reads_chunk_from_read_node(const NodeLink& link) const {
+  return route_.destination == Destination::chunk_holder && !link.is_master();
 }
 
 // Returns by how many calls `link` would exceed its share if it took this one.
@@ -228,6 +244,7 @@ void RoutedCall::record_failure(NodeLink& link, Error error) {
   has_transient_failure_ |= kind == FailureKind::node || kind == FailureKind::back_off;
   if (kind == FailureKind::transport) router_.mark_silent(link, error);
   if (kind == FailureKind::node) router_.demote_node(link);
+  if (kind == FailureKind::node && reads_chunk_from_read_node(link)) link.suspend_transfers(now);
   if (kind == FailureKind::node && route_.destination == Destination::reader) {
     link.record_refused_query(now);
     prefers_masters_ = true;  // The other read nodes may follow the same stalled master.

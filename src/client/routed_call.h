@@ -65,6 +65,9 @@ class RoutedCall {
   NodeLink* select_link_from(std::span<NodeLink* const> links, MonotonicTime now, bool may_connect);
   bool admit_to_masters(MonotonicTime now);
   MonotonicTime get_earliest_failover_time() const;
+  MonotonicTime get_stall_time(const Copy& transfer) const;
+  bool is_avoided(const NodeLink& link, MonotonicTime now) const;
+  bool reads_chunk_from_read_node(const NodeLink& link) const;
   size_t get_excess_call_count(NodeLink& link) const;
   Copy* find_copy(const NodeLink& link);
   void delay_next_copy(MonotonicTime now, Duration minimum_delay);

@@ -89,13 +89,16 @@ void Router::merge_topology(const std::vector<NodeDescriptor>& nodes) {
 }
 
 bool Router::admit_to_masters(Destination destination, MonotonicTime now) {
-  const bool is_query = destination != Destination::chunk_holder;
-  for (const NodeLink* link : get_links(destination) | std::views::take(kConnectedLinkCount)) {
-    if (link->is_master()) break;
-    if (link->is_down(now) || (is_query && link->is_out_of_service(now))) continue;
-    return is_query && fallback_budget_.admit_query(now);
+  auto read_nodes =
+      get_links(destination) | std::views::take_while(std::not_fn(&NodeLink::is_master));
+  if (destination == Destination::chunk_holder) {
+    return std::ranges::all_of(read_nodes,
+                               [&](NodeLink* link) { return link->has_transfer_outage(now); });
   }
-  return true;
+  // A query that the connected nodes have refused does not try the others.
+  return std::ranges::all_of(read_nodes | std::views::take(kConnectedLinkCount),
+                             [&](NodeLink* link) { return link->has_query_outage(now); }) ||
+         fallback_budget_.admit_query(now);
 }
 
 void Router::refresh_links(Destination destination, MonotonicTime now) {

@@ -1,4 +1,4 @@
-// Many lagging clients, whose caches are saturated or have failed.
+// Many clients, whose nodes are saturated or have failed.
 #include "client/query_answer.h"
 #include "client/scripted_cluster.h"
 #include "support/random_bytes.h"
@@ -11,10 +11,10 @@ constexpr std::array<size_t, 2> kCacheIndexes{5, 6};
 
 class OverloadTest : public ScriptedCluster {
  public:
-  void start_clients(size_t count) {
+  void start_clients(size_t count, std::string_view role = "cache") {
     options.timeout = 10s;
     while (clients.size() < count) {
-      options.preferred_node = fmt::format("cache-{}", clients.size() % 2 + 1);
+      options.preferred_node = fmt::format("{}-{}", role, clients.size() % 2 + 1);
       start_client();
       clients.push_back(std::move(client));
     }
@@ -127,6 +127,29 @@ TEST_F(OverloadTest, MastersHideCachesThatStayBehind) {
   });
   run_queries(500);
   EXPECT_LT(max_latency, 10ms);
+}
+
+TEST_F(OverloadTest, MastersServeChunksIfNoCacheCompletesATransfer) {
+  start_clients(2);
+  for (const size_t index : kCacheIndexes) nodes[index].chunk_transfer_time = 100s;
+  const MonotonicTime start_time = simulation.get_time();
+  fetch_new_file(16 * kMiB);
+  EXPECT_LT(simulation.get_time() - start_time, options.timeout);
+}
+
+TEST_F(OverloadTest, AllPendingTransfersLeaveACacheThatStopsCompletingThem) {
+  start_clients(1);
+  nodes[5].chunk_transfer_time = 1ms;
+  simulation.schedule_event(10ms, [&] { nodes[5].chunk_transfer_time = 100s; });
+  fetch_new_file(48 * kMiB);
+  EXPECT_EQ(sum_over_masters(&Node::chunk_read_count), 0);
+}
+
+TEST_F(OverloadTest, SaturatedMastersGetFewCopies) {
+  start_clients(10, "master");
+  for (size_t index = 0; index < kMasterCount; ++index) tasks.spawn(saturate_node(index));
+  run_queries(1000);
+  EXPECT_LT(query_count, 10 * 1000 * 11 / 10);
 }
 
 TEST_F(OverloadTest, MastersServeChunksAtOnceIfAllCachesAreKilled) {
