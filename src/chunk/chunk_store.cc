@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/variant_option.h"
 #include "chunk/chunk_codec.h"
 
 namespace quorumfs::chunk {
@@ -66,7 +65,6 @@ Task<Status> ChunkStore::write_chunks(std::vector<EncodedChunk> chunks) {
   for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
     const SegmentId segment = extent->begin.segment;
     co_await files_.write_range(extent->begin, extent->data);
-    if (is_aligned_segment(segment) && get_variant_option("V_DSYNC")) continue;
     if (extent + 1 == extents.end() || extent[1].begin.segment != segment) {
       co_await files_.sync_segment(segment);
     }

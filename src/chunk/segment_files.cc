@@ -2,8 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include "base/task_scope.h"
-#include "base/variant_option.h"
 #include "io/write_retry.h"
 
 namespace quorumfs::chunk {
@@ -47,22 +45,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {
 
 Task<> SegmentFiles::write_range(ChunkId begin, Buffer data) {
   const auto segment = acquire_segment(begin.segment);
-  const uint64_t piece_size = get_variant_option("V_PIECE") * kKiB;
-  if (piece_size == 0 || !is_aligned_segment(begin.segment) || data.size() <= 260 * kKiB) {
-    co_await write_or_abort(runtime_, [&] { return try_write(begin, data); });
-  } else {
-    static Semaphore window(get_variant_option("V_WINDOW"));
-    const auto write_piece = [&](uint64_t offset) -> Task<> {
-      const auto permit = co_await window.acquire();
-      const Buffer piece = data.slice(offset, std::min(piece_size, data.size() - offset));
-      co_await write_or_abort(
-          runtime_, [&] { return try_write({begin.segment, begin.offset + offset}, piece); });
-    };
-    TaskScope writes;
-    for (uint64_t offset = 0; offset < data.size(); offset += piece_size)
-      writes.spawn(write_piece(offset));
-    co_await writes.join_all();
-  }
+  co_await write_or_abort(runtime_, [&] { return try_write(begin, data); });
   ++segment->write_number;
 }
 
@@ -142,9 +125,6 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, Access
 Task<Status> SegmentFiles::try_write(ChunkId begin, Buffer data) {
   if (is_aligned_segment(begin.segment)) QFS_CO_TRY(co_await check_free_space(data.size()));
   const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
-  if (is_aligned_segment(begin.segment) && get_variant_option("V_DSYNC")) {
-    co_return co_await file->write_durably(begin.offset, {std::move(data)});
-  }
   co_return co_await file->write(begin.offset, {std::move(data)});
 }
 

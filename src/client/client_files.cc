@@ -2,7 +2,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
-#include "base/variant_option.h"
 #include "client/client.h"
 #include "client/client_components.h"
 
@@ -14,8 +13,7 @@ constexpr Duration kMinLockPollInterval = 1ms;
 constexpr Duration kMaxLockPollInterval = 100ms;
 
 Buffer get_piece(const Buffer& data, uint64_t offset) {
-  return data.slice(offset,
-                    std::min(kMaxChunkSize >> get_variant_option("V_SPLIT"), data.size() - offset));
+  return data.slice(offset, std::min(kMaxChunkSize, data.size() - offset));
 }
 
 // A read is never refused with EROFS, and needs no session if the credential cannot have one.
@@ -127,8 +125,7 @@ Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation ope
 Task<Status> Client::write_file(FileHandle& file, uint64_t offset, Buffer data) {
   if (offset > kMaxFileSize - data.size()) co_return ErrorCode::file_too_large;
   uint64_t started_size = 0;
-  const size_t piece_count =
-      align_up(data.size(), kMaxChunkSize) / (kMaxChunkSize >> get_variant_option("V_SPLIT"));
+  const size_t piece_count = align_up(data.size(), kMaxChunkSize) / kMaxChunkSize;
   if (piece_count <= 1) co_return co_await write_pieces(file, offset, data, started_size);
   std::vector<Task<Status>> writers;
   while (writers.size() < std::min(piece_count, kMaxConcurrentPieceCount)) {

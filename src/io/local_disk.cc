@@ -10,7 +10,6 @@
 #include <map>
 
 #include "base/log.h"
-#include "base/variant_option.h"
 #include "io/blocking_io.h"
 #include "io/io_ring.h"
 #include "io/transfer_thread.h"
@@ -87,11 +86,6 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   }
 
   Future<Status> truncate(uint64_t size) override {
-    if (get_variant_option("V_FALLOCATE") && file_->path.parent_path().filename() == "chunks" &&
-        size > kMiB) {
-      return run_system_call("fallocate",
-                             [=](int descriptor) { return fallocate(descriptor, 0, 0, size); });
-    }
     return run_system_call("ftruncate",
                            [=](int descriptor) { return ftruncate(descriptor, size); });
   }

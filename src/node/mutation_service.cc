@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/variant_option.h"
 #include "chunk/chunk_codec.h"
 #include "fs/mutation_checks.h"
 #include "node/root_squash.h"
@@ -87,9 +86,8 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Comma
   if (log_.get_availability() == consensus::Availability::no_quorum) {
     co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
   }
-  if (!get_variant_option("V_NO_VALIDATION"))
-    QFS_CO_TRY(co_await runtime_.offload(
-        [encoded_chunk] { return chunk::validate_chunk(encoded_chunk.view()); }));
+  QFS_CO_TRY(co_await runtime_.offload(
+      [encoded_chunk] { return chunk::validate_chunk(encoded_chunk.view()); }));
   std::get<fs::ClientMutation>(command.body).data =
       QFS_CO_TRY(co_await chunks_.store_chunk(std::move(encoded_chunk), deadline));
   co_return co_await commit_command(command, deadline);

@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "base/variant_option.h"
 #include "chunk/chunk_codec.h"
 #include "fs/key.h"
 #include "replication/chunk_backfiller.h"
@@ -121,7 +120,7 @@ class FullChunkReplica final : public MasterChunkReplica {
     QFS_CO_TRY(
         co_await backfiller_.track_push(chunk.id, reclaimer_.write_chunks({{chunk, encoded}})));
     // The write bypassed the kernel's cache, and slaves are about to fetch the chunk.
-    if (!get_variant_option("V_NO_CACHE")) reader_.get_memory_cache().insert_chunk(chunk, encoded);
+    reader_.get_memory_cache().insert_chunk(chunk, encoded);
     co_return {};
   }
 
