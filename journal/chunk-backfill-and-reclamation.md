@@ -49,7 +49,22 @@ A damaged tree is reset to txid 0 while the node runs. A sweep that had just see
 would then find no chunks in it and punch live data, so table reads fail while the tree is older than
 it has been.
 
+## Least replicated first
+
+Backfill first went in table order, because no node knew what the others hold.
+
+| Source of the number of copies | Verdict |
+| --- | --- |
+| The acknowledgements, stored in the chunk record | Always a bare majority, since the reference is proposed at that moment |
+| The peers' watermarks | Says nothing about a peer that is also behind, which is the case that matters |
+| Asking each peer about each chunk | Chosen. It answers from its watermark or its recent pushes, or else reads the header |
+
+A round that fits in memory is grouped by count. A long diff takes one pass over the table for each count that
+occurs, and the last pass takes every chunk, so a wrong count can change only the order. That pass reads the
+chunks of earlier passes again from the local disk. If all peers are complete, the price is one more scan of
+the changed records. `ChunkBackfillOrder` checks both paths; their speed on a large table is not measured.
+
 ## Known limits
 
 - Freed chunks in an unsealed segment of a master wait for the seal: up to 256 MiB per master.
-- Backfill goes in the order of the table, not least replicated first: no node knows what others hold.
+- Chunks that are missed during a long round wait for the next one, whatever their number of copies.

@@ -7,7 +7,7 @@ Either could let disk use grow without bound under a steady set of files.
 
 ## The soak
 
-`scripts/benchmark soak`, one run on a loaded machine: 50 changes per second for 30 minutes through two
+`scripts/benchmark soak`, one run on a loaded machine, without compaction: 50 changes per second for 30 minutes through two
 mounts, 90% of them overwrites of 512 bytes to 256 KiB at any offset. A snapshot is taken each minute
 and two are kept. Every file compared equal when it was deleted. Sizes are in MiB, of the largest
 master, whose disk includes a log of 32 MiB.
@@ -25,16 +25,49 @@ Disk use varies with the open segments of the two writing masters. The slave's m
 about 100 MiB, the cache's at 67 MiB and a mount's at 210 MiB. No process returned memory within 90 s
 of the deletion.
 
-## The worst case
+## The worst case, and compaction
 
-Random overwrites cost about 1.3 times the file size. But one surviving byte keeps a whole chunk:
+Random overwrites cost about 1.3 times the file size. But one surviving byte kept a whole chunk, which
+counted against the capacity until the file was written anew. The last column is from `statfs`, 5 s later.
 
-| Pattern | File size | Live bytes | Factor |
+| Pattern | File size | Bytes in use without compaction | With it |
 | --- | --- | --- | --- |
-| Write 1 MiB, truncate to 4 KiB | 4,096 | 1,048,980 | 256 |
-| 32 writes of 1 MiB, each 4 KiB further, then truncate | 131,072 | 33,559,424 | 256 |
-| The same, each 1 byte further | 32 | 33,559,424 | 1,048,732 |
+| Write 1 MiB, truncate to 4 KiB | 4,096 | 1,048,980 | 4,096 |
+| 32 writes of 1 MiB, each 4 KiB further, then truncate | 131,072 | 33,559,424 | 131,072 |
+| The same, each 1 byte further | 32 | 33,559,424 | Under 4,096 |
 
-These bytes count against the capacity, so they cause `ENOSPC` and not a full disk. Writing the file
-anew frees them; a clone does not. Rewriting mostly dead chunks in the background is not built: the
-chunk table counts references and not referenced bytes, and has no path from a chunk to its extents.
+The options were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| The client copies the remainder when it truncates | Cannot cover clones or a client that dies, and delays the call |
+| Punch the unused 64 KiB blocks of a chunk | Still 64 KiB for one byte, and scrub, backfill and caches would need partial chunks |
+| Scan all extents periodically | Hours for 250 million files |
+| Queue the file and rewrite its extents | Each clone gets its own copy, and the old chunk stays until the last has one |
+| Index the extents of each chunk, and move them all at once | Chosen |
+
+- Only an extent that covers part of a chunk has an index record, so files that are written once add none.
+  A chunk with a whole extent is never sparse, so the index is complete whenever it is needed.
+- The chunk record sums the sizes of its extents. With 2 KiB added for each, a chunk is queued when the sum
+  is at most half its stored size. A copy is thus at most half its source, so all copies of a chunk together
+  write less than the chunk did, and one command moves at most 256 extents.
+- `CompactChunk` names the copied ranges and no file. Apply moves whatever extents exist then, so a write,
+  clone or deletion in between needs no check. Only a clone from a snapshot can use a range that was not copied,
+  and that rejects the command.
+- **Waiting for snapshots bounds nothing.** The first plan never copied a chunk that a snapshot holds. But with
+  a schedule each new snapshot holds the chunk again. A chunk that is at most an eighth used is therefore copied
+  anyway, which adds up to an eighth until the older snapshots expire, and is refused on a full volume.
+- `diff` compared extent records to tell whether a renamed file was modified. It now compares a counter in the
+  inode. An incremental backup still resends the compacted extents of a file that also changed in another way.
+
+## A bug that the tests of compaction found
+
+The model test wrote at most 4 KiB at a time, too little to make a chunk sparse. With writes of up to 128 KiB,
+several of its 12 seeds failed, for a reason older than compaction. A write over more than 64 extents deferred their
+removal and then added its own extent across the hidden records. Until the follow-up work ran, a read could
+stop at a hidden record and return zeros, and a second write left overlapping extents for good. Two attempts to
+provoke it through a mount failed, probably because the follow-up ran before the next request.
+
+A write now removes up to 1,024 extents at once. Beyond that its pending punch leads readers to the new extent,
+and changes of that range get `retry` until the records are gone. With the limit lowered to 64 to exercise that
+path, 400 seeds passed.
