@@ -11,8 +11,15 @@ namespace quorumfs::fs {
 // Each slot has the txid of the last transaction that may have changed a binding that maps to it.
 // Only readers of that txid or of a later one use or fill the slot. A running transaction reads as
 // its predecessor, so the cache never holds an uncommitted binding and needs no rollback.
+//
+// A binding that loses its name slot to another becomes a victim of that slot, and the slot's txid
+// still covers it. Victims save up to two page reads per path component in a tree that exceeds the
+// page cache: see journal/btree-page-io.md.
 class PathCache {
  public:
+  // Bounds the memory of the victims, but allows at least one per slot.
+  void limit_victim_size(uint64_t size);
+
   // Readers of later txids bypass the cache.
   Txid get_txid() const { return max_txid_; }
 
@@ -49,6 +56,12 @@ class PathCache {
   };
   static_assert(sizeof(NameSlot) == 128);
 
+  struct Victim {
+    Binding binding;
+    std::string name;
+  };
+  using VictimList = std::vector<Victim>;  // Oldest first.
+
   static constexpr int kSlotIndexBits = 16;
 
   struct Tables {
@@ -60,6 +73,10 @@ class PathCache {
   Tables& get_tables() { return *reinterpret_cast<Tables*>(region_.data()); }
   NameSlot& get_name_slot(InodeId parent, uint64_t exact_name_hash);
   Slot& get_inode_slot(InodeId directory);
+  VictimList* find_victims(const NameSlot& slot);
+  void evict_binding(const NameSlot& slot);
+  std::optional<Binding> restore_victim(Txid txid, NameSlot& slot, InodeId parent,
+                                        std::string_view name);
   std::optional<Binding> read_slot(const Slot& slot, Txid txid) const;
 
   bool is_usable(const Slot& slot, Txid txid) const {
@@ -67,6 +84,8 @@ class PathCache {
   }
 
   btree::HugePageRegion region_{sizeof(Tables)};
+  std::vector<VictimList> victims_;  // By name slot. Empty until the first eviction.
+  size_t max_slot_victim_count_ = 1;
   Txid min_txid_ = 0;
   Txid max_txid_ = 0;
 };

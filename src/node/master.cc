@@ -105,6 +105,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       scrubs_(runtime_, server_, std::bind_front(&Master::run_scrub, this)) {}
 
 Task<Status> Master::open_and_serve() {
+  applier_.get_path_cache().limit_victim_size(options_.page_cache_size / 8);
   const Status status = co_await load_applied_state();
   if (status.has_error(ErrorCode::corruption)) {
     QFS_LOG(error, "discarding the damaged tree: {}", status.error());

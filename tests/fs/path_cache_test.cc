@@ -1,3 +1,4 @@
+#include "fs/entry_bucket.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {
@@ -37,6 +38,35 @@ TEST_F(PathCacheTest, QueriesSeeTheCommittedPathsWhileATransactionIsPending) {
   EXPECT_OUTCOME(not_found, look_up("outer/inner/file"));
   EXPECT_OUTCOME(success, look_up("moved/new"));
   EXPECT_EQ(answer_query(GetAttributes{{inner, ".."}})->inode, kRootInode);
+}
+
+TEST(PathCacheVictimTest, KeepsMoreBindingsThanSlotsUntilTheyAreInvalidated) {
+  constexpr uint64_t kDirectoryCount = 200'000;
+  const auto make_binding = [](uint64_t index) {
+    return Binding{.inode = InodeId{kDirectoryCount + index}, .parent = InodeId{index}};
+  };
+  PathCache cache;
+  cache.limit_victim_size(kGiB);
+  for (uint64_t index = 1; index < kDirectoryCount; ++index) {
+    cache.add_binding(0, make_binding(index), "name");
+  }
+  for (uint64_t index = 1; index < kDirectoryCount; index += 2) {
+    cache.invalidate_binding({InodeId{index}, hash_name("name") * kBucketSlotCount},
+                             make_binding(index).inode);
+    // A reader of the previous txid must not bring the binding back.
+    cache.add_binding(0, make_binding(index), "name");
+  }
+  cache.advance_txid();
+  for (uint64_t index = 1; index < kDirectoryCount; ++index) {
+    const std::optional<Binding> binding = cache.find_binding(1, InodeId{index}, "name");
+    ASSERT_EQ(binding.has_value(), index % 2 == 0) << "index=" << index;
+    if (binding) ASSERT_EQ(binding->inode, make_binding(index).inode);
+    ASSERT_FALSE(cache.find_binding(1, InodeId{index}, "other"));
+  }
+  cache.reset_txid(2);
+  for (uint64_t index = 1; index < kDirectoryCount; ++index) {
+    ASSERT_FALSE(cache.find_binding(2, InodeId{index}, "name"));
+  }
 }
 
 TEST_F(PathCacheTest, SnapshotAndLiveTreeKeepTheirOwnPaths) {
