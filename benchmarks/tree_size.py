@@ -20,6 +20,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("file_counts", type=int, nargs="+")
     parser.add_argument("--page-cache-size", default="1GiB")
+    parser.add_argument("--tree-page-size", default="16KiB")
     parser.add_argument("--duration", type=int, default=15, help="seconds of closed-loop load")
     parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
@@ -31,6 +32,10 @@ def read_process_field(pid: int, file_name: str, field: str) -> int:
     return int(match[1])
 
 
+def get_metric(cluster: Cluster, name: str) -> float:
+    return cluster.get_statuses()[MASTER].metrics[name]
+
+
 def measure_restart(cluster: Cluster) -> float:
     cluster.kill_nodes(*cluster.get_node_names())
     start_time = time.monotonic()
@@ -40,20 +45,27 @@ def measure_restart(cluster: Cluster) -> float:
 
 
 def measure_tree(cluster: Cluster, file_count: int, arguments: argparse.Namespace) -> Any:
-    cluster.start_all_nodes(slaves=0, caches=0, page_cache_size=arguments.page_cache_size)
+    cluster.start_all_nodes(
+        slaves=0,
+        caches=0,
+        page_cache_size=arguments.page_cache_size,
+        tree_page_size=arguments.tree_page_size,
+    )
     options = "bench", "studio", f"--files={file_count}", "--size-divisor=100000", "--json"
     start_time = time.monotonic()
     cluster.run_client_command(*options, "--populate-only", timeout=86400)
     populate_seconds = time.monotonic() - start_time
     time.sleep(12)  # Two checkpoints release the pages of older roots.
-    tree_bytes = cluster.get_statuses()[MASTER].metrics["tree_bytes"]
+    tree_bytes = get_metric(cluster, "tree_bytes")
 
     load = *options, f"--duration={arguments.duration}s", "--keep-files"
     cluster.run_client_command(*load)  # Warms the page cache.
     pid = cluster.get_pid(MASTER)
     initial_bytes = read_process_field(pid, "io", "write_bytes")
+    initial_read_count = get_metric(cluster, "page_reads_total")
     report = json.loads(cluster.run_client_command(*load).stdout)
     written_bytes = read_process_field(pid, "io", "write_bytes") - initial_bytes
+    read_count = get_metric(cluster, "page_reads_total") - initial_read_count
     return {
         "files": file_count,
         "creates_per_second": round(file_count / populate_seconds),
@@ -62,6 +74,7 @@ def measure_tree(cluster: Cluster, file_count: int, arguments: argparse.Namespac
         "mutation_p99_ms": report["latency"]["mutations"]["p99_ms"],
         "bytes_per_file": round(tree_bytes / file_count),
         "written_bytes_per_mutation": written_bytes // report["latency"]["mutations"]["count"],
+        "page_reads_per_second": round(read_count / arguments.duration),
         "peak_resident_mib": read_process_field(pid, "status", "VmHWM") >> 10,
         "restart_seconds": measure_restart(cluster),
     }
