@@ -7,18 +7,22 @@
 namespace quorumfs::btree {
 namespace {
 
-// True if the keys of `elements` are valid, strictly ascending and in `range`.
-template <typename Element, typename Projection = std::identity>
-bool has_valid_keys(const std::vector<Element>& elements, const KeyRange& range,
-                    Projection get_key = {}) {
+// Both are true if the keys are valid, strictly ascending and in `range`.
+bool has_valid_keys(const std::vector<DiffRecord>& records, const KeyRange& range) {
   std::string_view previous_key;
-  for (const Element& element : elements) {
-    const std::string_view key = std::invoke(get_key, element);
-    if (compare_keys(key, previous_key) <= 0 || key.size() > kMaxKeySize) return false;
-    previous_key = key;
+  for (const DiffRecord& record : records) {
+    if (compare_keys(record.key, previous_key) <= 0 || record.key.size() > kMaxKeySize)
+      return false;
+    previous_key = record.key;
   }
-  return elements.empty() ||
-         (range.contains(std::invoke(get_key, elements.front())) && range.contains(previous_key));
+  return records.empty() || (range.contains(records.front().key) && range.contains(previous_key));
+}
+
+bool has_valid_keys(const KeyList& keys, const KeyRange& range) {
+  KeyListReader reader(keys);
+  if (reader.has_key() && reader.get_key() < range.begin) return false;
+  while (reader.has_key() && is_before_end(reader.get_key(), range.end)) reader.advance_key();
+  return !reader.has_key() && !reader.is_malformed();
 }
 
 // Returns the name of an invalid field, if there is one.
@@ -38,7 +42,7 @@ std::optional<std::string_view> find_invalid_field(const DiffBatch& batch, size_
   const auto is_valid_record = [&](const DiffRecord& record) {
     return record.value.size() <= kMaxValueSize && record.txid <= diff.max_txid;
   };
-  if (!has_valid_keys(diff.records, diff.range, &DiffRecord::key) ||
+  if (!has_valid_keys(diff.records, diff.range) ||
       !std::ranges::all_of(diff.records, is_valid_record)) {
     return "records";
   }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "btree/record.h"
+#include "btree/key_list.h"
 
 namespace quorumfs::btree {
 
@@ -29,7 +29,7 @@ struct DiffRange {
   // Set if the base is 0 or precedes deletion_txid. The receiver then removes each key in `range`
   // that is in neither `records` nor `surviving_keys`.
   bool lists_all_keys = false;
-  std::vector<std::string> surviving_keys;  // The keys of the other records, sorted.
+  KeyList surviving_keys;  // The keys of the other records.
 };
 
 struct DiffBatch {

@@ -8,12 +8,14 @@ namespace {
 
 // Changed siblings that are read together with a page that missed.
 constexpr size_t kPrefetchCount = 32;
+// The leaves between two yields: about 0.1 ms.
+constexpr size_t kMaxSliceSize = 128 * kKiB;
 // Approximate encoded sizes, without keys and values.
 constexpr size_t kRangeOverhead = 16;
 constexpr size_t kRecordOverhead = 7;
-constexpr size_t kKeyOverhead = 1;
 
-// Fills one batch. A walk that stops at a miss continues after the last emitted leaf.
+// Fills one batch. A walk that stops at a miss or after a slice continues after the last emitted
+// leaf.
 class BatchBuilder {
  public:
   BatchBuilder(TreeState& state, const Root& root, const DiffOptions& options,
@@ -33,7 +35,10 @@ class BatchBuilder {
 
   PageLoader& get_loader() { return loader_; }
 
+  bool is_finished() const { return batch_.is_last || is_full(); }
+
   void walk_tree() {
+    slice_size_ = 0;
     const std::string begin =
         batch_.ranges.empty() ? options_.range.begin : batch_.ranges.back().range.end;
     batch_.is_last = !is_changed(root_.pointer) || walk_page(root_.pointer, {}, begin);
@@ -62,7 +67,8 @@ class BatchBuilder {
 
   // Walks the part of `page_range` from `begin`. Returns false if it stopped before the end.
   bool walk_page(const PagePointer& pointer, const KeyRange& page_range, std::string_view begin) {
-    Frame* const frame = is_full() ? nullptr : loader_.find_frame(pointer);
+    if (is_full() || slice_size_ >= kMaxSliceSize) return false;
+    Frame* const frame = loader_.find_frame(pointer);
     if (frame == nullptr) return false;
     const Page page = frame->get_page();
     if (page.is_leaf()) {
@@ -98,6 +104,7 @@ class BatchBuilder {
   }
 
   void emit_leaf(const Page& leaf, const PagePointer& pointer, const KeyRange& leaf_range) {
+    slice_size_ += leaf.get_size();
     DiffRange& diff = batch_.ranges.emplace_back();
     diff.range =
         options_.widens_to_leaves ? leaf_range : intersect_ranges(leaf_range, options_.range);
@@ -106,6 +113,8 @@ class BatchBuilder {
     diff.lists_all_keys = is_after_base(diff.deletion_txid);
     batch_size_ += kRangeOverhead + diff.range.begin.size() + diff.range.end.size();
 
+    KeyListWriter survivors(diff.surviving_keys);
+    KeyBuffer key_buffer;
     const size_t end_index = find_end_index(leaf, diff.range.end);
     for (size_t index = leaf.search_key(diff.range.begin).index; index < end_index; ++index) {
       const RecordView record = decode_record({.payload = leaf.get_payload(index)});
@@ -113,11 +122,12 @@ class BatchBuilder {
         diff.records.push_back({leaf.copy_key(index), std::string(record.value), record.txid});
         batch_size_ += kRecordOverhead + diff.records.back().key.size() + record.value.size();
       } else if (diff.lists_all_keys) {
-        batch_size_ += kKeyOverhead + diff.surviving_keys.emplace_back(leaf.copy_key(index)).size();
+        survivors.append_key(leaf.read_key(index, key_buffer));
+        ++statistics_.surviving_key_count;
       }
     }
     statistics_.record_count += diff.records.size();
-    statistics_.surviving_key_count += diff.surviving_keys.size();
+    batch_size_ += diff.surviving_keys.bytes.size();
   }
 
   PageLoader loader_;
@@ -127,6 +137,7 @@ class BatchBuilder {
   const size_t prefetch_count_;
   DiffBatch batch_;
   size_t batch_size_ = 0;
+  size_t slice_size_ = 0;
 };
 
 }  // namespace
@@ -138,8 +149,12 @@ Task<Result<DiffBatch>> DiffProducer::produce_batch() {
   QFS_ASSERT(!is_finished_);
   QFS_CO_TRY(check_range(options_.range));
   BatchBuilder builder(state_, *root_, options_, statistics_);
-  QFS_CO_TRY(
-      co_await state_.read_pinned_root(root_, builder.get_loader(), [&] { builder.walk_tree(); }));
+  while (true) {
+    QFS_CO_TRY(co_await state_.read_pinned_root(root_, builder.get_loader(),
+                                                [&] { builder.walk_tree(); }));
+    if (builder.is_finished()) break;
+    co_await state_.runtime.yield();
+  }
   DiffBatch batch = builder.take_batch();
   is_finished_ = batch.is_last;
   options_.range.begin = batch.covered_range.end;

@@ -8,7 +8,7 @@ namespace quorumfs::btree {
 struct DiffOptions {
   Txid base_txid = 0;  // 0 yields every record.
   KeyRange range;
-  // A batch ends with the leaf that reaches this size. The default takes about 0.3 ms to produce.
+  // A batch ends with the leaf that reaches this size.
   size_t max_batch_size = 128 * kKiB;
   // Extends `range` at both ends to the bounds of the changed leaves that it overlaps.
   bool widens_to_leaves = false;

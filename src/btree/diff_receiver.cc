@@ -12,28 +12,26 @@ namespace {
 constexpr size_t kMaxSliceCost = 2048;
 constexpr size_t kLeafCost = 64;
 
-// Returns the sorted `elements` whose key lies in `range`.
-template <typename Element, typename Projection = std::identity>
-std::span<const Element> select_elements(const std::vector<Element>& elements,
-                                         const KeyRange& range, Projection get_key = {}) {
-  return {std::ranges::lower_bound(elements, range.begin, {}, get_key),
-          range.end.empty() ? elements.end()
-                            : std::ranges::lower_bound(elements, range.end, {}, get_key)};
+std::span<const DiffRecord> select_records(std::span<const DiffRecord> records,
+                                           const KeyRange& range) {
+  const auto find_bound = [&](const std::string& key) {
+    return std::ranges::lower_bound(records, key, {}, &DiffRecord::key);
+  };
+  return {find_bound(range.begin), range.end.empty() ? records.end() : find_bound(range.end)};
 }
 
 // Applies the part of `diff` in `range`, which lies within one leaf. Returns the record count.
 //
 // The whole leaf takes the stamps, even if no record changes. Stamps are upper bounds, so this is
 // as safe as splitting the leaf at the bounds of `range`, and it keeps pages full.
-size_t edit_leaf(TreeState& state, const DiffRange& diff, const KeyRange& range) {
+size_t edit_leaf(TreeState& state, const DiffRange& diff, KeyListReader& survivors,
+                 const KeyRange& range) {
   LeafEditor editor(state);
   if (diff.max_txid > 0) editor.raise_stamps(range.begin, diff.max_txid, diff.deletion_txid);
-  const auto records = select_elements(diff.records, range, &DiffRecord::key);
+  const auto records = select_records(diff.records, range);
   if (diff.lists_all_keys) {
-    auto survivors = select_elements(diff.surviving_keys, range);
     editor.erase_records(range, [&](std::string_view key) {
-      while (!survivors.empty() && survivors.front() < key) survivors = survivors.subspan(1);
-      return (survivors.empty() || survivors.front() != key) &&
+      return !survivors.seek_key(key) &&
              !std::ranges::binary_search(records, key, {}, &DiffRecord::key);
     });
   }
@@ -61,6 +59,7 @@ Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs) {
   size_t slice_cost = 0;
   for (const DiffRange& diff : diffs) {
     KeyRange remaining = diff.range;
+    KeyListReader survivors(diff.surviving_keys);
     while (is_before_end(remaining.begin, remaining.end)) {
       if (slice_cost >= kMaxSliceCost) {
         slice_cost = 0;
@@ -75,7 +74,7 @@ Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs) {
       KeyBuffer key_buffer;
       const KeyRange part =
           intersect_ranges(remaining, {.end = std::string(path.read_end_key(key_buffer))});
-      slice_cost += kLeafCost + edit_leaf(state, diff, part);
+      slice_cost += kLeafCost + edit_leaf(state, diff, survivors, part);
       if (part.end.empty()) break;
       remaining.begin = part.end;
     }

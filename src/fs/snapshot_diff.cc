@@ -160,13 +160,14 @@ class PageBuilder {
   // One leaf of the target can cover any number of records of the base.
   Result<InodeList> find_deleted_inodes(PastRootReader& base, const btree::DiffRange& diff) const {
     InodeList deleted;
+    btree::KeyListReader survivors(diff.surviving_keys);
     base.scan_keys(diff.range.begin, diff.range.end, [&](std::string_view key, const auto& record) {
       if (base_record_count_ + ++deleted.record_count > kMaxBaseRecordCount) {
         deleted.stop_key = key;
         return false;
       }
       const std::optional<InodeId> inode = decode_attribute_key(key);
-      if (record && inode && !std::ranges::binary_search(diff.surviving_keys, key) &&
+      if (record && inode && !survivors.seek_key(key) &&
           !std::ranges::binary_search(diff.records, key, {}, &btree::DiffRecord::key)) {
         deleted.inodes.push_back(*inode);
       }

@@ -137,6 +137,24 @@ TEST_F(DiffTest, DivergedTreeFailsDigestCheckAndIsReplaced) {
   destination.expect_valid_structure();
 }
 
+TEST(KeyListTest, DecodesShortAndLongKeys) {
+  const std::vector<std::string> keys{"a",
+                                      {"a\0", 2},
+                                      "ab",
+                                      std::string(16, 'b'),
+                                      std::string(17, 'b'),
+                                      std::string(kMaxKeySize, 'b'),
+                                      "c"};
+  KeyList list;
+  KeyListWriter writer(list);
+  for (const std::string& key : keys) writer.append_key(key);
+  KeyListReader reader(list);
+  for (const std::string& key : keys) EXPECT_TRUE(reader.seek_key(key));
+  EXPECT_FALSE(reader.seek_key("d"));
+  EXPECT_FALSE(reader.is_malformed());
+  EXPECT_FALSE(KeyListReader(list).seek_key("b"));
+}
+
 TEST_F(DiffTest, ReceiverRejectsMalformedBatches) {
   source.apply_changes({{"a", "1"}, {"b", "2"}});
   const DiffBatch valid = source.produce_diff(source.tree->pin_root(), {}).front();
@@ -150,7 +168,10 @@ TEST_F(DiffTest, ReceiverRejectsMalformedBatches) {
       [](DiffBatch& batch) { batch.ranges[0].max_txid = 2; },
       [](DiffBatch& batch) { batch.ranges[0].deletion_txid = 2; },
       [](DiffBatch& batch) { batch.ranges[0].lists_all_keys = false; },
-      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"d", "c"}; },
+      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\1d\1c"}; },
+      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\2d"}; },
+      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\1d\41e"}; },
+      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {std::string(2, '\0')}; },
       [](DiffBatch& batch) { batch.ranges[0].records[0].key = ""; },
       [](DiffBatch& batch) { batch.ranges[0].records[0].key = "b"; },
       [](DiffBatch& batch) { batch.ranges[0].records[0].key.resize(kMaxKeySize + 1); },
