@@ -20,6 +20,11 @@ Frame* PageLoader::find_frame(const PagePointer& pointer) {
   return nullptr;
 }
 
+Frame* PageLoader::find_leaf(const PagePointer& pointer) {
+  if (Frame* frame = cache_.find_frame(pointer.page_number)) cache_.prefetch_slots(*frame);
+  return find_frame(pointer);
+}
+
 Task<Status> PageLoader::load_misses() {
   for (const std::shared_ptr<Frame>& frame : std::exchange(misses_, {})) {
     while (frame->state == Frame::State::loading) co_await frame->load_finished.wait();

@@ -24,6 +24,9 @@ class PageLoader {
   // If the page is not in memory, starts to read it, records a miss and returns nullptr.
   Frame* find_frame(const PagePointer& pointer);
 
+  // Like find_frame, but loads the frame and the page's slots into the CPU cache in parallel.
+  Frame* find_leaf(const PagePointer& pointer);
+
   bool has_misses() const { return !misses_.empty(); }
   Task<Status> load_misses();
 

@@ -10,12 +10,8 @@ bool TreePath::descend_to_key(PageLoader& loader, const PagePointer& root, std::
     const Page page = step.frame->get_page();
     if (page.get_level() <= level) return true;
     step.index_in_parent = page.find_child_index(key);
-    step.frame = loader.find_frame(page.get_child(step.index_in_parent));
-    if (page.get_level() == 1 && step.frame != nullptr) {
-      // The leaf is not read here, so that the caller can prefetch it.
-      steps_.push_back(step);
-      return true;
-    }
+    const PagePointer child = page.get_child(step.index_in_parent);
+    step.frame = page.get_level() == 1 ? loader.find_leaf(child) : loader.find_frame(child);
   }
   return false;
 }

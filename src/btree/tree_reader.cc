@@ -68,7 +68,6 @@ std::optional<RecordView> TreeReader::find_record(std::string_view key) {
   if (!is_root_valid() || !path.descend_to_key(loader_, get_root().pointer, key)) {
     return std::nullopt;
   }
-  state_.cache.prefetch_slots(*path.get_step(path.get_depth()).frame);
   const Page leaf = path.get_last_page();
   const auto [index, is_match] = leaf.search_key(key);
   if (!is_match) return std::nullopt;
