@@ -34,7 +34,9 @@ Task<> Checkpointer::wait_for_checkpoint() {
 Task<> Checkpointer::run_checkpoints() {
   const auto is_requested = [this] { return served_request_count_ < request_count_; };
   while (true) {
-    if (!is_requested()) co_await runtime_.wait_for(checkpoint_requested_, interval_);
+    // The jitter keeps masters from writing at the same time, so a quorum is rarely busy with it.
+    const Duration delay = runtime_.get_random().draw_duration(interval_ / 2, interval_ * 3 / 2);
+    if (!is_requested()) co_await runtime_.wait_for(checkpoint_requested_, delay);
     if (!is_requested() && tree_.get_txid() == tree_.get_checkpoint_txid()) continue;
     // The tree aborts the process after a failed write, so an error here left the disk intact.
     if (const Status status = co_await write_checkpoint(); !status) {
