@@ -99,6 +99,8 @@ class SliceChecker {
     switch (key.read_integer<KeySpace>()) {
       case KeySpace::inode:
         return check_inode_record(key, record.value);
+      case KeySpace::totals:
+        return check_totals_owner(key.read_integer<InodeId>());
       case KeySpace::snapshot:
         ++state_.counted.snapshot_count;
         return;
@@ -124,6 +126,12 @@ class SliceChecker {
         return;
       default:
         return;
+    }
+  }
+
+  void check_totals_owner(InodeId id) {
+    if (!reader_.has_record(make_key(id, InodePart::attributes))) {
+      add_problem("totals without an inode: inode={}", id);
     }
   }
 

@@ -20,6 +20,7 @@ enum class KeySpace : uint8_t {
   snapshot_name,      // name -> txid
   totals_journal,     // section, record number -> TotalsDelta list
   snapshot_schedule,  // name -> SnapshotSchedule
+  totals,             // directory -> Totals
   inode = 16,         // inode, InodePart, ...
 
   // Only full copies need these.
@@ -40,7 +41,6 @@ enum class KeySpace : uint8_t {
 
 enum class InodePart : uint8_t {
   attributes,  // -> Inode
-  totals,      // -> Totals
   quota,       // -> Quota
   link,        // directory, entry offset: each link but the primary one
   symlink,     // part -> blob of the target

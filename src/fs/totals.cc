@@ -120,7 +120,7 @@ Result<DeltaList> propagate_journal(Reader& reader, std::span<const TotalsDelta>
 }
 
 Totals read_totals_record(Reader& reader, InodeId directory) {
-  return reader.find_value<Totals>(make_key(directory, InodePart::totals)).value_or(Totals());
+  return reader.find_value<Totals>(Key(KeySpace::totals, directory)).value_or(Totals());
 }
 
 // Moves each delta up to the first directory whose inode `transaction` has not written.
@@ -169,9 +169,11 @@ Status settle_next_shard(Transaction& transaction) {
   distribute_fresh_deltas(transaction);
   JournalState& journal = transaction.get_volume().journal;
   const DeltaList deltas = take_section(transaction, journal.next_shard);
-  for (auto& [directory, totals] : QFS_TRY(propagate_deltas(transaction, deltas))) {
+  DeltaList sums = QFS_TRY(propagate_deltas(transaction, deltas));
+  std::ranges::sort(sums, {}, &TotalsDelta::directory);  // Visits each leaf once.
+  for (auto& [directory, totals] : sums) {
     totals += read_totals_record(transaction, directory);
-    transaction.put_value(make_key(directory, InodePart::totals), totals);
+    transaction.put_value(Key(KeySpace::totals, directory), totals);
   }
   if (journal.next_shard == 0) journal.round_txid = transaction.get_txid() - 1;
   journal.next_shard = (journal.next_shard + 1) % kShardCount;

@@ -8,6 +8,9 @@
 // A transaction that rewrites a directory's inode anyway settles that directory's deltas in the
 // inode and journals them for the parent, where those of siblings merge. The settled totals are
 // thus the sum of the totals record and DirectoryState::inline_totals.
+//
+// The records have a key space of their own, in which one leaf holds those of hundreds of
+// directories.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
