@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "protocol/file_types.h"
+#include "protocol/queries.h"
 
 namespace quorumfs::client {
 
@@ -13,6 +13,15 @@ struct ReadPattern {
   uint64_t next_offset = 0;
   uint64_t sequential_size = 0;  // Bytes requested since the last seek.
   uint64_t prefetch_end = 0;     // Read-ahead has been started up to this offset.
+
+  // The answer to a lagging client's last read-ahead query, which began at `offset`.
+  struct Extents {
+    FileContents contents;
+    uint64_t offset = 0;
+    Txid txid = 0;
+    MonotonicTime expiry_time;
+  };
+  std::unique_ptr<Extents> extents;
 };
 
 // An open file. It stays usable after its last name is removed, and fails with session_expired once

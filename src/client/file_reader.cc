@@ -16,6 +16,7 @@ constexpr size_t kMaxPrefetchCount = 256;
 constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
 // How often a read starts again because the file changed while it was read.
 constexpr size_t kMaxRestartCount = 16;
+constexpr Duration kExtentLifetime = 20ms;
 constexpr Duration kMissingChunkRetryInterval = 50ms;
 
 // Returns the part of the extent's range that lies before the file offset `end`.
@@ -23,6 +24,19 @@ ChunkRange clip_range(const FileExtent& extent, uint64_t end) {
   ChunkRange range = extent.range;
   range.size = std::min(extent.get_size(), end - extent.file_offset);
   return range;
+}
+
+// Returns the part of `extent` that does not lie before the file offset `offset`.
+FileExtent skip_to_offset(FileExtent extent, uint64_t offset) {
+  const uint64_t size = std::max(offset, extent.file_offset) - extent.file_offset;
+  extent.file_offset += size;
+  if (extent.inline_data.empty()) {
+    extent.range.offset += size;
+    extent.range.size -= size;
+  } else {
+    extent.inline_data = extent.inline_data.slice(size, extent.inline_data.size() - size);
+  }
+  return extent;
 }
 
 Status check_extents(const FileContents& contents, uint64_t offset) {
@@ -63,6 +77,13 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
   const bool is_sequential = pattern != nullptr && pattern->prefetch_end > 0;
   read.max_attached_size = is_sequential ? 0 : max_attached_size_;
 
+  if (is_sequential && query_end == end) {
+    if (const auto contents = find_recent_extents(*pattern, read.offset, end)) {
+      auto bytes = co_await read_extents(*contents, read.offset, end, true);
+      if (bytes || bytes.has_error(ErrorCode::timeout)) co_return bytes;
+    }
+  }
+
   const uint64_t begin = read.offset;
   const bool is_atomic = view_txid == 0 && end - begin <= kMaxChunkSize;
   QueryRequest request{.caller = std::move(caller), .view_txid = view_txid, .is_leased = is_leased};
@@ -95,6 +116,10 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
     if (read.offset >= file_end) co_return chain;
     QFS_CO_TRY(check_extents(contents, read.offset));
     decode_attached_slices(contents);
+    if (query_end > end && router_.is_lagging()) {
+      pattern->extents = std::make_unique<ReadPattern::Extents>(
+          contents, read.offset, txid, router_.get_runtime().get_time() + kExtentLifetime);
+    }
 
     const uint64_t part_end = std::min(file_end, contents.end_offset);
     auto part = co_await read_extents(contents, read.offset, part_end, is_sequential);
@@ -153,9 +178,27 @@ uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint
       std::min({std::max(4 * pattern.sequential_size, kMinReadAheadSize), kMaxReadAheadSize,
                 align_down(chunks_.get_read_ahead_limit(), kMinReadAheadSize)});
   // The window moves in steps, so that most queries return only the extents that are read.
-  if (pattern.prefetch_end >= end + window * 7 / 8) return end;
+  if (pattern.prefetch_end >= end + window * 3 / 4) return end;
   pattern.prefetch_end = std::min(end + window, kMaxFileSize);
   return pattern.prefetch_end;
+}
+
+std::optional<FileContents> FileReader::find_recent_extents(const ReadPattern& pattern,
+                                                            uint64_t offset, uint64_t end) const {
+  const ReadPattern::Extents* recent = pattern.extents.get();
+  if (recent == nullptr || recent->txid < queries_.get_observed_txid() ||
+      router_.get_runtime().get_time() >= recent->expiry_time || offset < recent->offset ||
+      offset == end ||
+      end > std::min(recent->contents.end_offset, recent->contents.attributes.size)) {
+    return std::nullopt;
+  }
+  FileContents contents;
+  for (const FileExtent& extent : recent->contents.extents) {
+    if (extent.file_offset >= end) break;
+    if (extent.file_offset + extent.get_size() > offset)
+      contents.extents.push_back(skip_to_offset(extent, offset));
+  }
+  return contents;
 }
 
 Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents, uint64_t offset,

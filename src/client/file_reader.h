@@ -6,8 +6,9 @@
 
 namespace quorumfs::client {
 
-// Reads file contents. Each read queries the extents anew, which makes it as consistent as any
-// query; only the immutable chunks to which they refer are cached and read ahead.
+// Reads file contents. Each read of a strict client queries the extents anew, which makes it as
+// consistent as any query; only the immutable chunks to which they refer are cached and read ahead.
+// A lagging client briefly reuses the extents of its read-ahead, unless it has seen a newer txid.
 class FileReader {
  public:
   FileReader(Router& router, QuerySender& queries, const ClientOptions& options);
@@ -32,6 +33,10 @@ class FileReader {
 
   // Records a read, and returns the offset up to which extents should be queried.
   uint64_t plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const;
+
+  // Returns the extents of exactly [offset, end), if `pattern` has them and they may be used.
+  std::optional<FileContents> find_recent_extents(const ReadPattern& pattern, uint64_t offset,
+                                                  uint64_t end) const;
 
   // Returns the bytes in [offset, end), and prefetches the extents after them.
   Task<Result<BufferChain>> read_extents(const FileContents& contents, uint64_t offset,
