@@ -58,6 +58,11 @@ Task<Result<Buffer>> ChunkCache::read_range(Entry& entry, const ChunkRange& rang
   co_return QFS_CO_TRY(*entry.bytes).slice(range.offset - entry.range.offset, range.size);
 }
 
+void ChunkCache::consume_bytes(Entry& entry, uint64_t size) {
+  entry.consumed_size += size;
+  if (entry.consumed_size >= entry.range.size && entry.is_linked()) remove_entry(entry);
+}
+
 Task<> ChunkCache::fill_entry(std::shared_ptr<Entry> entry) {
   const uint64_t charged_size = get_charged_size(entry->range);
   const uint64_t queued_size = pending_size_;

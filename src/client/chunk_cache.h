@@ -16,6 +16,7 @@ class ChunkCache {
     ChunkRange range;
     std::optional<Result<Buffer>> bytes;  // Unset until the fetch has finished.
     Notifier fetch_finished;
+    uint64_t consumed_size = 0;
   };
 
   // `capacity` covers the fetches in flight too.
@@ -27,6 +28,11 @@ class ChunkCache {
 
   // Waits for `entry` and returns the bytes of `range`.
   static Task<Result<Buffer>> read_range(Entry& entry, const ChunkRange& range);
+
+  // Records that `size` bytes of `entry` will not be read again, and drops it after the last one.
+  void consume_bytes(Entry& entry, uint64_t size);
+
+  uint64_t get_capacity() const { return capacity_; }
 
   // Returns false if so much is in flight that read-ahead would delay the reads being waited for.
   bool may_prefetch() const { return pending_size_ < capacity_ / 3; }

@@ -192,7 +192,7 @@ std::optional<FileContents> FileReader::find_recent_extents(const ReadPattern& p
       end > std::min(recent->contents.end_offset, recent->contents.attributes.size)) {
     return std::nullopt;
   }
-  FileContents contents;
+  FileContents contents{.attributes = recent->contents.attributes};
   for (const FileExtent& extent : recent->contents.extents) {
     if (extent.file_offset >= end) break;
     if (extent.file_offset + extent.get_size() > offset)
@@ -214,6 +214,8 @@ Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents,
     }
   }
 
+  // A file that does not fit would only evict everything else, and touch all the cache's memory.
+  const bool is_streaming = is_sequential && contents.attributes.size > chunks_.get_capacity();
   BufferChain chain;
   size_t entry_index = 0;
   for (const FileExtent& extent : contents.extents) {
@@ -221,8 +223,10 @@ Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents,
     append_zeros(chain, extent.file_offset - offset);
     const ChunkRange range = clip_range(extent, end);
     if (extent.inline_data.empty()) {
-      Buffer bytes = QFS_CO_TRY(co_await ChunkCache::read_range(*entries[entry_index++], range));
+      ChunkCache::Entry& entry = *entries[entry_index++];
+      Buffer bytes = QFS_CO_TRY(co_await ChunkCache::read_range(entry, range));
       chain.push_back(std::move(bytes));
+      if (is_streaming) chunks_.consume_bytes(entry, range.size);
     } else {
       chain.push_back(extent.inline_data.slice(0, range.size));
     }
