@@ -5,6 +5,7 @@
 
 #include "client/client_options.h"
 #include "client/file_handle.h"
+#include "client/file_lease.h"
 #include "client/lease_hold.h"
 #include "client/query_answer.h"
 #include "io/network.h"
@@ -122,6 +123,10 @@ class Client {
   // piece of kMaxChunkSize bytes is atomic. append_file returns the offset of the first piece.
   Task<Status> write_file(FileHandle& file, uint64_t offset, Buffer data);
   Task<Result<uint64_t>> append_file(FileHandle& file, Buffer data);
+
+  // Leases the contents of a regular file, after any change that is waiting for a recall. Returns
+  // null if the lease is refused or already held, or the client is lagging or uses no leases.
+  Task<std::shared_ptr<FileLease>> acquire_file_lease(InodeId file);
 
   // Acquires, changes or releases a lock. On a conflict it fails with would_block or, if `waits`,
   // waits without a time limit. A cancelled call leaves no new lock behind.

@@ -86,6 +86,13 @@ LeaseScope LeaseManager::prepare_new_directory(const Location& location) {
   return LeaseScope::entries;
 }
 
+bool LeaseManager::register_file_lease(InodeId file, const std::shared_ptr<FileLease>& lease) {
+  if (!file_leases_[file].expired()) return false;
+  file_leases_[file] = lease;
+  start_maintenance();
+  return true;
+}
+
 // A lease that is newer than a lagging view would show the future, and the next read the past.
 Txid LeaseManager::get_minimum_txid() const {
   return router_.is_lagging() ? queries_.get_observed_txid() : UINT64_MAX;
@@ -184,6 +191,14 @@ void LeaseManager::record_recall(InodeId directory) {
   }
 }
 
+// Returns true if a FileLease is responsible for the release.
+bool LeaseManager::forward_file_recall(InodeId file, Txid txid) {
+  const auto entry = file_leases_.find(file);
+  const auto lease = entry != file_leases_.end() ? entry->second.lock() : nullptr;
+  if (lease) lease->record_recall(txid);
+  return lease != nullptr;
+}
+
 void LeaseManager::start_maintenance() {
   last_request_time_ = runtime_.get_time();
   session_.record_lease_use(last_request_time_);
@@ -197,6 +212,8 @@ Task<> LeaseManager::maintain_leases() {
          (cache_.get_lease_count() > 0 ||
           runtime_.get_time() < last_request_time_ + router_.get_timeout())) {
     co_await runtime_.sleep_for(kAgingInterval);
+    absl::erase_if(file_leases_, [](const auto& entry) { return entry.second.expired(); });
+    if (!file_leases_.empty()) start_maintenance();  // Keeps the renewals frequent.
     const bool is_filling = cache_.get_lease_count() > kMaxLeaseCount * 3 / 4;
     co_await release_leases(cache_.age_leases(is_filling ? 2 : kMaxLeaseAge));
   }
@@ -216,6 +233,8 @@ Task<> LeaseManager::poll_recalls(size_t rank) {
     }
     if (recalls->txid <= recall_txid_) continue;
     recall_txid_ = recalls->txid;
+    std::erase_if(recalls->directories,
+                  [&](InodeId inode) { return forward_file_recall(inode, recall_txid_); });
     for (const InodeId directory : recalls->directories) record_recall(directory);
     tasks_.spawn(release_leases(std::move(recalls->directories)));
   }

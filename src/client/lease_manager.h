@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/file_lease.h"
 #include "client/query_sender.h"
 #include "client/session.h"
 
@@ -31,6 +32,10 @@ class LeaseManager {
   // Returns the lease to request with a new directory at `location`.
   LeaseScope prepare_new_directory(const Location& location);
 
+  // Passes the recalls of `file` to `lease` until that is destroyed. Returns false if the file
+  // already has such a lease.
+  bool register_file_lease(InodeId file, const std::shared_ptr<FileLease>& lease);
+
  private:
   // The demand for one scope of one directory.
   struct Demand {
@@ -56,6 +61,7 @@ class LeaseManager {
   void start_listing(const Caller& caller, InodeId directory);
   Task<> list_page(Caller caller, InodeId directory, uint64_t offset, uint64_t version);
   void record_recall(InodeId directory);
+  bool forward_file_recall(InodeId file, Txid txid);
   void start_maintenance();
   Task<> maintain_leases();
   Task<> poll_recalls(size_t rank);
@@ -69,6 +75,7 @@ class LeaseManager {
   std::array<Candidate, 4096> candidates_;  // Indexed by a hash; a collision evicts.
   size_t pending_request_count_ = 0;
   absl::flat_hash_set<InodeId> listed_directories_;  // Those with a page in flight.
+  absl::flat_hash_map<InodeId, std::weak_ptr<FileLease>> file_leases_;
   bool is_maintaining_ = false;
   MonotonicTime last_request_time_;
   MonotonicTime recall_budget_time_;  // Each recall of entries moves it into the future.

@@ -121,6 +121,7 @@ void PendingChange::update_entries(const MutationResult& result) {
 
 void PendingChange::record_grant(const Location& location, const MutationResult& result) {
   if (result.lease_scope == LeaseScope::none || !cache_.adopt_epoch(result.lease_epoch)) return;
+  if (result.lease_scope == LeaseScope::contents) return;  // It answers no query.
   const InodeId directory = result.attributes->inode;
   LeaseCache::Lease& lease = cache_.leases_[directory];
 

@@ -16,14 +16,14 @@ constexpr size_t kMaxRemovedLeaseCount = 32;  // In one step.
 constexpr Duration kGrantSuspension = 3s;
 
 struct Lease {
-  InodeId directory{};
+  InodeId inode{};
   LeaseScope scope = LeaseScope::none;
   SessionId session{};
   uint64_t epoch = 0;
 
-  Key get_key() const { return Key(KeySpace::lease, directory, scope, session, epoch); }
-  Key get_index_key() const { return make_key(session, SessionPart::lease, epoch, directory); }
-  Key get_recall_key() const { return make_key(session, SessionPart::recall, epoch, directory); }
+  Key get_key() const { return Key(KeySpace::lease, inode, scope, session, epoch); }
+  Key get_index_key() const { return make_key(session, SessionPart::lease, epoch, inode); }
+  Key get_recall_key() const { return make_key(session, SessionPart::recall, epoch, inode); }
 };
 
 // Returns the session of `lease` unless the lease is void.
@@ -34,8 +34,8 @@ std::optional<Session> find_holder(Reader& reader, const Lease& lease) {
 }
 
 // Returns the lease of the requesting session, with the scope `none` if it holds none.
-Lease read_own_lease(const OperationContext& context, InodeId directory, uint64_t epoch) {
-  Lease lease{.directory = directory, .session = context.session, .epoch = epoch};
+Lease read_own_lease(const OperationContext& context, InodeId inode, uint64_t epoch) {
+  Lease lease{.inode = inode, .session = context.session, .epoch = epoch};
   lease.scope =
       context.transaction.find_value<LeaseScope>(lease.get_index_key()).value_or(LeaseScope::none);
   return lease;
@@ -49,7 +49,7 @@ void count_lease(Transaction& transaction, const Lease& lease, int change, bool 
     if (is_recalled && !holder->is_revoking_leases()) holder->overdue_renewal_count = 0;
     transaction.put_session(lease.session, *holder);
   }
-  Result<Inode> inode = transaction.get_inode(lease.directory);
+  Result<Inode> inode = transaction.get_inode(lease.inode);
   if (!inode || !inode->is_directory()) return;
   if (lease.scope == LeaseScope::binding) {
     inode->directory->binding_lease_count += change;
@@ -90,11 +90,11 @@ bool recall_lease(Transaction& transaction, const Lease& lease) {
 }
 
 // Recalls the leases of exactly `scope`. Returns whether the mutation has to wait.
-bool recall_scope(const OperationContext& context, const PlannedChange& planned, LeaseScope scope) {
+bool recall_scope(const OperationContext& context, InodeId inode, LeaseScope scope) {
   std::vector<Lease> leases;
-  const Key prefix(KeySpace::lease, planned.inode.id, scope);
+  const Key prefix(KeySpace::lease, inode, scope);
   context.transaction.scan_prefix(prefix, [&](KeyParser key, std::string_view) {
-    leases.push_back({planned.inode.id, scope, key.read_integer<SessionId>(), key.read_integer()});
+    leases.push_back({inode, scope, key.read_integer<SessionId>(), key.read_integer()});
     return leases.size() < kMaxRecalledLeaseCount;
   });
   bool is_blocked = leases.size() == kMaxRecalledLeaseCount;
@@ -116,8 +116,8 @@ Result<bool> recall_directory(const OperationContext& context, const PlannedChan
   const bool recalls_binding = state.binding_lease_count != 0 && changes_binding;
   if (!recalls_entries && !recalls_binding) return false;
 
-  bool is_blocked = recalls_entries && recall_scope(context, planned, LeaseScope::entries);
-  is_blocked |= recalls_binding && recall_scope(context, planned, LeaseScope::binding);
+  bool is_blocked = recalls_entries && recall_scope(context, planned.inode.id, LeaseScope::entries);
+  is_blocked |= recalls_binding && recall_scope(context, planned.inode.id, LeaseScope::binding);
   planned.inode = QFS_TRY(context.transaction.get_inode(planned.inode.id));
   if (!is_blocked) return false;
 
@@ -128,22 +128,36 @@ Result<bool> recall_directory(const OperationContext& context, const PlannedChan
   return true;
 }
 
-void release_own_lease(const OperationContext& context, InodeId directory) {
-  const uint64_t epoch = context.transaction.find_session(context.session)->lease_epoch;
-  remove_lease(context.transaction, read_own_lease(context, directory, epoch));
+void set_contents_recall_time(Transaction& transaction, Inode file, WallTime time) {
+  file.contents_recall_time = time;
+  transaction.put_inode(file);
 }
 
-LeaseScope get_grantable_scope(const Inode& inode, const Session& session, WallTime now) {
+void release_own_lease(const OperationContext& context, InodeId inode) {
+  const uint64_t epoch = context.transaction.find_session(context.session)->lease_epoch;
+  remove_lease(context.transaction, read_own_lease(context, inode, epoch));
+}
+
+LeaseScope get_grantable_scope(const Inode& inode, LeaseScope scope, const Session& session,
+                               WallTime now) {
   // The clock may also have jumped backward.
   const auto is_recent = [&](WallTime time) {
     return std::chrono::abs(now - time) < kGrantSuspension;
   };
-  if (!inode.is_directory() || inode.is_orphan() || session.lease_count >= kMaxSessionLeaseCount ||
-      session.is_revoking_leases() || is_recent(inode.directory->binding_recall_time)) {
+  if (session.lease_count >= kMaxSessionLeaseCount || session.is_revoking_leases()) {
     return LeaseScope::none;
   }
-  return is_recent(inode.directory->entries_recall_time) ? LeaseScope::binding
-                                                         : LeaseScope::entries;
+  if (scope == LeaseScope::contents) {
+    // A reader waits for this lease, so the suspension ends as soon as a change has run.
+    const WallTime recall_time = inode.contents_recall_time.value_or(WallTime());
+    const bool is_suspended = is_recent(recall_time) && inode.change_time < recall_time;
+    return inode.is_regular() && !is_suspended ? scope : LeaseScope::none;
+  }
+  if (!inode.is_directory() || inode.is_orphan() ||
+      is_recent(inode.directory->binding_recall_time)) {
+    return LeaseScope::none;
+  }
+  return is_recent(inode.directory->entries_recall_time) ? LeaseScope::binding : scope;
 }
 
 }  // namespace
@@ -164,6 +178,10 @@ Status recall_leases(const OperationContext& context,
 }
 
 Status recall_file_leases(const OperationContext& context, const Inode& file) {
+  if (file.contents_recall_time && recall_scope(context, file.id, LeaseScope::contents)) {
+    set_contents_recall_time(context.transaction, file, context.transaction.get_time());
+    return context.transaction.fail_with_changes(ErrorCode::retry);
+  }
   if (file.is_directory() || file.link_count != 1) return {};
   Inode parent = QFS_TRY(context.transaction.get_inode(file.get_parent()));
   return recall_leases(context, {{parent, DirectoryChange::entries}});
@@ -180,11 +198,14 @@ MutationResult grant_lease(const OperationContext& context, const Inode& inode, 
   if (lease.scope != LeaseScope::none && transaction.has_record(lease.get_recall_key())) {
     return result;
   }
-  result.lease_scope = std::min(scope, get_grantable_scope(inode, session, transaction.get_time()));
+  result.lease_scope = get_grantable_scope(inode, scope, session, transaction.get_time());
   if (result.lease_scope > lease.scope) {
     remove_lease(transaction, lease);
     lease.scope = result.lease_scope;
     add_lease(transaction, lease);
+  }
+  if (result.lease_scope == LeaseScope::contents && !inode.contents_recall_time) {
+    set_contents_recall_time(transaction, inode, WallTime());
   }
   return result;
 }

@@ -1,5 +1,5 @@
-// Directory leases. A lease is void once its session has ended or has left its lease epoch; its
-// records are then removed by follow-up work or by the first mutation that meets them.
+// Leases on directories and files. A lease is void once its session has ended or has left its lease
+// epoch; its records are then removed by follow-up work or by the first mutation that meets them.
 #pragma once
 
 #include "fs/operations.h"
@@ -17,7 +17,8 @@ struct PlannedChange {
 // leases and fails with `retry`, which keeps the command's writes: call it before any other write.
 Status recall_leases(const OperationContext& context, std::initializer_list<PlannedChange> changes);
 
-// The same for a change of the attributes or data of `file`, which its parent's leases may cover.
+// The same for a change of the attributes or data of `file`, which its own and its parent's leases
+// cover.
 Status recall_file_leases(const OperationContext& context, const Inode& file);
 
 // Grants as much of `scope` as is possible now. Returns it with the attributes of `inode`.

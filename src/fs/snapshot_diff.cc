@@ -48,7 +48,7 @@ std::optional<InodeId> decode_attribute_key(std::string_view key) {
 
 // Pairs equal links, and then the remaining ones in order.
 std::vector<LinkPair> pair_links(const ChangedFile& file) {
-  // A lease rewrites the record of a directory but none of its attributes.
+  // A lease rewrites the record of an inode but none of its attributes.
   if (file.base.attributes == file.target.attributes) return {};
   std::vector<Link> added_links;
   std::ranges::set_difference(file.target.links, file.base.links, std::back_inserter(added_links));

@@ -126,6 +126,7 @@ enum class LeaseScope : uint8_t {
   // Also which inode each name in the directory refers to, and the attributes and data of those
   // that have one link and are not directories.
   entries,
+  contents,  // The only scope for a regular file instead of a directory: its size and data.
 };
 
 }  // namespace quorumfs

@@ -169,6 +169,29 @@ TEST_F(SessionTest, BindingLeaseIsRecalledOnlyByAChangeOfTheBinding) {
   EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::binding);
 }
 
+TEST_F(SessionTest, ContentsLeaseIsRefusedOnlyWhileAChangeWaits) {
+  const auto acquire_contents = [&] {
+    timestamp += 1ms;
+    return run_mutation(client, operation::AcquireLease{{file}, LeaseScope::contents})->lease_scope;
+  };
+  EXPECT_EQ(acquire_lease(client, LeaseScope::contents), LeaseScope::none);
+  EXPECT_EQ(acquire_contents(), LeaseScope::contents);
+  EXPECT_OUTCOME(success, apply_command(client.make_mutation(append, "own")));
+
+  const ClientMutation mutation = root.make_mutation(append, "other");
+  timestamp += 1ms;
+  EXPECT_OUTCOME(retry, apply_command(mutation));
+  EXPECT_THAT(get_recalls(), ElementsAre(file));
+  EXPECT_OUTCOME(success, run_mutation(client, operation::ReleaseLeases{{file}}));
+  EXPECT_EQ(count_records(KeySpace::lease), 0U);
+  EXPECT_EQ(acquire_contents(), LeaseScope::none);
+  EXPECT_OUTCOME(success, apply_command(mutation));
+  EXPECT_EQ(acquire_contents(), LeaseScope::contents);
+
+  apply_commands({ExpireLeases{client.session, 0}});
+  EXPECT_OUTCOME(success, apply_command(root.make_mutation(append, "other")));
+}
+
 TEST_F(SessionTest, EntriesLeaseBlocksOnlyOtherSessions) {
   EXPECT_EQ(acquire_lease(client, LeaseScope::entries), LeaseScope::entries);
   EXPECT_OUTCOME(success, run_mutation(client, Create{{directory, "own"}, S_IFREG}));
