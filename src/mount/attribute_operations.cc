@@ -19,14 +19,28 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
   return update;
 }
 
+// stat returns the reply itself. But lseek(SEEK_END), which passes a handle, and a sendfile after
+// the stat use the size that the kernel has cached.
+bool needs_kernel_size(const Request& request, const fuse_file_info& info) {
+  const auto inode = request.mount.open_inodes.find_inode(request.node);
+  return inode && (info.fh != 0 || inode->is_spliced) &&
+         !request.mount.refresher.is_probe_thread(request.context.pid);
+}
+
 }  // namespace
 
-Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info /*info*/) {
+Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   const Attributes attributes = QFS_CO_TRY(
       co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid));
+  if (needs_kernel_size(request, info)) {
+    const Status status =
+        co_await request.mount.open_inodes.synchronize_size(node, attributes.size);
+    if (!status && info.fh != 0) co_return status.error();
+  }
   co_return make_attribute_reply(
-      node, node.is_snapshot_list() ? make_snapshot_list_attributes(attributes) : attributes);
+      request, node,
+      node.is_snapshot_list() ? make_snapshot_list_attributes(attributes) : attributes);
 }
 
 Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values, int field_mask,
@@ -42,7 +56,7 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                       ? request.mount.client.mutate_file(request.get_file_handle(info), update)
                       : request.run_mutation(update);
   const Attributes attributes = QFS_CO_TRY(client::get_result_attributes(co_await mutation));
-  co_return make_attribute_reply(request.node, attributes);
+  co_return make_attribute_reply(request, request.node, attributes);
 }
 
 Task<Status> check_access(Request& request, int access_mask) {

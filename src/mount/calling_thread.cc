@@ -49,6 +49,7 @@ constexpr uint64_t kRenameCalls[] = {
     SYS_rename,
 #endif
 };
+constexpr uint64_t kSpliceCalls[] = {SYS_sendfile, SYS_splice, SYS_copy_file_range};
 
 // The number and the six arguments, or empty if the call is unknown.
 using SystemCall = std::vector<uint64_t>;
@@ -186,6 +187,11 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return false;
   co_return is_metadata_change(call[0]) || (get_required_access(call).value_or(0) & W_OK) != 0;
+}
+
+Task<bool> is_splicing(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  co_return !call.empty() && absl::c_linear_search(kSpliceCalls, call[0]);
 }
 
 uint32_t to_access_mask(int open_flags) {

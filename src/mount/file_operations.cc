@@ -10,14 +10,46 @@ constexpr uint64_t kMaxCloneSize = kGiB;  // The reply's byte count has 32 bits.
 constexpr uint32_t kLiveOpenFlags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
 constexpr uint32_t kSnapshotOpenFlags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
 
-fuse_open_out register_file(Request& request, std::unique_ptr<client::FileHandle> handle) {
-  return {.fh = request.mount.files.add_object(std::make_unique<OpenFile>(std::move(handle))),
-          .open_flags = request.node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
+fuse_open_out register_file(Request& request, const Node& node,
+                            std::unique_ptr<client::FileHandle> handle, int open_flags) {
+  MountState& mount = request.mount;
+  const bool is_readable = (to_access_mask(open_flags) & R_OK) != 0;
+  if (node.is_live() &&
+      mount.open_inodes.add_handle(node, handle->get_attributes_at_open().size, is_readable)) {
+    // The reply to a CREATE discards earlier replies by itself. The negative offset leaves the
+    // pages alone, so the notification cannot block.
+    if (node == request.node)
+      fuse_lowlevel_notify_inval_inode(mount.session, request.node_id, -1, 0);
+  }
+  if (is_readable) mount.splice_guard.start_validation();
+  return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), is_readable)),
+          .open_flags = node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
+}
+
+// Reads a live file into the page cache, for mmap, readahead or splice. Only the first such READ of
+// a handle is classified, because the caller does not wait for later readahead.
+Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t offset,
+                                     fuse_file_info info) {
+  MountState& mount = request.mount;
+  OpenFile& file = mount.files.get_object(info.fh);
+  const auto inode = mount.open_inodes.find_inode(request.node);
+  inode->has_pages = true;
+  if (!file.has_read_pages && !inode->is_spliced) {
+    const bool is_spliced = co_await is_splicing(mount.runtime, request.context.pid);
+    inode->is_spliced |= is_spliced;
+    inode->may_have_dirty_pages |= !is_spliced && (info.flags & O_ACCMODE) == O_RDWR;
+    file.has_read_pages = true;
+  }
+  if (inode->is_spliced) co_await mount.splice_guard.prepare_page_read(request.node);
+  co_return co_await mount.client.read_file(*file.handle, offset, size);
 }
 
 }  // namespace
 
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
+  if (request.mount.refresher.is_probe_thread(request.context.pid)) {
+    co_return fuse_open_out{.fh = kProbeHandle, .open_flags = kLiveOpenFlags | FOPEN_NOFLUSH};
+  }
   client::Client& client = request.mount.client;
   const Location location = request.node.get_location();
   auto handle = QFS_CO_TRY(co_await client.open_file(
@@ -26,7 +58,7 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
     QFS_CO_TRY(co_await client.mutate_file(
         *handle, operation::SetAttributes{.location = location, .size = 0, .is_open = true}));
   }
-  co_return register_file(request, std::move(handle));
+  co_return register_file(request, request.node, std::move(handle), info.flags);
 }
 
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
@@ -46,12 +78,17 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
   auto handle = QFS_CO_TRY(convert_stale_directory(std::move(result)));
   const Attributes attributes = handle->get_attributes_at_open();
   co_return CreateReply{make_entry_reply(request, {attributes.inode}, attributes),
-                        register_file(request, std::move(handle))};
+                        register_file(request, {attributes.inode}, std::move(handle), info.flags)};
 }
 
 Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offset,
                                     fuse_file_info info) {
-  return request.mount.client.read_file(request.get_file_handle(info), offset, size);
+  if (info.fh == kProbeHandle) co_return ErrorCode::bad_descriptor;
+  // A direct read names its lock owner.
+  if (info.lock_owner == 0 && request.node.is_live() && request.mount.splice_guard.is_needed()) {
+    co_return co_await read_pages(request, size, offset, info);
+  }
+  co_return co_await request.mount.client.read_file(request.get_file_handle(info), offset, size);
 }
 
 Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint32_t size,
@@ -60,6 +97,7 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   OpenFile& file = request.mount.files.get_object(info.fh);
   Buffer bytes = request.message.slice(data - request.message.data(), size);
   const bool appends = (info.flags & O_APPEND) != 0 && !info.writepage;
+  if (!info.writepage) request.mount.open_inodes.record_write(request.node, offset + size);
   if (request.mount.buffers_writes) {
     QFS_CO_TRY(Status(file.write_status));
     WriteBuffers& buffers = request.mount.write_buffers;

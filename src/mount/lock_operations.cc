@@ -24,17 +24,6 @@ Task<> wait_for_closed_files(Request& request) {
   while (mount.unlocking_inodes.contains(request.node.inode)) co_await mount.unlock_finished.wait();
 }
 
-// lseek(SEEK_END) ignores the size that it asked for if the kernel has meanwhile applied another
-// reply, even an older one. This makes the kernel discard the replies to all earlier requests.
-// The negative offset leaves the pages alone, so it cannot block.
-void discard_pending_attributes(const Request& request) {
-  fuse_lowlevel_notify_inval_inode(request.mount.session, request.node_id, -1, 0);
-}
-
-bool excludes_all_locks(const FileLock& lock) {
-  return lock.type == LockType::exclusive && lock.begin == 0 && lock.end == UINT64_MAX;
-}
-
 Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool waits) {
   OpenFile& file = request.mount.files.get_object(info.fh);
   if (lock.type != LockType::unlocked) {
@@ -47,8 +36,6 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
     request.start_lock_wait();
     status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);
   }
-  // After a weaker lock, this could discard the reply to another holder's lseek.
-  if (status && excludes_all_locks(lock)) discard_pending_attributes(request);
   co_return status;
 }
 
@@ -80,6 +67,7 @@ Task<Status> set_file_lock(Request& request, fuse_file_info info, int operation)
 
 // Sent by each close(2), which releases the process's fcntl locks, whichever descriptor took them.
 Task<Status> flush_file(Request& request, fuse_file_info info) {
+  if (info.fh == kProbeHandle) co_return {};
   OpenFile& file = request.mount.files.get_object(info.fh);
   file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
   QFS_CO_TRY(co_await request.mount.client.release_locks(*file.handle, LockFamily::fcntl,
@@ -89,8 +77,10 @@ Task<Status> flush_file(Request& request, fuse_file_info info) {
 
 // The remaining owners are those of flock and open file description locks.
 Task<Status> release_file(Request& request, fuse_file_info info) {
+  if (info.fh == kProbeHandle) co_return {};
   MountState& mount = request.mount;
   const std::unique_ptr<OpenFile> file = mount.files.take_object(info.fh);
+  if (request.node.is_live()) mount.open_inodes.remove_handle(request.node, file->is_readable);
   if (file->lock_owners.empty()) co_return {};
   const auto registration = mount.unlocking_inodes.insert(request.node.inode);
   const absl::Cleanup finish_unlock = [&] {

@@ -52,6 +52,7 @@ Task<Status> connect_and_serve(EventLoop& loop, client::Client& client, const Mo
   MountState state{loop,
                    client,
                    NodeTable(root),
+                   InodeRefresher(loop, mount_point),
                    absl::c_linear_search(options.fuse_options, "default_permissions"),
                    (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
                    options.buffers_writes};

@@ -8,10 +8,12 @@
 #include "mount/cached_entries.h"
 #include "mount/calling_thread.h"
 #include "mount/directory_table.h"
+#include "mount/entry_table.h"
 #include "mount/libfuse.h"
 #include "mount/lookup_history.h"
 #include "mount/node_table.h"
 #include "mount/open_file.h"
+#include "mount/splice_guard.h"
 #include "mount/write_buffers.h"
 
 namespace quorumfs::mount {
@@ -48,6 +50,7 @@ struct MountState {
   Runtime& runtime;
   client::Client& client;
   NodeTable nodes;
+  InodeRefresher refresher;
   bool kernel_checks_permissions = false;  // The default_permissions option.
   bool caches_directories = false;         // See MountOptions.
   bool buffers_writes = false;
@@ -55,6 +58,9 @@ struct MountState {
   GroupReader groups;
   LookupHistory lookups;
   DirectoryTable cached_directories;
+  EntryTable entries;
+  OpenInodeTable open_inodes{refresher};
+  SpliceGuard splice_guard{client, refresher, open_inodes};
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;
   WriteBuffers write_buffers{runtime, client};

@@ -45,7 +45,9 @@ Node make_node(const Node& relative, const Attributes& attributes) {
   return node;
 }
 
-fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attributes) {
+fuse_attr_out make_attribute_reply(Request& request, const Node& node,
+                                   const Attributes& attributes) {
+  if (S_ISREG(attributes.mode)) request.mount.open_inodes.record_reply(node, attributes.size);
   return {.attr_valid = node.is_in_snapshot() ? kSnapshotCacheSeconds : 0,
           .attr = convert_attributes(node, attributes)};
 }
@@ -54,7 +56,8 @@ fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attri
   if (S_ISDIR(attributes.mode) && child.is_live() && child.alias_number == 0) {
     request.mount.cached_directories.add_reference(child.inode, request.node);
   }
-  const fuse_attr_out reply = make_attribute_reply(child, attributes);
+  request.mount.entries.add_reference(child);
+  const fuse_attr_out reply = make_attribute_reply(request, child, attributes);
   return {.nodeid = request.mount.nodes.acquire_id(child),
           .entry_valid = request.node.has_cacheable_entries ? kSnapshotCacheSeconds : 0,
           .attr_valid = reply.attr_valid,

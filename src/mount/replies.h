@@ -13,7 +13,8 @@ bool is_searchable_by_all(uint32_t mode);
 // Returns the node of the file with `attributes` in the view of `relative`.
 Node make_node(const Node& relative, const Attributes& attributes);
 
-fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attributes);
+fuse_attr_out make_attribute_reply(Request& request, const Node& node,
+                                   const Attributes& attributes);
 
 // Describes `child`, an entry of the request's directory, and counts the kernel's reference to it.
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes);

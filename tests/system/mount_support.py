@@ -1,6 +1,7 @@
 """Shared functions for tests of system calls on a mount."""
 
 import contextlib
+import functools
 import multiprocessing
 import os
 import re
@@ -9,11 +10,19 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, run_command
 
 
 def mount_two_masters(cluster: Cluster) -> tuple[Path, Path]:
     return cluster.mount_node("master-1").path, cluster.mount_node("master-2").path
+
+
+def mount_in_pid_namespace(cluster: Cluster, node_name: str) -> Path:
+    """Mounts with a daemon that cannot see the calling process."""
+    command_prefix = ("unshare", "--pid", "--kill-child")
+    if run_command(*command_prefix, "true", check=False).returncode != 0:
+        pytest.skip("PID namespaces need root")
+    return cluster.mount_node(node_name, command_prefix=command_prefix).path
 
 
 def sum_metrics(cluster: Cluster, *names: str) -> int:
@@ -78,3 +87,23 @@ def run_in_processes(*functions: Callable[[], object]) -> None:
     for process in processes:
         process.join()
     assert all(process.exitcode == 0 for process in processes)
+
+
+def run_during_calls(function: Callable[[], None], *calls: Callable[[], object]) -> None:
+    """Runs `function` while each of `calls` is repeated, all in child processes."""
+    finished = multiprocessing.RawValue("b", 0)
+
+    def repeat_on_one_core(call: Callable[[], object]) -> None:
+        # A batch thread does not preempt the others, so the kernel applies its replies late.
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        while not finished.value:
+            call()
+
+    def run_function() -> None:
+        try:
+            function()
+        finally:
+            finished.value = 1
+
+    run_in_processes(run_function, *(functools.partial(repeat_on_one_core, each) for each in calls))

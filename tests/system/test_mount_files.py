@@ -23,12 +23,6 @@ from mount_support import (
 MIB = 1 << 20
 
 
-def read_with_sendfile(descriptor: int, size: int) -> bytes:
-    with open(os.memfd_create("output"), "rb") as output:
-        os.sendfile(output.fileno(), descriptor, 0, size)
-        return os.pread(output.fileno(), size, 0)
-
-
 def test_open_descriptor_sees_each_write_of_another_mount(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
@@ -37,31 +31,6 @@ def test_open_descriptor_sees_each_write_of_another_mount(cluster: Cluster) -> N
             assert os.pwrite(writer, data, 0) == size
             assert os.pread(reader, size + 1, 0) == data
             assert os.fstat(reader).st_size == size
-
-
-def test_sendfile_is_current_after_fstat(cluster: Cluster) -> None:
-    first, second = mount_two_masters(cluster)
-    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
-        for data in (b"old", b"new", b"longer"):
-            os.pwrite(writer, data, 0)
-            assert read_with_sendfile(reader, os.fstat(reader).st_size) == data
-
-
-def test_sendfile_is_current_after_open_despite_an_unchanged_mtime(cluster: Cluster) -> None:
-    first, second = mount_two_masters(cluster)
-    for data in (b"old", b"new", b"longer"):
-        (first / "file").write_bytes(data)
-        os.utime(first / "file", (0, 0))
-        with open_descriptor(second / "file") as reader:
-            assert read_with_sendfile(reader, 100) == data
-
-
-def test_sendfile_is_always_current_with_o_direct(cluster: Cluster) -> None:
-    first, second = mount_two_masters(cluster)
-    with open_descriptor(second / "file", os.O_RDONLY | os.O_CREAT | os.O_DIRECT) as reader:
-        for data in (b"old", b"new", b"longer"):
-            (first / "file").write_bytes(data)
-            assert read_with_sendfile(reader, 100) == data
 
 
 def test_second_descriptor_sees_each_append_before_close(cluster: Cluster) -> None:
@@ -77,7 +46,9 @@ def test_second_descriptor_sees_each_append_before_close(cluster: Cluster) -> No
 def test_write_costs_one_request(cluster: Cluster) -> None:
     """The kernel must not ask for security.capability before each write."""
     write_count = 10_000
-    with open_descriptor(cluster.mount_node().path / "file") as descriptor:
+    with open_descriptor(
+        cluster.mount_node().path / "file", os.O_WRONLY | os.O_CREAT
+    ) as descriptor:
         for _ in range(write_count):
             os.write(descriptor, os.urandom(4096))
     assert sum_metrics(cluster, "queries_total") < write_count / 100

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import fcntl
 import functools
 import multiprocessing
 import os
@@ -155,7 +154,8 @@ def test_directory_is_renamed_by_two_mounts_in_turn(cluster: Cluster) -> None:
     assert all((root / "0/job").is_dir() for root in roots)
 
 
-def test_moved_directory_is_found_during_other_renames(cluster: Cluster) -> None:
+@pytest.mark.parametrize("uses_chdir", [False, True], ids=["stat", "chdir"])
+def test_moved_directory_is_found_during_other_renames(cluster: Cluster, uses_chdir: bool) -> None:
     first, second = mount_two_masters(cluster)
     for path in ("old", "new", "left/busy", "right"):
         (first / path).mkdir(parents=True)
@@ -172,7 +172,10 @@ def test_moved_directory_is_found_during_other_renames(cluster: Cluster) -> None
                 (second / f"old/{index}").mkdir()
                 inode = (first / f"old/{index}").stat().st_ino
                 (second / f"old/{index}").rename(second / f"new/{index}")
+                working_directory = first / f"new/{index}" if uses_chdir else first
+                os.chdir(working_directory)
                 assert (first / f"new/{index}").stat().st_ino == inode
+                assert Path.cwd() == working_directory
         finally:
             finished.set()
 
@@ -188,36 +191,6 @@ def test_working_directory_keeps_its_path_after_a_remote_replacement(cluster: Cl
         (first / "current/output").rename(first / "output")
         (first / "current").stat()
         assert Path.cwd() == first / "current"
-
-
-def test_seeking_to_the_end_is_exact_under_a_lock(cluster: Cluster) -> None:
-    first, second = mount_two_masters(cluster)
-    (first / "log").touch()
-    finished = multiprocessing.RawValue("b", 0)
-
-    def repeat_on_one_core(function: Callable[[], object]) -> None:
-        # A batch thread does not preempt the others, so the kernel applies its replies late.
-        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-        while not finished.value:
-            function()
-
-    def write_in_turn() -> None:
-        try:
-            with open_descriptor(first / "log") as even, open_descriptor(second / "log") as odd:
-                for size in range(500):
-                    descriptor = odd if size % 2 else even
-                    fcntl.flock(descriptor, fcntl.LOCK_EX)
-                    assert os.lseek(descriptor, 0, os.SEEK_END) == size
-                    os.write(descriptor, b"x")
-                    fcntl.flock(descriptor, fcntl.LOCK_UN)
-        finally:
-            finished.value = 1
-
-    functions = [(first / "log").stat, (second / "log").stat, random.random]
-    run_in_processes(
-        write_in_turn, *[functools.partial(repeat_on_one_core, each) for each in functions]
-    )
 
 
 @pytest.mark.parametrize("node_name", ["master-2", "cache-1"])

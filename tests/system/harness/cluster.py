@@ -149,7 +149,11 @@ class Cluster:
         return contextlib.nullcontext()
 
     def mount_node(
-        self, name: str | None = None, *options: str, config_path: Path | None = None
+        self,
+        name: str | None = None,
+        *options: str,
+        config_path: Path | None = None,
+        command_prefix: tuple[str, ...] = (),
     ) -> Mount:
         """Mounts through the node `name`, with further `quorumfs mount` options."""
         with self.enter_client_host(name):
@@ -157,6 +161,7 @@ class Cluster:
                 self.directory.with_name(f"{self.directory.name}-mount-{len(self.mounts)}"),
                 config_path or self.config_path,
                 [*(["--node", name] if name else []), *options],
+                command_prefix,
             )
         self.mounts.append(mount)
         mount.wait_until_mounted()

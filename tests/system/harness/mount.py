@@ -3,6 +3,7 @@
 import ctypes
 import signal
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness.command import BINARY, run_command
@@ -28,13 +29,24 @@ def is_mounted(path: Path) -> bool:
 class Mount:
     """Runs `quorumfs mount --foreground` as the child process `daemon`."""
 
-    def __init__(self, path: Path, config_path: Path, options: list[str]) -> None:
+    def __init__(
+        self, path: Path, config_path: Path, options: list[str], command_prefix: Sequence[str] = ()
+    ) -> None:
         self.path = path
         self.log_path = path.with_suffix(".log")
         path.mkdir()
         with self.log_path.open("ab") as log:
             self.daemon = subprocess.Popen(
-                [BINARY, "mount", "--config", config_path, "--foreground", *options, path],
+                [
+                    *command_prefix,
+                    BINARY,
+                    "mount",
+                    "--config",
+                    config_path,
+                    "--foreground",
+                    *options,
+                    path,
+                ],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -1,0 +1,133 @@
+#include "mount/inode_refresher.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr size_t kMaxConcurrentCallCount = 16;
+constexpr size_t kMaxProbeCount = 13;  // Of one refresh. The intervals add up to 16 s.
+constexpr Duration kFirstProbeInterval = 2ms;
+
+std::string make_directory_name(Random& random) {
+  return fmt::format("{:.>{}x}{:016x}", random(), kMaxNameSize, random());
+}
+
+Error make_probe_error(std::string_view call_name) {
+  return make_system_error(errno, fmt::format("{} failed", call_name));
+}
+
+Result<uint64_t> read_cached_size(const std::string& path) {
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) {
+    return make_probe_error("statx");
+  }
+  return attributes.stx_size;
+}
+
+// The open drops the pages. A splice beyond the cached size returns zero if it uses the page cache,
+// and otherwise sends a READ, which the daemon refuses.
+Result<bool> open_and_splice(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (file.get() < 0) return make_probe_error("open");
+  int pipe_ends[2];
+  if (pipe2(pipe_ends, O_CLOEXEC) != 0) return make_probe_error("pipe2");
+  const FileDescriptor read_end(pipe_ends[0]);
+  const FileDescriptor write_end(pipe_ends[1]);
+  loff_t offset = INT64_MAX - 1;
+  return splice(file.get(), &offset, write_end.get(), nullptr, 1, 0) == 0;
+}
+
+// The kernel aborts pending requests when the last descriptor of /dev/fuse is closed. A thread that
+// held one while it waited for the daemon could therefore never be killed.
+template <typename T>
+Result<T> call_without_descriptors(Result<T> (*function)(const std::string&),
+                                   const std::string& path) {
+  Result<T> result = ErrorCode::io_error;
+  std::thread([&] {
+    const bool is_unshared = close_range(STDERR_FILENO + 1, UINT32_MAX, CLOSE_RANGE_UNSHARE) == 0;
+    result = is_unshared ? function(path) : make_probe_error("close_range");
+  }).join();
+  return result;
+}
+
+}  // namespace
+
+InodeRefresher::InodeRefresher(EventLoop& loop, std::string mount_point)
+    : loop_(loop),
+      mount_point_(std::move(mount_point)),
+      directory_name_(make_directory_name(loop.get_random())),
+      refresh_slots_(kMaxConcurrentCallCount),
+      drop_slots_(kMaxConcurrentCallCount),
+      threads_("fuse-probe", kMaxConcurrentCallCount * (kMaxProbeCount + 1)) {}
+
+template <typename T>
+Task<Result<T>> InodeRefresher::run_probe(Probe probe,
+                                          Result<T> (*function)(const std::string& path)) {
+  // Reusing names bounds the entries that the kernel caches.
+  std::string name;
+  for (size_t index = 0; name.empty() || probes_.contains(name); ++index) {
+    name = fmt::format("{}{}", directory_name_, index);
+  }
+  probes_.emplace(name, std::move(probe));
+  const std::string path = fmt::format("{}/{}/{}", mount_point_, directory_name_, name);
+  Result<T> result = co_await loop_.offload_to(
+      threads_, [function, path] { return call_without_descriptors(function, path); });
+  probes_.erase(name);
+  co_return result;
+}
+
+// A probe that changes the size goes on to wait for the file's locked pages, and so perhaps for the
+// caller. The next probe then reports the size.
+Task<Status> InodeRefresher::refresh_size(Node node) {
+  const Semaphore::Permit permit = co_await refresh_slots_.acquire();
+  const auto refresh = std::make_shared<Refresh>();
+  for (size_t index = 0; index < kMaxProbeCount && !refresh->outcome.is_ready(); ++index) {
+    tasks_.spawn(observe_size(node, refresh));
+    co_await loop_.wait_for(refresh->outcome.get_notifier(), kFirstProbeInterval * (1 << index));
+  }
+  refresh->outcome.set_value(ErrorCode::timeout);
+  const Status status = co_await refresh->outcome;
+  if (status) co_return {};
+  co_return make_error(ErrorCode::io_error,
+                       "cannot update the kernel's file size: mount_point={}: {}", mount_point_,
+                       status.error());
+}
+
+// The kernel applies a reply only if it has changed nothing since the request. So after a probe's
+// lookup, whether applied or discarded, only the replies to later requests can change the size.
+Task<> InodeRefresher::observe_size(Node node, std::shared_ptr<Refresh> refresh) {
+  const Result<uint64_t> size = co_await run_probe({node, refresh}, read_cached_size);
+  if (!size) co_return refresh->outcome.set_value(size.error());
+  refresh->observed_sizes.insert(*size);
+  if (refresh->replied_sizes.contains(*size) || refresh->observed_sizes.size() > 1) {
+    refresh->outcome.set_value({});
+  }
+}
+
+Task<Result<bool>> InodeRefresher::drop_pages(Node node) {
+  const Semaphore::Permit permit = co_await drop_slots_.acquire();
+  co_return co_await run_probe({node}, open_and_splice);
+}
+
+std::optional<Node> InodeRefresher::start_lookup(std::string_view name, pid_t thread_id) {
+  const auto probe = probes_.find(name);
+  if (probe == probes_.end()) return std::nullopt;
+  probe->second.thread_id = thread_id;
+  return probe->second.node;
+}
+
+void InodeRefresher::finish_lookup(std::string_view name, uint64_t size) {
+  const auto probe = probes_.find(name);
+  if (probe == probes_.end() || !probe->second.refresh) return;
+  probe->second.refresh->replied_sizes.insert(size);
+}
+
+bool InodeRefresher::is_probe_thread(pid_t thread_id) const {
+  return std::ranges::any_of(
+      probes_, [&](const auto& probe) { return probe.second.thread_id == thread_id; });
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <set>
+
+#include "base/semaphore.h"
+#include "io/event_loop.h"
+#include "mount/node_table.h"
+
+namespace quorumfs::mount {
+
+// Updates the size and pages that the kernel caches for a live file. No FUSE notification can lower
+// a size, and one that waits for a page would make a killed daemon hang. So a worker thread makes a
+// probe: a system call on a private path of the mount, whose lookup returns the file. See
+// journal/mount-cached-size.md. The session must be destroyed first, which ends blocked probes.
+class InodeRefresher {
+ public:
+  InodeRefresher(EventLoop& loop, std::string mount_point);
+
+  // On success the kernel has a size that `node` had during this call, and it discards the replies
+  // to all earlier requests. A READ of the file's pages may wait for this.
+  Task<Status> refresh_size(Node node);
+
+  // Drops the pages of `node`, after waiting for those that are being read. Returns whether this
+  // kernel splices a direct I/O file from the page cache. Cancel it only when the session has
+  // ended.
+  Task<Result<bool>> drop_pages(Node node);
+
+  // Returns true for the components of the private paths.
+  bool is_private_name(std::string_view name) const { return name.starts_with(directory_name_); }
+
+  // Returns the file that `thread_id` reaches through the private `name`, or nullopt for the
+  // directory.
+  std::optional<Node> start_lookup(std::string_view name, pid_t thread_id);
+  void finish_lookup(std::string_view name, uint64_t size);
+
+  bool is_probe_thread(pid_t thread_id) const;
+
+ private:
+  struct Refresh {
+    std::set<uint64_t> replied_sizes;
+    std::set<uint64_t> observed_sizes;
+    Future<Status> outcome;
+  };
+
+  struct Probe {
+    Node node;
+    std::shared_ptr<Refresh> refresh;  // Null for drop_pages.
+    pid_t thread_id = -1;              // Known from its lookup on.
+  };
+
+  template <typename T>
+  Task<Result<T>> run_probe(Probe probe, Result<T> (*function)(const std::string& path));
+  Task<> observe_size(Node node, std::shared_ptr<Refresh> refresh);
+
+  EventLoop& loop_;
+  const std::string mount_point_;
+  const std::string directory_name_;                  // Random, and too long for a real file.
+  std::map<std::string, Probe, std::less<>> probes_;  // By file name.
+  Semaphore refresh_slots_;
+  Semaphore drop_slots_;  // Separate, because a drop may wait for a READ that waits for a refresh.
+  WorkerPool threads_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::mount

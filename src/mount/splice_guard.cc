@@ -1,0 +1,104 @@
+#include "mount/splice_guard.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr size_t kMaxLeaseCount = 65536;
+constexpr Duration kLeaseIdleTimeout = 2s;
+constexpr Duration kValidationInterval = 1s;
+
+}  // namespace
+
+void SpliceGuard::start_validation() {
+  if (is_needed() && !std::exchange(is_validating_, true)) tasks_.spawn(validate_periodically());
+}
+
+Task<> SpliceGuard::prepare_page_read(Node node) {
+  while (leases_.contains(node) || leases_.size() < kMaxLeaseCount) {
+    const auto [entry, is_new] = leases_.try_emplace(node);
+    Lease& lease = entry->second;
+    if (is_new) tasks_.spawn(hold_lease(node, lease));
+    // The drop waits for the pages of this READ.
+    if (lease.state == LeaseState::dropping_pages) co_return;
+    if (lease.state == LeaseState::held) {
+      lease.last_read_time = runtime_.get_time();
+      co_return;
+    }
+    co_await lease.state_changed.wait();
+  }
+}
+
+// The validation repeats a refresh or drop that fails here, if the file has changed.
+Task<> SpliceGuard::hold_lease(Node node, Lease& lease) {
+  lease.grant = co_await client_.acquire_file_lease(node.inode);
+  std::ignore = co_await refresher_.refresh_size(node);
+  lease.state = LeaseState::held;
+  lease.last_read_time = runtime_.get_time();
+  lease.state_changed.notify_all();
+  co_await runtime_.yield();  // The waiting READs proceed even if the lease is already recalled.
+  co_await wait_until_idle_or_recalled(lease);
+
+  lease.state = LeaseState::dropping_pages;
+  // The next open drops the pages of a closed file.
+  if (inodes_.find_inode(node)) std::ignore = co_await refresher_.drop_pages(node);
+  lease.state = LeaseState::releasing;
+  if (lease.grant) co_await lease.grant->release_lease();
+  lease.state_changed.notify_all();
+  leases_.erase(node);
+}
+
+Task<> SpliceGuard::wait_until_idle_or_recalled(Lease& lease) {
+  Notifier& notifier = lease.grant ? lease.grant->get_recall_notifier() : lease.state_changed;
+  while ((!lease.grant || lease.grant->is_valid()) &&
+         runtime_.get_time() < lease.last_read_time + kLeaseIdleTimeout) {
+    co_await runtime_.wait_until(notifier, lease.last_read_time + kLeaseIdleTimeout);
+  }
+}
+
+Task<> SpliceGuard::validate_periodically() {
+  do {
+    co_await runtime_.sleep_for(kValidationInterval);
+    std::vector<Task<Status>> validations;
+    for (const Node& node : select_files_to_validate()) validations.push_back(validate_file(node));
+    // After a failure the file stays invalid for a later round.
+    std::ignore = co_await run_concurrently(std::move(validations));
+  } while (is_needed() && !inodes_.get_inodes().empty());
+  is_validating_ = false;
+}
+
+// Selects all spliced files. Few others ever will be, so they share one query per round.
+std::vector<Node> SpliceGuard::select_files_to_validate() {
+  std::vector<Node> nodes;
+  std::optional<Node> oldest_node;
+  uint64_t oldest_round = ++validation_round_;
+  for (const auto& [node, inode] : inodes_.get_inodes()) {
+    if (inode->validation_round == 0) inode->validation_round = validation_round_;
+    if (inode->is_spliced) {
+      nodes.push_back(node);
+    } else if (inode->reader_count > 0 && !inode->may_have_dirty_pages &&
+               inode->validation_round < oldest_round) {
+      oldest_node = node;
+      oldest_round = inode->validation_round;
+    }
+  }
+  if (oldest_node) {
+    inodes_.find_inode(*oldest_node)->validation_round = validation_round_;
+    nodes.push_back(*oldest_node);
+  }
+  return nodes;
+}
+
+Task<Status> SpliceGuard::validate_file(Node node) {
+  const Attributes file =
+      QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{{node.inode}}));
+  const std::shared_ptr<OpenInode> inode = inodes_.find_inode(node);
+  if (!inode || inode->validated_change_time == file.change_time) co_return {};
+  QFS_CO_TRY(co_await refresher_.refresh_size(node));
+  if (inode->has_pages || !uses_page_cache_) {
+    uses_page_cache_ = QFS_CO_TRY(co_await refresher_.drop_pages(node));
+  }
+  inode->validated_change_time = file.change_time;
+  co_return {};
+}
+
+}  // namespace quorumfs::mount

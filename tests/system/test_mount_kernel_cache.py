@@ -1,0 +1,160 @@
+"""Calls that the kernel answers from its cached size and pages: lseek, sendfile and splice."""
+
+import errno
+import os
+import random
+import signal
+import time
+from collections.abc import Callable
+
+import pytest
+
+from harness import Cluster, run_command, wait_until
+from mount_support import expect_errno, mount_two_masters, open_descriptor, run_during_calls
+
+MAX_FILE_SIZE = 1 << 20
+MIN_LEASE_SECONDS = 0.6  # The term of a lease, less its renewal interval.
+
+Reader = Callable[[int], bytes]
+
+
+def read_with_sendfile(descriptor: int) -> bytes:
+    with open(os.memfd_create("output"), "rb") as output:
+        os.sendfile(output.fileno(), descriptor, 0, MAX_FILE_SIZE)
+        return os.pread(output.fileno(), MAX_FILE_SIZE, 0)
+
+
+def read_with_splice(descriptor: int) -> bytes:
+    data = b""
+    read_end, write_end = os.pipe()
+    with open(read_end, "rb", buffering=0) as pipe, open(write_end, "wb"):
+        while size := os.splice(descriptor, write_end, MAX_FILE_SIZE, offset_src=len(data)):
+            data += pipe.read(size)
+    return data
+
+
+def test_seeking_to_the_end_sees_remote_appends_and_truncations(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    (first / "log").touch()
+
+    def resize_and_seek() -> None:
+        with open_descriptor(first / "log") as writer, open_descriptor(second / "log") as reader:
+            for index in range(1, 200):
+                os.pwrite(writer, b"x", 2 * index)
+                assert os.lseek(reader, 0, os.SEEK_END) == 2 * index + 1
+                os.ftruncate(writer, index)
+                assert os.lseek(reader, 0, os.SEEK_END) == index
+
+    run_during_calls(resize_and_seek, random.random, *[(second / "log").stat] * 4)
+
+
+def test_seeking_to_the_end_is_exact_after_each_open(cluster: Cluster) -> None:
+    paths = [root / "log" for root in mount_two_masters(cluster)]
+    paths[0].touch()
+
+    def write_in_turn() -> None:
+        for size in range(300):
+            with open_descriptor(paths[size % 2]) as descriptor:
+                assert os.lseek(descriptor, 0, os.SEEK_END) == size
+                os.write(descriptor, b"x")
+
+    run_during_calls(write_in_turn, random.random, *(path.stat for path in paths * 2))
+
+
+def test_seeking_to_the_end_of_an_unlinked_file_leaves_the_mount_unused(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+        (second / "file").unlink()
+        os.write(writer, b"data")
+        assert os.lseek(reader, 0, os.SEEK_END) == 4
+    assert os.listdir(second) == []
+    wait_until(
+        lambda: run_command("fusermount3", "-u", second, check=False).returncode == 0,
+        "the mount is not busy",
+    )
+
+
+def test_seeking_fails_if_a_detached_mount_cannot_confirm_the_size(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first / "file") as remote, open_descriptor(second / "file") as local:
+        run_command("fusermount3", "-uz", second)
+        os.write(local, b"own")
+        assert os.lseek(local, 0, os.SEEK_END) == 3
+        os.write(remote, b"longer")
+        with expect_errno(errno.EIO):
+            os.lseek(local, 0, os.SEEK_END)
+
+
+@pytest.mark.parametrize("read", [read_with_sendfile, read_with_splice])
+@pytest.mark.parametrize("link_count", [0, 1, 2])
+def test_splicing_sees_each_remote_write(cluster: Cluster, read: Reader, link_count: int) -> None:
+    first, second = mount_two_masters(cluster)
+    (first / "file").write_bytes(b"old")
+    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+        if link_count == 0:
+            (first / "file").unlink()
+        elif link_count == 2:
+            (first / "link").hardlink_to(first / "file")
+        read_time = time.monotonic()
+        for size in (3, 3, 6, 2, 300_000, 300_000, 4096, 700_000, 1):
+            data = os.urandom(size)
+            os.pwrite(writer, data, 0)
+            os.ftruncate(writer, size)
+            os.utime(writer, (0, 0))
+            previous_read_time, read_time = read_time, time.monotonic()
+            is_current = read(reader) == data
+            assert is_current or time.monotonic() - previous_read_time > MIN_LEASE_SECONDS
+            wait_until(lambda: is_current or read(reader) == data, "the expired pages are dropped")
+
+
+@pytest.mark.parametrize("node_name", ["master-2", "cache-1"])
+def test_sendfile_passes_a_cached_end_of_file(cluster: Cluster, node_name: str) -> None:
+    path = cluster.mount_node("master-1").path / "file"
+    path.touch()
+    reader_path = cluster.mount_node(node_name).path / "file"
+    wait_until(reader_path.exists, "the file is visible")
+    with open_descriptor(path) as writer, open_descriptor(reader_path, os.O_RDONLY) as reader:
+        for data in (b"old", b"new", b"longer"):
+            os.pwrite(writer, data, 0)
+            os.utime(writer, (0, 0))
+            wait_until(lambda: read_with_sendfile(reader) == data, "sendfile returns the new data")
+
+
+def test_sendfile_recovers_after_its_lease_has_expired(cluster: Cluster) -> None:
+    path = cluster.mount_node("master-1").path / "file"
+    path.write_bytes(b"old")
+    mount = cluster.mount_node("master-2")
+    with open_descriptor(path) as writer, open_descriptor(mount.path / "file") as reader:
+        assert read_with_sendfile(reader) == b"old"
+        mount.daemon.send_signal(signal.SIGSTOP)
+        try:
+            os.pwrite(writer, b"new", 0)
+        finally:
+            mount.daemon.send_signal(signal.SIGCONT)
+        wait_until(lambda: read_with_sendfile(reader) == b"new", "sendfile returns the new data")
+
+
+def test_sendfile_is_current_after_fstat(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+        for data in (b"old", b"new", b"longer"):
+            os.pwrite(writer, data, 0)
+            assert os.fstat(reader).st_size == len(data)
+            assert read_with_sendfile(reader) == data
+
+
+def test_sendfile_is_current_after_open_despite_an_unchanged_mtime(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    for data in (b"old", b"new", b"longer"):
+        (first / "file").write_bytes(data)
+        os.utime(first / "file", (0, 0))
+        with open_descriptor(second / "file") as reader:
+            assert read_with_sendfile(reader) == data
+
+
+def test_sendfile_is_always_current_with_o_direct(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(second / "file", os.O_RDONLY | os.O_CREAT | os.O_DIRECT) as reader:
+        for data in (b"old", b"new", b"longer"):
+            (first / "file").write_bytes(data)
+            assert read_with_sendfile(reader) == data

@@ -1,0 +1,45 @@
+"""Callers outside the daemon's PID namespace, for which the kernel reports thread ID 0."""
+
+import contextlib
+import mmap
+import os
+import socket
+from pathlib import Path
+
+from harness import Cluster
+from mount_support import mount_in_pid_namespace, open_descriptor
+
+
+def test_hard_links_share_pages_and_sockets(cluster: Cluster) -> None:
+    with contextlib.chdir(mount_in_pid_namespace(cluster, "master-1")):
+        with open_descriptor(Path("file")) as first:
+            os.ftruncate(first, 4)
+            os.link("file", "link")
+            with open_descriptor(Path("link")) as second:
+                with mmap.mmap(first, 4) as writer, mmap.mmap(second, 4) as reader:
+                    writer.write(b"data")
+                    assert reader.read() == b"data"
+        os.rename("file", "link")
+        assert sorted(os.listdir()) == ["file", "link"]
+
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver:
+            receiver.bind("temporary")
+            os.link("temporary", "socket")
+            receiver.sendto(b"two links", "socket")
+            os.unlink("temporary")
+            receiver.sendto(b"one link", "socket")
+            os.rename("socket", "renamed")
+            receiver.sendto(b"another name", "renamed")
+
+
+def test_working_directory_keeps_its_path_after_renames(cluster: Cluster) -> None:
+    local = mount_in_pid_namespace(cluster, "master-1")
+    remote = cluster.mount_node("master-2").path
+    (local / "staging/build/output").mkdir(parents=True)
+    (remote / "staging/build").rename(remote / "current")
+    with contextlib.chdir(local / "current/output"):
+        (local / "current/output").stat()
+        assert os.getcwd() == str(local / "current/output")
+        (local / "current").rename(local / "staging/old")
+        (local / "staging/old/output").stat()
+        assert os.getcwd() == str(local / "staging/old/output")
