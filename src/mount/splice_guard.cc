@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kMaxLeaseCount = 65536;
 constexpr Duration kLeaseIdleTimeout = 2s;
+constexpr Duration kMinDropDelay = 4ms;
+constexpr Duration kMaxDropDelay = 128ms;
 constexpr Duration kValidationInterval = 1s;
 
 }  // namespace
@@ -18,9 +20,8 @@ Task<> SpliceGuard::prepare_page_read(Node node) {
     const auto [entry, is_new] = leases_.try_emplace(node);
     Lease& lease = entry->second;
     if (is_new) tasks_.spawn(hold_lease(node, lease));
-    // The drop waits for the pages of this READ.
-    if (lease.state == LeaseState::dropping_pages) co_return;
-    if (lease.state == LeaseState::held) {
+    if (lease.admits_reads) {
+      ++lease.read_count;
       lease.last_read_time = runtime_.get_time();
       co_return;
     }
@@ -32,16 +33,12 @@ Task<> SpliceGuard::prepare_page_read(Node node) {
 Task<> SpliceGuard::hold_lease(Node node, Lease& lease) {
   lease.grant = co_await client_.acquire_file_lease(node.inode);
   std::ignore = co_await refresher_.refresh_size(node);
-  lease.state = LeaseState::held;
+  lease.admits_reads = true;
   lease.last_read_time = runtime_.get_time();
   lease.state_changed.notify_all();
   co_await runtime_.yield();  // The waiting READs proceed even if the lease is already recalled.
   co_await wait_until_idle_or_recalled(lease);
-
-  lease.state = LeaseState::dropping_pages;
-  // The next open drops the pages of a closed file.
-  if (inodes_.find_inode(node)) std::ignore = co_await refresher_.drop_pages(node);
-  lease.state = LeaseState::releasing;
+  co_await drop_leased_pages(node, lease);
   if (lease.grant) co_await lease.grant->release_lease();
   lease.state_changed.notify_all();
   leases_.erase(node);
@@ -53,6 +50,27 @@ Task<> SpliceGuard::wait_until_idle_or_recalled(Lease& lease) {
          runtime_.get_time() < lease.last_read_time + kLeaseIdleTimeout) {
     co_await runtime_.wait_until(notifier, lease.last_read_time + kLeaseIdleTimeout);
   }
+}
+
+// New READs wait for the next lease. But a drop may need the locks of their pages, so a slow one
+// admits them and is repeated. A file that is not open needs none, because an open drops its pages.
+Task<> SpliceGuard::drop_leased_pages(Node node, Lease& lease) {
+  lease.admits_reads = false;
+  for (Duration delay = kMinDropDelay; delay <= kMaxDropDelay && inodes_.find_inode(node);
+       delay *= 2) {
+    const uint64_t previous_read_count = lease.read_count;
+    TaskScope timer;
+    timer.spawn(admit_reads_after(lease, delay));
+    std::ignore = co_await refresher_.drop_pages(node);
+    lease.admits_reads = false;
+    if (lease.read_count == previous_read_count) break;
+  }
+}
+
+Task<> SpliceGuard::admit_reads_after(Lease& lease, Duration delay) {
+  co_await runtime_.sleep_for(delay);
+  lease.admits_reads = true;
+  lease.state_changed.notify_all();
 }
 
 Task<> SpliceGuard::validate_periodically() {

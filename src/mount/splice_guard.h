@@ -24,17 +24,18 @@ class SpliceGuard {
   Task<> prepare_page_read(Node node);
 
  private:
-  enum class LeaseState : uint8_t { acquiring, held, dropping_pages, releasing };
-
   struct Lease {
-    LeaseState state = LeaseState::acquiring;
     std::shared_ptr<client::FileLease> grant;
+    bool admits_reads = false;
+    uint64_t read_count = 0;
     MonotonicTime last_read_time;
     Notifier state_changed;
   };
 
   Task<> hold_lease(Node node, Lease& lease);
   Task<> wait_until_idle_or_recalled(Lease& lease);
+  Task<> drop_leased_pages(Node node, Lease& lease);
+  Task<> admit_reads_after(Lease& lease, Duration delay);
   Task<> validate_periodically();
   std::vector<Node> select_files_to_validate();
   Task<Status> validate_file(Node node);
