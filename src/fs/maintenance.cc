@@ -25,6 +25,11 @@ constexpr Duration kReadRetryInterval = 1s;
 
 // With the bounds of one command, this allows about 90,000 unlinks a second.
 constexpr Duration kFollowUpInterval = 2ms;
+// While more commands than this are applied per kFollowUpInterval, follow-ups run only twice as
+// fast as orphans accrue, but at least once per kBusyFollowUpInterval.
+constexpr uint64_t kBusyCommandCount = 24;
+constexpr uint64_t kOrphansPerFollowUp = 96;
+constexpr Duration kBusyFollowUpInterval = 16ms;
 constexpr uint32_t kMaxPendingFollowUpCount = 4;
 constexpr Duration kFollowUpTimeout = 500ms;
 
@@ -64,6 +69,10 @@ void Maintenance::observe_entry(const AppliedEntry& entry) {
   const MonotonicTime now = runtime_.get_time();
   uptime_ += std::min(now - std::exchange(last_entry_time_, now), kMaxUptimeStep);
   observed_txid_ = change_set.txid;
+  command_count_ += entry.results.size();
+  orphan_count_ += std::ranges::count_if(
+      select_changes(change_set, KeySpace::orphan),
+      [](const btree::RecordChange& change) { return change.value.has_value(); });
 
   for (const btree::RecordChange& change : select_changes(change_set, KeySpace::session)) {
     track_session(parse_key(change.key).read_integer<SessionId>(), change.value);
@@ -175,7 +184,21 @@ Task<> Maintenance::run_follow_ups() {
       pending_follow_up_count_ = 0;  // Lost commands must not count for ever.
     }
     may_have_work_ |= has_work.value_or(true);
-    co_await runtime_.sleep_for(has_work.has_value() ? kFollowUpInterval : kReadRetryInterval);
+    if (!has_work) co_await runtime_.sleep_for(kReadRetryInterval);
+    co_await pace_follow_ups();
+  }
+}
+
+// One renewal can release the orphans of several seconds. Reclaiming them at once would overload
+// busy masters.
+Task<> Maintenance::pace_follow_ups() {
+  const MonotonicTime deadline = runtime_.get_time() + kBusyFollowUpInterval;
+  const uint64_t max_orphan_count = orphan_count_ + kOrphansPerFollowUp;
+  for (bool is_busy = true;
+       is_busy && orphan_count_ < max_orphan_count && runtime_.get_time() < deadline;) {
+    const uint64_t max_command_count = command_count_ + kBusyCommandCount;
+    co_await runtime_.sleep_for(kFollowUpInterval);
+    is_busy = command_count_ > max_command_count;
   }
 }
 

@@ -40,6 +40,7 @@ class Maintenance {
   MonotonicTime check_sessions(MonotonicTime now);
 
   Task<> run_follow_ups();
+  Task<> pace_follow_ups();
   Txid get_orphan_watermark() const;
   Task<> run_snapshot_timer();
 
@@ -57,6 +58,8 @@ class Maintenance {
 
   bool may_have_work_ = true;
   uint32_t pending_follow_up_count_ = 0;
+  uint64_t command_count_ = 0;
+  uint64_t orphan_count_ = 0;  // Of all that were ever queued.
   Notifier timers_changed_;
   Notifier work_changed_;
   Notifier follow_up_applied_;
