@@ -39,6 +39,7 @@ class LogDriver final : public ReplicatedLog {
         });
     tasks_.spawn(run_steps());
     tasks_.spawn(run_writes());
+    tasks_.spawn(release_readers());
     tasks_.spawn(run_state_machine());
     tasks_.spawn(track_data_epoch());
   }
@@ -113,29 +114,37 @@ class LogDriver final : public ReplicatedLog {
       run_step();
       co_await runtime_.wait_until(step_needed_, state_.next_step_time);
       // One step serves all the events of this event loop iteration.
-      co_await runtime_.yield();
+      co_await runtime_.wait_for_batch_end();
     }
   }
 
   void run_step() {
     const uint64_t loss_count = get_loss_count();
-    const uint64_t completed_round = replica_.get_read_barrier().get_completed_round();
     replica_.set_time(runtime_.get_time());
     replica_.run_step(runtime_.get_wall_time());
 
-    uint64_t round_count = replica_.get_read_barrier().get_completed_round() - completed_round;
     if (get_loss_count() != loss_count) {
       loss_notifier_.notify_all();
-      round_count = kRoundNotifierCount;
-    }
-    for (uint64_t index = 1; index <= std::min(round_count, kRoundNotifierCount); ++index) {
-      round_notifiers_[(completed_round + index) % kRoundNotifierCount].notify_all();
+      for (Notifier& notifier : round_notifiers_) notifier.notify_all();
     }
     if (state_.write_wait_time) write_needed_.notify_all();
     if (state_.needs_resync() || state_.can_apply_entry()) apply_needed_.notify_all();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
     step_finished_.notify_all();
     if (!state_.needs_resync()) prefetch_entries();
+  }
+
+  // Queries and apply are long, so both start after the messages and the write of a step.
+  Task<> release_readers() {
+    const ReadBarrier& barrier = replica_.get_read_barrier();
+    uint64_t released_round = 0;
+    while (true) {
+      while (released_round == barrier.get_completed_round()) co_await step_finished_.wait();
+      co_await runtime_.yield();
+      while (released_round < barrier.get_completed_round()) {
+        round_notifiers_[++released_round % kRoundNotifierCount].notify_all();
+      }
+    }
   }
 
   void prefetch_entries() {
@@ -187,6 +196,7 @@ class LogDriver final : public ReplicatedLog {
         co_await apply_entries();
       } else {
         co_await apply_needed_.wait();
+        co_await runtime_.yield();
       }
     }
   }

@@ -94,7 +94,6 @@ void EventLoop::run() {
   scheduler_statistics_ = FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
   while (true) {
     run_coroutines(timer_expiry_time_);
-    run_deferred_calls();
     if (std::exchange(is_stopping_, false)) return;
     wait_for_events();
     dispatch_events();

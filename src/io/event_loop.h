@@ -144,8 +144,8 @@ class EventLoop final : public Runtime {
   }
 
   void submit_work(Callback work, Callback completion) override;
+  void run_deferred_calls() override;
 
-  void run_deferred_calls();
   void wait_for_events();
   bool poll_briefly(MonotonicTime start_time, std::optional<MonotonicTime> deadline);
   void block_until(std::optional<MonotonicTime> deadline);

@@ -24,12 +24,15 @@ void Runtime::run_coroutines(MonotonicTime expiry_time) {
     timer.waiter_.wake();
   }
   drain_ready_queue();
-  iteration_finished_.notify_all();
-  drain_ready_queue();
+  for (Notifier* phase : {&batch_finished_, &iteration_finished_}) {
+    phase->notify_all();
+    drain_ready_queue();
+    run_deferred_calls();
+  }
 }
 
 std::optional<MonotonicTime> Runtime::get_next_deadline() const {
-  if (iteration_finished_.has_waiters()) return MonotonicTime();
+  if (batch_finished_.has_waiters() || iteration_finished_.has_waiters()) return MonotonicTime();
   if (timers_.empty()) return std::nullopt;
   return timers_.begin()->deadline_;
 }

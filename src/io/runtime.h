@@ -70,8 +70,11 @@ class Runtime {
     return wait_until(notifier, get_time() + timeout);
   }
 
-  // Resumes after the events that have already arrived were handled. This batches work without a
-  // timer, and lets a long computation share the thread.
+  // Resumes after the events that have already arrived were handled, and before the output that
+  // they caused is sent. This batches short, urgent work without a timer.
+  Notifier::Awaiter wait_for_batch_end() { return batch_finished_.wait(); }
+
+  // Resumes after that output was sent. This lets a long computation share the thread.
   Notifier::Awaiter yield() { return iteration_finished_.wait(); }
 
   // Runs the CPU-bound `function` on a worker thread and returns its non-void result. The function
@@ -95,8 +98,12 @@ class Runtime {
   // Runs `work` on another thread, then runs and destroys `completion` on the loop's thread.
   virtual void submit_work(Callback work, Callback completion) = 0;
 
+  // Starts the I/O that was queued to save system calls.
+  virtual void run_deferred_calls() {}
+
   // The loop calls this after each batch of I/O events. It resumes the ready coroutines, then those
-  // whose deadline is at or before `expiry_time`, then those that yielded.
+  // whose deadline is at or before `expiry_time`, then those that wait for the end of the batch,
+  // then those that yielded.
   void run_coroutines(MonotonicTime expiry_time);
   void run_coroutines() { run_coroutines(get_time()); }
 
@@ -107,6 +114,7 @@ class Runtime {
   friend class TimedAwaiter;
 
   boost::intrusive::multiset<TimedAwaiter, boost::intrusive::constant_time_size<false>> timers_;
+  Notifier batch_finished_;
   Notifier iteration_finished_;
 };
 

@@ -28,6 +28,24 @@ struct WatchedEvent {
 
 Task<> sleep_for(EventLoop& loop, Duration duration) { co_await loop.sleep_for(duration); }
 
+TEST(EventLoopTest, SendsTheOutputOfABatchBeforeYieldedWork) {
+  EventLoop loop;
+  std::string order;
+  DeferredCall flush(loop, [&] { order += "flush "; });
+  const auto finish_batch = [&]() -> Task<> {
+    co_await loop.wait_for_batch_end();
+    order += "batch ";
+    flush.schedule();
+  };
+  loop.run_task([&]() -> Task<> {
+    TaskScope tasks;
+    tasks.spawn(finish_batch());
+    co_await loop.yield();
+    order += "yield";
+  }());
+  EXPECT_EQ(order, "batch flush yield");
+}
+
 TEST(EventLoopTest, TimerDoesNotFireEarly) {
   EventLoop loop;
   const MonotonicTime start_time = loop.get_time();
