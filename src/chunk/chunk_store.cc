@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/task_scope.h"
 #include "chunk/chunk_codec.h"
 
 namespace quorumfs::chunk {
@@ -48,6 +49,17 @@ Result<std::vector<Extent>> build_extents(std::span<const EncodedChunk> chunks) 
   return extents;
 }
 
+// Returns `bytes` in aligned memory, padded with zeros to whole disk blocks.
+BufferChain align_to_blocks(const Buffer& bytes) {
+  const bool is_aligned = reinterpret_cast<uintptr_t>(bytes.data()) % kDiskBlockSize == 0;
+  const size_t shared_size = is_aligned ? align_down(bytes.size() - 1, kDiskBlockSize) : 0;
+  Buffer tail = Buffer::allocate_aligned(align_up(bytes.size() - shared_size, kDiskBlockSize));
+  const size_t size = bytes.view().copy(tail.mutable_data(), tail.size(), shared_size);
+  std::fill_n(tail.mutable_data() + size, tail.size() - size, 0);
+  if (shared_size == 0) return {std::move(tail)};
+  return {bytes.slice(0, shared_size), std::move(tail)};
+}
+
 Result<Buffer> verify_copy(Result<Buffer> copy, const ChunkReference& chunk) {
   if (!copy) return copy;
   if (is_hole(*copy)) return ErrorCode::not_found;
@@ -64,12 +76,32 @@ Task<Status> ChunkStore::write_chunks(std::vector<EncodedChunk> chunks) {
       runtime_, size, [input = std::move(chunks)] { return build_extents(input); }));
   for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
     const SegmentId segment = extent->begin.segment;
-    co_await files_.write_range(extent->begin, extent->data);
+    co_await files_.write_range(extent->begin, {extent->data});
     if (extent + 1 == extents.end() || extent[1].begin.segment != segment) {
       co_await files_.sync_segment(segment);
     }
   }
   co_return {};
+}
+
+Task<Status> ChunkStore::write_new_chunk(ChunkReference chunk, Buffer encoded) {
+  // With the right size and location, the write cannot reach another chunk.
+  QFS_CO_TRY(slice_chunk(encoded, {chunk, 0, chunk.logical_size}));
+  QFS_CO_TRY(check_location(chunk));
+  if (!is_aligned_segment(chunk.id.segment)) {
+    co_return make_error(ErrorCode::invalid_argument, "the segment is not aligned: {}",
+                         format_chunk_id(chunk.id));
+  }
+  const auto write_durably = [&]() -> Task<Status> {
+    co_await files_.write_range(chunk.id, align_to_blocks(encoded));
+    co_await files_.sync_segment(chunk.id.segment);
+    co_return {};
+  };
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(write_durably());
+  tasks.push_back(
+      process_bytes(runtime_, encoded.size(), [=] { return verify_chunk(encoded.view(), chunk); }));
+  co_return co_await run_concurrently(std::move(tasks));
 }
 
 Task<> ChunkStore::sync_buffered_chunks() {

@@ -21,6 +21,10 @@ class ChunkStore : public ChunkSource {
   // written nothing, if one is damaged or its ID is invalid. Waits while the disk is full.
   Task<Status> write_chunks(std::vector<EncodedChunk> chunks);
 
+  // Like write_chunks for a chunk of an aligned segment that has no local copy yet. It verifies
+  // while it writes, so a failure may leave a damaged copy. Aligned memory is not copied.
+  Task<Status> write_new_chunk(ChunkReference chunk, Buffer encoded);
+
   // Takes small chunks, which are readable at once and durable after sync_buffered_chunks.
   WriteBehindBuffer& get_buffer() { return buffer_; }
   Task<> sync_buffered_chunks();

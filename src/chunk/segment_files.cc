@@ -43,7 +43,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {
   co_return data.slice(prefix_size, size);
 }
 
-Task<> SegmentFiles::write_range(ChunkId begin, Buffer data) {
+Task<> SegmentFiles::write_range(ChunkId begin, BufferChain data) {
   const auto segment = acquire_segment(begin.segment);
   co_await write_or_abort(runtime_, [&] { return try_write(begin, data); });
   ++segment->write_number;
@@ -122,10 +122,12 @@ Task<Result<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, Access
   co_return segment->file;
 }
 
-Task<Status> SegmentFiles::try_write(ChunkId begin, Buffer data) {
-  if (is_aligned_segment(begin.segment)) QFS_CO_TRY(co_await check_free_space(data.size()));
+Task<Status> SegmentFiles::try_write(ChunkId begin, BufferChain data) {
+  if (is_aligned_segment(begin.segment)) {
+    QFS_CO_TRY(co_await check_free_space(get_total_size(data)));
+  }
   const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
-  co_return co_await file->write(begin.offset, {std::move(data)});
+  co_return co_await file->write(begin.offset, std::move(data));
 }
 
 Task<Status> SegmentFiles::check_free_space(uint64_t write_size) {

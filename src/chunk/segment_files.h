@@ -32,7 +32,7 @@ class SegmentFiles {
   Task<Result<Buffer>> read_range(ChunkId begin, size_t size);
 
   // Creates the file if necessary. `begin` and `data` have the segment's alignment.
-  Task<> write_range(ChunkId begin, Buffer data);
+  Task<> write_range(ChunkId begin, BufferChain data);
 
   // Makes the completed writes durable, those of an earlier process too. Concurrent calls share one
   // fdatasync.
@@ -63,7 +63,7 @@ class SegmentFiles {
   std::shared_ptr<Segment> acquire_segment(SegmentId id);
   void close_idle_files();
   Task<Result<std::shared_ptr<File>>> open_file(SegmentId id, Access access);
-  Task<Status> try_write(ChunkId begin, Buffer data);
+  Task<Status> try_write(ChunkId begin, BufferChain data);
   Task<Status> check_free_space(uint64_t write_size);
 
   Runtime& runtime_;

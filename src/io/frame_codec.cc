@@ -1,9 +1,29 @@
 #include "io/frame_codec.h"
 
+#include <algorithm>
+
 namespace quorumfs {
 namespace {
 
-constexpr uint32_t kHeaderSize = sizeof(uint32_t);
+constexpr size_t kMinAlignedFrameSize = 64 * kKiB;
+
+uint32_t get_header_size(size_t frame_size) {
+  return sizeof(uint32_t) + (frame_size >= kMinAlignedFrameSize ? sizeof(uint16_t) : 0);
+}
+
+// Returns the offset in a disk block at which `frame` must start for its largest piece to start
+// one.
+uint64_t compute_memory_offset(const BufferChain& frame) {
+  size_t prefix_size = 0;
+  std::for_each(frame.begin(), std::ranges::max_element(frame, {}, &Buffer::size),
+                [&](const Buffer& piece) { prefix_size += piece.size(); });
+  return align_up(prefix_size, kDiskBlockSize) - prefix_size;
+}
+
+Buffer allocate_frame(size_t size, size_t memory_offset) {
+  if (size < kMinAlignedFrameSize) return Buffer::allocate(size);
+  return Buffer::allocate_aligned(memory_offset + size).slice(memory_offset, size);
+}
 
 }  // namespace
 
@@ -11,11 +31,12 @@ void FrameWriter::push_frame(BufferChain frame) {
   const size_t size = get_total_size(frame);
   QFS_ASSERT(size <= kMaxFrameSize, "size={}", size);
   if (frame.empty()) frame.emplace_back();
-  pieces_.push_back({std::move(frame.front()), 0, static_cast<uint32_t>(size), kHeaderSize});
+  const uint64_t header = size | compute_memory_offset(frame) << 32;
+  pieces_.push_back({std::move(frame.front()), 0, header, get_header_size(size)});
   for (size_t index = 1; index < frame.size(); ++index) {
     if (!frame[index].empty()) pieces_.push_back({std::move(frame[index])});
   }
-  queued_size_ += kHeaderSize + size;
+  queued_size_ += get_header_size(size) + size;
 }
 
 std::string_view FrameWriter::take_block(std::span<char> scratch) {
@@ -41,15 +62,16 @@ std::string_view FrameWriter::take_block(std::span<char> scratch) {
 
 Status FrameReader::consume_bytes(std::string_view bytes, FrameHandler on_frame) {
   while (!bytes.empty()) {
-    if (header_size_ < kHeaderSize) {
-      header_ |= uint32_t{static_cast<uint8_t>(bytes.front())} << (8 * header_size_);
+    if (header_size_ < get_header_size(static_cast<uint32_t>(header_))) {
+      header_ |= uint64_t{static_cast<uint8_t>(bytes.front())} << (8 * header_size_);
       bytes.remove_prefix(1);
-      if (++header_size_ < kHeaderSize) continue;
-      if (header_ > kMaxFrameSize) {
+      const auto frame_size = static_cast<uint32_t>(header_);
+      if (frame_size > kMaxFrameSize) {
         return make_error(ErrorCode::disconnected, "the frame is too large: size={} max_size={}",
-                          header_, kMaxFrameSize);
+                          frame_size, kMaxFrameSize);
       }
-      frame_ = Buffer::allocate(header_);
+      if (++header_size_ < get_header_size(frame_size)) continue;
+      frame_ = allocate_frame(frame_size, header_ >> 32);
     }
     const std::span<char> range = get_unfilled_range();
     const size_t size = bytes.copy(range.data(), range.size());

@@ -1,4 +1,5 @@
-// Frames on a byte stream: a 32-bit little-endian size, then that many bytes.
+// Frames on a byte stream: a 32-bit little-endian size, then that many bytes. A large frame has a
+// 16-bit memory offset after its size, which lets the receiver align its payload for direct I/O.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -26,7 +27,7 @@ class FrameWriter {
   struct Piece {
     Buffer data;
     size_t offset = 0;
-    uint32_t header = 0;
+    uint64_t header = 0;
     uint32_t header_size = 0;
   };
 
@@ -49,7 +50,7 @@ class FrameReader {
   void mark_filled(size_t size, FrameHandler on_frame);
 
  private:
-  uint32_t header_ = 0;
+  uint64_t header_ = 0;
   uint32_t header_size_ = 0;
   Buffer frame_;
   size_t filled_size_ = 0;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "chunk/chunk_codec.h"
+#include "chunk/chunk_source.h"
 #include "fs/mutation_checks.h"
 #include "node/root_squash.h"
 
@@ -86,10 +87,18 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Comma
   if (log_.get_availability() == consensus::Availability::no_quorum) {
     co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
   }
-  QFS_CO_TRY(co_await runtime_.offload(
-      [encoded_chunk] { return chunk::validate_chunk(encoded_chunk.view()); }));
-  std::get<fs::ClientMutation>(command.body).data =
-      QFS_CO_TRY(co_await chunks_.store_chunk(std::move(encoded_chunk), deadline));
+  // The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
+  Result<fs::StoredChunk> stored;
+  const auto store_chunk = [&]() -> Task<> {
+    stored = co_await chunks_.store_chunk(encoded_chunk, deadline);
+  };
+  TaskScope transfer;
+  transfer.spawn(store_chunk());
+  QFS_CO_TRY(co_await chunk::process_bytes(runtime_, encoded_chunk.size(), [encoded_chunk] {
+    return chunk::validate_chunk(encoded_chunk.view());
+  }));
+  co_await transfer.join_all();
+  std::get<fs::ClientMutation>(command.body).data = QFS_CO_TRY(stored);
   co_return co_await commit_command(command, deadline);
 }
 

@@ -97,10 +97,18 @@ Task<> ChunkReclaimer::start_reclaiming() {
 }
 
 Task<Status> ChunkReclaimer::write_chunks(std::vector<chunk::EncodedChunk> chunks) {
-  absl::InlinedVector<SegmentId, 1> ids;
+  SegmentIds ids;
   for (const auto& [chunk, encoded] : chunks) {
     if (ids.empty() || ids.back() != chunk.id.segment) ids.push_back(chunk.id.segment);
   }
+  return track_write(std::move(ids), store_.write_chunks(std::move(chunks)));
+}
+
+Task<Status> ChunkReclaimer::write_new_chunk(const ChunkReference& chunk, Buffer encoded) {
+  return track_write({chunk.id.segment}, store_.write_new_chunk(chunk, std::move(encoded)));
+}
+
+Task<Status> ChunkReclaimer::track_write(SegmentIds ids, Task<Status> write) {
   for (const SegmentId id : ids) ++unswept_segments_[id].active_write_count;
   const absl::Cleanup finish_write = [&] {
     for (const SegmentId id : ids) {
@@ -114,7 +122,7 @@ Task<Status> ChunkReclaimer::write_chunks(std::vector<chunk::EncodedChunk> chunk
     const auto lock = co_await save_mutex_.acquire();
     if (!std::ranges::all_of(ids, is_saved)) co_await save_state();
   }
-  co_return co_await store_.write_chunks(std::move(chunks));
+  co_return co_await write;
 }
 
 void ChunkReclaimer::record_write(SegmentId id) {

@@ -23,9 +23,10 @@ class ChunkReclaimer {
   // Loads the watermark. Call it first, while the tree is at its checkpoint.
   Task<> start_reclaiming();
 
-  // Like ChunkStore::write_chunks, for chunks that may be garbage by the time they are written.
+  // Like those of ChunkStore, for chunks that may be garbage by the time they are written.
   // Their segments are examined again, even after a crash.
   Task<Status> write_chunks(std::vector<chunk::EncodedChunk> chunks);
+  Task<Status> write_new_chunk(const ChunkReference& chunk, Buffer encoded);
 
   void record_write(SegmentId id);
   void record_free(ChunkId id);
@@ -40,6 +41,7 @@ class ChunkReclaimer {
   // The offsets of freed chunks. If it is empty, garbage may be anywhere in the segment.
   using DirtyOffsets = absl::btree_set<uint64_t>;
   using DirtySegments = absl::btree_map<SegmentId, DirtyOffsets>;
+  using SegmentIds = absl::InlinedVector<SegmentId, 1>;
 
   struct ByteRange {
     uint64_t begin = 0;
@@ -63,6 +65,7 @@ class ChunkReclaimer {
     bool is_scheduled = false;  // It was marked dirty after its last write.
   };
 
+  Task<Status> track_write(SegmentIds ids, Task<Status> write);
   Task<> save_state();
   void schedule_sweep(SegmentId id);
   void mark_segment_dirty(SegmentId id);

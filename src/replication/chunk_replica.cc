@@ -118,7 +118,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   Task<Status> write_pushed_chunk(ChunkReference chunk, Buffer encoded) {
     ++write_count_;
     QFS_CO_TRY(
-        co_await backfiller_.track_push(chunk.id, reclaimer_.write_chunks({{chunk, encoded}})));
+        co_await backfiller_.track_push(chunk.id, reclaimer_.write_new_chunk(chunk, encoded)));
     // The write bypassed the kernel's cache, and slaves are about to fetch the chunk.
     reader_.get_memory_cache().insert_chunk(chunk, encoded);
     co_return {};

@@ -88,8 +88,9 @@ class ChunkReplica : public ChunkService {
 // A full copy that also takes new chunks.
 class MasterChunkReplica : public ChunkReplica {
  public:
-  // Names `encoded`, which has passed chunk::validate_chunk, and returns once a majority of the
-  // voters holds it durably. Fails with no_quorum. If apply answers `retry`, call it again.
+  // Names `encoded`, and returns once a majority of the voters holds it durably. Fails with
+  // no_quorum. The chunk must pass chunk::validate_chunk before it is proposed. If apply answers
+  // `retry`, call it again.
   virtual Task<Result<fs::StoredChunk>> store_chunk(Buffer encoded, MonotonicTime deadline) = 0;
 };
 

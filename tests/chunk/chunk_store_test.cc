@@ -70,6 +70,33 @@ TEST_F(ChunkStoreTest, DurableChunksSurviveTornWritesOfTheirNeighbors) {
   expect_readable(durable_chunks);
 }
 
+TEST_F(ChunkStoreTest, NewChunksAreDurableAtAnyMemoryAlignment) {
+  for (const size_t size : {100, 8192 - 12, 300'000}) {
+    for (const size_t memory_offset : {0, 1}) {
+      const auto [chunk, encoded] =
+          durable_chunks.emplace_back(make_next_chunk(kAlignedSegment, size));
+      Buffer memory = Buffer::allocate_aligned(memory_offset + encoded.size());
+      encoded.view().copy(memory.mutable_data() + memory_offset, encoded.size());
+      EXPECT_TRUE(simulation.run_task(
+          store->write_new_chunk(chunk, memory.slice(memory_offset, encoded.size()))));
+    }
+  }
+  restart_after_power_loss();
+  expect_readable(durable_chunks);
+}
+
+TEST_F(ChunkStoreTest, DamagedNewChunkFailsAndCannotReachItsNeighbor) {
+  auto [chunk, encoded] = make_next_chunk(kAlignedSegment, 300'000);
+  simulation.run_task(write_chunk(make_next_chunk(kAlignedSegment, 1000)));
+  const Buffer oversized = flatten_chain({encoded, encoded});
+  encoded.mutable_data()[200'000] ^= 1;
+  for (const Buffer& damaged : {encoded, oversized}) {
+    EXPECT_TRUE(simulation.run_task(store->write_new_chunk(chunk, damaged))
+                    .has_error(ErrorCode::corruption));
+  }
+  expect_readable(durable_chunks);
+}
+
 TEST_F(ChunkStoreTest, BufferedChunksAreReadableAtOnceAndWrittenTogether) {
   disk.set_stalled(true);
   std::vector<EncodedChunk> chunks;

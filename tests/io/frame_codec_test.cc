@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "support/random_bytes.h"
 
 namespace quorumfs {
 namespace {
@@ -28,6 +29,21 @@ TEST(FrameCodecTest, PreservesFramesAcrossAnyBlockBoundaries) {
                                      [&](Buffer frame) { actual_frames.push_back(frame); }));
   }
   EXPECT_EQ(actual_frames, expected_frames);
+}
+
+TEST(FrameCodecTest, AlignsThePayloadOfALargeFrame) {
+  const Buffer prefix = Buffer::copy_from("prefix");
+  const BufferChain frame{prefix, Buffer::copy_from(make_random_bytes(64 * kKiB - prefix.size()))};
+  FrameWriter writer;
+  FrameReader reader;
+  writer.push_frame(frame);
+  Buffer actual;
+  for (char byte = 0; writer.get_queued_size() > 0;) {
+    ASSERT_TRUE(reader.consume_bytes(writer.take_block({&byte, 1}),
+                                     [&](Buffer received) { actual = std::move(received); }));
+  }
+  ASSERT_EQ(actual, flatten_chain(frame));
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(actual.data() + prefix.size()) % kDiskBlockSize, 0U);
 }
 
 TEST(FrameCodecTest, RefusesAnOversizedFrameAtItsHeader) {

@@ -74,7 +74,7 @@ TEST_F(ChunkBackfill, SyncsCopyThatCrashedProcessLeftUnsynced) {
   simulation.run_for(1s);
   chunk::SegmentFiles files(slave.machine, slave.disk, "chunks");
   const SparseBytes& contents = nodes[0].disk.get_contents(files.get_path(chunk.id.segment));
-  simulation.run_task(files.write_range(chunk.id, contents.read(0, chunk.stored_size)));
+  simulation.run_task(files.write_range(chunk.id, {contents.read(0, chunk.stored_size)}));
   start_node(slave);
   wait_for_data(slave);
   EXPECT_EQ(count_missing_chunks(slave), 0U);
