@@ -47,6 +47,11 @@ class SegmentFiles {
   Task<Status> remove_segment(SegmentId id);
 
  private:
+  // Each write and flush on the device, those of the log too, waits for the bytes that are ahead of
+  // it. The window is per segment, so it grows with the masters that take writes. See
+  // journal/streaming-writes.md.
+  static constexpr uint64_t kStreamingWindowSize = 2 * (kMaxChunkSize + kDiskBlockSize);
+
   // Each includes the ones before it.
   enum class Access : uint8_t { none, read, sync, write };
 
@@ -58,6 +63,7 @@ class SegmentFiles {
     uint64_t synced_write_number = 0;
     Semaphore name_mutex{1};
     Semaphore sync_mutex{1};
+    Semaphore streaming_window{kStreamingWindowSize};
   };
 
   std::shared_ptr<Segment> acquire_segment(SegmentId id);

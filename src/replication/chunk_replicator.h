@@ -64,7 +64,8 @@ class ChunkReplicator {
   const NodeId self_;
   const MasterChunkCallbacks callbacks_;
   const WriteChunk write_chunk_;
-  ChunkPeers peers_;
+  ChunkPeers small_chunk_peers_;
+  ChunkPeers streaming_peers_;
   RequestMonitor disk_monitor_;
   Semaphore store_budget_;
   std::shared_ptr<Segment> open_segment_;
