@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <queue>
 
 namespace quorumfs::client {
 namespace {
@@ -112,10 +113,17 @@ void LeaseCache::remove_hold(InodeId directory) {
   hold_ended_.notify_all();
 }
 
-std::vector<InodeId> LeaseCache::age_leases(uint32_t max_age) {
-  std::vector<InodeId> directories;
+std::vector<InodeId> LeaseCache::age_leases(uint32_t max_age, size_t max_count) {
+  std::vector<std::pair<uint32_t, InodeId>> unused;
   for (auto& [directory, lease] : leases_) {
-    if (++lease.age > max_age) directories.push_back(directory);
+    if (++lease.age > 1) unused.emplace_back(lease.age, directory);
+  }
+  std::priority_queue oldest(std::less<>(), std::move(unused));
+  std::vector<InodeId> directories;
+  while (!oldest.empty() &&
+         (oldest.top().first > max_age || leases_.size() - directories.size() > max_count)) {
+    directories.push_back(oldest.top().second);
+    oldest.pop();
   }
   return directories;
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "base/notifier.h"
@@ -56,8 +55,10 @@ class LeaseCache {
   // Counts all leases that the cluster has granted, trusted or not.
   size_t get_lease_count() const { return leases_.size(); }
 
-  // Returns the directories whose lease was not used during the last `max_age` calls.
-  std::vector<InodeId> age_leases(uint32_t max_age);
+  // Returns the directories whose lease was not used during the last `max_age` calls, and the least
+  // recently used beyond `max_count`. A lease that was used since the previous call is never among
+  // them.
+  std::vector<InodeId> age_leases(uint32_t max_age, size_t max_count);
 
  private:
   friend class PendingChange;
@@ -92,7 +93,7 @@ class LeaseCache {
 
   uint64_t epoch_ = 0;
   MonotonicTime term_end_time_;
-  absl::btree_map<InodeId, Lease> leases_;
+  absl::flat_hash_map<InodeId, Lease> leases_;
   absl::flat_hash_map<std::pair<InodeId, std::string>, InodeId> children_;
   EntryCache entries_;  // Of the leases with LeaseScope::entries.
   absl::flat_hash_map<InodeId, size_t> hold_counts_;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxLeaseCount = 16384;
 constexpr size_t kMaxPendingRequestCount = 64;
-constexpr size_t kMaxReleaseCount = 256;
+constexpr size_t kMaxReleaseCount = 32;  // Of one command, which delays all behind it.
 // A lease costs two mutations, so it is requested only for a directory that is used repeatedly.
 constexpr uint32_t kMinLookupCount = 3;
 constexpr Duration kRequestInterval = 250ms;
@@ -214,8 +214,7 @@ Task<> LeaseManager::maintain_leases() {
     co_await runtime_.sleep_for(kAgingInterval);
     absl::erase_if(file_leases_, [](const auto& entry) { return entry.second.expired(); });
     if (!file_leases_.empty()) start_maintenance();  // Keeps the renewals frequent.
-    const bool is_filling = cache_.get_lease_count() > kMaxLeaseCount * 3 / 4;
-    co_await release_leases(cache_.age_leases(is_filling ? 2 : kMaxLeaseAge));
+    co_await release_leases(cache_.age_leases(kMaxLeaseAge, kMaxLeaseCount * 7 / 8));
   }
   is_maintaining_ = false;
 }

@@ -5,14 +5,14 @@
 namespace quorumfs::mount {
 
 void DirectoryTable::add_reference(InodeId directory, const Node& parent) {
-  ++directories_.try_emplace(directory, make_key(parent)).first->second.reference_count;
+  ++get_shard(directory).try_emplace(directory, make_key(parent)).first->second.reference_count;
 }
 
 void DirectoryTable::remove_references(InodeId directory, uint64_t reference_count) {
   Directory* entry = find_directory(directory);
   if (entry == nullptr) return;
   entry->reference_count -= reference_count;
-  if (entry->reference_count == 0) directories_.erase(directory);
+  if (entry->reference_count == 0) get_shard(directory).erase(directory);
 }
 
 bool DirectoryTable::has_move(InodeId directory) {
@@ -45,8 +45,9 @@ uint32_t DirectoryTable::allocate_alias_number() {
 }
 
 DirectoryTable::Directory* DirectoryTable::find_directory(InodeId directory) {
-  const auto entry = directories_.find(directory);
-  return entry == directories_.end() ? nullptr : &entry->second;
+  Shard& shard = get_shard(directory);
+  const auto entry = shard.find(directory);
+  return entry == shard.end() ? nullptr : &entry->second;
 }
 
 }  // namespace quorumfs::mount

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
+
+#include <array>
 
 #include "mount/node_table.h"
 
@@ -26,7 +28,7 @@ class DirectoryTable {
   void add_reference(InodeId directory, const Node& parent);
   void remove_references(InodeId directory, uint64_t reference_count);
 
-  bool has_directory(InodeId directory) const { return directories_.contains(directory); }
+  bool has_directory(InodeId directory) { return find_directory(directory) != nullptr; }
   bool has_move(InodeId directory);
 
   // Records that a lookup found `directory` in `parent`. Returns its unconfirmed move or null. The
@@ -51,10 +53,13 @@ class DirectoryTable {
     Move move;
   };
 
+  using Shard = absl::flat_hash_map<InodeId, Directory>;
+
+  Shard& get_shard(InodeId directory) { return shards_[to_underlying(directory) % shards_.size()]; }
   static ParentKey make_key(const Node& parent) { return {parent.inode, parent.alias_number}; }
   Directory* find_directory(InodeId directory);
 
-  absl::btree_map<InodeId, Directory> directories_;
+  std::array<Shard, 251> shards_;  // So that no rehash occupies the loop for long.
   uint32_t last_alias_number_ = 0;
 };
 
