@@ -112,6 +112,15 @@ Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, ui
   co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 
+Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_mask,
+                                  Txid view_txid) {
+  LeaseManager* leases = components_->get_leases(view_txid);
+  if (leases != nullptr && leases->grants_directory_access(caller, inode, access_mask))
+    co_return {};
+  QFS_CO_TRY(co_await get_attributes(std::move(caller), inode, access_mask, view_txid));
+  co_return {};
+}
+
 std::optional<LeaseHold> Client::hold_leased_entry(InodeId parent, std::string_view name,
                                                    InodeId directory) {
   const auto answer = find_leased_entry({UINT32_MAX, UINT32_MAX}, parent, name);

@@ -82,6 +82,11 @@ class Client {
   std::optional<Result<Attributes>> find_leased_entry(const Caller& caller, InodeId parent,
                                                       std::string_view name);
 
+  // Returns the attributes of the file `location.base` if the path is empty, and leases determine
+  // them and grant `access_mask`.
+  std::optional<Attributes> find_leased_file(const Caller& caller, const Location& location,
+                                             uint32_t access_mask, Txid view_txid);
+
   // Returns a hold if leases prove that every user who looks up `name` finds `directory`.
   std::optional<LeaseHold> hold_leased_entry(InodeId parent, std::string_view name,
                                              InodeId directory);
@@ -89,6 +94,9 @@ class Client {
   // Returns current attributes after checking `access_mask`, with no round trip under a lease.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,
                                           Txid view_txid = 0);
+
+  // The same check, for which a lease on a directory's binding suffices too.
+  Task<Status> check_access(Caller caller, InodeId inode, uint32_t access_mask, Txid view_txid = 0);
 
   // Returns one page. A listing starts at `after_offset` zero and stays on that page's transaction
   // while the node retains it. Otherwise a strict client continues on the newest, where each entry
@@ -153,8 +161,6 @@ class Client {
   Task<Result<DirectoryPage>> read_first_pages(const Caller& caller,
                                                query::ListDirectory page_query, ListingView& view,
                                                size_t entry_count);
-  std::optional<Attributes> find_leased_file(const Caller& caller, const Location& location,
-                                             uint32_t access_mask, Txid view_txid);
   Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
                                                            query::GetAttributes check);
   Task<Status> acquire_queued_lock(FileHandle& file, FileLock lock);

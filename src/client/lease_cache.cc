@@ -69,6 +69,14 @@ std::optional<Attributes> LeaseCache::find_file(const Caller& caller, InodeId in
   return file->attributes;
 }
 
+bool LeaseCache::grants_directory_access(const Caller& caller, InodeId directory,
+                                         uint32_t access_mask, Txid minimum_txid) {
+  const Lease* lease = find_trusted_lease(directory);
+  // An own rmdir ends the trust only in a lease whose name is known.
+  return lease != nullptr && !lease->binding.path.empty() && lease->txid <= minimum_txid &&
+         is_access_certain(caller, lease->attributes, access_mask, is_root_allowed_);
+}
+
 void LeaseCache::record_file(const Location& location, const Attributes& file, uint64_t version,
                              Txid txid) {
   if (covers_response(location.base, version, txid) &&

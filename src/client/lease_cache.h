@@ -23,12 +23,14 @@ bool is_access_certain(const Caller& caller, const Attributes& file, uint32_t ac
 // response is stored only if no other such mutation overlapped its request. See PendingChange.
 class LeaseCache {
  public:
-  // Both return the answer if the leases determine it for all transactions from `minimum_txid` on.
+  // Each returns the answer if the leases determine it for all transactions from `minimum_txid` on.
   // It holds only if is_term_valid. find_file also requires that `access_mask` is granted.
   std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
                                            std::string_view name, Txid minimum_txid);
   std::optional<Attributes> find_file(const Caller& caller, InodeId inode, uint32_t access_mask,
                                       Txid minimum_txid);
+  bool grants_directory_access(const Caller& caller, InodeId directory, uint32_t access_mask,
+                               Txid minimum_txid);
 
   // A query's answer is stored with the version from before it was sent, and the txid it shows.
   uint64_t get_version() const { return version_; }

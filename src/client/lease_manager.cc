@@ -57,6 +57,12 @@ std::optional<Attributes> LeaseManager::find_file(const Caller& caller, InodeId 
   return file && confirm_lease_use() ? file : std::nullopt;
 }
 
+bool LeaseManager::grants_directory_access(const Caller& caller, InodeId directory,
+                                           uint32_t access_mask) {
+  return cache_.grants_directory_access(caller, directory, access_mask, get_minimum_txid()) &&
+         confirm_lease_use();
+}
+
 void LeaseManager::record_remote_lookup(const Caller& caller, const Location& location,
                                         const Result<Attributes>& answer, uint64_t version,
                                         Txid txid) {

@@ -26,6 +26,9 @@ class LeaseManager {
   // `access_mask`.
   std::optional<Attributes> find_file(const Caller& caller, InodeId inode, uint32_t access_mask);
 
+  // Returns true if valid leases prove that `access_mask` is granted.
+  bool grants_directory_access(const Caller& caller, InodeId directory, uint32_t access_mask);
+
   // Records that `directory` was listed, which makes lookups of its entries likely.
   void record_listing(InodeId directory);
 

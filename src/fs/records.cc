@@ -32,7 +32,8 @@ Attributes Inode::get_attributes() const {
           .device = device,
           .access_time = access_time,
           .modify_time = modify_time,
-          .change_time = change_time};
+          .change_time = change_time,
+          .has_xattrs = xattr_bytes != 0};
 }
 
 Totals& Totals::operator+=(const Totals& other) {

@@ -28,6 +28,12 @@ Status check_supported(std::string_view name) {
   return {};
 }
 
+bool is_leased_without_xattrs(Request& request) {
+  const auto file = request.mount.client.find_leased_file({}, request.node.get_location(), F_OK,
+                                                          request.node.view_txid);
+  return file && !file->has_xattrs;
+}
+
 Task<Result<std::string>> find_real_name(Request& request, std::string_view name) {
   const std::string real_name = QFS_CO_TRY(co_await request.run_query(
       query::FindRealName{request.node.get_location(), std::string(name)}));
@@ -37,6 +43,9 @@ Task<Result<std::string>> find_real_name(Request& request, std::string_view name
 Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
   QFS_CO_TRY(check_supported(name));
   if (request.node.is_snapshot_list()) co_return ErrorCode::not_supported;
+  // The kernel asks for this before each chown and truncation.
+  if (name == "security.capability" && is_leased_without_xattrs(request))
+    co_return ErrorCode::no_attribute;
   if (name.starts_with(kRealNamePrefix)) {
     co_return co_await find_real_name(request, name.substr(kRealNamePrefix.size()));
   }
@@ -67,7 +76,7 @@ Task<Result<std::string>> get_xattr(Request& request, const char* name, size_t s
 
 Task<Result<std::string>> list_xattrs(Request& request, size_t size) {
   std::string list;
-  if (!request.node.is_snapshot_list()) {
+  if (!request.node.is_snapshot_list() && !is_leased_without_xattrs(request)) {
     const auto names = QFS_CO_TRY(
         co_await request.run_unrestricted_query(query::ListXattrs{request.node.get_location()}));
     for (const std::string& name : names) list.append(name).push_back('\0');

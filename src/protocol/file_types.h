@@ -53,6 +53,7 @@ struct Attributes {
   WallTime access_time;
   WallTime modify_time;
   WallTime change_time;
+  bool has_xattrs = false;
 
   bool operator==(const Attributes&) const = default;
 };
