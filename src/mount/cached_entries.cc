@@ -50,9 +50,7 @@ void CachedEntries::confirm_reply(pid_t thread_id) {
     entry.is_cleared = true;
     entry_expired_.notify_all();
   } else {
-    entry.expiry_time = read_clock(CLOCK_MONOTONIC) + kMaxEntryLifetime;
-    entry.unlink();
-    entries_by_age_.push_back(entry);
+    postpone_expiry(entry);
   }
 }
 
@@ -78,7 +76,9 @@ Task<> CachedEntries::wait_until_expired(const Name& name) {
 }
 
 Task<> CachedEntries::wait_until_expired(InodeId directory) {
-  const auto is_in_directory = [&](const Entry& entry) { return entry.name->first == directory; };
+  const auto is_in_directory = [&](const Entry& entry) {
+    return entry.name->first == directory && !entry.is_cleared;
+  };
   while (std::ranges::any_of(entries_by_age_, is_in_directory)) co_await entry_expired_.wait();
 }
 
@@ -88,6 +88,12 @@ CachedEntries::Entry* CachedEntries::add_entry(const Name& name, client::LeaseHo
   entry.name = &stored_name;
   entries_by_age_.push_back(entry);
   return &entry;
+}
+
+void CachedEntries::postpone_expiry(Entry& entry) {
+  entry.expiry_time = read_clock(CLOCK_MONOTONIC) + kMaxEntryLifetime;
+  entry.unlink();
+  entries_by_age_.push_back(entry);
 }
 
 Task<> CachedEntries::expire_entries() {
@@ -120,8 +126,13 @@ void CachedEntries::remove_expired_entries() {
   const Duration now = read_clock(CLOCK_MONOTONIC_COARSE);
   auto next = entries_by_age_.begin();
   while (next != entries_by_age_.end() && next->expiry_time <= now) {
-    const Entry& entry = *next++;
-    if (entry.pending_reply_count == 0) entries_.erase(entries_.find(*entry.name));
+    Entry& entry = *next++;
+    if (entry.pending_reply_count > 0) continue;
+    if (entry.is_revoked && !std::exchange(entry.is_cleared, true)) {
+      postpone_expiry(entry);  // Or the lookup of a restarted call would get a new timeout.
+    } else {
+      entries_.erase(entries_.find(*entry.name));
+    }
   }
 }
 

@@ -70,7 +70,7 @@ class CachedEntries {
     Duration expiry_time{};  // Of the confirmed replies, on CLOCK_MONOTONIC.
     size_t pending_reply_count = 0;
     bool is_revoked = false;
-    bool is_cleared = false;  // The kernel has applied a timeout of zero last.
+    bool is_cleared = false;  // It was revoked, and its timeout has ended.
   };
 
   struct PendingReply {
@@ -81,6 +81,7 @@ class CachedEntries {
   };
 
   Entry* add_entry(const Name& name, client::LeaseHold hold);
+  void postpone_expiry(Entry& entry);
   Task<> expire_entries();
   static bool has_applied_reply(pid_t thread_id, PendingReply& pending);
   void remove_expired_entries();

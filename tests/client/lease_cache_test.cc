@@ -53,6 +53,16 @@ TEST_F(LeaseCacheTest, TheResultsOfOverlappingChangesAreNotStored) {
   EXPECT_FALSE(is_known("file"));
 }
 
+TEST_F(LeaseCacheTest, OnlyTheLeastRecentlyUsedLeasesBeyondTheLimitAreReleased) {
+  create_directory();
+  EXPECT_TRUE(cache.age_leases(/*max_age=*/30, /*max_count=*/0).empty());
+  run_change(
+      operation::AcquireLease{{.base = kRootInode}},
+      {.attributes = Attributes{kRootInode, S_IFDIR | 0755}, .lease_scope = LeaseScope::binding});
+  EXPECT_TRUE(cache.age_leases(/*max_age=*/30, /*max_count=*/2).empty());
+  EXPECT_EQ(cache.age_leases(/*max_age=*/30, /*max_count=*/1), std::vector{kDirectory});
+}
+
 TEST_F(LeaseCacheTest, ALateAnswerDoesNotRestoreARemovedName) {
   create_directory();
   const uint64_t version = cache.get_version();

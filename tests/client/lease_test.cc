@@ -75,6 +75,19 @@ TEST_F(LeaseTest, ANodeDecidesIfThePermissionIsNotCertain) {
   EXPECT_FALSE(is_lookup_local(kRootInode, "directory", 0));
 }
 
+TEST_F(LeaseTest, ALeaseGrantsAccessToADirectoryUntilItsRecall) {
+  const auto is_check_local = [&](uint32_t access_mask) {
+    const size_t previous_count = query_count;
+    std::ignore = run_task(client->check_access({1001, 1001}, get_inode("directory"), access_mask));
+    return query_count == previous_count;
+  };
+  acquire_leases();
+  EXPECT_TRUE(is_check_local(R_OK));
+  EXPECT_FALSE(is_check_local(W_OK));
+  recall_lease();
+  EXPECT_FALSE(is_check_local(R_OK));
+}
+
 TEST_F(LeaseTest, TheTermCountsFromTheSendTime) {
   acquire_leases();
   for (Node& node : nodes) node.delay = 1100ms;

@@ -31,6 +31,16 @@ TEST(GroupReaderTest, SeesEachChangeOfTheGroups) {
   });
 }
 
+TEST(CallingThreadTest, ReadsTheStateOfAThreadWithAnyName) {
+  const std::jthread thread([] {
+    pthread_setname_np(pthread_self(), "a) S 1\n) S");
+    const ThreadState state = read_thread_state(gettid()).value_or(ThreadState{});
+    EXPECT_TRUE(state.is_runnable);
+    EXPECT_FALSE(state.is_kernel_thread);
+  });
+  EXPECT_FALSE(read_thread_state(INT32_MAX).value_or(ThreadState{.is_runnable = true}).is_runnable);
+}
+
 TEST(CallingThreadTest, DerivesTheAccessMaskFromOpenFlags) {
   EXPECT_EQ(to_access_mask(O_RDONLY), R_OK);
   EXPECT_EQ(to_access_mask(O_RDONLY | O_TRUNC), R_OK | W_OK);

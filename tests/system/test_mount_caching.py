@@ -42,7 +42,7 @@ def acquire_leases(path: Path) -> None:
 def get_file_state(path: Path) -> tuple[object, ...]:
     status = path.stat()
     fields = ("st_ino", "st_mode", "st_nlink", "st_size", "st_mtime_ns", "st_ctime_ns")
-    return *(getattr(status, field) for field in fields), path.read_bytes()
+    return *(getattr(status, field) for field in fields), os.listxattr(path), path.read_bytes()
 
 
 def test_leased_files_show_every_change_at_once(cluster: Cluster) -> None:
@@ -54,6 +54,16 @@ def test_leased_files_show_every_change_at_once(cluster: Cluster) -> None:
         old_state = get_file_state(reader / path)
         change_file(writer / path)
         assert get_file_state(reader / path) == get_file_state(writer / path) != old_state, name
+
+
+def test_a_leased_file_shows_its_first_xattr(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    for name, writer in (("own", first), ("remote", second)):
+        create_file(first / name / "file")
+        acquire_leases(first / name / "file")
+        assert os.listxattr(first / name / "file") == []
+        os.setxattr(writer / name / "file", "user.name", b"value")
+        assert os.listxattr(first / name / "file") == ["user.name"]
 
 
 @pytest.mark.parametrize("options", [[], ["--cache-directories"]])

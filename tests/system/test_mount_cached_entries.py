@@ -1,0 +1,122 @@
+"""Directory entries that the kernel caches for a lagging mount."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.mount import Mount
+from mount_support import expect_errno, open_descriptor, switch_user
+
+# O_PATH sends no request after the last lookup.
+OPEN_PATH = "os.close(os.open(sys.argv[1], os.O_PATH))"
+OPEN_REPEATEDLY = f"while True:\n with contextlib.suppress(OSError): {OPEN_PATH}"
+# The kernel looks up the destination of a rename even if the entry is cached, and then sends nothing
+# more for equal names. So a reply with a timeout is nearly always in flight.
+REVALIDATE_REPEATEDLY = OPEN_REPEATEDLY.replace(OPEN_PATH, "os.rename(sys.argv[1], sys.argv[1])")
+
+
+def wait_until_cached(mount: Mount, path: str) -> None:
+    def count_replies() -> int:
+        return int(Path(f"/proc/{mount.daemon.pid}/io").read_text().split()[7])
+
+    def resolves_without_upcalls() -> bool:
+        os.listdir(mount.path)  # Advances the view.
+        initial_count = count_replies()
+        with contextlib.suppress(FileNotFoundError):
+            for _ in range(10):
+                os.close(os.open(mount.path / path, os.O_PATH))
+            return count_replies() - initial_count < 8
+        return False
+
+    wait_until(resolves_without_upcalls, f"the kernel caches {path}")
+
+
+@contextlib.contextmanager
+def run_scripts(script: str, *paths: Path) -> Iterator[None]:
+    """Runs one process for each path, and enters the block when each has opened its path."""
+    source = f"import contextlib, os, sys, time\n{OPEN_PATH}\nprint(flush=True)\n{script}"
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            process = subprocess.Popen([sys.executable, "-c", source, path], stdout=subprocess.PIPE)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            assert process.stdout is not None and process.stdout.readline()
+        yield
+
+
+def can_resolve(path: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError), open_descriptor(path, os.O_PATH):
+        return True
+    return False
+
+
+@pytest.mark.parametrize("pauses_daemon", [False, True], ids=["running", "paused"])
+def test_view_after_a_rename_lacks_the_old_name(cluster: Cluster, pauses_daemon: bool) -> None:
+    writer = cluster.mount_node("master-1").path
+    reader = cluster.mount_node("cache-1", "--writable")
+    with open_descriptor(reader.path / "marker") as marker:
+        for name in map(str, range(6)):
+            (writer / name).mkdir()
+            wait_until_cached(reader, name)
+            with run_scripts(REVALIDATE_REPEATEDLY, *[reader.path / name] * 4):
+                if pauses_daemon:
+                    reader.daemon.send_signal(signal.SIGSTOP)
+                try:
+                    (writer / name).rename(writer / f"moved-{name}")
+                    (writer / "marker").write_text(name)
+                finally:
+                    reader.daemon.send_signal(signal.SIGCONT)
+                while os.pread(marker, 1, 0) != name.encode():
+                    pass
+                assert not can_resolve(reader.path / name)
+
+
+@pytest.mark.parametrize("script", ["time.sleep(600)", "while True: pass", "os._exit(0)"])
+def test_entry_expires_without_a_further_request(cluster: Cluster, script: str) -> None:
+    writer = cluster.mount_node("master-1").path
+    reader = cluster.mount_node("cache-1")
+    (writer / "old").mkdir()
+    wait_until_cached(reader, "old")
+    with run_scripts(script, reader.path / "old"):
+        (writer / "old").rename(writer / "new")
+        wait_until((reader.path / "new").exists, "the mount shows the rename")
+
+
+def test_own_changes_of_cached_entries_succeed(cluster: Cluster) -> None:
+    mount = cluster.mount_node("cache-1", "--writable")
+    source, destination = mount.path / "source", mount.path / "destination"
+    source.mkdir()
+    destination.mkdir()
+    with run_scripts(OPEN_REPEATEDLY, source, destination):
+        for _ in range(10):
+            for path in (source, destination):
+                path.mkdir(exist_ok=True)
+                wait_until_cached(mount, path.name)
+            source.rename(destination)
+            wait_until_cached(mount, destination.name)
+            destination.rmdir()
+            assert not can_resolve(source) and not can_resolve(destination)
+
+
+@pytest.mark.parametrize("change", ["chmod", "rename"])
+def test_own_change_ends_the_search_permission_at_once(cluster: Cluster, change: str) -> None:
+    mount = cluster.mount_node("cache-1", "--writable")
+    (mount.path / "parent").mkdir(0o755 if change == "chmod" else 0o700)
+    cached_path = "parent/child" if change == "chmod" else "child"
+    (mount.path / cached_path).mkdir()
+    with open_descriptor(mount.path, os.O_RDONLY) as root_descriptor:
+        wait_until_cached(mount, cached_path)
+        if change == "chmod":
+            (mount.path / "parent").chmod(0o700)
+        else:
+            (mount.path / "child").rename(mount.path / "parent/child")
+        with switch_user(1000), expect_errno(errno.EACCES):
+            os.stat("parent/child", dir_fd=root_descriptor)
