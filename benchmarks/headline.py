@@ -7,21 +7,25 @@ Run it as `scripts/benchmark headline`. It prints one JSON line for each rate, w
 import argparse
 import collections
 import contextlib
+import functools
 import json
 import os
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster
 from harness.command import BINARY
+from harness.disk import LoopDisk, move_to_loop_disks
 
 MAX_P99_MS = 10
 MAX_LATENCY_MS = 150
 STALL_SECONDS = 2
+DISK_FAULTS = ["stall-sequencer-disk", "stall-follower-disk"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,15 +42,15 @@ def parse_arguments() -> argparse.Namespace:
         "--faults",
         nargs="*",
         default=["stop-sequencer", "kill-two"],
-        choices=["stop-sequencer", "stop-follower", "kill-two", "scrub", "snapshots"],
-        help="injected at even intervals",
+        choices=["stop-sequencer", "stop-follower", "kill-two", "scrub", "snapshots", *DISK_FAULTS],
+        help="injected at even intervals; a disk fault moves the nodes to loop devices, as root",
     )
     parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--output-directory", type=Path, help="for the full report of each run")
     return parser.parse_args()
 
 
-def inject_fault(cluster: Cluster, fault: str) -> None:
+def inject_fault(cluster: Cluster, disks: dict[str, LoopDisk], fault: str) -> None:
     sequencer = cluster.wait_for_sequencer()
     # The first follower is the sequencer's successor, or else serves the busiest client.
     follower = next(name for name in cluster.get_node_names("master") if name != sequencer)
@@ -58,6 +62,9 @@ def inject_fault(cluster: Cluster, fault: str) -> None:
         for action in ("create", "delete"):
             for index in range(400):
                 cluster.run_client_command("snapshot", action, f"snapshot-{index}")
+    elif fault in DISK_FAULTS:
+        with disks[sequencer if "sequencer" in fault else follower].stall_writes():
+            time.sleep(STALL_SECONDS)
     else:
         name = sequencer if fault == "stop-sequencer" else follower
         cluster.pause_node(name)
@@ -112,7 +119,9 @@ def measure_costs(cluster: Cluster, bench_pid: int, seconds: float) -> dict[str,
     return {name: round((final[name] - initial[name]) / elapsed, 2) for name in final}
 
 
-def run_bench(cluster: Cluster, options: list[str], duration: int, faults: list[str]) -> Any:
+def run_bench(
+    cluster: Cluster, options: list[str], duration: int, faults: list[Callable[[], None]]
+) -> Any:
     command = [str(BINARY), *options, f"--duration={duration}s", "--warmup=3s", "--json"]
     with subprocess.Popen(
         [*command, f"--config={cluster.config_path}"],
@@ -125,10 +134,10 @@ def run_bench(cluster: Cluster, options: list[str], duration: int, faults: list[
             raise RuntimeError(f"bench ended before its measurement: {command}")
         start_time = time.monotonic()
         costs = measure_costs(cluster, bench.pid, duration / (len(faults) + 1) * 0.7)
-        for index, fault in enumerate(faults, 1):
+        for index, run_fault in enumerate(faults, 1):
             fault_time = start_time + duration * index / (len(faults) + 1)
             time.sleep(max(0, fault_time - time.monotonic()))
-            inject_fault(cluster, fault)
+            run_fault()
         return json.loads(bench.communicate()[0]) | {"costs_per_second": costs}
 
 
@@ -149,8 +158,16 @@ def summarize_report(report: Any) -> dict[str, Any]:
     }
 
 
-def measure_rates(cluster: Cluster, arguments: argparse.Namespace) -> None:
+def measure_rates(
+    cluster: Cluster, arguments: argparse.Namespace, cleanup: contextlib.ExitStack
+) -> None:
     cluster.start_all_nodes(caches=arguments.caches, page_cache_size=arguments.page_cache_size)
+    disks = {}
+    if set(arguments.faults) & set(DISK_FAULTS):
+        disks = cleanup.enter_context(move_to_loop_disks(cluster))
+    faults: list[Callable[[], None]] = [
+        functools.partial(inject_fault, cluster, disks, fault) for fault in arguments.faults
+    ]
     options = ["bench", "studio", f"--files={arguments.files}"]
     options.append(f"--client-skew={arguments.client_skew}")
     options.append(f"--size-divisor={arguments.size_divisor}")
@@ -159,9 +176,7 @@ def measure_rates(cluster: Cluster, arguments: argparse.Namespace) -> None:
     for index, rate in enumerate(arguments.rates):
         cluster.start_all_nodes()
         first_term = get_term(cluster)
-        report = run_bench(
-            cluster, [*options, f"--rate={rate}"], arguments.duration, arguments.faults
-        )
+        report = run_bench(cluster, [*options, f"--rate={rate}"], arguments.duration, faults)
         summary = summarize_report(report) | {"elections": get_term(cluster) - first_term}
         summary["costs_per_second"] = report["costs_per_second"]
         print(json.dumps(summary), flush=True)
@@ -174,7 +189,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
         cluster = Cluster(Path(directory) / "cluster")
         try:
-            measure_rates(cluster, arguments)
+            with contextlib.ExitStack() as cleanup:
+                measure_rates(cluster, arguments, cleanup)
         finally:
             with contextlib.redirect_stdout(sys.stderr):
                 cluster.close()

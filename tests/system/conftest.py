@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, ClusterFactory, run_command
-from harness.disk import LoopDisk, get_data_directory
+from harness.disk import LoopDisk, move_to_loop_disks
 from harness.mount import enter_private_mount_namespace
 from harness.network import RoutedCluster, enter_namespace
 
@@ -73,13 +73,7 @@ def disks(cluster: Cluster) -> Iterator[dict[str, LoopDisk]]:
     """Moves each node of `cluster` to a disk that can stall, fill up and lose power."""
     if os.geteuid() != 0 or not Path("/dev/loop-control").exists():
         pytest.skip("disk faults need root and loop devices")
-    with contextlib.ExitStack() as cleanup:
-        cluster.stop_all_nodes()
-        disks_by_node = {}
-        for name in cluster.get_node_names():
-            disks_by_node[name] = LoopDisk(get_data_directory(cluster, name))
-            cleanup.callback(disks_by_node[name].close)
-        cluster.start_all_nodes()
+    with move_to_loop_disks(cluster) as disks_by_node:
         yield disks_by_node
 
 

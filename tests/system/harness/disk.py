@@ -75,6 +75,18 @@ def get_data_directory(cluster: Cluster, name: str) -> Path:
     return cluster.directory / "nodes" / name / "data"
 
 
+@contextlib.contextmanager
+def move_to_loop_disks(cluster: Cluster) -> Iterator[dict[str, LoopDisk]]:
+    with contextlib.ExitStack() as cleanup:
+        cluster.stop_all_nodes()
+        disks_by_node = {}
+        for name in cluster.get_node_names():
+            disks_by_node[name] = LoopDisk(get_data_directory(cluster, name))
+            cleanup.callback(disks_by_node[name].close)
+        cluster.start_all_nodes()
+        yield disks_by_node
+
+
 def get_allocated_bytes(directory: Path) -> int:
     # du fails if a file is deleted while it runs, but still prints the total.
     return int(run_command("du", "-sB1", directory, check=False).stdout.split()[0])
