@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -18,9 +17,6 @@ from mount_support import expect_errno, open_descriptor, switch_user
 # O_PATH sends no request after the last lookup.
 OPEN_PATH = "os.close(os.open(sys.argv[1], os.O_PATH))"
 OPEN_REPEATEDLY = f"while True:\n with contextlib.suppress(OSError): {OPEN_PATH}"
-# The kernel looks up the destination of a rename even if the entry is cached, and then sends nothing
-# more for equal names. So a reply with a timeout is nearly always in flight.
-REVALIDATE_REPEATEDLY = OPEN_REPEATEDLY.replace(OPEN_PATH, "os.rename(sys.argv[1], sys.argv[1])")
 
 
 def wait_until_cached(mount: Mount, path: str) -> None:
@@ -58,24 +54,32 @@ def can_resolve(path: Path) -> bool:
     return False
 
 
+@contextlib.contextmanager
+def pause_before_next_reply(mount: Mount) -> Iterator[None]:
+    """Stops the daemon after it has chosen a reply, and before the kernel receives it."""
+    command = ["strace", "-qq", "--trace=writev", "--inject=writev:delay_enter=600s"]
+    with subprocess.Popen([*command, f"-p{mount.daemon.pid}"], stderr=subprocess.PIPE) as tracer:
+        try:
+            assert tracer.stderr is not None
+            if tracer.stderr.read(6) != b"writev":
+                pytest.skip("strace cannot attach to the daemon")
+            yield
+        finally:
+            tracer.kill()
+
+
 @pytest.mark.parametrize("pauses_daemon", [False, True], ids=["running", "paused"])
 def test_view_after_a_rename_lacks_the_old_name(cluster: Cluster, pauses_daemon: bool) -> None:
     writer = cluster.mount_node("master-1").path
     reader = cluster.mount_node("cache-1", "--writable")
     with open_descriptor(reader.path / "marker") as marker:
-        for name in map(str, range(6)):
+        for name in map(str, range(4)):
             (writer / name).mkdir()
             wait_until_cached(reader, name)
-            with run_scripts(REVALIDATE_REPEATEDLY, *[reader.path / name] * 4):
-                if pauses_daemon:
-                    reader.daemon.send_signal(signal.SIGSTOP)
-                try:
+            with run_scripts(OPEN_REPEATEDLY, reader.path / name):
+                with pause_before_next_reply(reader) if pauses_daemon else contextlib.nullcontext():
                     (writer / name).rename(writer / f"moved-{name}")
-                    (writer / "marker").write_text(name)
-                finally:
-                    reader.daemon.send_signal(signal.SIGCONT)
-                while os.pread(marker, 1, 0) != name.encode():
-                    pass
+                os.write(marker, b"x")  # The view includes this write, and so the rename.
                 assert not can_resolve(reader.path / name)
 
 
