@@ -6,8 +6,9 @@
 namespace quorumfs::btree {
 namespace {
 
-// Changed siblings that are read together with a page that missed.
-constexpr size_t kPrefetchCount = 32;
+// Changed siblings that are read together with a page that missed. More would delay the log's
+// writes.
+constexpr size_t kPrefetchCount = 8;
 // The leaves between two yields: about 0.1 ms.
 constexpr size_t kMaxSliceSize = 128 * kKiB;
 // Approximate encoded sizes, without keys and values.

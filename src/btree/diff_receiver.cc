@@ -92,10 +92,13 @@ DiffReceiver::DiffReceiver(Tree& tree, DiffBase base) : tree_(tree), state_(tree
     dropped_snapshots_ = tree.list_snapshots();
   }
   min_target_txid_ = get_txid();
+  state_.writer.set_write_behind(true);
 }
 
 DiffReceiver::~DiffReceiver() {
-  if (!is_committed_) state_.history.revert_head(std::exchange(state_.receiver_base, nullptr));
+  if (is_committed_) return;
+  state_.writer.set_write_behind(false);
+  state_.history.revert_head(std::exchange(state_.receiver_base, nullptr));
 }
 
 Txid DiffReceiver::get_txid() const { return state_.history.get_head().txid; }
@@ -151,6 +154,7 @@ void DiffReceiver::commit() {
   for (const PinnedRoot& root : retained_snapshots_) state_.snapshots[root->txid] = root;
   retained_snapshots_.clear();
   state_.receiver_base.reset();
+  state_.writer.set_write_behind(false);
 }
 
 }  // namespace quorumfs::btree

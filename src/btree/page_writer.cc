@@ -16,6 +16,10 @@ constexpr uint64_t kMinBatchSize = 128 * kKiB;
 constexpr uint64_t kMaxBatchSize = 2 * kMiB;
 // The disk starts on one run of a batch while the next is copied.
 constexpr uint64_t kMaxRunSize = 256 * kKiB;
+// Write-behind leaves this much dirty.
+constexpr uint64_t kWriteBehindSize = 4 * kMiB;
+constexpr uint64_t kWriteBehindBatchSize = 1 * kMiB;
+constexpr uint64_t kFileGrowthSize = 64 * kMiB;
 constexpr uint64_t kMaxPunchSize = 16 * kMiB;
 // Only space that stayed spare for this long is deallocated, so a steady load punches no holes.
 constexpr Duration kPunchDelay = 5s;
@@ -34,12 +38,13 @@ void copy_pages(const FrameList& frames, std::span<char> output) {
 }  // namespace
 
 PageWriter::PageWriter(Runtime& runtime, std::shared_ptr<File> file, PageCache& cache,
-                       PageAllocator& allocator, uint64_t reserve_size)
+                       PageAllocator& allocator, uint64_t file_size, uint64_t reserve_size)
     : runtime_(runtime),
       file_(std::move(file)),
       cache_(cache),
       allocator_(allocator),
-      reserve_page_count_(reserve_size / cache.get_page_size()) {
+      reserve_page_count_(reserve_size / cache.get_page_size()),
+      file_size_(file_size) {
   tasks_.spawn(run_writer());
 }
 
@@ -64,8 +69,13 @@ Task<> PageWriter::flush_pages() {
   }
 }
 
+bool PageWriter::is_write_behind_due() const {
+  return writes_behind_ && cache_.get_dirty_count() * cache_.get_page_size() > kWriteBehindSize;
+}
+
 bool PageWriter::has_pages_to_write() const {
-  return cache_.get_dirty_sequence_begin() < requested_sequence_ || has_excess_dirty_pages();
+  return cache_.get_dirty_sequence_begin() < requested_sequence_ || has_excess_dirty_pages() ||
+         is_write_behind_due();
 }
 
 Task<> PageWriter::run_writer() {
@@ -74,6 +84,8 @@ Task<> PageWriter::run_writer() {
     pages_written_.notify_all();
     if (has_excess_dirty_pages()) {
       co_await write_batch(cache_.get_frame_limit() / 16);
+    } else if (is_write_behind_due()) {
+      co_await write_batch(kWriteBehindBatchSize / cache_.get_page_size());
     } else if (has_pages_to_write() && runtime_.get_time() < next_batch_time_) {
       co_await runtime_.sleep_until(next_batch_time_);
     } else if (has_pages_to_write()) {
@@ -99,6 +111,7 @@ Task<> PageWriter::write_batch(size_t page_count) {
   allocator_.advance_generation();
 
   std::ranges::sort(frames, {}, &Frame::page_number);
+  co_await extend_file(cache_.get_page_offset(frames.back()->page_number + 1));
   TaskScope writes;
   for (size_t begin = 0, end = 1; begin < frames.size(); ++end) {
     if (end == frames.size() || (end - begin) * page_size == kMaxRunSize ||
@@ -118,6 +131,14 @@ Task<> PageWriter::write_run(std::span<const std::shared_ptr<Frame>> frames) {
     return file_->write_block(offset, frames.size() * cache_.get_page_size(),
                               std::bind_front(copy_pages, FrameList(frames.begin(), frames.end())));
   });
+}
+
+// ext4 holds the file's lock exclusively until a direct write that extends the file has completed,
+// which stops all other writes and reads. So a large file grows ahead of its writes, by a hole.
+Task<> PageWriter::extend_file(uint64_t min_size) {
+  if (min_size <= std::max(file_size_, kFileGrowthSize)) co_return;
+  file_size_ = align_up(min_size, kFileGrowthSize);
+  co_await write_or_abort(runtime_, [this] { return file_->truncate(file_size_); });
 }
 
 Task<> PageWriter::punch_spare_run() {

@@ -32,7 +32,7 @@ TreeState::TreeState(Runtime& tree_runtime, TreeOptions tree_options,
       allocator(decode_bitmap(manifest.used_pages),
                 (std::max(file_size, kFirstPageOffset) - kFirstPageOffset) / store.get_page_size(),
                 draw_first_generation(manifest, runtime.get_random())),
-      writer(runtime, store.get_page_file(), cache, allocator, options.reserve_size),
+      writer(runtime, store.get_page_file(), cache, allocator, file_size, options.reserve_size),
       history(runtime, cache, allocator, [this] { schedule_background_work(); }),
       checkpoint_time(runtime.get_time()) {
   for (const Root& root : manifest.roots) {
