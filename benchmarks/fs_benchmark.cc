@@ -75,6 +75,7 @@ class BenchmarkVolume {
     return run_query(reader, {1000, 1000}, query, &applier_.get_path_cache()).value();
   }
 
+  Txid get_txid() const { return tree_->get_txid(); }
   uint64_t get_tree_size() const { return tree_->get_statistics().used_bytes; }
   void reset_costs() {
     applier_time_ = tree_time_ = {};
@@ -163,6 +164,61 @@ void measure_unlink(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_unlink)->Iterations(1);
+
+// Returns the mutations that publish one build below `root` and delete it again, last one first.
+std::vector<Operation> plan_build(const std::string& root, Random& random) {
+  std::vector<Operation> operations;
+  const uint64_t number = random.draw_index(1'000'000);
+  const auto locate_file = [&](std::string_view state, std::string_view path) {
+    return Location{kRootInode, fmt::format("{}/{}-{}{}", root, state, number, path)};
+  };
+  std::vector<std::string> levels(1 + random.draw_index(6));
+  for (size_t level = 0; level < levels.size(); ++level) {
+    if (level > 0) levels[level] = levels[level - 1] + "/output";
+    operations.emplace_back(
+        operation::Create{locate_file("staging", levels[level]), S_IFDIR | 0755});
+  }
+  std::vector<std::string> files;
+  while (files.size() < 12) {
+    files.push_back(
+        fmt::format("{}/object-{}", levels[random.draw_index(levels.size())], files.size()));
+    operations.emplace_back(
+        operation::Create{locate_file("staging", files.back()), S_IFREG | 0644});
+  }
+  operations.emplace_back(operation::Rename{locate_file("staging", ""), locate_file("build", "")});
+  for (const std::string& file : files)
+    operations.emplace_back(operation::Unlink{locate_file("build", file)});
+  for (; !levels.empty(); levels.pop_back()) {
+    operations.emplace_back(operation::RemoveDirectory{locate_file("build", levels.back())});
+  }
+  std::ranges::reverse(operations);
+  return operations;
+}
+
+// Many builds are in progress at once, so consecutive mutations share few records.
+void measure_builds(benchmark::State& state) {
+  BenchmarkVolume volume(/*batch_size=*/32);
+  std::vector<std::vector<Operation>> builds(state.range(0));
+  const auto get_root = [](size_t index) { return fmt::format("machine-{}", index); };
+  for (size_t index = 0; index < builds.size(); ++index) {
+    volume.add_mutation(operation::Create{{kRootInode, get_root(index)}, S_IFDIR | 0755});
+  }
+  volume.reset_costs();
+  const Buffer data = chunk::encode_chunk(std::string(kFileSize, 'x'));
+  Random random(1);
+  for (size_t count = 0; state.KeepRunning(); ++count) {
+    const size_t index = random.draw_index(builds.size());
+    if (builds[index].empty()) builds[index] = plan_build(get_root(index), random);
+    const auto* create = std::get_if<operation::Create>(&builds[index].back());
+    const bool has_data = create != nullptr && S_ISREG(create->mode);
+    volume.add_mutation(std::move(builds[index].back()), has_data ? data : Buffer());
+    builds[index].pop_back();
+    if (count % 256 == 0)
+      volume.add_command(RunFollowUp{volume.get_txid() - std::min<Txid>(volume.get_txid(), 1000)});
+  }
+  volume.report_costs(state, "mutation");
+}
+BENCHMARK(measure_builds)->ArgName("build_count")->Arg(512)->Arg(8192)->Iterations(kFileCount);
 
 void measure_get_attributes(benchmark::State& state) {
   BenchmarkVolume volume(/*batch_size=*/512);
