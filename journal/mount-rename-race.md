@@ -28,7 +28,30 @@ The first version compared each lookup only with the one before it, and still fa
 tests. The kernel looks up a name twice when its cached entry is outdated, and the remote rename can
 commit between those two. The comparison is now with the last lookup of another name.
 
-## Limit
+## Callers without a thread ID
 
-The kernel reports thread ID 0 for all callers outside the daemon's PID namespace, so their lookups
-cannot be told apart and the race remains for them.
+The kernel reports thread ID 0 for all callers outside the daemon's PID namespace. A first test of them
+passed without any fix, because a lone caller has the shared history to itself. With one more process
+per mount calling `stat`, 218 and 230 of 500 rounds did not have exactly one success.
+
+| Option | Result |
+| --- | --- |
+| Alias for one lookup, as above | Nothing tells which later lookup belongs to the rename |
+| Node IDs derived from the name | A local rename would replace the entry, so `getcwd` fails, and sockets that are published by `link` or `rename` would stop working |
+| Test whether the parent is locked | The daemon has no path to the parent, and a lookup under another name would move it |
+| A kernel inode keeps the name under which it was found | Chosen, and the only one built. No bad round in 500, for files or directories |
+
+`EntryTable` records the name of each kernel inode that such a caller has looked up. Another name gets an
+alias, which lasts until the kernel forgets it. Only a local rename or unlink changes the record: it holds
+the parent's lock, so no other rename is between its lookups. Hard links share an inode if a lookup of
+the other names returns the same change time, which proves that all existed at one instant.
+
+The price is memory for each cached name, and that descriptors from before and after a remote rename
+share no mapped pages. Mounts without such callers have an empty table.
+
+## chdir
+
+`chdir` into a directory that another mount had moved failed with `ESTALE` while the kernel could not move
+its entry. It got no alias, because the next lookup would replace that and break `getcwd`. An alias in
+`EntryTable` is not replaced, so the repeated lookup now gets one. Moved directories below an alias get
+theirs at once, since the kernel repeats a call only one time.

@@ -34,7 +34,7 @@ component adds a LOOKUP, which a lease can answer without a server.
 `splice` uses the page cache and the cached size unless the *application* passed `O_DIRECT`, and makes
 no upcall that the daemon could use. `FUSE_AUTO_INVAL_DATA` now drops the pages when a `stat` sees a
 new modification time, and callers of `sendfile` usually `fstat` first. The remaining gap is stated in
-docs/posix.md. [posix-conformance.md](posix-conformance.md) explains why the daemon cannot close it.
+docs/posix.md. [mount-splice.md](mount-splice.md) explains how far the daemon can close it.
 
 ## Interrupts
 

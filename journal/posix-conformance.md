@@ -76,7 +76,7 @@ returned stale bytes.
 | Recall a lease and invalidate before another mount's write commits | Pages never expire, so those of a paused daemon stay readable after its lease ends |
 | Passthrough | Needs a backing file, and bypasses the daemon too |
 
-So the exception stays, and docs/posix.md states its scope. One case was new: `fstat` does not refresh
+So the exception stayed, until [mount-splice.md](mount-splice.md) narrowed it. One case was new: `fstat` does not refresh
 the pages if the writer kept the size and restored the modification time, but `open` does.
 
 ## A false alarm

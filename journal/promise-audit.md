@@ -80,5 +80,8 @@ partitions; and all figures of time.
 5. Also documented and not changed: the descriptor of a removed directory, and that of a removed file
    after its session expired, fail with `ESTALE`.
 
+The remainders of findings 1 and 2 were fixed later: see [mount-rename-race.md](mount-rename-race.md) and
+[mount-cached-size.md](mount-cached-size.md).
+
 Findings 1 to 3 have tests that fail without their fix. The random histories did not show 2 to 4, which
 came from reading the code and from directed tests. No violation came from the leases.

@@ -15,7 +15,7 @@ fuse_open_out register_file(Request& request, const Node& node,
   MountState& mount = request.mount;
   const bool is_readable = (to_access_mask(open_flags) & R_OK) != 0;
   if (node.is_live() &&
-      mount.open_inodes.add_handle(node, handle->get_attributes_at_open().size, is_readable)) {
+      mount.open_inodes.add_handle(node, handle->get_attributes_at_open(), is_readable)) {
     // The reply to a CREATE discards earlier replies by itself. The negative offset leaves the
     // pages alone, so the notification cannot block.
     if (node == request.node)
@@ -35,9 +35,7 @@ Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t off
   const auto inode = mount.open_inodes.find_inode(request.node);
   inode->has_pages = true;
   if (!file.has_read_pages && !inode->is_spliced) {
-    const bool is_spliced = co_await is_splicing(mount.runtime, request.context.pid);
-    inode->is_spliced |= is_spliced;
-    inode->may_have_dirty_pages |= !is_spliced && (info.flags & O_ACCMODE) == O_RDWR;
+    if (co_await is_splicing(mount.runtime, request.context.pid)) inode->is_spliced = true;
     file.has_read_pages = true;
   }
   if (inode->is_spliced) co_await mount.splice_guard.prepare_page_read(request.node);
@@ -84,7 +82,7 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
 Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offset,
                                     fuse_file_info info) {
   if (info.fh == kProbeHandle) co_return ErrorCode::bad_descriptor;
-  // A direct read names its lock owner.
+  // Only a READ into the page cache has no lock owner.
   if (info.lock_owner == 0 && request.node.is_live() && request.mount.splice_guard.is_needed()) {
     co_return co_await read_pages(request, size, offset, info);
   }
@@ -97,7 +95,11 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   OpenFile& file = request.mount.files.get_object(info.fh);
   Buffer bytes = request.message.slice(data - request.message.data(), size);
   const bool appends = (info.flags & O_APPEND) != 0 && !info.writepage;
-  if (!info.writepage) request.mount.open_inodes.record_write(request.node, offset + size);
+  if (info.writepage) {
+    request.mount.open_inodes.find_inode(request.node)->has_written_pages = true;
+  } else {
+    request.mount.open_inodes.record_write(request.node, offset + size);
+  }
   if (request.mount.buffers_writes) {
     QFS_CO_TRY(Status(file.write_status));
     WriteBuffers& buffers = request.mount.write_buffers;

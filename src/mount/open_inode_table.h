@@ -18,8 +18,9 @@ struct OpenInode {
   // The state of SpliceGuard.
   bool has_pages = false;
   bool is_spliced = false;
-  bool may_have_dirty_pages = false;
-  std::optional<WallTime> validated_change_time;
+  bool has_written_pages = false;  // Of a shared mapping, which each drop would write back.
+  bool is_validated = false;
+  WallTime change_time;           // At the first open or the last validation.
   uint64_t validation_round = 0;  // The round that first saw the file or last validated it.
 };
 
@@ -33,7 +34,7 @@ class OpenInodeTable {
 
   // Returns true for the first handle. The caller must then make the kernel discard all earlier
   // replies about `node`, which were not tracked.
-  bool add_handle(const Node& node, uint64_t size, bool is_readable);
+  bool add_handle(const Node& node, const Attributes& file, bool is_readable);
   void remove_handle(const Node& node, bool is_readable);
 
   // Returns null if `node` is not open.

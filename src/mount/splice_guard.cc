@@ -5,8 +5,8 @@ namespace {
 
 constexpr size_t kMaxLeaseCount = 65536;
 constexpr Duration kLeaseIdleTimeout = 2s;
-constexpr Duration kMinDropDelay = 4ms;
-constexpr Duration kMaxDropDelay = 128ms;
+constexpr Duration kDropDelayStep = 2ms;
+constexpr Duration kDropTimeout = kLeaseTerm / 2;
 constexpr Duration kValidationInterval = 1s;
 
 }  // namespace
@@ -56,8 +56,9 @@ Task<> SpliceGuard::wait_until_idle_or_recalled(Lease& lease) {
 // admits them and is repeated. A file that is not open needs none, because an open drops its pages.
 Task<> SpliceGuard::drop_leased_pages(Node node, Lease& lease) {
   lease.admits_reads = false;
-  for (Duration delay = kMinDropDelay; delay <= kMaxDropDelay && inodes_.find_inode(node);
-       delay *= 2) {
+  const MonotonicTime deadline = runtime_.get_time() + kDropTimeout;
+  for (Duration delay = kDropDelayStep; runtime_.get_time() < deadline && inodes_.find_inode(node);
+       delay += kDropDelayStep) {
     const uint64_t previous_read_count = lease.read_count;
     TaskScope timer;
     timer.spawn(admit_reads_after(lease, delay));
@@ -93,7 +94,7 @@ std::vector<Node> SpliceGuard::select_files_to_validate() {
     if (inode->validation_round == 0) inode->validation_round = validation_round_;
     if (inode->is_spliced) {
       nodes.push_back(node);
-    } else if (inode->reader_count > 0 && !inode->may_have_dirty_pages &&
+    } else if (inode->reader_count > 0 && !inode->has_written_pages &&
                inode->validation_round < oldest_round) {
       oldest_node = node;
       oldest_round = inode->validation_round;
@@ -110,12 +111,15 @@ Task<Status> SpliceGuard::validate_file(Node node) {
   const Attributes file =
       QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{{node.inode}}));
   const std::shared_ptr<OpenInode> inode = inodes_.find_inode(node);
-  if (!inode || inode->validated_change_time == file.change_time) co_return {};
-  QFS_CO_TRY(co_await refresher_.refresh_size(node));
-  if (inode->has_pages || !uses_page_cache_) {
+  if (!inode) co_return {};
+  const bool has_changed = inode->change_time != file.change_time;
+  // The kernel's first size comes from a lookup, which may be older than the open.
+  if (has_changed || !inode->is_validated) QFS_CO_TRY(co_await refresher_.refresh_size(node));
+  if ((has_changed && inode->has_pages) || !uses_page_cache_.has_value()) {
     uses_page_cache_ = QFS_CO_TRY(co_await refresher_.drop_pages(node));
   }
-  inode->validated_change_time = file.change_time;
+  inode->is_validated = true;
+  inode->change_time = file.change_time;
   co_return {};
 }
 

@@ -158,8 +158,8 @@ struct RenewSession {
 
 struct CloseSession {};
 
-// Leases the directory at `location` and returns its attributes. The result's lease_scope is lower
-// than `scope` if the file is not a directory or a conflicting mutation is waiting.
+// Leases the inode at `location` and returns its attributes. The result's lease_scope is lower
+// than `scope` if the file has another type or a conflicting mutation is waiting.
 struct AcquireLease {
   Location location;
   LeaseScope scope = LeaseScope::binding;

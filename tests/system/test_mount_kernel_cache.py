@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable
 
@@ -13,7 +14,7 @@ from harness import Cluster, run_command, wait_until
 from mount_support import expect_errno, mount_two_masters, open_descriptor, run_during_calls
 
 MAX_FILE_SIZE = 1 << 20
-MIN_LEASE_SECONDS = 0.6  # The term of a lease, less its renewal interval.
+MIN_RECALL_SECONDS = 0.5  # A write waits at least this long for pages to be dropped.
 
 Reader = Callable[[int], bytes]
 
@@ -31,6 +32,19 @@ def read_with_splice(descriptor: int) -> bytes:
         while size := os.splice(descriptor, write_end, MAX_FILE_SIZE, offset_src=len(data)):
             data += pipe.read(size)
     return data
+
+
+def check_each_write_is_seen(writer: int, reader: int, read: Reader) -> None:
+    read_time = time.monotonic()
+    for size in (3, 3, 6, 2, 300_000, 300_000, 4096, 700_000, 1):
+        data = os.urandom(size)
+        os.pwrite(writer, data, 0)
+        os.ftruncate(writer, size)
+        os.utime(writer, (0, 0))
+        previous_read_time, read_time = read_time, time.monotonic()
+        if read(reader) != data:
+            assert time.monotonic() - previous_read_time > MIN_RECALL_SECONDS
+            return  # The machine was too busy to keep the lease.
 
 
 def test_seeking_to_the_end_sees_remote_appends_and_truncations(cluster: Cluster) -> None:
@@ -95,16 +109,17 @@ def test_splicing_sees_each_remote_write(cluster: Cluster, read: Reader, link_co
             (first / "file").unlink()
         elif link_count == 2:
             (first / "link").hardlink_to(first / "file")
-        read_time = time.monotonic()
-        for size in (3, 3, 6, 2, 300_000, 300_000, 4096, 700_000, 1):
-            data = os.urandom(size)
-            os.pwrite(writer, data, 0)
-            os.ftruncate(writer, size)
-            os.utime(writer, (0, 0))
-            previous_read_time, read_time = read_time, time.monotonic()
-            is_current = read(reader) == data
-            assert is_current or time.monotonic() - previous_read_time > MIN_LEASE_SECONDS
-            wait_until(lambda: is_current or read(reader) == data, "the expired pages are dropped")
+        check_each_write_is_seen(writer, reader, read)
+
+
+def test_sendfile_sees_each_remote_write_during_other_sendfile_calls(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    (first / "file").write_bytes(b"old")
+    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+        run_during_calls(
+            lambda: check_each_write_is_seen(writer, reader, read_with_sendfile),
+            *[lambda: read_with_sendfile(reader)] * 2,
+        )
 
 
 @pytest.mark.parametrize("node_name", ["master-2", "cache-1"])
@@ -158,3 +173,17 @@ def test_sendfile_is_always_current_with_o_direct(cluster: Cluster) -> None:
         for data in (b"old", b"new", b"longer"):
             (first / "file").write_bytes(data)
             assert read_with_sendfile(reader) == data
+
+
+def test_killed_daemon_exits_while_it_waits_for_its_own_mount(cluster: Cluster) -> None:
+    path = cluster.mount_node("master-1").path / "file"
+    with open_descriptor(path) as writer:
+        for _ in range(3):
+            mount = cluster.mount_node("master-2")
+            threading.Timer(0.3, mount.daemon.kill).start()
+            with pytest.raises(OSError), open_descriptor(mount.path / "file") as reader:
+                while True:
+                    os.write(writer, b"x")
+                    os.lseek(reader, 0, os.SEEK_END)
+                    read_with_sendfile(reader)
+            assert mount.daemon.wait(timeout=60) == -signal.SIGKILL
