@@ -26,10 +26,11 @@ def read_with_sendfile(descriptor: int) -> bytes:
 
 
 def read_with_splice(descriptor: int) -> bytes:
+    splice = os.splice  # type: ignore[attr-defined]
     data = b""
     read_end, write_end = os.pipe()
     with open(read_end, "rb", buffering=0) as pipe, open(write_end, "wb"):
-        while size := os.splice(descriptor, write_end, MAX_FILE_SIZE, offset_src=len(data)):
+        while size := splice(descriptor, write_end, MAX_FILE_SIZE, offset_src=len(data)):
             data += pipe.read(size)
     return data
 
