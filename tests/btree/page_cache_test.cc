@@ -67,5 +67,31 @@ TEST_F(PageCacheTest, WriteBackSkipsPagesThatKeepChanging) {
   EXPECT_LE(tree->get_statistics().page_write_count - initial_count, kRoundCount * kColdCount);
 }
 
+TEST_F(PageCacheTest, CheckpointPacesItsWrites) {
+  constexpr size_t kDirtyCount = kFrameCount / 2;
+  for (size_t index = 0; index < kDirtyCount; ++index) write_leaf(index);
+  const uint64_t initial_count = tree->get_statistics().page_write_count;
+  const auto write_checkpoint = [&]() -> Task<> { EXPECT_TRUE(co_await tree->write_checkpoint()); };
+  TaskScope tasks;
+  tasks.spawn(write_checkpoint());
+  simulation.run_for(20ms);
+  EXPECT_LT(tree->get_statistics().page_write_count - initial_count, kDirtyCount / 2);
+  simulation.run_for(1s);
+  EXPECT_EQ(tree->get_checkpoint_txid(), tree->get_txid());
+}
+
+TEST_F(PageCacheTest, PinnedRootReloadsTheLeafWhoseFrameTheHeadTook) {
+  const PinnedRoot root = tree->pin_root();
+  read_leaf(0);
+  write_leaf(0);
+  const uint64_t initial_count = tree->get_statistics().page_read_count;
+  TreeReader reader(*tree, root);
+  const Result<Txid> txid = simulation.run_task(run_read(reader, [&]() -> Result<Txid> {
+    return reader.find_record(make_key(0)).value_or(RecordView()).txid;
+  }));
+  EXPECT_EQ(txid.value(), 1);
+  EXPECT_EQ(tree->get_statistics().page_read_count, initial_count + 1);
+}
+
 }  // namespace
 }  // namespace quorumfs::btree
