@@ -66,8 +66,8 @@ The first did not reduce the bytes that a master read in the first 5 s of `studi
 
 - One results record per transaction instead of one per session, and the first extent inside the inode.
   Each would save up to one of the five records of a create.
-- Prefetching across log entries. The misses of one entry load together, but entries wait for each other.
-- Copying and checksumming checkpoint pages on a worker thread. They had 1% to 2% of the samples.
+- Built later: [prefetching across log entries](apply-prefetch.md), and [copying and checksumming pages on
+  other threads](btree-page-io.md), which had 1% to 2% of the samples here.
 
 ## Second round
 

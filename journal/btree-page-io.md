@@ -1,0 +1,69 @@
+# A tree larger than its page cache
+
+**Problem.** 16 million files gave 51% to 59% of the throughput of 250,000. With a 16 MiB cache, populating
+made 4,800 files/s. [docs/sizing.md](../docs/sizing.md) has the current figures. Those below are single runs of
+five masters on a machine with a load average of about 70 and a shared disk, so they are counts where possible.
+
+## Reads
+
+`studio` on a million files with a 32 MiB cache, a tenth of the tree, read 0.88 pages per operation, or 1.4 per
+read of an asset. A cold file costs more than its own leaf: each directory of its path that the path cache lacks
+costs the leaf of its entry and that of its inode. A model of the dataset's layout and popularity compared the options:
+
+| Page reads per read of an asset, in the steady state | 25 million files, 1 GiB | 1 million files, 32 MiB |
+| --- | --- | --- |
+| CLOCK, 16 KiB pages, 65,536 direct-mapped bindings | 0.91 | 0.92 |
+| S3-FIFO instead. The rows below each change one thing from this | 0.77 | 0.81 |
+| 8 KiB pages | 0.74 | 0.84 |
+| 4 KiB pages | 0.79 | 0.81 |
+| A quarter of the memory for single records of evicted leaves | 0.55 | 0.59 |
+| A million direct-mapped bindings | 0.53 | 0.58 |
+| Bindings almost without conflicts | 0.34 | 0.57 |
+
+S3-FIFO and the last row were built. A binding that loses its slot moves to a list of that slot, whose txid still
+guards it, so the coherence rule is unchanged. The lists grow on demand, to an eighth of `page_cache_size` at 64
+bytes each; a larger table would cost its memory and its page faults on every node. The record cache needs no
+invalidation if its key includes the page's number and generation, but gains less.
+
+| Real cluster, 1 million files, 32 MiB | Page reads per operation |
+| --- | --- |
+| CLOCK, then S3-FIFO, 4 s after a restart | 0.88, 0.85 |
+| 8 and 4 KiB pages, 8 s after a restart | 0.81, 0.88 |
+| Without and with the victim lists, 14 s after a restart | 0.78, 0.59 |
+
+**Wrong guess: smaller pages.** They move a half or a quarter of the bytes, yet gave 29,400 and 28,200 ops/s against
+27,800. The number of reads is the same, and that disk delivered about 23,000 a second of each size. 16 KiB stays.
+
+## Threads
+
+Each read woke an io_uring worker, and each run of written pages a pool thread. The event loop copied, checksummed
+and validated every page. Now one thread reads and one writes, each with a ring of its own and inline submission,
+and they do the work on the bytes. The loop wakes each at most once per iteration. A frame is immutable during its
+write; a change in that time copies it. The simulated disk asserts that by producing each block twice.
+
+For reads this gained nothing measurable: the loop took 129 µs per operation of its master before and 125 µs after,
+with the disk as the limit. For writes, see the next table.
+
+## Writes
+
+Populating 150,000 files with a 16 MiB cache, on one master. Each row includes those above it.
+
+| Change | Pages written | Pages read | CPU seconds: loop, process |
+| --- | --- | --- | --- |
+| Before | 63,200 | 26,400 | 7.9, 13.1 |
+| [Prefetching](apply-prefetch.md) | 58,900 | 30,100 | 8.7, 13.8 |
+| The two threads, S3-FIFO, and renumbering a clean leaf instead of copying it | 44,700 | 16,400 | 5.0, 7.9 |
+| Write-back from 3/4 of the cache instead of 1/2; paced checkpoints | 35,200 | 18,800 | 5.3, 7.9 |
+| The same with 4 KiB pages | 48,400 | 9,600 | 4.1, 6.6 |
+| The same with 16 KiB pages and a 32 MiB cache | 8,200 | 700 | 3.0, 4.1 |
+
+The changes within a row were not separated. The thrashing that remains is not the policy's: the load fills 2,048
+directories of about 10 kB at once, in turn, which is more than 16 MiB. A million such files are a tree of
+300 MB, so a tenth of it is 32 MiB. A load that changes many cold leaves is the case for 4 KiB pages.
+
+**Pacing.** A checkpoint wrote 1 MiB batches back to back, and the log's writes queued behind them. It now spreads
+its pages over 256 batches of 128 KiB to 2 MiB, one every 2 ms. Write-back that frees cache space is not paced.
+The busy machine could not show the effect on p99, so this change has no figure of its own.
+
+**Growing the file.** `ext4_dio_write_checks` in Linux makes a write that extends the file synchronous, under the
+exclusive inode lock. Above 64 MiB the page file therefore grows by `ftruncate`, 64 MiB at a time.
