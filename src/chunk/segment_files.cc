@@ -45,12 +45,10 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {
 
 Task<> SegmentFiles::write_range(ChunkId begin, BufferChain data) {
   const auto segment = acquire_segment(begin.segment);
-  std::optional<Semaphore::Permit> permit;
-  if (const size_t size = get_total_size(data);
-      is_aligned_segment(begin.segment) && size >= kMinStreamingSize) {
-    permit.emplace(co_await segment->streaming_window.acquire(size));
-  }
-  co_await write_or_abort(runtime_, [&] { return try_write(begin, data); });
+  const auto write_piece = [&](ChunkId piece_begin, BufferChain piece) -> Task<> {
+    co_await write_or_abort(runtime_, [&] { return try_write(piece_begin, piece); });
+  };
+  co_await pacer_.write_range(begin, std::move(data), write_piece);
   ++segment->write_number;
 }
 

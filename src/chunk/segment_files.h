@@ -5,6 +5,7 @@
 
 #include "base/semaphore.h"
 #include "chunk/segment.h"
+#include "chunk/write_pacer.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 
@@ -47,11 +48,6 @@ class SegmentFiles {
   Task<Status> remove_segment(SegmentId id);
 
  private:
-  // Each write and flush on the device, those of the log too, waits for the bytes that are ahead of
-  // it. The window is per segment, so it grows with the masters that take writes. See
-  // journal/streaming-writes.md.
-  static constexpr uint64_t kStreamingWindowSize = 2 * (kMaxChunkSize + kDiskBlockSize);
-
   // Each includes the ones before it.
   enum class Access : uint8_t { none, read, sync, write };
 
@@ -63,7 +59,6 @@ class SegmentFiles {
     uint64_t synced_write_number = 0;
     Semaphore name_mutex{1};
     Semaphore sync_mutex{1};
-    Semaphore streaming_window{kStreamingWindowSize};
   };
 
   std::shared_ptr<Segment> acquire_segment(SegmentId id);
@@ -77,6 +72,7 @@ class SegmentFiles {
   const std::string directory_;
   absl::btree_set<SegmentId> segment_ids_;
   absl::btree_map<SegmentId, std::shared_ptr<Segment>> open_segments_;
+  WritePacer pacer_{runtime_};
   uint64_t use_count_ = 0;
   uint64_t writable_size_ = 0;  // Until the free space is measured again.
 };
