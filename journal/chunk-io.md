@@ -23,8 +23,9 @@ Sizing the file first gained 31% and 57% with one file, and nothing with five.
 
 ## Decision
 
-- Large chunks: direct I/O into a sparse file that is sized when it is opened. The aligning copy and
-  the verification share one job on a worker thread. A scrub then reads the disk and not a cache, and
+- Large chunks: direct I/O into a sparse file that is sized when it is opened. New chunks later lost
+  their aligning copy ([streaming-writes.md](streaming-writes.md)).
+  A scrub then reads the disk and not a cache, and
   a streaming write does not evict other data. The memory cache keeps recently written chunks.
 - Embedded chunks: buffered. They are contiguous, so direct I/O would need read-modify-write to
   repair one, and they need to be durable only at a checkpoint.
