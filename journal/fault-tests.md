@@ -42,6 +42,11 @@ no timeout. The thread that creates snapshots changes its signal mask around eac
 dequeue the signal first. A program reduced to those two threads hung in 16 of 300 runs, and in none
 of 300 with the recorder's present polling loop.
 
+**The memory test compared peaks with a partly filled cache.** It allows 4 MiB of growth after its first
+pass, and one run on a busy machine grew by 3.6 MiB. The entry cache holds up to 17 MiB, but a client
+leases no entries while recalls are frequent, so its size depends on where the writer is. The listing
+before the writer starts now also calls `stat`, which fills the cache. The limits are unchanged.
+
 ## ENOSPC in the simulator
 
 The simulator accepted `ENOSPC` during any fault, so it could not have found the third failure of the

@@ -38,7 +38,8 @@ def test_memory_levels_off_under_repeated_find(cluster: Cluster, limited_mount: 
         result = run_command("find", limited_mount.path, "-type", "f", *tests, "-printf", r"%P\n")
         return result.stdout.splitlines()
 
-    paths = find_files()
+    # This fills the entry cache. During the later passes, its size depends on the recalls' timing.
+    paths = find_files("(", "!", "-name", "*3.dat", "-o", "-links", "1", ")")
     assert len(paths) >= file_count
     changed_paths = itertools.cycle(paths)
     peak_sizes = []
