@@ -68,7 +68,9 @@ removed, 6 of 12 seeds failed. With the check for overlapping own mutations remo
 answered while an own mutation by a longer path was in flight, and a lagging reader that opened a file
 under a lease needed a quorum to go on reading.
 
-## What limits the rate now
+## What limited the rate next
+
+[mount-throughput.md](mount-throughput.md) continues from here.
 
 Upcalls. In `create` at 64 threads, 34% of the daemon's time is the kernel waking the caller in the
 reply, and 13% is all coroutines. More threads for one mount were not built. In the studio workload at

@@ -1,7 +1,7 @@
 # What the mount asks of the kernel
 
-**Problem.** The promises hold at the system call, so the kernel may cache nothing of the live tree,
-and each upcall costs 20 to 60 µs.
+**Problem.** The promises hold at the system call, so the kernel may cache [next to nothing](mount-kernel-caching.md)
+of the live tree, and each upcall costs 20 to 60 µs.
 
 Upcalls for a file in the root directory, counted with strace on Linux 7.3. Each further path
 component adds a LOOKUP, which a lease can answer without a server.
