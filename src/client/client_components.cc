@@ -12,10 +12,12 @@ constexpr size_t kMaxInlineEncodeSize = 128 * kKiB;
 
 Task<> run_session(std::shared_ptr<Session> session) { co_await session->run_heartbeats(); }
 
-bool reveals_namespace(ErrorCode code) {
+bool reveals_file_state(ErrorCode code) {
   return code == ErrorCode::already_exists || code == ErrorCode::not_found ||
          code == ErrorCode::not_empty || code == ErrorCode::stale_inode ||
-         code == ErrorCode::is_directory || code == ErrorCode::not_directory;
+         code == ErrorCode::is_directory || code == ErrorCode::not_directory ||
+         code == ErrorCode::no_attribute || code == ErrorCode::access_denied ||
+         code == ErrorCode::not_permitted;
 }
 
 }  // namespace
@@ -79,7 +81,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(std::shared_ptr<Sess
   auto result = co_await owner->submit(std::move(request));
   if (result) {
     queries.observe_txid(result->txid);
-  } else if (router.is_lagging() && reveals_namespace(result.error().code)) {
+  } else if (router.is_lagging() && reveals_file_state(result.error().code)) {
     // An error carries no txid. After EEXIST, for example, the caller must be able to see the file.
     std::ignore =
         co_await queries.send_query({.query = query::GetAttributes{}}, Destination::master);

@@ -224,6 +224,20 @@ TEST_F(RoutingTest, WritableLaggingClientReadsItsWrites) {
   EXPECT_GE(run_task(client->send_query({})).value().txid, write_txid);
 }
 
+TEST_F(RoutingTest, WritableLaggingClientSeesTheCauseOfAnError) {
+  options.preferred_node = "cache-1";
+  options.is_writable = true;
+  for (const ErrorCode code : {ErrorCode::access_denied, ErrorCode::not_permitted,
+                               ErrorCode::no_attribute, ErrorCode::already_exists}) {
+    start_client();
+    nodes[5].frozen_txid = run_task(unlink_file()).value().txid;
+    unlink_error = code;
+    EXPECT_TRUE(run_task(unlink_file()).has_error(code));
+    EXPECT_GT(run_task(client->send_query({})).value().txid, nodes[5].frozen_txid);
+    unlink_error.reset();
+  }
+}
+
 TEST_F(RoutingTest, ListingRestartsIfItsViewIsLost) {
   start_client();
   query_delay = 2ms;

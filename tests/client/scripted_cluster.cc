@@ -115,6 +115,8 @@ Result<MutationResult> ScriptedCluster::apply_mutation(const MutateRequest& requ
     recalled_directories.clear();
   } else if (std::holds_alternative<operation::SetLock>(*change) && has_lock_conflict) {
     return ErrorCode::would_block;
+  } else if (std::holds_alternative<operation::Unlink>(*change) && unlink_error) {
+    return *unlink_error;
   }
   return result;
 }

@@ -85,6 +85,7 @@ class ScriptedCluster : public testing::Test {
   uint64_t lease_epoch = 0;
   uint32_t link_count = 1;
   uint32_t permissions = 0755;
+  std::optional<ErrorCode> unlink_error;
   bool has_lock_conflict = false;
   Duration query_delay{};
   Duration grant_delay{};
