@@ -50,6 +50,9 @@ constexpr uint64_t kRenameCalls[] = {
 #endif
 };
 constexpr uint64_t kSpliceCalls[] = {SYS_sendfile, SYS_splice, SYS_copy_file_range};
+constexpr uint64_t kRemoveXattrAtCall = 466;  // Since Linux 6.13.
+constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
+                                          kRemoveXattrAtCall};
 
 // The number and the six arguments, or empty if the call is unknown.
 using SystemCall = std::vector<uint64_t>;
@@ -192,6 +195,11 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
 Task<bool> is_splicing(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   co_return !call.empty() && absl::c_linear_search(kSpliceCalls, call[0]);
+}
+
+Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  co_return !call.empty() && absl::c_linear_search(kRemoveXattrCalls, call[0]);
 }
 
 uint32_t to_access_mask(int open_flags) {

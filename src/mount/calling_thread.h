@@ -62,6 +62,9 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);
 // Returns true if the thread is blocked in a call that reads a file by splicing it.
 Task<bool> is_splicing(Runtime& runtime, pid_t thread_id);
 
+// Returns true if the thread is blocked in removexattr or one of its variants.
+Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id);
+
 // Returns the access (R_OK, W_OK, X_OK) that open(2) needs with `open_flags`.
 uint32_t to_access_mask(int open_flags);
 

@@ -8,6 +8,8 @@ namespace {
 // Samba's glusterfs_fuse module appends a name, and expects its stored spelling with a final NUL.
 constexpr std::string_view kRealNamePrefix = "glusterfs.get_real_filename:";
 
+constexpr std::string_view kCapabilityName = "security.capability";
+
 struct TotalXattr {
   std::string_view name;
   uint64_t DirectoryTotals::* field;
@@ -44,7 +46,7 @@ Task<Result<std::string>> read_xattr_value(Request& request, std::string_view na
   QFS_CO_TRY(check_supported(name));
   if (request.node.is_snapshot_list()) co_return ErrorCode::not_supported;
   // The kernel asks for this before each chown and truncation.
-  if (name == "security.capability" && is_leased_without_xattrs(request))
+  if (name == kCapabilityName && is_leased_without_xattrs(request))
     co_return ErrorCode::no_attribute;
   if (name.starts_with(kRealNamePrefix)) {
     co_return co_await find_real_name(request, name.substr(kRealNamePrefix.size()));
@@ -101,8 +103,15 @@ Task<Status> set_xattr(Request& request, const char* name, const char* value, si
 
 Task<Status> remove_xattr(Request& request, const char* name) {
   QFS_CO_TRY(check_supported(name));
-  QFS_CO_TRY(
-      co_await request.run_mutation(operation::RemoveXattr{request.node.get_location(), name}));
+  const auto result =
+      co_await request.run_mutation(operation::RemoveXattr{request.node.get_location(), name});
+  // The kernel also sends this for any user's chown, truncation, fallocate or clone. The masters
+  // remove the capabilities together with that change.
+  if (result.has_error(ErrorCode::not_permitted) && name == kCapabilityName &&
+      !co_await is_removing_xattr(request.mount.runtime, request.context.pid)) {
+    co_return {};
+  }
+  QFS_CO_TRY(result);
   co_return {};
 }
 

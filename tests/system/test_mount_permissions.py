@@ -4,6 +4,8 @@ import errno
 import os
 import socket
 import stat
+import struct
+from functools import partial
 
 import pytest
 
@@ -55,6 +57,21 @@ def test_each_lookup_uses_the_current_groups(cluster: Cluster, mode: int) -> Non
             path.stat()
         with switch_user(USER, denied_group), expect_errno(errno.EACCES):
             path.stat()
+
+
+def test_unprivileged_change_removes_file_capabilities(cluster: Cluster) -> None:
+    path = cluster.mount_node().path / "program"
+    capabilities = struct.pack("<5I", 0x02000000, 1, 0, 0, 0)  # Revision 2, with CAP_CHOWN.
+    with switch_user(USER, GROUP):
+        path.write_bytes(b"contents")
+    for change_file in (partial(os.truncate, path, 1), partial(os.chown, path, -1, GROUP)):
+        os.setxattr(path, "security.capability", capabilities)
+        with switch_user(USER + 1), pytest.raises(PermissionError):
+            change_file()
+        assert os.listxattr(path) == ["security.capability"]
+        with switch_user(USER, GROUP):
+            change_file()
+        assert os.listxattr(path) == []
 
 
 def test_only_the_owner_removes_from_a_sticky_directory(cluster: Cluster) -> None:
