@@ -19,11 +19,11 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
   return update;
 }
 
-// stat returns the reply itself. But lseek(SEEK_END), which passes a handle, and a sendfile after
-// the stat use the size that the kernel has cached.
+// stat returns the reply itself. But lseek(SEEK_END), which passes a handle, and a sendfile or
+// copy_file_range after the stat use the size that the kernel has cached.
 bool needs_kernel_size(const Request& request, const fuse_file_info& info) {
   const auto inode = request.mount.open_inodes.find_inode(request.node);
-  return inode && (info.fh != 0 || inode->is_spliced) &&
+  return inode && (info.fh != 0 || inode->reader_count > 0) &&
          !request.mount.refresher.is_probe_thread(request.context.pid);
 }
 

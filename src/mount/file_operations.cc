@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "mount/operations.h"
 
 namespace quorumfs::mount {
@@ -40,6 +42,16 @@ Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t off
   }
   if (inode->is_spliced) co_await mount.splice_guard.prepare_page_read(request.node);
   co_return co_await mount.client.read_file(*file.handle, offset, size);
+}
+
+// The kernel ends copy_file_range at the size that it has cached for the source. So that must be
+// current before the caller continues, and takes a result of zero for the end of the file.
+Task<Status> synchronize_source_size(Request& request) {
+  MountState& mount = request.mount;
+  const auto source = mount.open_inodes.find_inode(request.node);
+  if (!source || source->clone_count > 0) co_return {};
+  const Attributes file = QFS_CO_TRY(co_await mount.client.get_attributes({}, request.node.inode));
+  co_return co_await mount.open_inodes.synchronize_size(request.node, file.size);
 }
 
 }  // namespace
@@ -140,11 +152,15 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
 }
 
 Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offset,
-                                         fuse_file_info /*source_info*/,
-                                         fuse_ino_t /*destination_id*/, uint64_t destination_offset,
+                                         fuse_file_info /*source_info*/, fuse_ino_t destination_id,
+                                         uint64_t destination_offset,
                                          fuse_file_info destination_info, size_t size, int flags) {
   if (flags != 0) co_return ErrorCode::invalid_argument;
   client::FileHandle& destination = request.get_file_handle(destination_info);
+  const auto inode =
+      request.mount.open_inodes.find_inode(request.mount.nodes.get_node(destination_id));
+  ++inode->clone_count;
+  const absl::Cleanup finish_clone = [&] { --inode->clone_count; };
   co_await request.mount.write_buffers.flush_buffer(destination.get_inode());
   const operation::CloneRange clone{.source = request.node.get_location(),
                                     .source_snapshot = request.node.view_txid,
@@ -154,6 +170,7 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
                                     .size = std::min(size, kMaxCloneSize),
                                     .is_open = true};
   const auto result = QFS_CO_TRY(co_await request.mount.client.mutate_file(destination, clone));
+  std::ignore = co_await synchronize_source_size(request);  // The clone has taken effect.
   co_return fuse_write_out{static_cast<uint32_t>(result.size)};
 }
 

@@ -14,6 +14,7 @@ struct OpenInode {
   // The size in every reply that the kernel may still apply, or nullopt if they differ.
   std::optional<uint64_t> size;
   size_t refresh_count = 0;  // `size` holds only while no refresh is in progress.
+  size_t clone_count = 0;    // Of those into the file, during which the kernel may accept no size.
 
   // The state of SpliceGuard.
   bool has_pages = false;

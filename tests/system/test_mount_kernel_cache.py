@@ -1,4 +1,4 @@
-"""Calls that the kernel answers from its cached size and pages: lseek, sendfile and splice."""
+"""Calls that the kernel answers from its cached size and pages, such as lseek and sendfile."""
 
 import errno
 import os
@@ -98,6 +98,39 @@ def test_seeking_fails_if_a_detached_mount_cannot_confirm_the_size(cluster: Clus
         os.write(remote, b"longer")
         with expect_errno(errno.EIO):
             os.lseek(local, 0, os.SEEK_END)
+
+
+def test_copying_to_the_end_includes_remote_appends(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    (first / "log").write_bytes(b"x")
+    with (
+        open_descriptor(first / "log") as writer,
+        open_descriptor(second / "log") as source,
+        open_descriptor(second / "copy") as destination,
+    ):
+        for size in range(2, 20):
+            os.pwrite(writer, b"x", size - 1)
+            offset = 0
+            while count := os.copy_file_range(source, destination, MAX_FILE_SIZE, offset, offset):
+                offset += count
+            assert offset == size
+
+
+def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with (
+        open_descriptor(first / "log") as writer,
+        open_descriptor(second / "log") as source,
+        open_descriptor(second / "copy") as destination,
+    ):
+
+        def append_and_copy() -> None:
+            for size in range(1, 400):
+                os.write(writer, b"x")
+                assert os.fstat(source).st_size == size
+                assert os.copy_file_range(source, destination, MAX_FILE_SIZE) == 1
+
+        run_during_calls(append_and_copy, random.random, *[(second / "log").stat] * 4)
 
 
 @pytest.mark.parametrize("read", [read_with_sendfile, read_with_splice])
