@@ -24,9 +24,10 @@ alternated. † marks a busy host: the vCPUs waited 13 to 140 s per run for it, 
 | Also the smaller steps below, `3003a9b` † | 30,000, 40,000, 50,000 | 23,755, 19,605, 18,744 | 6.9 to 8.4 | 7.5 to 7.9 |
 
 `2c8b5a2` met the latency limits at 20,000 ops/s, with p99 of 6.1 to 6.9 ms for reads and 7.7 to 8.3 ms for
-mutations. At 40,000 the p99 was 33 to 152 ms. The last row had the longest wait for the host, 140 s, and
-includes other work on the mount and the masters, so it neither shows nor excludes a regression. It does
-show that overload feeds itself: more actors at a lower rate each find fewer entries cached.
+mutations. At 40,000 the p99 was 33 to 152 ms. The last row had the longest wait for the host, 140 s. To
+look for a regression, three mounts were saturated alternately on 16 busy cores: a build of the third row
+completed 9,023, 11,484 and 13,892 ops/s, and a later one 11,061 to 14,190 in six runs. The last row does
+show that overload feeds itself: at a lower rate, fewer entries are cached.
 
 With a million files, both faults and 30 s, on the same busy host, `3003a9b` had no error. It kept up with
 20,000 ops/s at a p99 of 215 ms, and completed 27,469 of 30,000.
