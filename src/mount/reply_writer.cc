@@ -16,6 +16,7 @@ constexpr size_t kJobReplyCount = 8;
 constexpr size_t kMaxInlineReplyCount = 2;
 // Copying a larger reply to the caller takes longer than waking another thread.
 constexpr size_t kMaxInlineReplySize = 256 * kKiB;
+constexpr uint64_t kSoleCallerRequestCount = 16;
 
 }  // namespace
 
@@ -27,7 +28,8 @@ ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor)
 void ReplyWriter::send_reply(uint64_t request_id, int error_number, BufferChain body,
                              std::shared_ptr<WriteFlag> is_written) {
   Reply reply{request_id, error_number, std::move(body), std::move(is_written)};
-  if (get_total_size(reply.body) > kMaxInlineReplySize) {
+  if (get_total_size(reply.body) > kMaxInlineReplySize &&
+      same_caller_count_ < kSoleCallerRequestCount) {
     threads_.submit_job([this, reply = std::move(reply)]() mutable { write_reply(reply); });
   } else {
     batch_.push_back(std::move(reply));

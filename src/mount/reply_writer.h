@@ -22,6 +22,12 @@ class ReplyWriter {
   void send_reply(uint64_t request_id, int error_number, BufferChain body,
                   std::shared_ptr<WriteFlag> is_written);
 
+  // Call it for each request. While one thread makes them all, no other waits during a large write.
+  void record_caller(pid_t thread_id) {
+    same_caller_count_ =
+        std::exchange(last_caller_, thread_id) == thread_id ? same_caller_count_ + 1 : 0;
+  }
+
  private:
   struct Reply {
     uint64_t request_id = 0;
@@ -34,6 +40,8 @@ class ReplyWriter {
   void write_reply(Reply& reply) const;
 
   const int descriptor_;
+  pid_t last_caller_ = 0;
+  uint64_t same_caller_count_ = 0;
   std::vector<Reply> batch_;  // The replies of this iteration of the loop.
   DeferredCall batch_write_;
   WorkerPool threads_;
