@@ -92,7 +92,8 @@ Task<> Cache::save_ranges_periodically() {
     const uint64_t version = ranges_.get_version();
     if (version == saved_version) continue;
     // The next save writes a new file, so no error is fatal.
-    if (const Status status = co_await save_ranges(get_environment().data_disk, ranges_)) {
+    if (const Status status =
+            co_await save_ranges(get_environment().runtime, get_environment().data_disk, ranges_)) {
       saved_version = version;
     } else {
       QFS_LOG(warning, "cannot save the cached ranges: {}", status.error());

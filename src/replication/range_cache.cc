@@ -7,7 +7,7 @@ namespace {
 
 // A range that grows beyond this size is split, so that its parts can be evicted separately and an
 // insertion moves few records.
-constexpr uint64_t kMaxRangeSize = 24 * kKiB;
+constexpr uint64_t kMaxRangeSize = 6 * kKiB;
 // Pins may hold this many bytes beyond the capacity.
 constexpr uint64_t kMaxExcessSize = 256 * kMiB;
 

@@ -12,6 +12,8 @@ constexpr uint64_t kMagic = 0x45474e4152534651;  // "QFSRANGE"
 constexpr uint32_t kVersion = 1;
 constexpr size_t kTargetBlockSize = 256 * kKiB;
 constexpr size_t kMaxBlockSize = 16 * kMiB;
+// Without a pause, a save takes half of the event loop from the feed.
+constexpr Duration kBlockInterval = 30ms;
 
 struct BlockHeader {
   uint64_t magic = kMagic;
@@ -59,7 +61,7 @@ Task<Result<Buffer>> read_block(File& file, uint64_t offset) {
 
 }  // namespace
 
-Task<Status> save_ranges(Disk& disk, const RangeCache& cache) {
+Task<Status> save_ranges(Runtime& runtime, Disk& disk, const RangeCache& cache) {
   const std::shared_ptr<File> file =
       QFS_CO_TRY(co_await disk.open_file(kTemporaryPath, {.create = true}));
   QFS_CO_TRY(co_await file->truncate(0));
@@ -72,6 +74,7 @@ Task<Status> save_ranges(Disk& disk, const RangeCache& cache) {
     const BufferChain block = encode_block(ranges);
     QFS_CO_TRY(co_await file->write(offset, block));
     offset += get_total_size(block);
+    co_await runtime.sleep_for(kBlockInterval);
   } while (!key.empty());
   QFS_CO_TRY(co_await file->sync());
   co_return co_await disk.rename_file(kTemporaryPath, kPath);

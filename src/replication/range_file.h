@@ -5,12 +5,13 @@
 
 #include "base/task.h"
 #include "io/disk.h"
+#include "io/runtime.h"
 #include "replication/range_cache.h"
 
 namespace quorumfs::replication {
 
 // Replaces the file atomically. `cache` may change meanwhile.
-Task<Status> save_ranges(Disk& disk, const RangeCache& cache);
+Task<Status> save_ranges(Runtime& runtime, Disk& disk, const RangeCache& cache);
 
 // Adds the saved ranges to the empty `cache`, as stale. After an error `cache` holds the ranges
 // before the damage. A missing file is not an error.

@@ -28,7 +28,8 @@ SparseBytes build_file(const Input& input) {
 
 void load_ranges(const Input& input) {
   Simulation simulation;
-  SimulatedDisk& disk = simulation.add_machine().get_disk();
+  SimulatedMachine& machine = simulation.add_machine();
+  SimulatedDisk& disk = machine.get_disk();
   disk.restore_image({{"ranges", build_file(input)}});
   RangeCache cache(4 * kKiB);
   std::ignore = simulation.run_task(load_saved_ranges(disk, cache));
@@ -39,7 +40,7 @@ void load_ranges(const Input& input) {
     cache.insert_range(std::move(range), key);
   }
   cache.apply_changes({1, {{"b", std::nullopt}, {"n", "value"}}});
-  QFS_ASSERT(simulation.run_task(save_ranges(disk, cache)));
+  QFS_ASSERT(simulation.run_task(save_ranges(machine, disk, cache)));
 }
 
 }  // namespace

@@ -82,7 +82,8 @@ TEST(RangeCacheTest, InsertsIntoCachedRangeStayWithinCapacity) {
 
 TEST(RangeFileTest, RestoresRangesBeforeDamageAsStale) {
   Simulation simulation;
-  SimulatedDisk& disk = simulation.add_machine().get_disk();
+  SimulatedMachine& machine = simulation.add_machine();
+  SimulatedDisk& disk = machine.get_disk();
   RangeCache cache(kGiB);
   for (char key = 'a'; key < 'k'; ++key) {
     RecordRange range = make_range(key, key + 1, 7);
@@ -91,7 +92,7 @@ TEST(RangeFileTest, RestoresRangesBeforeDamageAsStale) {
     }
     cache.insert_range(std::move(range), {&key, 1});
   }
-  ASSERT_TRUE(simulation.run_task(save_ranges(disk, cache)));
+  ASSERT_TRUE(simulation.run_task(save_ranges(machine, disk, cache)));
 
   RangeCache restored_cache(kGiB);
   ASSERT_TRUE(simulation.run_task(load_saved_ranges(disk, restored_cache)));
