@@ -82,6 +82,11 @@ Duration NodeLink::get_probe_allowance(MonotonicTime now) const {
                                       (1 - to_seconds(age) / to_seconds(kAllowanceLifetime)));
 }
 
+// A request passes through the queues that delayed the probe several times.
+Duration NodeLink::get_congestion_delay(MonotonicTime now) const {
+  return 3 * std::max(get_probe_allowance(now) - kMasterAllowanceStep, Duration());
+}
+
 void NodeLink::record_probe_latency(MonotonicTime now, Duration latency) {
   // One pause of a master must add little to the time in which its next one is detected.
   const Duration allowance = get_probe_allowance(now);

@@ -71,6 +71,9 @@ class NodeLink {
   Duration get_probe_allowance(MonotonicTime now) const;
   void record_probe_latency(MonotonicTime now, Duration latency);
 
+  // Returns about how long a request waits on this node because it is overloaded, or zero.
+  Duration get_congestion_delay(MonotonicTime now) const;
+
   // Returns when a transfer last completed.
   MonotonicTime get_transfer_time() const { return transfer_time_; }
   void record_transfer(MonotonicTime now);

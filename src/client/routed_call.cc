@@ -82,8 +82,9 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   Copy& last_copy = copies_.back();
   if (last_copy.is_viable() && !last_copy.channel->is_connected()) last_copy.send_time = now;
   HedgePolicy& policy = router_.get_hedge_policy();
-  const Duration delay =
-      std::max(policy.get_delay(route_.request_class), route_.minimum_hedge_delay);
+  const Duration delay = std::max(
+      {policy.get_delay(route_.request_class), route_.minimum_hedge_delay,
+       last_copy.link->is_master() ? last_copy.link->get_congestion_delay(now) : Duration()});
   MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
   // A read node hedges its own disk and sources, so if it answers probes, it is slow from load.
   if (last_copy.is_read_node_transfer) hedge_time = std::max(hedge_time, get_stall_time(last_copy));

@@ -19,7 +19,8 @@ constexpr Duration kRefreshInterval = 10s;
 // handshakes do not delay the ones for which a request waits.
 constexpr Duration kMaxStandbyDelay = 5s;
 constexpr Duration kMinMonitorInterval = 5ms;
-constexpr Duration kMaxMonitorInterval = 50ms;
+constexpr Duration kMaxFirstMonitorInterval = 50ms;
+constexpr Duration kMaxMonitorInterval = 1s;
 constexpr Duration kMinSilenceTimeout = 15ms;
 constexpr Duration kMinHandshakeAllowance = 25ms;
 // A slower probe measures a pause of the node, and not the network or the load.
@@ -102,6 +103,7 @@ bool Router::admit_to_masters(Destination destination, MonotonicTime now) {
 }
 
 void Router::refresh_links(Destination destination, MonotonicTime now) {
+  if (get_links(destination)[0]->is_master()) destination = Destination::master;
   MonotonicTime& refresh_time = next_refresh_times_[to_underlying(destination)];
   if (now < refresh_time) return;
   refresh_time = now + runtime_.get_random().draw_duration(kRefreshInterval / 2, kRefreshInterval);
@@ -120,17 +122,18 @@ void Router::probe_best_links(Destination destination, size_t count, MonotonicTi
 Task<> Router::monitor_node(NodeLink& link, RequestClass first_request_class) {
   // A single request of the usual latency gets no probe, or a busy node would get twice the load.
   Duration interval = std::clamp(hedge_policy_.get_delay(first_request_class), kMinMonitorInterval,
-                                 kMaxMonitorInterval);
+                                 kMaxFirstMonitorInterval);
   while (true) {
     const uint64_t previous_count = link.get_response_count();
-    co_await runtime_.sleep_for(interval);
+    co_await runtime_.sleep_for(
+        std::min(interval + link.get_congestion_delay(runtime_.get_time()), kMaxMonitorInterval));
     if (!link.has_calls()) break;
     // One response may be that of the last probe. A node that answers only probes gets fewer.
     const uint64_t response_count = link.get_response_count() - previous_count;
     if (response_count > 1) interval = kMinMonitorInterval;
     if (response_count > 0) continue;
     start_probe(link, runtime_.get_time());
-    interval = std::min(interval * 3 / 2, kMaxMonitorInterval);
+    interval = std::min(2 * interval, kMaxMonitorInterval);
   }
   link.end_monitoring();
 }

@@ -128,6 +128,14 @@ TEST_F(RoutingTest, SendsNoProbeForARequestOfTheUsualLatency) {
   EXPECT_LT(client_machine.get_network().get_sent_frame_count() - frame_count, 130);
 }
 
+TEST_F(RoutingTest, SendsFewProbesDuringALongWait) {
+  start_client();
+  for (Node& node : nodes) node.delay = 1500ms;
+  const uint64_t frame_count = nodes[0].machine->get_network().get_sent_frame_count();
+  measure_mutation();
+  EXPECT_LT(nodes[0].machine->get_network().get_sent_frame_count() - frame_count, 12);
+}
+
 TEST_F(RoutingTest, BacksOffWhileOverloaded) {
   start_client();
   set_master_refusal(ErrorCode::overloaded);
