@@ -22,6 +22,7 @@ The promises hold at the system call, but the model and the simulator have no ke
 | `ENOSPC` with two of five disks full | The capacity was the third largest among the masters that answered, and one that was measuring its disk did not answer. |
 | `EIO` instead of `EROFS` without a quorum | A failed lookup hid the refusal. A chunk was also flushed before it was refused, which could miss the client's timeout. |
 | `scrub` failed 6 s after a 30 s partition had healed | Three peers did not answer digest requests. TCP back-off is the inferred cause: nothing replaced those connections. |
+| 20 s of `EIO`, and expired sessions, after three masters were replaced in 7 s and the other two killed | Probes had become pings, so clients fetched the topology only every 5 to 10 s and knew none of the new masters. A shorter interval would only narrow the gap. Each mutation's reply now carries the membership epoch. |
 
 The planted histories also found a bug in the checker: an operation whose interval was empty ended the
 search as if it had succeeded.

@@ -110,6 +110,13 @@ void Router::refresh_links(Destination destination, MonotonicTime now) {
   probe_best_links(destination, kConnectedLinkCount, now, ProbeKind::topology);
 }
 
+void Router::observe_membership_epoch(uint64_t epoch) {
+  if (epoch <= fetched_membership_epoch_) return;
+  observed_membership_epoch_ = std::max(observed_membership_epoch_, epoch);
+  probe_best_links(Destination::master, kConnectedLinkCount, runtime_.get_time(),
+                   ProbeKind::topology);
+}
+
 void Router::probe_best_links(Destination destination, size_t count, MonotonicTime now,
                               ProbeKind kind) {
   for (NodeLink* link : get_links(destination)) {
@@ -165,8 +172,11 @@ Task<> Router::probe_node(NodeLink& link, ProbeKind kind) {
 Task<Status> Router::send_probe(NodeLink& link, ProbeKind kind) {
   RpcChannel& channel = link.get_control_channel().rpc;
   if (kind == ProbeKind::topology) {
+    const uint64_t epoch = observed_membership_epoch_;
     merge_topology(
         QFS_CO_TRY(co_await channel.call(GetTopologyRequest{}, kConnectionResetTimeout)));
+    // A read node's topology may be seconds old.
+    if (link.is_master()) fetched_membership_epoch_ = std::max(fetched_membership_epoch_, epoch);
   } else {
     QFS_CO_TRY(co_await channel.call(PingRequest{}, kConnectionResetTimeout));
   }

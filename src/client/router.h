@@ -56,6 +56,10 @@ class Router {
   // a standby connection open.
   void refresh_links(Destination destination, MonotonicTime now);
 
+  // Fetches the topology if `epoch` is newer than at the last fetch. A periodic refresh alone could
+  // come after every known master has been replaced.
+  void observe_membership_epoch(uint64_t epoch);
+
   // Probes the node whenever it stops responding, for as long as it has calls in progress.
   void start_monitoring(NodeLink& link, RequestClass request_class) {
     if (link.begin_monitoring()) tasks_.spawn(monitor_node(link, request_class));
@@ -87,6 +91,8 @@ class Router {
   FallbackBudget fallback_budget_;
   Duration probe_latency_{};                         // A moving average.
   std::array<MonotonicTime, 3> next_refresh_times_;  // By Destination.
+  uint64_t observed_membership_epoch_ = 0;
+  uint64_t fetched_membership_epoch_ = 0;
   AutoUnlinkList<Observer> observers_;
   TaskScope tasks_;
 };

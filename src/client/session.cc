@@ -141,6 +141,7 @@ Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_tim
     co_return make_expiry_error();
   }
   if (change) change->record_result(result);
+  if (result) router_.observe_membership_epoch(result->membership_epoch);
   co_return result;
 }
 

@@ -125,7 +125,9 @@ Task<Result<MutationResult>> MutationService::commit_command(fs::Command& comman
 
   // `retry` and the refusals promise that the request had no effect, so no copy may be unresolved.
   if (pending.result && (proposal_count == 1 || !pending.result->has_error(ErrorCode::retry))) {
-    co_return std::move(*pending.result);
+    Result<MutationResult>& result = *pending.result;
+    if (result) result->membership_epoch = log_.get_membership().epoch;
+    co_return std::move(result);
   }
   if (proposal_count > 0) {
     co_return make_error(ErrorCode::timeout,

@@ -204,6 +204,8 @@ struct MutationResult {
   // With a lease or a session. It rises when all leases of the session are revoked by expiry.
   uint64_t lease_epoch = 0;
   std::optional<SessionGrant> session;  // OpenSession.
+  // Set by the master that replies. When it rises, the client fetches the topology.
+  uint64_t membership_epoch = 0;
 };
 
 }  // namespace quorumfs

@@ -165,6 +165,17 @@ TEST_F(RoutingTest, LearnsOfMastersThatAreNotConfigured) {
   EXPECT_LT(measure_mutation(), 5ms);
 }
 
+TEST_F(RoutingTest, LearnsOfANewMasterFromItsNextMutation) {
+  start_client();
+  ASSERT_TRUE(run_task(unlink_file()));
+  simulation.run_for(10ms);
+  add_node("master-6", NodeRole::master);
+  ASSERT_TRUE(run_task(unlink_file()));
+  simulation.run_for(10ms);
+  for (const size_t index : {0, 1, 2, 3, 4}) kill_node(index);
+  EXPECT_TRUE(run_task(unlink_file()));
+}
+
 TEST_F(RoutingTest, ReportsNoQuorumIfEveryCopyWasRefused) {
   start_client();
   for (const size_t index : {0, 1, 2}) kill_node(index);

@@ -95,7 +95,8 @@ Task<Result<MutationResult>> ScriptedCluster::handle_mutation(Node& node, Mutate
 }
 
 Result<MutationResult> ScriptedCluster::apply_mutation(const MutateRequest& request) {
-  MutationResult result{.txid = ++txid, .lease_epoch = lease_epoch};
+  MutationResult result{
+      .txid = ++txid, .lease_epoch = lease_epoch, .membership_epoch = nodes.size()};
   const Operation* change = &request.operation;
   if (std::holds_alternative<operation::OpenSession>(*change)) {
     result.session = {SessionId{++session_count}, 15s};

@@ -48,6 +48,7 @@ class ScriptedCluster : public testing::Test {
 
   // Creates `client` from `options`, and waits until its connections are open.
   void start_client();
+  void add_node(const std::string& name, NodeRole role);
   void kill_node(size_t index);
 
   template <typename T>
@@ -97,7 +98,6 @@ class ScriptedCluster : public testing::Test {
   size_t chunk_read_count = 0;
 
  private:
-  void add_node(const std::string& name, NodeRole role);
   Task<Result<MutationResult>> handle_mutation(Node& node, MutateRequest request);
   Result<MutationResult> apply_mutation(const MutateRequest& request);
   Task<Result<QueryResponse>> handle_query(Node& node, QueryRequest request);
