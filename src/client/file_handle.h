@@ -13,6 +13,7 @@ struct ReadPattern {
   uint64_t next_offset = 0;
   uint64_t sequential_size = 0;  // Bytes requested since the last seek.
   uint64_t prefetch_end = 0;     // Read-ahead has been started up to this offset.
+  uint64_t file_size = 0;        // In the last answer.
 
   // The answer to a lagging client's last read-ahead query, which began at `offset`.
   struct Extents {
@@ -36,6 +37,7 @@ class FileHandle {
   InodeId get_inode() const { return attributes_.inode; }
   Location get_location() const { return {.base = attributes_.inode}; }
   const Attributes& get_attributes_at_open() const { return attributes_; }
+  uint64_t get_size_at_last_read() const { return read_pattern_.file_size; }
   bool was_created() const { return was_created_; }
 
  private:

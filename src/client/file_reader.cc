@@ -112,6 +112,7 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
       continue;
     }
     FileContents contents = QFS_CO_TRY(std::move(answer));
+    if (pattern != nullptr) pattern->file_size = contents.attributes.size;
     const uint64_t file_end = std::min(end, contents.attributes.size);
     if (read.offset >= file_end) co_return chain;
     QFS_CO_TRY(check_extents(contents, read.offset));
@@ -169,7 +170,7 @@ uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint
   const bool is_sequential =
       (pattern.sequential_size > 0 && offset == pattern.next_offset) ||
       (offset < pattern.prefetch_end && offset + kMaxReorderDistance >= pattern.next_offset);
-  if (!is_sequential) pattern = {};
+  if (!is_sequential) pattern = {.file_size = pattern.file_size};
   pattern.next_offset = std::max(pattern.next_offset, end);
   pattern.sequential_size += std::min(end - offset, kMaxReadAheadSize);
   if (!is_sequential) return end;

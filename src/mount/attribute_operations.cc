@@ -34,8 +34,8 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   const Attributes attributes = QFS_CO_TRY(
       co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid));
   if (needs_kernel_size(request, info)) {
-    const Status status =
-        co_await request.mount.open_inodes.synchronize_size(node, attributes.size);
+    const Status status = co_await request.mount.open_inodes.synchronize_size(
+        node, attributes.size, info.fh != 0 ? DiscardPolicy::retry : DiscardPolicy::fail);
     if (!status && info.fh != 0) co_return status.error();
   }
   co_return make_attribute_reply(

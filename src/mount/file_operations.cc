@@ -23,6 +23,7 @@ fuse_open_out register_file(Request& request, const Node& node,
     if (node == request.node)
       fuse_lowlevel_notify_inval_inode(mount.session, request.node_id, -1, 0);
   }
+  if ((open_flags & O_TRUNC) != 0) mount.open_inodes.record_reply(node, 0);
   if (is_readable) mount.splice_guard.start_validation();
   return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), is_readable)),
           .open_flags = node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
@@ -51,7 +52,8 @@ Task<Status> synchronize_source_size(Request& request) {
   const auto source = mount.open_inodes.find_inode(request.node);
   if (!source || source->clone_count > 0) co_return {};
   const Attributes file = QFS_CO_TRY(co_await mount.client.get_attributes({}, request.node.inode));
-  co_return co_await mount.open_inodes.synchronize_size(request.node, file.size);
+  co_return co_await mount.open_inodes.synchronize_size(request.node, file.size,
+                                                        DiscardPolicy::fail);
 }
 
 }  // namespace
@@ -98,7 +100,16 @@ Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offs
   if (info.lock_owner == 0 && request.node.is_live() && request.mount.splice_guard.is_needed()) {
     co_return co_await read_pages(request, size, offset, info);
   }
-  co_return co_await request.mount.client.read_file(request.get_file_handle(info), offset, size);
+  client::FileHandle& file = request.get_file_handle(info);
+  BufferChain bytes = QFS_CO_TRY(co_await request.mount.client.read_file(file, offset, size));
+  // The kernel answers the next read itself if that is asynchronous and beyond its cached size.
+  OpenInodeTable& inodes = request.mount.open_inodes;
+  if (info.lock_owner != 0 &&
+      inodes.may_have_smaller_size(request.node, file.get_size_at_last_read())) {
+    std::ignore = co_await inodes.synchronize_size(request.node, file.get_size_at_last_read(),
+                                                   DiscardPolicy::fail);
+  }
+  co_return bytes;
 }
 
 Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint32_t size,

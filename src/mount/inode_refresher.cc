@@ -81,9 +81,9 @@ Task<Result<T>> InodeRefresher::run_probe(Probe probe,
 
 // A probe that changes the size goes on to wait for the file's locked pages, and so perhaps for the
 // caller. The next probe then reports the size.
-Task<Status> InodeRefresher::refresh_size(Node node) {
+Task<Status> InodeRefresher::refresh_size(Node node, DiscardPolicy policy) {
   const Semaphore::Permit permit = co_await refresh_slots_.acquire();
-  const auto refresh = std::make_shared<Refresh>();
+  const auto refresh = std::make_shared<Refresh>(policy);
   for (size_t index = 0; index < kMaxProbeCount && !refresh->outcome.is_ready(); ++index) {
     tasks_.spawn(observe_size(node, refresh));
     co_await loop_.wait_for(refresh->outcome.get_notifier(), kFirstProbeInterval * (1 << index));
@@ -99,11 +99,14 @@ Task<Status> InodeRefresher::refresh_size(Node node) {
 // The kernel applies a reply only if it has changed nothing since the request. So after a probe's
 // lookup, whether applied or discarded, only the replies to later requests can change the size.
 Task<> InodeRefresher::observe_size(Node node, std::shared_ptr<Refresh> refresh) {
+  const bool is_repeated = !refresh->observed_sizes.empty();
   const Result<uint64_t> size = co_await run_probe({node, refresh}, read_cached_size);
   if (!size) co_return refresh->outcome.set_value(size.error());
   refresh->observed_sizes.insert(*size);
   if (refresh->replied_sizes.contains(*size) || refresh->observed_sizes.size() > 1) {
     refresh->outcome.set_value({});
+  } else if (is_repeated && refresh->policy == DiscardPolicy::fail) {
+    refresh->outcome.set_value(ErrorCode::retry);
   }
 }
 

@@ -8,6 +8,10 @@
 
 namespace quorumfs::mount {
 
+// Each write that completes during a refresh makes the kernel discard it. Unless the caller
+// excludes writes, as lseek does, retrying can take until the timeout.
+enum class DiscardPolicy : uint8_t { retry, fail };
+
 // Updates the size and pages that the kernel caches for a live file. No FUSE notification can lower
 // a size, and one that waits for a page would make a killed daemon hang. So a worker thread makes a
 // probe: a system call on a private path of the mount, whose lookup returns the file. See
@@ -18,7 +22,7 @@ class InodeRefresher {
 
   // On success the kernel has a size that `node` had during this call, and it discards the replies
   // to all earlier requests. A READ of the file's pages may wait for this.
-  Task<Status> refresh_size(Node node);
+  Task<Status> refresh_size(Node node, DiscardPolicy policy);
 
   // Drops the pages of `node`, after waiting for those that are being read. Returns whether this
   // kernel splices a direct I/O file from the page cache. Cancel it only when the session has
@@ -37,6 +41,7 @@ class InodeRefresher {
 
  private:
   struct Refresh {
+    DiscardPolicy policy = DiscardPolicy::retry;
     std::set<uint64_t> replied_sizes;
     std::set<uint64_t> observed_sizes;
     Future<Status> outcome;

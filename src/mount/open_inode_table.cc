@@ -34,7 +34,13 @@ void OpenInodeTable::record_write(const Node& node, uint64_t end_offset) {
   if (size) size = std::max(*size, end_offset);
 }
 
-Task<Status> OpenInodeTable::synchronize_size(Node node, uint64_t size) {
+bool OpenInodeTable::may_have_smaller_size(const Node& node, uint64_t size) const {
+  const auto inode = inodes_.find(node);
+  return inode != inodes_.end() &&
+         (inode->second->size.value_or(0) < size || inode->second->refresh_count > 0);
+}
+
+Task<Status> OpenInodeTable::synchronize_size(Node node, uint64_t size, DiscardPolicy policy) {
   const std::shared_ptr<OpenInode> inode = find_inode(node);
   if (!inode || (inode->size == size && inode->refresh_count == 0)) co_return {};
   inode->size = size;
@@ -44,7 +50,7 @@ Task<Status> OpenInodeTable::synchronize_size(Node node, uint64_t size) {
     --inode->refresh_count;
     if (!is_refreshed) inode->size.reset();
   };
-  QFS_CO_TRY(co_await refresher_.refresh_size(node));
+  QFS_CO_TRY(co_await refresher_.refresh_size(node, policy));
   is_refreshed = true;
   co_return {};
 }

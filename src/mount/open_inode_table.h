@@ -47,9 +47,11 @@ class OpenInodeTable {
   // After a write(2) the kernel raises its size to `end_offset` and discards earlier replies.
   void record_write(const Node& node, uint64_t end_offset);
 
+  bool may_have_smaller_size(const Node& node, uint64_t size) const;
+
   // Leaves the kernel with the current `size` or a newer one, whichever replies it applies. It does
   // no I/O unless the size has changed by other means than write(2) on this mount.
-  Task<Status> synchronize_size(Node node, uint64_t size);
+  Task<Status> synchronize_size(Node node, uint64_t size, DiscardPolicy policy);
 
  private:
   InodeRefresher& refresher_;

@@ -12,7 +12,7 @@ constexpr Duration kValidationInterval = 1s;
 }  // namespace
 
 void SpliceGuard::start_validation() {
-  if (is_needed() && !std::exchange(is_validating_, true)) tasks_.spawn(validate_periodically());
+  if (!std::exchange(is_validating_, true)) tasks_.spawn(validate_periodically());
 }
 
 Task<> SpliceGuard::prepare_page_read(Node node) {
@@ -32,7 +32,7 @@ Task<> SpliceGuard::prepare_page_read(Node node) {
 // The validation repeats a refresh or drop that fails here, if the file has changed.
 Task<> SpliceGuard::hold_lease(Node node, Lease& lease) {
   lease.grant = co_await client_.acquire_file_lease(node.inode);
-  std::ignore = co_await refresher_.refresh_size(node);
+  std::ignore = co_await refresher_.refresh_size(node, DiscardPolicy::fail);
   lease.admits_reads = true;
   lease.last_read_time = runtime_.get_time();
   lease.state_changed.notify_all();
@@ -81,7 +81,7 @@ Task<> SpliceGuard::validate_periodically() {
     for (const Node& node : select_files_to_validate()) validations.push_back(validate_file(node));
     // After a failure the file stays invalid for a later round.
     std::ignore = co_await run_concurrently(std::move(validations));
-  } while (is_needed() && !inodes_.get_inodes().empty());
+  } while (!inodes_.get_inodes().empty());
   is_validating_ = false;
 }
 
@@ -114,7 +114,8 @@ Task<Status> SpliceGuard::validate_file(Node node) {
   if (!inode) co_return {};
   const bool has_changed = inode->change_time != file.change_time;
   // The kernel's first size comes from a lookup, which may be older than the open.
-  if (has_changed || !inode->is_validated) QFS_CO_TRY(co_await refresher_.refresh_size(node));
+  if (has_changed || !inode->is_validated)
+    QFS_CO_TRY(co_await refresher_.refresh_size(node, DiscardPolicy::fail));
   if ((has_changed && inode->has_pages) || !uses_page_cache_.has_value()) {
     uses_page_cache_ = QFS_CO_TRY(co_await refresher_.drop_pages(node));
   }

@@ -16,7 +16,8 @@ class SpliceGuard {
   // Returns false once the kernel has shown that it does not splice from the page cache.
   bool is_needed() const { return uses_page_cache_.value_or(true); }
 
-  // Validates open files periodically until none is left.
+  // Validates open files periodically until none is left. Every kernel needs this, because
+  // copy_file_range and asynchronous reads end at the cached size.
   void start_validation();
 
   // Must precede each READ into the page cache of a file that is spliced. If no lease is granted,

@@ -1,9 +1,11 @@
 """Calls that the kernel answers from its cached size and pages, such as lseek and sendfile."""
 
+import ctypes
 import errno
 import os
 import random
 import signal
+import struct
 import threading
 import time
 from collections.abc import Callable
@@ -15,6 +17,7 @@ from mount_support import expect_errno, mount_two_masters, open_descriptor, run_
 
 MAX_FILE_SIZE = 1 << 20
 MIN_RECALL_SECONDS = 0.5  # A write waits at least this long for pages to be dropped.
+SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 
 Reader = Callable[[int], bytes]
 
@@ -33,6 +36,27 @@ def read_with_splice(descriptor: int) -> bytes:
         while size := splice(descriptor, write_end, MAX_FILE_SIZE, offset_src=len(data)):
             data += pipe.read(size)
     return data
+
+
+def read_asynchronously(descriptor: int) -> bytes:
+    syscall = ctypes.CDLL(None).syscall
+    context, one, event = ctypes.c_ulong(), ctypes.c_long(1), (ctypes.c_int64 * 4)()
+    buffer = ctypes.create_string_buffer(4096)
+    data = b""
+    assert syscall(SYS_IO_SETUP, one, ctypes.byref(context)) == 0
+    try:
+        while True:
+            # A struct iocb for IOCB_CMD_PREAD.
+            fields = (descriptor, ctypes.addressof(buffer), len(buffer), len(data))
+            request = ctypes.create_string_buffer(struct.pack("20xI3Q16x", *fields))
+            assert syscall(SYS_IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
+            assert syscall(SYS_IO_GETEVENTS, context, one, one, event, None) == 1
+            size = event[2]
+            if size <= 0:
+                return data
+            data += buffer.raw[:size]
+    finally:
+        syscall(SYS_IO_DESTROY, context)
 
 
 def check_each_write_is_seen(writer: int, reader: int, read: Reader) -> None:
@@ -114,6 +138,17 @@ def test_copying_to_the_end_includes_remote_appends(cluster: Cluster) -> None:
             while count := os.copy_file_range(source, destination, MAX_FILE_SIZE, offset, offset):
                 offset += count
             assert offset == size
+
+
+def test_asynchronous_reads_to_the_end_include_remote_appends(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    block = os.urandom(4096)
+    (first / "log").write_bytes(block)
+    with open_descriptor(first / "log", os.O_WRONLY | os.O_APPEND) as writer:
+        with open_descriptor(second / "log", os.O_RDONLY | os.O_DIRECT) as reader:
+            for block_count in range(2, 8):
+                os.write(writer, block)
+                assert read_asynchronously(reader) == block * block_count
 
 
 def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:
