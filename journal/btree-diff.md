@@ -30,4 +30,4 @@ first. The inline key comparison is in the same commit, and the two gains were n
 
 Uniform changes miss the target because they touch every leaf: both sides read the whole tree and the
 receiver rewrites it. Uniform deletions also miss the target of twice the changed bytes, because each
-leaf with a deletion lists all its surviving keys. Front coding of those keys is the next step.
+leaf with a deletion lists all its surviving keys. Those keys were later front-coded: see [resync.md](resync.md).

@@ -67,3 +67,18 @@ The busy machine could not show the effect on p99, so this change has no figure 
 
 **Growing the file.** `ext4_dio_write_checks` in Linux makes a write that extends the file synchronous, under the
 exclusive inode lock. Above 64 MiB the page file therefore grows by `ftruncate`, 64 MiB at a time.
+
+## On a quiet machine
+
+32 cores, one run each. `a797fe2` also has changes in other layers, so the gain is not only that of this entry.
+
+| `headline 40000 --page-cache-size 32MiB --duration 18`, ms | Reads: p50, p99, maximum | Mutations |
+| --- | --- | --- |
+| `4a32a48` | 3.3, 1,008, 1,199 | 4.6, 377, 412 |
+| `a797fe2` | 1.1, 7.0, 81 | 1.9, 8.6, 72 |
+
+The curve of tree sizes in docs/sizing.md is from `a797fe2` too. 25 million files reach 62% of the throughput of
+250,000, with 0.36 page reads per operation: 39,500 a second on the one disk of the five masters. That is 0.58 per
+read of an asset, against the model's 0.34. The probable cause is that the model starts with every binding cached,
+while a run of 24 s visits most directories for the first time. Not tried: caching the binding of a new directory,
+and smaller pages on this disk.

@@ -78,6 +78,34 @@ The requirement holds. The default sizes give nearly the same factor for spread 
 diff that walked the tree would give 10, so they are a fair substitute. The figures exclude the totals
 of earlier changes; a master that stops right after a burst of creates also receives those.
 
+## Speed
+
+**Problem.** Spread changes came at 154,000 records/s and 182 bytes each, and foreground p99 rose fourfold.
+
+| Change | Reason | Its own gain |
+| --- | --- | --- |
+| Front-coded surviving keys, in one string per range | They were two thirds of the bytes | 176 to 111 bytes per spread record, and 83 to 68 per clustered one. A record of a full walk takes 54 |
+| The source yields after 128 KiB of leaves | One batch scanned up to 2 MiB on its event loop | Not measured alone |
+| The receiver writes its pages during the transfer; its file grows ahead; the source reads 8 leaves ahead instead of 32 | The final checkpoint wrote all pages while the node waited | On a busy machine, with a million files: 4.1 and 3.8 s to 3.5 and 2.9 s, of which the end fell from 1.5 to 0.5 s. Two later runs took 4.0 and 4.2 s |
+
+`resync --files 4000000 --rate 20000` on a quiet machine, one run each:
+
+| Case | `4a32a48` | `a797fe2` |
+| --- | --- | --- |
+| Clustered: bytes, time | 107 MB, 2.15 s | 97 MB, 2.78 s |
+| Clustered: foreground p99 before, during | 1.5, 4.7 ms | 1.6, 16.1 ms |
+| Spread: bytes, time | 233 MB, 7.03 s | 154 MB, 6.23 s |
+| Spread: foreground p99 before, during | 5.4, 12.9 ms | 2.2, 9.9 ms |
+
+So only the traffic clearly improved, and **the clustered run became worse**. The cause was not found. One candidate
+is that the receiver's unpaced writes now share the one disk with the other masters' logs for the whole transfer,
+which separate machines would not see. Another is the log replay that follows the diff: a pure replay raised p99 to 37 ms.
+
+Spread changes stay slow because their cost is per leaf. With a million files, 314,000 records made the receiver read
+12,000 pages and write 19,500. Comparing surviving keys has about a fifth of its event loop, and the rest is flat.
+On a freshly started cluster, first touches of memory had over 40% of all samples. Deletion stamps between adjacent
+records would remove the key lists, but change the page format and the inheritance of stamps; they were not built.
+
 ## Known costs
 
 - If all sources of a stage fail, that stage starts again; finished snapshot stages are kept.

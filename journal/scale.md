@@ -27,8 +27,10 @@ afford it.
 Not tried yet: a budget for the reads that a lagging client may send to masters, a read-ahead window that
 shrinks as latency grows, and a read timeout that counts from the node's last progress.
 
-**A tree larger than the page cache** gave 51% to 59% of the throughput, against a target of 70%. Apply does
+**A tree larger than the page cache** gave 51% to 59% of the throughput, against a target of 70%. Apply did
 not prefetch across log entries. 25 million files did not fit: five copies filled the disk at 21 million.
+The current figures for tree size and resync are from `a797fe2`: see [btree-page-io.md](btree-page-io.md) and
+[resync.md](resync.md).
 
 **Resync** reached 407,000 records/s clustered and 154,000 spread, against 500,000, and raised foreground p99
 about fourfold, against twofold. Five masters and the load shared eight cores.
