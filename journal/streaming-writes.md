@@ -88,5 +88,13 @@ write waits behind it for its data, its flush and the log. The table has the p99
 | No copy | | 9.7, 8.3, 10.4 |
 | Also two whole chunks at a time per segment, and separate connections for small chunks (`64bed2a`) | | 10.8, 10.5, 9.7 |
 
-Only small pieces help, and they cost a third of the bandwidth. `WritePacer` therefore uses them only while small
-writes are arriving and at most 10 MiB of large ones wait.
+Small pieces seemed to help, but cost a third of the bandwidth. Commit `a797fe2` therefore used them only while
+small writes were arriving and at most 10 MiB of large ones waited. At 1,500 ops/s for 8 s, on a third machine:
+
+| | p99 of mutations, ms | MB/s that the run wrote | One streaming writer, MB/s | 64 writers |
+| --- | --- | --- | --- | --- |
+| Its parent | 7.2, 13.4, 9.7 | 46, 84, 67 | 135, 134, 131 | 433, 435, 484 |
+| Pacing | 6.9, 8.3, 11.8 | 51, 61, 73 | 125, 136, 122 | 453, 477, 467 |
+
+In all six runs the p99 rises with the bytes that the seed happened to draw, whatever the variant. Both commits
+were reverted. With six copies on this disk the p99 passes 10 ms at 60 to 70 MB/s of writes.

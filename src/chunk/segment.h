@@ -10,9 +10,6 @@ namespace quorumfs::chunk {
 constexpr uint64_t kAlignedSegmentBit = uint64_t{1} << 63;
 constexpr uint64_t kAlignedSegmentSize = 256 * kMiB;
 
-// A smaller write must not queue behind those of at least this size, which come in bursts.
-constexpr uint64_t kMinStreamingSize = 320 * kKiB;
-
 constexpr bool is_aligned_segment(SegmentId id) {
   return (to_underlying(id) & kAlignedSegmentBit) != 0;
 }

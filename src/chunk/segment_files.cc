@@ -45,10 +45,7 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {
 
 Task<> SegmentFiles::write_range(ChunkId begin, BufferChain data) {
   const auto segment = acquire_segment(begin.segment);
-  const auto write_piece = [&](ChunkId piece_begin, BufferChain piece) -> Task<> {
-    co_await write_or_abort(runtime_, [&] { return try_write(piece_begin, piece); });
-  };
-  co_await pacer_.write_range(begin, std::move(data), write_piece);
+  co_await write_or_abort(runtime_, [&] { return try_write(begin, data); });
   ++segment->write_number;
 }
 

@@ -5,7 +5,6 @@
 
 #include "base/semaphore.h"
 #include "chunk/segment.h"
-#include "chunk/write_pacer.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 
@@ -72,7 +71,6 @@ class SegmentFiles {
   const std::string directory_;
   absl::btree_set<SegmentId> segment_ids_;
   absl::btree_map<SegmentId, std::shared_ptr<Segment>> open_segments_;
-  WritePacer pacer_{runtime_};
   uint64_t use_count_ = 0;
   uint64_t writable_size_ = 0;  // Until the free space is measured again.
 };

@@ -31,8 +31,7 @@ ChunkReplicator::ChunkReplicator(ChunkEnvironment environment, NodeId self,
       self_(self),
       callbacks_(std::move(callbacks)),
       write_chunk_(std::move(write_chunk)),
-      small_chunk_peers_(runtime_, environment.network),
-      streaming_peers_(runtime_, environment.network),
+      peers_(runtime_, environment.network),
       disk_monitor_(runtime_, kMaxPendingDiskSize),
       store_budget_(kMaxStoringSize) {
   environment.server.add_request_handler<StoreChunkRequest>(
@@ -99,11 +98,9 @@ std::shared_ptr<ChunkReplicator::Transfer> ChunkReplicator::create_transfer(
     const StoreChunkRequest& request) {
   auto transfer = std::make_shared<Transfer>();
   transfer->request = request;
-  ChunkPeers& peers =
-      request.encoded.size() < chunk::kMinStreamingSize ? small_chunk_peers_ : streaming_peers_;
   for (const consensus::Member& member : callbacks_.get_membership().members) {
     transfer->copies.push_back(
-        {.peer = member.node.id == self_ ? nullptr : peers.get_peer(member.node),
+        {.peer = member.node.id == self_ ? nullptr : peers_.get_peer(member.node),
          .incarnation = member.incarnation,
          .is_voter = member.is_voter});
   }

@@ -64,8 +64,7 @@ class ChunkReplicator {
   const NodeId self_;
   const MasterChunkCallbacks callbacks_;
   const WriteChunk write_chunk_;
-  ChunkPeers small_chunk_peers_;
-  ChunkPeers streaming_peers_;
+  ChunkPeers peers_;
   RequestMonitor disk_monitor_;
   Semaphore store_budget_;
   std::shared_ptr<Segment> open_segment_;

@@ -97,26 +97,6 @@ TEST_F(ChunkStoreTest, DamagedNewChunkFailsAndCannotReachItsNeighbor) {
   expect_readable(durable_chunks);
 }
 
-TEST_F(ChunkStoreTest, LargeWritesArePacedOnlyAfterASmallOneAndWithoutABacklog) {
-  const auto count_disk_writes = [&](int chunk_count, size_t chunk_size) {
-    const uint64_t initial_count = disk.get_statistics().write_count;
-    TaskScope writes;
-    for (int index = 0; index < chunk_count; ++index) {
-      writes.spawn(write_chunk(make_next_chunk(kAlignedSegment, chunk_size)));
-    }
-    simulation.run_task(writes.join_all());
-    return disk.get_statistics().write_count - initial_count;
-  };
-  count_disk_writes(1, kMiB);  // Sizing the new file counts as a write too.
-  EXPECT_EQ(count_disk_writes(2, 1'000'000), 2U);
-  EXPECT_EQ(count_disk_writes(1, 1000), 1U);
-  EXPECT_EQ(count_disk_writes(2, 1'000'000), 8U);
-  EXPECT_EQ(count_disk_writes(1, 1000), 1U);
-  EXPECT_LT(count_disk_writes(30, 1'000'000), 70U);
-  restart_after_power_loss();
-  expect_readable(durable_chunks);
-}
-
 TEST_F(ChunkStoreTest, BufferedChunksAreReadableAtOnceAndWrittenTogether) {
   disk.set_stalled(true);
   std::vector<EncodedChunk> chunks;
