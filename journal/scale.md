@@ -24,8 +24,9 @@ afford it.
 - Fifty sessions on each single-core cache asked for 16 MiB each at once. The slowest client needed
   21 s, reads waited beyond the 10 s timeout, and each chunk left the masters about 890 times.
 
-Not tried yet: a budget for the reads that a lagging client may send to masters, a read-ahead window that
-shrinks as latency grows, and a read timeout that counts from the node's last progress.
+[read-overload.md](read-overload.md) has the fixes and the later runs. In this first run, the slowest operation
+during the faults took 173 ms, and 3.0 s when all masters lost power for 1 s, with no error and no loss.
+On one 32-core machine at 50,000 ops/s, the loss of a rack cost 1.2 s with 1,800 sessions and 3.1 s with 5,000.
 
 **A tree larger than the page cache** gave 51% to 59% of the throughput, against a target of 70%. Apply did
 not prefetch across log entries. 25 million files did not fit: five copies filled the disk at 21 million.
@@ -34,6 +35,24 @@ The current figures for tree size and resync are from `a797fe2`: see [btree-page
 
 **Resync** reached 407,000 records/s clustered and 154,000 spread, against 500,000, and raised foreground p99
 about fourfold, against twofold. Five masters and the load shared eight cores.
+
+## 1,000 machines
+
+The tree was that of about `ef18fec`. Nothing needed configuration, and takeovers came 38 and 39 ms after the
+last message. Both attempts to start all machines at one time failed through mistakes in the schedule:
+
+- In the first, 643 clients ran 45 s ahead of the other 219 and of the faults. The reports add up to 50,000 ops/s,
+  but their timelines show 37,000 to 41,000 at any moment, and 6,000 during the faults, which missed the recorders.
+- In the second, the start time had already passed, so each machine ran its steps without pauses. The sequencer and
+  12 caches were paused and two masters were killed together, just as the load rose to 50,000 ops/s. One master
+  collected 34,000 mutations, and 126 operations timed out. Many tunnels to one master were found broken afterward.
+  The next 30 s at 25,000 ops/s had no error.
+
+The history check reported **29 violations** with the clock uncertainty of 50 ms that had passed on 146 machines,
+and none with 70 ms. The clocks had not been measured, and a looser limit proves nothing. But the same few machines
+were always early or late, so one constant offset per machine was fitted to the stored order of the 1,470 appends
+alone. Such offsets exist, from -64 to +45 ms. With them the whole history passes at an uncertainty of 10 ms,
+including the registers and directories, which had no part in the fit. Measure the clocks next time.
 
 ## Wrong guess: the allocator
 
