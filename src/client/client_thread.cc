@@ -1,7 +1,6 @@
 #include "client/client_thread.h"
 
-#include <thread>
-
+#include "io/loop_thread.h"
 #include "io/tls_network.h"
 
 namespace quorumfs::client {
@@ -20,7 +19,7 @@ struct ClientThread::State {
   EventLoop loop;
   Network* network = nullptr;
   TaskScope tasks;
-  std::jthread thread;
+  std::optional<LoopThread> thread;
 };
 
 Result<std::unique_ptr<ClientThread>> ClientThread::start(const std::string& credential_directory) {
@@ -29,14 +28,18 @@ Result<std::unique_ptr<ClientThread>> ClientThread::start(const std::string& cre
   State& state = *client_thread->state_;
   std::promise<Status> started;
   std::future<Status> status = started.get_future();
-  state.thread = std::jthread(&State::run_loop, &state, std::move(credential), std::move(started));
+  state.thread.emplace(
+      "quorumfs-client", state.loop,
+      [&state, credential = std::move(credential), started = std::move(started)]() mutable {
+        state.run_loop(credential, std::move(started));
+      });
   QFS_TRY(status.get());
   return client_thread;
 }
 
 ClientThread::ClientThread() : state_(std::make_unique<State>()) {}
 
-ClientThread::~ClientThread() { state_->loop.stop(); }
+ClientThread::~ClientThread() = default;
 
 Runtime& ClientThread::get_runtime() { return state_->loop; }
 

@@ -1,15 +1,8 @@
 #include "io/io_threads.h"
 
-#include <pthread.h>
-
 #include <algorithm>
 
 namespace quorumfs {
-
-IoThreads::~IoThreads() {
-  for (const LoopHandle& loop : loops_) loop->stop();
-  for (std::thread& thread : threads_) thread.join();
-}
 
 Result<IoThreads::LoopHandle> IoThreads::acquire_loop() {
   const auto best = std::ranges::min_element(loops_, {}, &LoopHandle::use_count);
@@ -21,10 +14,7 @@ Result<IoThreads::LoopHandle> IoThreads::acquire_loop() {
   if (!created && best != loops_.end()) return *best;
   EventLoop& loop = *loops_.emplace_back(QFS_TRY(std::move(created)));
   if (!options_.allows_polling) loop.disable_polling();
-  threads_.emplace_back([&loop, name = options_.thread_name] {
-    pthread_setname_np(pthread_self(), name);
-    loop.run();
-  });
+  threads_.emplace_back(options_.thread_name, loop, [&loop] { loop.run(); });
   return loops_.back();
 }
 

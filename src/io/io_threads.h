@@ -1,6 +1,8 @@
 #pragma once
 
-#include "io/event_loop.h"
+#include <deque>
+
+#include "io/loop_thread.h"
 
 namespace quorumfs {
 
@@ -17,7 +19,6 @@ class IoThreads {
   using LoopHandle = std::shared_ptr<EventLoop>;
 
   explicit IoThreads(Options options) : options_(options) {}
-  ~IoThreads();
 
   // Returns the loop with the fewest users, starting a thread if all have some.
   Result<LoopHandle> acquire_loop();
@@ -25,7 +26,7 @@ class IoThreads {
  private:
   const Options options_;
   std::vector<LoopHandle> loops_;
-  std::vector<std::thread> threads_;
+  std::deque<LoopThread> threads_;
 };
 
 }  // namespace quorumfs

@@ -1,7 +1,5 @@
 #include "io/transfer_thread.h"
 
-#include <pthread.h>
-
 #include "io/blocking_io.h"
 
 namespace quorumfs {
@@ -19,9 +17,6 @@ TransferThread::TransferThread(EventLoop& loop, std::string thread_name)
 
 TransferThread::~TransferThread() {
   if (!new_transfers_.empty()) submit_transfers();
-  if (!thread_.joinable()) return;
-  thread_loop_->stop();
-  thread_.join();
 }
 
 void TransferThread::start_transfer(Transfer transfer) {
@@ -32,7 +27,7 @@ void TransferThread::start_transfer(Transfer transfer) {
 void TransferThread::submit_transfers() {
   if (!std::exchange(is_started_, true)) start_thread();
   std::vector<std::unique_ptr<Transfer>> transfers = std::exchange(new_transfers_, {});
-  if (thread_.joinable()) {
+  if (thread_) {
     return thread_loop_->post([this, transfers = std::move(transfers)]() mutable {
       for (std::unique_ptr<Transfer>& transfer : transfers) run_with_ring(std::move(transfer));
     });
@@ -51,8 +46,7 @@ void TransferThread::start_thread() {
   thread_loop_ = loop.take_value();
   thread_loop_->disable_polling();
   ring_ = ring.take_value();
-  thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), thread_name_.c_str());
+  thread_.emplace(thread_name_, *thread_loop_, [this] {
     thread_loop_->run();
     ring_.reset();  // The kernel would cancel the requests of a thread that exits.
   });

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <thread>
-
 #include "io/disk.h"
 #include "io/io_ring.h"
+#include "io/loop_thread.h"
 
 namespace quorumfs {
 
@@ -45,7 +44,7 @@ class TransferThread {
   bool is_started_ = false;
   std::unique_ptr<EventLoop> thread_loop_;
   std::unique_ptr<IoRing> ring_;
-  std::thread thread_;
+  std::optional<LoopThread> thread_;
   WorkerPool fallback_pool_;
 };
 
