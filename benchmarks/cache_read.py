@@ -5,16 +5,14 @@ Run it as `scripts/benchmark cache_read`. It prints the MB/s of each run as JSON
 
 import argparse
 import json
-from pathlib import Path
 
-from harness.bench import open_temporary_cluster
+from harness.bench import create_argument_parser, open_temporary_cluster
 from harness.cluster import Cluster
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("--runs", type=int, default=3, help="of each scenario")
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
 
 

@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "client/client.h"
+#include "io/posix_time.h"
 #include "io/tls_network.h"
 #include "protocol/rpc_server.h"
 #include "support/loopback_address.h"
@@ -29,10 +30,8 @@ class ConstantNode {
 
   double get_cpu_seconds() {
     clockid_t clock{};
-    timespec time{};
     pthread_getcpuclockid(thread_.native_handle(), &clock);
-    clock_gettime(clock, &time);
-    return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+    return to_seconds(read_clock(clock));
   }
 
  private:

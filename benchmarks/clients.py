@@ -5,12 +5,11 @@ Run it as `scripts/benchmark clients`. It prints one JSON line for each run.
 
 import argparse
 import bisect
-import re
-from pathlib import Path
 
-from harness.bench import open_temporary_cluster
+from harness.bench import create_argument_parser, open_temporary_cluster
 from harness.bench_run import populate_studio_tree, print_result, start_bench_run
 from harness.cluster import Cluster
+from harness.process import get_resident_bytes
 
 SCENARIOS = ["steady", "rack-loss", "overload", "fairness"]
 OVERLOAD_FACTOR = 2
@@ -19,14 +18,13 @@ BUILD_MACHINE_OPTIONS = ["--clients=1", "--concurrency=16384"]
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("--scenarios", nargs="+", default=SCENARIOS, choices=SCENARIOS)
     parser.add_argument("--sessions", type=int, nargs="+", default=[1800, 5000])
     parser.add_argument("--rate", type=int, default=50_000, help="of steady and rack-loss")
     parser.add_argument("--duration", type=int, default=20, help="seconds per run")
     parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--size-divisor", type=int, default=1000)
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
 
 
@@ -45,8 +43,7 @@ def get_master_memory_mib(cluster: Cluster) -> int:
     """Returns the largest resident size of any master, without its page cache."""
     sizes = []
     for node in cluster.get_statuses().values():
-        status = Path(f"/proc/{node.pid}/status").read_text()
-        resident_bytes = int(re.findall(r"VmRSS:\s+(\d+)", status)[0]) * 1024
+        resident_bytes = get_resident_bytes(cluster.get_pid(node.name))
         sizes.append(resident_bytes - node.metrics.get("page_cache_bytes", 0))
     return round(max(sizes) / 2**20)
 

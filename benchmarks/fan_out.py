@@ -11,9 +11,8 @@ import statistics
 import time
 import urllib.request
 from contextlib import AbstractContextManager
-from pathlib import Path
 
-from harness.bench import open_temporary_cluster
+from harness.bench import create_argument_parser, open_temporary_cluster
 from harness.bench_run import BenchRun, populate_studio_tree, print_result, start_bench_run
 from harness.cluster import Cluster, NodeStatus
 
@@ -146,7 +145,7 @@ SCENARIOS = {
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("--scenarios", nargs="+", default=list(SCENARIOS), choices=SCENARIOS)
     parser.add_argument("--slaves", type=int, default=4)
     parser.add_argument("--caches", type=int, default=36)
@@ -156,7 +155,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--size-divisor", type=int, default=1000)
     parser.add_argument("--build-size-mib", type=int, default=32)
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
 
 

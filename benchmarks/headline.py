@@ -9,18 +9,18 @@ import collections
 import contextlib
 import functools
 import json
-import os
 import subprocess
-import sys
-import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from harness.bench import create_argument_parser, open_temporary_cluster
+from harness.bench_run import summarize_report
 from harness.cluster import Cluster
 from harness.command import BINARY
 from harness.disk import LoopDisk, move_to_loop_disks
+from harness.process import get_cpu_seconds, read_process_counter
 
 MAX_P99_MS = 10
 MAX_LATENCY_MS = 150
@@ -29,7 +29,7 @@ DISK_FAULTS = ["stall-sequencer-disk", "stall-follower-disk"]
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("rates", type=int, nargs="+", help="operations per second of each run")
     parser.add_argument("--duration", type=int, default=60, help="seconds per run")
     parser.add_argument("--files", type=int, default=1_000_000)
@@ -45,7 +45,6 @@ def parse_arguments() -> argparse.Namespace:
         choices=["stop-sequencer", "stop-follower", "kill-two", "scrub", "snapshots", *DISK_FAULTS],
         help="injected at even intervals; a disk fault moves the nodes to loop devices, as root",
     )
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--output-directory", type=Path, help="for the full report of each run")
     return parser.parse_args()
 
@@ -95,10 +94,9 @@ def read_counters(cluster: Cluster, bench_pid: int) -> dict[str, float]:
     processes = [(name.split("-")[0], cluster.get_pid(name)) for name in cluster.get_node_names()]
     processes += [("mount", mount.daemon.pid) for mount in cluster.mounts]
     for kind, pid in [*processes, ("bench", bench_pid)]:
-        user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
-        counters[f"{kind}_cpu"] += (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+        counters[f"{kind}_cpu"] += get_cpu_seconds(pid)
         if kind == "mount":
-            counters["mount_replies"] += int(Path(f"/proc/{pid}/io").read_text().split()[7])
+            counters["mount_replies"] += read_process_counter(pid, "io", "syscw")
     if cluster.mounts:
         fields = Path(f"/proc/{cluster.mounts[0].daemon.pid}/schedstat").read_text().split()
         counters["busiest_mount_loop_cpu"] = int(fields[0]) / 1e9
@@ -141,21 +139,12 @@ def run_bench(
         return json.loads(bench.communicate()[0]) | {"costs_per_second": costs}
 
 
-def summarize_report(report: Any) -> dict[str, Any]:
-    latencies = {kind: report["latency"][kind] for kind in ("reads", "mutations")}
-    meets_limits = report["errors"] == 0 and all(
+def meets_limits(report: Any) -> bool:
+    latencies = [report["latency"][kind] for kind in ("reads", "mutations")]
+    return report["errors"] == 0 and all(
         latency["p99_ms"] <= MAX_P99_MS and latency["max_ms"] <= MAX_LATENCY_MS
-        for latency in latencies.values()
+        for latency in latencies
     )
-    return {
-        "ops_per_second": round(report["ops_per_second"]),
-        "mutations_per_second": round(report["mutations_per_second"]),
-        "meets_limits": meets_limits,
-        "errors": report["errors"],
-    } | {
-        f"{kind}_p50_p99_max_ms": [round(latency[key], 2) for key in ("p50_ms", "p99_ms", "max_ms")]
-        for kind, latency in latencies.items()
-    }
 
 
 def measure_rates(
@@ -177,8 +166,11 @@ def measure_rates(
         cluster.start_all_nodes()
         first_term = get_term(cluster)
         report = run_bench(cluster, [*options, f"--rate={rate}"], arguments.duration, faults)
-        summary = summarize_report(report) | {"elections": get_term(cluster) - first_term}
-        summary["costs_per_second"] = report["costs_per_second"]
+        summary = summarize_report(report) | {
+            "meets_limits": meets_limits(report),
+            "elections": get_term(cluster) - first_term,
+            "costs_per_second": report["costs_per_second"],
+        }
         print(json.dumps(summary), flush=True)
         if arguments.output_directory:
             (arguments.output_directory / f"{index}-{rate}.json").write_text(json.dumps(report))
@@ -186,14 +178,9 @@ def measure_rates(
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
-        cluster = Cluster(Path(directory) / "cluster")
-        try:
-            with contextlib.ExitStack() as cleanup:
-                measure_rates(cluster, arguments, cleanup)
-        finally:
-            with contextlib.redirect_stdout(sys.stderr):
-                cluster.close()
+    with open_temporary_cluster(arguments.scratch_directory) as cluster:
+        with contextlib.ExitStack() as cleanup:
+            measure_rates(cluster, arguments, cleanup)
 
 
 if __name__ == "__main__":

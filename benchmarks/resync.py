@@ -9,11 +9,10 @@ import dataclasses
 import json
 import statistics
 import time
-from pathlib import Path
 from typing import Any
 
 from harness import Cluster, resync
-from harness.bench import open_temporary_cluster, run_background_bench
+from harness.bench import create_argument_parser, open_temporary_cluster, run_background_bench
 from harness.disk import erase_disk
 
 CASES = (*resync.DISTRIBUTIONS, "empty-disk")
@@ -22,7 +21,7 @@ RETURN_TIMEOUT = 7200
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("--files", type=int, default=250_000)
     parser.add_argument("--changes", type=int, help="default: 16%% of --files")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
@@ -34,7 +33,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--load-seconds", type=int, default=15)
     parser.add_argument("--slaves", type=int, default=0)
     parser.add_argument("--page-cache-size", default="1GiB")
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
 
 

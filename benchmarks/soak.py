@@ -12,8 +12,9 @@ import time
 from pathlib import Path
 
 from harness import Cluster
-from harness.bench import open_temporary_cluster
+from harness.bench import create_argument_parser, open_temporary_cluster
 from harness.disk import get_allocated_bytes
+from harness.process import get_resident_bytes
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -24,11 +25,10 @@ DRAIN_SAMPLE_SECONDS = 15
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("--minutes", type=int, default=30)
     parser.add_argument("--rate", type=int, default=50, help="changes per second")
     parser.add_argument("--drain-seconds", type=int, default=90, help="sampled after the deletion")
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
 
 
@@ -63,10 +63,6 @@ class FileSet:
         self.choose_path(index).unlink()
 
 
-def get_resident_bytes(pid: int | None) -> int:
-    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
-
-
 def print_sample(cluster: Cluster, files: FileSet, phase: str, seconds: int) -> None:
     usage = json.loads(cluster.run_client_command("status", "--json").stdout)["usage"]
     nodes = cluster.get_statuses().values()
@@ -78,7 +74,9 @@ def print_sample(cluster: Cluster, files: FileSet, phase: str, seconds: int) -> 
         "disk_mib": {
             node.name: get_allocated_bytes(Path(node.data_directory)) // MIB for node in nodes
         },
-        "resident_mib": {node.name: get_resident_bytes(node.pid) // MIB for node in nodes}
+        "resident_mib": {
+            node.name: get_resident_bytes(cluster.get_pid(node.name)) // MIB for node in nodes
+        }
         | {"mount": max(get_resident_bytes(mount.daemon.pid) for mount in cluster.mounts) // MIB},
     }
     print(json.dumps(sample), flush=True)

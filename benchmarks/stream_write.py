@@ -4,29 +4,20 @@ Run it as `scripts/benchmark stream_write`. It prints one JSON line for each num
 """
 
 import argparse
-import contextlib
 import json
-import os
-import sys
-import tempfile
-from pathlib import Path
 
+from harness.bench import create_argument_parser, open_temporary_cluster
 from harness.cluster import Cluster
+from harness.process import get_cpu_seconds
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("writer_counts", type=int, nargs="+", help="writes in flight in each run")
     parser.add_argument("--duration", default="5s", help="of each run")
     parser.add_argument("--mounts", type=int, default=0, help="0 uses the client library")
     parser.add_argument("--slaves", type=int, default=0)
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
-
-
-def get_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def measure_writes(cluster: Cluster, arguments: argparse.Namespace) -> None:
@@ -53,13 +44,8 @@ def measure_writes(cluster: Cluster, arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
-        cluster = Cluster(Path(directory) / "cluster")
-        try:
-            measure_writes(cluster, arguments)
-        finally:
-            with contextlib.redirect_stdout(sys.stderr):
-                cluster.close()
+    with open_temporary_cluster(arguments.scratch_directory) as cluster:
+        measure_writes(cluster, arguments)
 
 
 if __name__ == "__main__":

@@ -5,31 +5,23 @@ Run it as `scripts/benchmark tree_size`. It prints one JSON line for each file c
 
 import argparse
 import json
-import re
 import time
-from pathlib import Path
 from typing import Any
 
 from harness import Cluster
-from harness.bench import open_temporary_cluster
+from harness.bench import create_argument_parser, open_temporary_cluster
+from harness.process import read_process_counter
 
 MASTER = "master-5"
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_argument_parser(__doc__)
     parser.add_argument("file_counts", type=int, nargs="+")
     parser.add_argument("--page-cache-size", default="1GiB")
     parser.add_argument("--tree-page-size", default="16KiB")
     parser.add_argument("--duration", type=int, default=15, help="seconds of closed-loop load")
-    parser.add_argument("--scratch-directory", type=Path, default=Path("/var/tmp"))
     return parser.parse_args()
-
-
-def read_process_field(pid: int, file_name: str, field: str) -> int:
-    match = re.search(rf"^{field}:\s+(\d+)", Path(f"/proc/{pid}/{file_name}").read_text(), re.M)
-    assert match is not None
-    return int(match[1])
 
 
 def get_metric(cluster: Cluster, name: str) -> float:
@@ -61,10 +53,10 @@ def measure_tree(cluster: Cluster, file_count: int, arguments: argparse.Namespac
     load = *options, f"--duration={arguments.duration}s", "--keep-files"
     cluster.run_client_command(*load)  # Warms the page cache.
     pid = cluster.get_pid(MASTER)
-    initial_bytes = read_process_field(pid, "io", "write_bytes")
+    initial_bytes = read_process_counter(pid, "io", "write_bytes")
     initial_read_count = get_metric(cluster, "page_reads_total")
     report = json.loads(cluster.run_client_command(*load).stdout)
-    written_bytes = read_process_field(pid, "io", "write_bytes") - initial_bytes
+    written_bytes = read_process_counter(pid, "io", "write_bytes") - initial_bytes
     read_count = get_metric(cluster, "page_reads_total") - initial_read_count
     return {
         "files": file_count,
@@ -75,7 +67,7 @@ def measure_tree(cluster: Cluster, file_count: int, arguments: argparse.Namespac
         "bytes_per_file": round(tree_bytes / file_count),
         "written_bytes_per_mutation": written_bytes // report["latency"]["mutations"]["count"],
         "page_reads_per_second": round(read_count / arguments.duration),
-        "peak_resident_mib": read_process_field(pid, "status", "VmHWM") >> 10,
+        "peak_resident_mib": cluster.get_peak_memory(MASTER) >> 20,
         "restart_seconds": measure_restart(cluster),
     }
 

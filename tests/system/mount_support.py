@@ -4,7 +4,6 @@ import contextlib
 import functools
 import multiprocessing
 import os
-import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -29,12 +28,6 @@ def sum_metrics(cluster: Cluster, *names: str) -> int:
     """Sums the metrics `names` over all nodes."""
     nodes = cluster.get_statuses().values()
     return int(sum(node.metrics.get(name, 0) for node in nodes for name in names))
-
-
-def read_process_counter(pid: int, file_name: str, label: str) -> int:
-    """Returns the number after `label` in /proc/`pid`/`file_name`."""
-    text = Path(f"/proc/{pid}/{file_name}").read_text()
-    return int(re.findall(rf"^{label}:\s+(\d+)", text, re.MULTILINE)[0])
 
 
 def kill_sequencer_and_first_master(cluster: Cluster) -> set[str]:

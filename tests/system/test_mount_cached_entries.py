@@ -12,6 +12,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.mount import Mount
+from harness.process import read_process_counter
 from mount_support import expect_errno, open_descriptor, switch_user
 
 # O_PATH sends no request after the last lookup.
@@ -21,7 +22,7 @@ OPEN_REPEATEDLY = f"while True:\n with contextlib.suppress(OSError): {OPEN_PATH}
 
 def wait_until_cached(mount: Mount, path: str) -> None:
     def count_replies() -> int:
-        return int(Path(f"/proc/{mount.daemon.pid}/io").read_text().split()[7])
+        return read_process_counter(mount.daemon.pid, "io", "syscw")
 
     def resolves_without_upcalls() -> bool:
         os.listdir(mount.path)  # Advances the view.

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, Mount, run_command
-from mount_support import read_process_counter
+from harness.process import read_process_counter
 
 pytestmark = pytest.mark.slow
 

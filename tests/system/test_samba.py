@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import REPOSITORY_ROOT, Cluster, Mount, run_command, wait_until
-from mount_support import read_process_counter
+from harness.process import read_process_counter
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="smbd needs root to switch users")
 

@@ -1,5 +1,6 @@
 """Clusters and background load for measurements."""
 
+import argparse
 import contextlib
 import json
 import subprocess
@@ -11,6 +12,15 @@ from typing import Any
 
 from harness.cluster import Cluster
 from harness.command import BINARY
+
+
+def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
+    """Returns a parser with the options that all benchmarks share."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument(
+        "--scratch-directory", type=Path, default=Path("/var/tmp"), help="for the nodes' data"
+    )
+    return parser
 
 
 @contextlib.contextmanager

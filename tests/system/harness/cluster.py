@@ -9,9 +9,10 @@ import signal
 from pathlib import Path
 from typing import Any, Protocol
 
-from harness.command import BINARY, Argument, CommandResult, has_exited, run_command, run_quorumfs
+from harness.command import BINARY, Argument, CommandResult, run_command, run_quorumfs
 from harness.mount import Mount
 from harness.polling import wait_until
+from harness.process import has_exited, read_process_counter
 
 
 @dataclasses.dataclass(frozen=True)
@@ -96,8 +97,7 @@ class Cluster:
 
     def get_peak_memory(self, name: str) -> int:
         """Returns the highest resident set size of the node's process, in bytes."""
-        status = Path(f"/proc/{self.get_pid(name)}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+        return read_process_counter(self.get_pid(name), "status", "VmHWM") * 1024
 
     def get_statuses(self) -> dict[str, NodeStatus]:
         nodes = json.loads(self.run_cluster_command("status", "--json").stdout)["nodes"]

@@ -1,4 +1,4 @@
-"""Runs commands and inspects processes."""
+"""Runs commands."""
 
 import os
 import subprocess
@@ -38,12 +38,3 @@ def run_command(
 
 def run_quorumfs(*arguments: Argument, check: bool = True) -> CommandResult:
     return run_command(BINARY, *arguments, check=check)
-
-
-def has_exited(pid: int) -> bool:
-    """True once every thread of the process has ended, so that its files are closed."""
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-    except (FileNotFoundError, ProcessLookupError):
-        return True
-    return "State:\tZ" in status and "Threads:\t1\n" in status
