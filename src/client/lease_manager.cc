@@ -238,10 +238,10 @@ Task<> LeaseManager::poll_recalls(size_t rank) {
     }
     if (recalls->txid <= recall_txid_) continue;
     recall_txid_ = recalls->txid;
-    std::erase_if(recalls->directories,
+    std::erase_if(recalls->inodes,
                   [&](InodeId inode) { return forward_file_recall(inode, recall_txid_); });
-    for (const InodeId directory : recalls->directories) record_recall(directory);
-    tasks_.spawn(release_leases(std::move(recalls->directories)));
+    for (const InodeId directory : recalls->inodes) record_recall(directory);
+    tasks_.spawn(release_leases(std::move(recalls->inodes)));
   }
 }
 
@@ -251,8 +251,7 @@ Task<> LeaseManager::release_leases(std::vector<InodeId> directories) {
     const MutateRequest release{.operation = operation::ReleaseLeases{{begin, directories.end()}}};
     directories.erase(begin, directories.end());
     PendingChange suspension(cache_, release);  // Ends the use of the leases at once.
-    for (const InodeId directory :
-         std::get<operation::ReleaseLeases>(release.operation).directories) {
+    for (const InodeId directory : std::get<operation::ReleaseLeases>(release.operation).inodes) {
       while (cache_.is_held(directory)) co_await cache_.wait_for_hold_end();
     }
     // After a failure the cluster revokes the leases by expiry.

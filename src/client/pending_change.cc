@@ -22,7 +22,7 @@ PendingChange::PendingChange(LeaseCache& cache, const MutateRequest& request)
     } else if constexpr (std::same_as<T, operation::SetAttributes>) {
       if (change.mode || change.uid || change.gid) change_binding(change.location);
     } else if constexpr (std::same_as<T, operation::ReleaseLeases>) {
-      for (const InodeId directory : change.directories) {
+      for (const InodeId directory : change.inodes) {
         hold_slot(cache_.get_slot(directory));
         if (auto lease = cache_.leases_.extract(directory)) cache_.distrust_lease(lease.mapped());
       }

@@ -26,7 +26,7 @@ enum class KeySpace : uint8_t {
   // Only full copies need these.
   session = 32,    // session -> Session
   session_part,    // session, SessionPart, ...
-  lease,           // directory, scope, session, lease epoch
+  lease,           // inode, scope, session, lease epoch
   lock,            // inode, session, family, owner, begin -> FileLock
   opener,          // inode, session
   orphan,          // txid, inode: the queue of files without links

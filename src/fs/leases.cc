@@ -234,7 +234,7 @@ OperationResult run_operation(const OperationContext& context,
 
 OperationResult run_operation(const OperationContext& context,
                               const operation::ReleaseLeases& release) {
-  for (const InodeId directory : release.directories) release_own_lease(context, directory);
+  for (const InodeId inode : release.inodes) release_own_lease(context, inode);
   const Session session = *context.transaction.find_session(context.session);
   return MutationResult{.lease_epoch = session.get_reported_lease_epoch()};
 }

@@ -37,7 +37,7 @@ Task<Result<LeaseRecalls>> RecallService::handle_request(WaitForRecallsRequest r
   };
 
   LeaseRecalls recalls = QFS_CO_TRY(co_await read_recalls(request.session));
-  if (!recalls.directories.empty() && recalls.txid > request.after_txid) co_return recalls;
+  if (!recalls.inodes.empty() && recalls.txid > request.after_txid) co_return recalls;
   if (waiters.last_recall_txid <= recalls.txid) {
     co_await runtime_.wait_for(waiters.lease_recalled, std::clamp(request.timeout, {}, kMaxWait));
   }

@@ -79,7 +79,7 @@ struct WarmChunkRequest {
 
 struct LeaseRecalls {
   Txid txid = 0;
-  std::vector<InodeId> directories;  // The leases that the session must release, as of `txid`.
+  std::vector<InodeId> inodes;  // Whose leases the session must release, as of `txid`.
 };
 
 // Masters only. Returns once a lease of `session` was recalled after `after_txid`, or after

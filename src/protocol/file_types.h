@@ -119,7 +119,7 @@ struct FileLock {
   uint64_t queue_index = 0;
 };
 
-// What other sessions cannot change while a session holds a lease on a directory. Any number of
+// What other sessions cannot change while a session holds a lease on an inode. Any number of
 // sessions may hold one. A session's own mutations do not recall its leases.
 enum class LeaseScope : uint8_t {
   none,
@@ -127,7 +127,7 @@ enum class LeaseScope : uint8_t {
   // Also which inode each name in the directory refers to, and the attributes and data of those
   // that have one link and are not directories.
   entries,
-  contents,  // The only scope for a regular file instead of a directory: its size and data.
+  contents,  // A regular file's size and data. The other scopes are for directories.
 };
 
 }  // namespace quorumfs

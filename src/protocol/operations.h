@@ -166,7 +166,7 @@ struct AcquireLease {
 };
 
 struct ReleaseLeases {
-  std::vector<InodeId> directories;
+  std::vector<InodeId> inodes;
 };
 
 }  // namespace quorumfs::operation

@@ -61,7 +61,7 @@ TEST_F(LeaseTest, RepeatedLookupsStayLocalWhileInUse) {
 TEST_F(LeaseTest, AnIdleClientReleasesItsLeasesAndSendsOnlyHeartbeats) {
   acquire_leases();
   simulation.run_for(40s);
-  EXPECT_EQ(list_operations<operation::ReleaseLeases>().at(0).directories.size(), 2);
+  EXPECT_EQ(list_operations<operation::ReleaseLeases>().at(0).inodes.size(), 2);
   const uint64_t frame_count = client_machine.get_network().get_sent_frame_count();
   simulation.run_for(30s);
   EXPECT_LE(client_machine.get_network().get_sent_frame_count() - frame_count, 22);
