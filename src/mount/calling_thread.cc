@@ -8,6 +8,7 @@
 
 #include <charconv>
 #include <csignal>
+#include <span>
 
 #include "io/blocking_io.h"
 
@@ -124,6 +125,11 @@ std::optional<uint32_t> get_required_access(const SystemCall& call) {
   }
 }
 
+Task<bool> is_in_system_call(Runtime& runtime, pid_t thread_id, std::span<const uint64_t> numbers) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  co_return !call.empty() && absl::c_linear_search(numbers, call[0]);
+}
+
 }  // namespace
 
 Caller GroupReader::get_caller(pid_t thread_id, uid_t uid, gid_t gid) {
@@ -193,13 +199,11 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
 }
 
 Task<bool> is_splicing(Runtime& runtime, pid_t thread_id) {
-  const SystemCall call = co_await read_system_call(runtime, thread_id);
-  co_return !call.empty() && absl::c_linear_search(kSpliceCalls, call[0]);
+  return is_in_system_call(runtime, thread_id, kSpliceCalls);
 }
 
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {
-  const SystemCall call = co_await read_system_call(runtime, thread_id);
-  co_return !call.empty() && absl::c_linear_search(kRemoveXattrCalls, call[0]);
+  return is_in_system_call(runtime, thread_id, kRemoveXattrCalls);
 }
 
 uint32_t to_access_mask(int open_flags) {

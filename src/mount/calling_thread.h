@@ -11,6 +11,9 @@
 
 namespace quorumfs::mount {
 
+// The kernel reports this for every caller outside the daemon's PID namespace.
+constexpr pid_t kAnonymousThreadId = 0;
+
 // Finds the supplementary groups of callers. Uid 0 and threads that /proc does not show have none.
 // Nothing reports a setgroups(2), so only the descriptors are cached and each call reads afresh.
 class GroupReader {

@@ -5,7 +5,7 @@ namespace {
 
 // The kernel repeats a system call after ESTALE, but only once.
 bool can_restart_call(const Request& request, bool may_be_restarted) {
-  if (may_be_restarted || request.context.pid == 0) return false;
+  if (may_be_restarted || request.context.pid == kAnonymousThreadId) return false;
   const std::optional<ThreadState> thread = read_thread_state(request.context.pid);
   return thread && !thread->is_kernel_thread;
 }
@@ -15,7 +15,7 @@ bool can_restart_call(const Request& request, bool may_be_restarted) {
 Duration choose_entry_timeout(Request& request, const char* name, const Node& directory) {
   MountState& mount = request.mount;
   const pid_t thread_id = request.context.pid;
-  if (!mount.caches_directories || thread_id == 0) return {};
+  if (!mount.caches_directories || thread_id == kAnonymousThreadId) return {};
   if (directory.alias_number != 0 || request.node.alias_number != 0 ||
       mount.cached_directories.has_move(directory.inode)) {
     // The kernel itself raises ESTALE if it cannot move the directory.

@@ -72,7 +72,8 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
       .forget =
           [](fuse_req_t handle, fuse_ino_t node_id, uint64_t reference_count) {
             MountState& state = get_session(handle).state_;
-            state.entries.remove_references(state.nodes.get_node(node_id), reference_count);
+            state.assigned_entries.remove_references(state.nodes.get_node(node_id),
+                                                     reference_count);
             state.nodes.release_id(node_id, reference_count);
             state.cached_directories.remove_references(InodeId{node_id}, reference_count);
             fuse_reply_none(handle);

@@ -31,7 +31,7 @@ Result<uint64_t> read_cached_size(const std::string& path) {
 // and otherwise sends a READ, which the daemon refuses.
 Result<bool> open_and_splice(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (file.get() < 0) return make_probe_error("open");
+  if (!file.is_open()) return make_probe_error("open");
   int pipe_ends[2];
   if (pipe2(pipe_ends, O_CLOEXEC) != 0) return make_probe_error("pipe2");
   const FileDescriptor read_end(pipe_ends[0]);

@@ -58,7 +58,7 @@ struct MountState {
   GroupReader groups;
   LookupHistory lookups;
   DirectoryTable cached_directories;
-  EntryTable entries;
+  EntryTable assigned_entries;
   OpenInodeTable open_inodes{refresher};
   SpliceGuard splice_guard{client, refresher, open_inodes};
   HandleTable<OpenFile> files;

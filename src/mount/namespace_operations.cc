@@ -15,7 +15,7 @@ EntryTask add_entry(Request& request, Operation change) {
 Task<Status> remove_entry(Request& request, std::string_view name, Operation change) {
   if (name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
   QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(std::move(change))));
-  request.mount.entries.record_removal(request.node, name);
+  request.mount.assigned_entries.record_removal(request.node, name);
   co_return {};
 }
 
@@ -84,8 +84,8 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
   QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(rename)));
   // The kernel moves the entries that it looked up, even if the names have changed since.
-  request.mount.entries.record_rename(request.node, name, new_parent, new_name,
-                                      mode == operation::RenameMode::exchange);
+  request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name,
+                                               mode == operation::RenameMode::exchange);
   DirectoryTable& directories = request.mount.cached_directories;
   directories.record_rename(lookups.previous.inode, new_parent);
   if (mode == operation::RenameMode::exchange) {

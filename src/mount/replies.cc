@@ -56,7 +56,7 @@ fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attri
   if (S_ISDIR(attributes.mode) && child.is_live() && child.alias_number == 0) {
     request.mount.cached_directories.add_reference(child.inode, request.node);
   }
-  request.mount.entries.add_reference(child);
+  request.mount.assigned_entries.add_reference(child);
   const fuse_attr_out reply = make_attribute_reply(request, child, attributes);
   return {.nodeid = request.mount.nodes.acquire_id(child),
           .entry_valid = request.node.has_cacheable_entries ? kSnapshotCacheSeconds : 0,
