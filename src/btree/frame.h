@@ -30,7 +30,7 @@ struct Frame : AutoUnlinkHook {
   Generation birth_generation = 0;
   uint32_t page_size = 0;
   State state = State::loading;
-  // Another thread reads the bytes and the three fields above `state`, so they must not change.
+  // While it is set, another thread reads the bytes, `page_number` and `birth_generation`.
   bool has_running_write = false;
   PageUsage usage;
 };

@@ -4,8 +4,8 @@
 
 namespace quorumfs::btree {
 
-// Only an access by a later operation gives a page a second chance, so pages that are read once do
-// not displace the hot ones.
+// Only an access by a later operation counts, so pages that are read once do not displace the hot
+// ones.
 PageLoader::~PageLoader() {
   for (const std::shared_ptr<Frame>& frame : held_frames_) frame->usage.access_count = 0;
 }

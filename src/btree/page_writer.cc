@@ -14,6 +14,8 @@ constexpr size_t kFlushBatchCount = 256;
 constexpr Duration kFlushBatchInterval = 2ms;
 constexpr uint64_t kMinBatchSize = 128 * kKiB;
 constexpr uint64_t kMaxBatchSize = 2 * kMiB;
+// While too many pages are dirty, each batch takes this fraction of the cache.
+constexpr size_t kExcessBatchDivisor = 16;
 // The disk starts on one run of a batch while the next is copied.
 constexpr uint64_t kMaxRunSize = 256 * kKiB;
 // Write-behind leaves this much dirty.
@@ -83,7 +85,7 @@ Task<> PageWriter::run_writer() {
     written_sequence_ = cache_.get_dirty_sequence_begin();
     pages_written_.notify_all();
     if (has_excess_dirty_pages()) {
-      co_await write_batch(cache_.get_frame_limit() / 16);
+      co_await write_batch(cache_.get_frame_limit() / kExcessBatchDivisor);
     } else if (is_write_behind_due()) {
       co_await write_batch(kWriteBehindBatchSize / cache_.get_page_size());
     } else if (has_pages_to_write() && runtime_.get_time() < next_batch_time_) {

@@ -6,9 +6,9 @@
 
 namespace quorumfs::btree {
 
-// Writes dirty pages, least recently changed first, when too many are dirty or a flush asks for
-// them, and returns spare pages to the filesystem. One task does both, one batch at a time, so
-// operations on the same page number never overlap.
+// Writes dirty pages, least recently changed first, when too many are dirty or a flush or
+// write-behind asks for them, and returns spare pages to the filesystem. One task does both, one
+// batch at a time, so operations on the same page number never overlap.
 class PageWriter {
  public:
   PageWriter(Runtime& runtime, std::shared_ptr<File> file, PageCache& cache,

@@ -123,7 +123,8 @@ Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_
 
 std::optional<LeaseHold> Client::hold_leased_entry(InodeId parent, std::string_view name,
                                                    InodeId directory) {
-  const auto answer = find_leased_entry({UINT32_MAX, UINT32_MAX}, parent, name);
+  const Caller unrelated_user{.uid = UINT32_MAX, .gid = UINT32_MAX};
+  const auto answer = find_leased_entry(unrelated_user, parent, name);
   if (!answer || !*answer || (*answer)->inode != directory) return std::nullopt;
   return LeaseHold(components_->session, parent, directory);
 }

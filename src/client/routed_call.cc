@@ -99,8 +99,8 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   const size_t viable_count = std::ranges::count_if(copies_, &Copy::is_viable);
   const bool may_connect = timer_.get_elapsed() >= kMinConnectingHedgeTime;
   NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now, may_connect) : nullptr;
-  return link != nullptr && (last_copy.is_read_node_transfer || policy.take_token(now)) ? link
-                                                                                        : nullptr;
+  if (link == nullptr || last_copy.is_read_node_transfer) return link;
+  return policy.take_token(now) ? link : nullptr;
 }
 
 MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
@@ -115,7 +115,6 @@ MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
 // completes. So each further copy waits longer.
 MonotonicTime RoutedCall::get_earliest_failover_time() const {
   MonotonicTime time = next_send_time_;
-
   Duration delay =
       std::max(router_.get_hedge_policy().get_delay(route_.request_class), kMinBulkFailoverDelay);
   for (const Copy& copy : copies_) {

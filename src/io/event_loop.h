@@ -43,8 +43,8 @@ class DescriptorWatch {
   Handler handler_;
 };
 
-// Calls a function once at the end of each loop iteration in which it was scheduled, after all
-// coroutines have run. This batches system calls.
+// Calls a function once for any number of calls of schedule, when no coroutine is ready: before the
+// yielded coroutines of a loop iteration resume, or after them. This batches system calls.
 class DeferredCall : public AutoUnlinkHook {
  public:
   DeferredCall(EventLoop& loop, absl::AnyInvocable<void()> function)

@@ -11,8 +11,7 @@ uint32_t get_header_size(size_t frame_size) {
   return sizeof(uint32_t) + (frame_size >= kMinAlignedFrameSize ? sizeof(uint16_t) : 0);
 }
 
-// Returns the offset in a disk block at which `frame` must start for its largest piece to start
-// one.
+// Returns the offset from a block boundary at which `frame` has its largest piece block-aligned.
 uint64_t compute_memory_offset(const BufferChain& frame) {
   size_t prefix_size = 0;
   std::for_each(frame.begin(), std::ranges::max_element(frame, {}, &Buffer::size),
@@ -31,7 +30,7 @@ void FrameWriter::push_frame(BufferChain frame) {
   const size_t size = get_total_size(frame);
   QFS_ASSERT(size <= kMaxFrameSize, "size={}", size);
   if (frame.empty()) frame.emplace_back();
-  const uint64_t header = size | compute_memory_offset(frame) << 32;
+  const uint64_t header = size | (compute_memory_offset(frame) << 32);
   pieces_.push_back({std::move(frame.front()), 0, header, get_header_size(size)});
   for (size_t index = 1; index < frame.size(); ++index) {
     if (!frame[index].empty()) pieces_.push_back({std::move(frame[index])});

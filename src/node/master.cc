@@ -230,7 +230,6 @@ Task<Status> Master::open_full_copy() {
                                              [this] {
                                                if (log_) log_->request_resync();
                                              },
-
                                          .on_checkpoint =
                                              [this](Txid txid) {
                                                if (log_) log_->report_checkpoint(txid);
