@@ -39,14 +39,14 @@ Task<> Session::run_heartbeats() {
 
 Task<> Session::open() {
   const MutateRequest request{.operation = operation::OpenSession{client_name_}};
-  while (true) {
+  while (!has_ended()) {
     const MonotonicTime send_time = runtime_.get_time();
     const auto result = co_await call_cluster(router_, request,
                                               {.request_class = RequestClass::mutation,
                                                .has_timeout = false,
                                                .minimum_hedge_delay = kOpenHedgeDelay});
     if (result && result->session) id_ = result->session->session;
-    if (has_ended()) co_return open_finished_.notify_all();
+    if (has_ended()) break;
     if (result && result->session) {
       timeout_ = result->session->timeout;
       record_renewal(*result, send_time);
@@ -60,6 +60,7 @@ Task<> Session::open() {
     }
     co_await runtime_.sleep_for(is_refused ? kRefusalRetryInterval : kFailureRetryInterval);
   }
+  open_finished_.notify_all();
 }
 
 Task<> Session::send_heartbeat() {

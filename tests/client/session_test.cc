@@ -84,6 +84,16 @@ TEST_F(SessionTest, ClosesASessionThatIsStillOpening) {
   EXPECT_EQ(list_operations<operation::CloseSession>().size(), 1);
 }
 
+TEST_F(SessionTest, AClosedSessionDoesNotRetryItsOpening) {
+  client = Client::create(client_machine, client_machine.get_network(), options).value();
+  for (Node& node : nodes) node.refusal = ErrorCode::read_only;
+  EXPECT_TRUE(run_task(unlink_file()).has_error(ErrorCode::read_only));
+  run_task(client->close_session());
+  for (Node& node : nodes) node.refusal.reset();
+  simulation.run_for(60s);
+  EXPECT_EQ(session_count, 0);
+}
+
 TEST_F(SessionTest, ClosingGivesUpWithoutAQuorum) {
   start_client();
   for (Node& node : nodes) node.refusal = ErrorCode::no_quorum;
