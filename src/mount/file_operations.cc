@@ -24,7 +24,7 @@ fuse_open_out register_file(Request& request, const Node& node,
       fuse_lowlevel_notify_inval_inode(mount.session, request.node_id, -1, 0);
   }
   if ((open_flags & O_TRUNC) != 0) mount.open_inodes.record_reply(node, 0);
-  if (is_readable) mount.splice_guard.start_validation();
+  if (is_readable) mount.validator.start_validation();
   return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), is_readable)),
           .open_flags = node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
 }
@@ -97,7 +97,8 @@ Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offs
                                     fuse_file_info info) {
   if (info.fh == kProbeHandle) co_return ErrorCode::bad_descriptor;
   // Only a READ into the page cache has no lock owner.
-  if (info.lock_owner == 0 && request.node.is_live() && request.mount.splice_guard.is_needed()) {
+  if (info.lock_owner == 0 && request.node.is_live() &&
+      request.mount.validator.may_splice_from_page_cache()) {
     co_return co_await read_pages(request, size, offset, info);
   }
   client::FileHandle& file = request.get_file_handle(info);

@@ -13,6 +13,7 @@
 #include "mount/lookup_history.h"
 #include "mount/node_table.h"
 #include "mount/open_file.h"
+#include "mount/open_file_validator.h"
 #include "mount/splice_guard.h"
 #include "mount/write_buffers.h"
 
@@ -60,6 +61,7 @@ struct MountState {
   DirectoryTable cached_directories;
   EntryTable assigned_entries;
   OpenInodeTable open_inodes{refresher};
+  OpenFileValidator validator{client, refresher, open_inodes};
   SpliceGuard splice_guard{client, refresher, open_inodes};
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;

@@ -16,7 +16,7 @@ struct OpenInode {
   size_t refresh_count = 0;  // `size` holds only while no refresh is in progress.
   size_t clone_count = 0;    // Of those into the file, during which the kernel may accept no size.
 
-  // The state of SpliceGuard.
+  // The state of SpliceGuard and OpenFileValidator.
   bool has_pages = false;
   bool is_spliced = false;
   bool has_written_pages = false;  // Of a shared mapping, which each drop would write back.

@@ -6,22 +6,15 @@
 namespace quorumfs::mount {
 
 // Keeps sendfile and splice current on the kernels that serve them from the page cache despite
-// direct I/O. Spliced pages stay cached only under a lease on their file. A periodic validation
-// bounds the staleness of the calls that cause no upcall. See journal/mount-splice.md.
+// direct I/O. Spliced pages stay cached only under a lease on their file. OpenFileValidator
+// covers the calls that cause no upcall. See journal/mount-splice.md.
 class SpliceGuard {
  public:
   SpliceGuard(client::Client& client, InodeRefresher& refresher, OpenInodeTable& inodes)
       : runtime_(client.get_runtime()), client_(client), refresher_(refresher), inodes_(inodes) {}
 
-  // Returns false once the kernel has shown that it does not splice from the page cache.
-  bool is_needed() const { return uses_page_cache_.value_or(true); }
-
-  // Validates open files periodically until none is left. Every kernel needs this, because
-  // copy_file_range and asynchronous reads end at the cached size.
-  void start_validation();
-
   // Must precede each READ into the page cache of a file that is spliced. If no lease is granted,
-  // as on a lagging mount, only the validation covers the pages.
+  // as on a lagging mount, only OpenFileValidator covers the pages.
   Task<> prepare_page_read(Node node);
 
  private:
@@ -37,18 +30,12 @@ class SpliceGuard {
   Task<> wait_until_idle_or_recalled(Lease& lease);
   Task<> drop_leased_pages(Node node, Lease& lease);
   Task<> admit_reads_after(Lease& lease, Duration delay);
-  Task<> validate_periodically();
-  std::vector<Node> select_files_to_validate();
-  Task<Status> validate_file(Node node);
 
   Runtime& runtime_;
   client::Client& client_;
   InodeRefresher& refresher_;
   OpenInodeTable& inodes_;
-  std::optional<bool> uses_page_cache_;
   std::map<Node, Lease> leases_;
-  bool is_validating_ = false;
-  uint64_t validation_round_ = 0;
   TaskScope tasks_;
 };
 
