@@ -186,8 +186,9 @@ std::vector<Operation> plan_build(const std::string& root, Random& random) {
         operation::Create{locate_file("staging", files.back()), S_IFREG | 0644});
   }
   operations.emplace_back(operation::Rename{locate_file("staging", ""), locate_file("build", "")});
-  for (const std::string& file : files)
+  for (const std::string& file : files) {
     operations.emplace_back(operation::Unlink{locate_file("build", file)});
+  }
   for (; !levels.empty(); levels.pop_back()) {
     operations.emplace_back(operation::RemoveDirectory{locate_file("build", levels.back())});
   }
@@ -213,8 +214,9 @@ void measure_builds(benchmark::State& state) {
     const bool has_data = create != nullptr && S_ISREG(create->mode);
     volume.add_mutation(std::move(builds[index].back()), has_data ? data : Buffer());
     builds[index].pop_back();
-    if (count % 256 == 0)
+    if (count % 256 == 0) {
       volume.add_command(RunFollowUp{volume.get_txid() - std::min<Txid>(volume.get_txid(), 1000)});
+    }
   }
   volume.report_costs(state, "mutation");
 }

@@ -11,8 +11,9 @@ namespace {
 bool has_valid_keys(const std::vector<DiffRecord>& records, const KeyRange& range) {
   std::string_view previous_key;
   for (const DiffRecord& record : records) {
-    if (compare_keys(record.key, previous_key) <= 0 || record.key.size() > kMaxKeySize)
+    if (compare_keys(record.key, previous_key) <= 0 || record.key.size() > kMaxKeySize) {
       return false;
+    }
     previous_key = record.key;
   }
   return records.empty() || (range.contains(records.front().key) && range.contains(previous_key));

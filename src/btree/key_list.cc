@@ -18,8 +18,9 @@ KeyHeader take_header(std::string_view& bytes) {
   const auto first_byte = static_cast<uint8_t>(bytes.front());
   bytes.remove_prefix(1);
   KeyHeader header(first_byte / kShortSizeLimit, first_byte % kShortSizeLimit);
-  if (first_byte == 0)
+  if (first_byte == 0) {
     bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(&header), sizeof header));
+  }
   return header;
 }
 

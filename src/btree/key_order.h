@@ -18,8 +18,9 @@ inline std::strong_ordering compare_keys(std::string_view left, std::string_view
     uint64_t right_word = 0;
     std::memcpy(&left_word, left.data() + offset, sizeof left_word);
     std::memcpy(&right_word, right.data() + offset, sizeof right_word);
-    if (left_word != right_word)
+    if (left_word != right_word) {
       return __builtin_bswap64(left_word) <=> __builtin_bswap64(right_word);
+    }
   }
   for (; offset < common_size; ++offset) {
     const auto order = static_cast<uint8_t>(left[offset]) <=> static_cast<uint8_t>(right[offset]);

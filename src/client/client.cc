@@ -115,8 +115,9 @@ Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, ui
 Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_mask,
                                   Txid view_txid) {
   LeaseManager* leases = components_->get_leases(view_txid);
-  if (leases != nullptr && leases->grants_directory_access(caller, inode, access_mask))
+  if (leases != nullptr && leases->grants_directory_access(caller, inode, access_mask)) {
     co_return {};
+  }
   QFS_CO_TRY(co_await get_attributes(std::move(caller), inode, access_mask, view_txid));
   co_return {};
 }

@@ -196,8 +196,9 @@ std::optional<FileContents> FileReader::find_recent_extents(const ReadPattern& p
   FileContents contents{.attributes = recent->contents.attributes};
   for (const FileExtent& extent : recent->contents.extents) {
     if (extent.file_offset >= end) break;
-    if (extent.file_offset + extent.get_size() > offset)
+    if (extent.file_offset + extent.get_size() > offset) {
       contents.extents.push_back(skip_to_offset(extent, offset));
+    }
   }
   return contents;
 }

@@ -147,8 +147,9 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
 NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
   const std::vector<NodeLink*>& links = router_.get_links(route_.destination);
   NodeLink* link = nullptr;
-  if (prefers_masters_)
+  if (prefers_masters_) {
     link = select_link_from(router_.get_links(Destination::master), now, may_connect);
+  }
   if (link == nullptr || link->is_demoted(now)) link = select_link_from(links, now, may_connect);
   if (link == nullptr || !link->is_master() || admit_to_masters(now)) return link;
   return select_link_from({links.begin(), std::ranges::find_if(links, &NodeLink::is_master)}, now,

@@ -76,8 +76,9 @@ class MovableConnection final : public Connection {
   ~MovableConnection() override {
     endpoint_->owner = nullptr;
     if (holder_ == Holder::owner_loop) endpoint_->close_socket();
-    if (holder_ == Holder::io_loop)
+    if (holder_ == Holder::io_loop) {
       io_loop_->post([endpoint = endpoint_] { endpoint->close_socket(); });
+    }
   }
 
   void start_receiving(Handlers handlers) override {
@@ -101,8 +102,9 @@ class MovableConnection final : public Connection {
 
   void deliver_frame(Buffer frame, size_t counted_size) {
     handlers_.on_frame(std::move(frame));
-    if (endpoint_->undelivered_size.fetch_sub(counted_size) >= kMaxUndeliveredSize)
+    if (endpoint_->undelivered_size.fetch_sub(counted_size) >= kMaxUndeliveredSize) {
       flush_.schedule();
+    }
   }
 
   void deliver_close(Error reason) { handlers_.on_close(std::move(reason)); }

@@ -20,8 +20,9 @@ fuse_open_out register_file(Request& request, const Node& node,
       mount.open_inodes.add_handle(node, handle->get_attributes_at_open(), is_readable)) {
     // The reply to a CREATE discards earlier replies by itself. The negative offset leaves the
     // pages alone, so the notification cannot block.
-    if (node == request.node)
+    if (node == request.node) {
       fuse_lowlevel_notify_inval_inode(mount.session, request.node_id, -1, 0);
+    }
   }
   if ((open_flags & O_TRUNC) != 0) mount.open_inodes.record_reply(node, 0);
   if (is_readable) mount.validator.start_validation();

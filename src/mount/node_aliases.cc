@@ -16,8 +16,9 @@ Task<bool> are_hard_links(Request& request, const std::vector<EntryTable::Entry>
   }
   for (const auto& [parent, name] : entries) {
     const auto link = co_await request.mount.client.lookup(request.get_caller(), parent, name);
-    if (!link || link->inode != file.inode || link->change_time != file.change_time)
+    if (!link || link->inode != file.inode || link->change_time != file.change_time) {
       co_return false;
+    }
   }
   co_return true;
 }

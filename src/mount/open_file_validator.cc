@@ -51,8 +51,9 @@ Task<Status> OpenFileValidator::validate_file(Node node) {
   if (!inode) co_return {};
   const bool has_changed = inode->change_time != file.change_time;
   // The kernel's first size comes from a lookup, which may be older than the open.
-  if (has_changed || !inode->is_validated)
+  if (has_changed || !inode->is_validated) {
     QFS_CO_TRY(co_await refresher_.refresh_size(node, DiscardPolicy::fail));
+  }
   if ((has_changed && inode->has_pages) || !uses_page_cache_.has_value()) {
     uses_page_cache_ = QFS_CO_TRY(co_await refresher_.drop_pages(node));
   }

@@ -6,9 +6,10 @@ namespace quorumfs::mount {
 
 bool OpenInodeTable::add_handle(const Node& node, const Attributes& file, bool is_readable) {
   std::shared_ptr<OpenInode>& inode = inodes_[node];
-  if (!inode)
+  if (!inode) {
     inode =
         std::make_shared<OpenInode>(OpenInode{.size = file.size, .change_time = file.change_time});
+  }
   if (is_readable) ++inode->reader_count;
   return ++inode->handle_count == 1;
 }

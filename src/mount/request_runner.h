@@ -32,8 +32,9 @@ class RequestRunner {
     }
     Result<T> result = co_await operation;
     CachedEntries& entries = request.mount.cached_entries;
-    if (!request.is_reply_written && !entries.are_all_leased())
+    if (!request.is_reply_written && !entries.are_all_leased()) {
       co_await entries.wait_until_leased();
+    }
     if (!result) {
       send_error(request, result.error());
     } else if constexpr (std::is_void_v<T>) {

@@ -46,8 +46,9 @@ Task<Result<std::string>> read_xattr_value(Request& request, std::string_view na
   QFS_CO_TRY(check_supported(name));
   if (request.node.is_snapshot_list()) co_return ErrorCode::not_supported;
   // The kernel asks for this before each chown and truncation.
-  if (name == kCapabilityName && is_leased_without_xattrs(request))
+  if (name == kCapabilityName && is_leased_without_xattrs(request)) {
     co_return ErrorCode::no_attribute;
+  }
   if (name.starts_with(kRealNamePrefix)) {
     co_return co_await find_real_name(request, name.substr(kRealNamePrefix.size()));
   }

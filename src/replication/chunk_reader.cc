@@ -115,9 +115,10 @@ Task<Result<Buffer>> ChunkReader::read_any_copy(ChunkReference chunk) {
   for (const auto& peer : peers_.rank_peers(options_.get_sources(), minimum_delay)) {
     Duration delay = peer->get_monitor().get_hedge_delay(minimum_delay);
     // Many caches share their sources, so each further hedge must wait longer.
-    if (options_.sources_may_forward)
+    if (options_.sources_may_forward) {
       delay = std::max(
           delay, minimum_delay + std::min(runtime_.get_time() - start_time, kMaxHedgeBackoff));
+    }
     co_await read.try_source(fetch_copy(peer, chunk), delay);
   }
   Buffer encoded = QFS_CO_TRY(co_await read.take_result());

@@ -114,8 +114,9 @@ std::vector<CommandBody> TestVolume::prepare_compactions() {
   for (const auto& [source, intervals] : page.value().plans) {
     const Buffer source_bytes = chunk::decode_chunk(chunks.at(source.id)).value();
     std::string bytes;
-    for (const auto [begin, end] : intervals)
+    for (const auto [begin, end] : intervals) {
       bytes += source_bytes.view().substr(begin, end - begin);
+    }
     const Buffer encoded = chunk::encode_chunk(bytes);
     ChunkReference copy = chunk::describe_chunk(encoded.view()).value();
     copy.id = {SegmentId{UINT64_MAX}, chunks.size() * kMaxChunkSize};
