@@ -211,9 +211,30 @@ def test_bad_streams_and_wrong_bases_change_nothing(source: Cluster, destination
 
     destination.run_client_command("snapshot", "create", "first")
     check_refusal(second, "wrong base")
-    check_refusal(first, "File exists")
+    check_refusal(first, "already exists: choose another name with --name")
     destination.run_client_command("backup", "receive", "--file", first, "--name", "received")
     check_refusal(first, "needs an empty directory", "--name", "again")
     check_refusal(third, 'needs the received snapshot "second"')
     (copy / "file").write_text("edited")
     check_refusal(second, 'has changed since snapshot "received"')
+
+
+def test_send_replaces_a_file_only_on_success(source: Cluster) -> None:
+    path = send_new_snapshot(source, "first")
+    contents = path.read_bytes()
+    source.run_client_command("snapshot", "create", "second")
+    arguments = ("backup", "send", "second", "--file", path)
+
+    # This credential may find the snapshot but not list its changes, so it fails after the header.
+    config_option = f"--config={source.directory}/clients/read-write/client.toml"
+    assert "admin credential" in run_quorumfs(*arguments, config_option, check=False).stderr
+    assert path.read_bytes() == contents
+
+    source.run_client_command(*arguments)
+    assert 'snapshot "second"' in run_quorumfs("backup", "verify", "--file", path).stdout
+    assert list(path.parent.glob("first.backup*")) == [path]
+
+    link_path = path.with_name("link")
+    link_path.symlink_to(path)
+    source.run_client_command("backup", "send", "first", "--file", link_path)
+    assert link_path.is_symlink() and path.read_bytes() == contents

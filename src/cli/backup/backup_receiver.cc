@@ -222,6 +222,10 @@ Task<Status> check_snapshot_name(client::Client& client, std::string name) {
   const auto existing = co_await find_snapshot(client, name);
   if (existing && existing->expiry_time && existing->origin == kTrialOrigin) {
     co_await release_temporary_snapshot(client, name);
+  } else if (existing) {
+    co_return make_error(ErrorCode::already_exists,
+                         R"(snapshot "{}" already exists: choose another name with --name)",
+                         escape_bytes(name));
   }
   QFS_CO_TRY(co_await create_snapshot(client, {name, 1min, kTrialOrigin}));
   co_await release_temporary_snapshot(client, name);

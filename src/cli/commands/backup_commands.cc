@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -36,6 +37,21 @@ Task<Result<backup::SnapshotIdentity>> identify_snapshot(client::Client& client,
   co_return backup::SnapshotIdentity{snapshot.name, snapshot.txid, snapshot.create_time};
 }
 
+// False for stdout, a device, a FIFO, and a symbolic link such as /dev/stdout.
+bool is_replaceable(const std::string& path) {
+  struct stat status{};
+  return !path.empty() && (lstat(path.c_str(), &status) != 0 || S_ISREG(status.st_mode));
+}
+
+Task<Status> write_stream(client::Client& client, const backup::Header& header, std::string path) {
+  QFS_CO_TRY(open_stream(path, stdout));
+  BackupStream stream(stdout);
+  QFS_CO_TRY(co_await send_backup(client, header, stream));
+  // A pipe cannot be synced.
+  if (std::fflush(stdout) == 0 && (fsync(fileno(stdout)) == 0 || errno == EINVAL)) co_return {};
+  co_return make_system_error(errno, "write to the backup stream");
+}
+
 Task<Status> run_send(client::Client& client, const BackupOptions& options) {
   backup::Header header;
   header.snapshot = QFS_CO_TRY(co_await identify_snapshot(client, options.snapshot_name));
@@ -43,12 +59,14 @@ Task<Status> run_send(client::Client& client, const BackupOptions& options) {
     header.base = QFS_CO_TRY(co_await identify_snapshot(client, options.base_name));
   }
   umask(S_IRWXG | S_IRWXO);  // The stream holds the files of all users.
-  QFS_CO_TRY(open_stream(options.stream_path, stdout));
-  BackupStream stream(stdout);
-  QFS_CO_TRY(co_await send_backup(client, header, stream));
-  // A pipe cannot be synced.
-  if (std::fflush(stdout) == 0 && (fsync(fileno(stdout)) == 0 || errno == EINVAL)) co_return {};
-  co_return make_system_error(errno, "write to the backup stream");
+  const std::string& path = options.stream_path;
+  if (!is_replaceable(path)) co_return co_await write_stream(client, header, path);
+  // A failure must not damage an earlier backup at `path`.
+  const std::string temporary_path =
+      fmt::format("{}.partial-{:016x}", path, client.get_runtime().get_random()());
+  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  QFS_CO_TRY(co_await write_stream(client, header, temporary_path));
+  co_return rename_durably(temporary_path, path);
 }
 
 Result<backup::Header> verify_input() {
