@@ -52,7 +52,9 @@ FuzzTarget create_fuzz_target() {
   for (char letter = 'a'; letter < 'm'; ++letter) {
     full_range.records.push_back({{letter}, std::string(900, letter), 1});
   }
-  const DiffRange changed_range{{"b", "k"}, 2, 2, {{"cc", "value", 2}}, true, {"b", "e"}};
+  DiffRange changed_range{{"b", "k"}, 2, 2, {{"cc", "value", 2}}, true};
+  KeyListWriter survivors(changed_range.surviving_keys);
+  for (const char* key : {"b", "e"}) survivors.append_key(key);
   const ChangeSet changes{3, {{"a", std::nullopt}, {"f", "value"}}, true, {2}};
   const Input seed{{{0, 1, {}, {full_range}, true}, {1, 2, {}, {changed_range}, true}},
                    {{.encoded_changes = encode_to_buffer(changes)}}};
