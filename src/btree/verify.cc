@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "btree/tree_state.h"
+#include "io/background_work.h"
 
 namespace quorumfs::btree {
 namespace {
@@ -27,6 +28,7 @@ class RootVerifier {
         tasks.push_back(verify_page(stack_.back()));
       }
       QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+      co_await yield_to_foreground(state_.runtime);
     }
     co_return {};
   }

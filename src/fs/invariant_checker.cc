@@ -10,6 +10,7 @@
 #include "fs/path_resolution.h"
 #include "fs/quotas.h"
 #include "fs/totals.h"
+#include "io/background_work.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -339,7 +340,7 @@ Task<Status> check_invariants(Runtime& runtime,
         compute_unsettled_totals(reader).value_or(TotalsByDirectory()));
   }));
   for (CheckState state; !state.next_key.empty();) {
-    co_await runtime.yield();
+    co_await yield_to_foreground(runtime);
     source = open_root();
     state = QFS_CO_TRY(co_await btree::run_read(*source, [&] {
       return Result<CheckState>(SliceChecker(*source, unsettled, state).check_slice());
