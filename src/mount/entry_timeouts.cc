@@ -1,7 +1,15 @@
 #include "mount/entry_timeouts.h"
 
+#include <unistd.h>
+
 namespace quorumfs::mount {
 namespace {
+
+// With the mount option hidepid, /proc shows the threads of other users only to root.
+bool can_observe_thread(const Request& request) {
+  static const uid_t daemon_uid = geteuid();
+  return request.context.pid != 0 && (daemon_uid == 0 || daemon_uid == request.context.uid);
+}
 
 // The kernel repeats a system call after ESTALE, but only once.
 bool can_restart_call(const Request& request, bool may_be_restarted) {
