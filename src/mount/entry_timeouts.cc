@@ -8,7 +8,8 @@ namespace {
 // With the mount option hidepid, /proc shows the threads of other users only to root.
 bool can_observe_thread(const Request& request) {
   static const uid_t daemon_uid = geteuid();
-  return request.context.pid != 0 && (daemon_uid == 0 || daemon_uid == request.context.uid);
+  return request.context.pid != kAnonymousThreadId &&
+         (daemon_uid == 0 || daemon_uid == request.context.uid);
 }
 
 // The kernel repeats a system call after ESTALE, but only once.
@@ -23,7 +24,7 @@ bool can_restart_call(const Request& request, bool may_be_restarted) {
 Duration choose_entry_timeout(Request& request, const char* name, const Node& directory) {
   MountState& mount = request.mount;
   const pid_t thread_id = request.context.pid;
-  if (!mount.caches_directories || thread_id == kAnonymousThreadId) return {};
+  if (!mount.caches_directories || !can_observe_thread(request)) return {};
   if (directory.alias_number != 0 || request.node.alias_number != 0 ||
       mount.cached_directories.has_move(directory.inode)) {
     // The kernel itself raises ESTALE if it cannot move the directory.
