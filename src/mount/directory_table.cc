@@ -30,7 +30,16 @@ DirectoryTable::Move* DirectoryTable::record_lookup(InodeId directory, const Nod
 }
 
 void DirectoryTable::record_rename(InodeId directory, const Node& parent) {
-  if (Directory* entry = find_directory(directory)) entry->parent = make_key(parent);
+  Directory* entry = find_directory(directory);
+  if (entry == nullptr) return;
+  entry->parent = make_key(parent);
+  entry->move.thread_id = 0;  // Its lookup was in the old parent.
+  ++rename_count_;
+}
+
+bool DirectoryTable::has_other_parent(InodeId directory, const Node& parent) {
+  const Directory* entry = find_directory(directory);
+  return entry != nullptr && entry->parent != make_key(parent);
 }
 
 void DirectoryTable::confirm_move(const Node& node, pid_t thread_id) {

@@ -44,6 +44,10 @@ class DirectoryTable {
   // Never returns zero.
   uint32_t allocate_alias_number();
 
+  // Returns true if record_lookup would start a move.
+  bool has_other_parent(InodeId directory, const Node& parent);
+  uint64_t get_rename_count() const { return rename_count_; }
+
  private:
   using ParentKey = std::pair<InodeId, uint32_t>;
 
@@ -60,6 +64,7 @@ class DirectoryTable {
   Directory* find_directory(InodeId directory);
 
   std::array<Shard, 251> shards_;  // So that no rehash occupies the loop for long.
+  uint64_t rename_count_ = 0;
   uint32_t last_alias_number_ = 0;
 };
 

@@ -30,7 +30,16 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
         client.find_leased_entry({request.context.uid, request.context.gid}, parent.inode, name);
     if (answer) co_return std::move(*answer);
   }
-  co_return co_await client.lookup(request.get_caller(), parent.inode, name, parent.view_txid);
+  // An answer from before an own rename would look like a move back to the old parent.
+  DirectoryTable& directories = request.mount.cached_directories;
+  while (true) {
+    const uint64_t rename_count = directories.get_rename_count();
+    auto file = co_await client.lookup(request.get_caller(), parent.inode, name, parent.view_txid);
+    if (!file || !parent.is_live() || directories.get_rename_count() == rename_count ||
+        !directories.has_other_parent(file->inode, parent)) {
+      co_return file;
+    }
+  }
 }
 
 EntryTask look_up_file(Request& request, const char* name) {
