@@ -1,7 +1,8 @@
 # Independent audit of the promises
 
-The last check ran on a2e5f71. It used a recorder and a checker that share no code with the product or
-with `tests/system/harness/history`, and are not in the repository.
+The last full check ran on e43e2cd. One local run repeated it on eec1220, which fixes finding 10. The recorder,
+checker and models share no code with the product or with `tests/system/harness/history`, and are not in
+the repository.
 
 ## Method
 
@@ -16,9 +17,19 @@ effect no earlier than the start of any change that its mount has seen, on any o
 several times, and counts as a read during `snapshot create`. Porcupine checks the namespace histories
 again, without lagging reads and snapshots. A local run ends by killing all nodes and reading everything.
 
+From c0afeb6 on, some recorders run outside the daemon's PID namespace, and two sequential models run
+beside them. Each model sends every call to a random one of two strict mounts and a lagging one. The lagging
+mount must first show a marker that was written after the last change, so P4 makes its answers exact too.
+
+- The data model compares every byte after writes of 1 byte to 1,020 KiB, truncations, hole punches, clones
+  and snapshots. It overwrites runs of up to 1,200 fragments, and keeps reading through pauses that allow compaction.
+- The name model compares changes of names, modes, owners and xattrs by two users with a local filesystem,
+  while other processes keep leases and kernel entries in use. If a rename has two errors, either is accepted.
+
 Local faults, under closed-loop `bench studio` on a shared machine: one, two or all masters killed, masters
 stopped, disks emptied or replaced by older copies, read nodes killed, emptied or stopped, and mount
-daemons killed or stopped. Not every run has every fault.
+daemons killed or stopped. Later runs add clean shutdowns, flipped bits in one master's tree and chunks, and a
+master replaced by `node remove` and `node add`. Not every run has every fault.
 
 | Commit | Run | Other load, ops/s | Reads issued | Records checked | Changes | Violations | Porcupine |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -27,12 +38,27 @@ daemons killed or stopped. Not every run has every fault.
 | 7a58b39 | 24 faults | 16,129 | 786,087 | 75,239 | 3,904 | 0 | 50 of 50 |
 | 315c390 | 145 machines, 8 recording; power loss of 2 and of all 5 masters, a site partition, a replaced machine | 10,000 | 1,891,468 | 146,717 | 7,581 | 0 | 60 of 60 |
 | a2e5f71 | 19 faults, with expired sessions | 27,898 | 1,566,300 | 96,840 | 5,662 | 0 | 52 of 52 |
+| c0afeb6 | 12 machines, 12 mounts; power loss of 2 masters, twice of all 5, and of both read nodes; a partition and a one-way partition; 2 MiB page cache on three nodes | 11,410 | 888,477 | 125,364 | 5,395 | 0 | 50 of 50 |
+| e43e2cd | The same, with the default page cache | 27,546 | 1,361,978 | 212,074 | 9,562 | 0 | 50 of 50 |
+| e43e2cd | About 40 faults in 150 s | 48,166 | 2,899,934 | 167,977 | 11,057 | 0 | 70 of 70 |
+| e43e2cd | 15 faults, with a lost majority and expired sessions; 8 MiB page cache, 16 MiB log | 25,941 | 1,448,047 | 74,167 | 4,569 | 0 | 48 of 48 |
+| eec1220 | 21 faults | 40,696 | 1,213,890 | 75,565 | 4,979 | 0 | 38 of 38 |
+
+In the three runs on e43e2cd, the data model drew 86,853 changes and compared 12.4 GB, and the name model
+compared 3,948 attempted changes and 47,376 queries, with no difference. On the 12 machines, only the client
+that was cut off with a minority for 13 s got errors.
 
 Errors such as `ESTALE` are counted apart from violations; they led to finding 1. On the 145 machines,
-clock offsets were inferred to within 21 to 36 ms, so shorter staleness between machines was invisible.
+clock offsets were inferred to within 21 to 36 ms, and on the 12 to intervals of 41 to 64 ms,
+so shorter staleness between machines was invisible.
 
 The checker caught both planted bugs: no recall for a change of a file (5 objects), and leases used after
 their term (3 objects, and 2 in Porcupine).
+
+Porcupine first timed out on at least four histories from the 12 machines. It now gets no read whose interval
+contains that of an equal read, which cannot change the verdict. The models raised two false alarms without
+a quorum: a 6 MB read was short because its third request failed, and Python's `os.access` hides the errno.
+They now read until a result of zero, and compare the errno.
 
 Directed tests add 33 remote changes of a directory that was just read repeatedly, each followed by a
 comparison with a local filesystem, and the cases in the next table.
@@ -44,19 +70,27 @@ comparison with a local filesystem, and the cases in the next table.
 | P1, durability; success runs once, `EIO` at most once, other errors have no effect | Histories |
 | P2, linearizable names and no cycle | Histories, crossing renames, `scrub` |
 | P3, strict reads, also under leases and with paused daemons | Histories, the 33 changes |
-| P4, monotonic whole transactions and own writes | Histories; 710 listings of 5,000 names during renames |
+| P4, monotonic whole transactions and own writes | Histories; 710 listings of 5,000 names during renames; 21,333 reads of replaced directories with paused daemons and idle-priority callers |
 | P5, refusal | 12 changes without a quorum gave `EROFS` and never appeared; a strict read gave `EIO` |
 | P6, snapshots | Histories, a `--snapshot` mount, 12 kinds of change, reuse of a name |
 | P7, old and empty disks | Such a master and two that missed a write did not answer; the write survived |
 | Atomic requests, `O_APPEND`, clones, hard links, unlinked open files, exclusive `flock`, modes | Histories; 3,696 reads of about 1 MB during overwrites |
-| No error from the loss of a minority | `bench` reported none in the three local runs without a 12 s loss of the majority |
+| No error from the loss of a minority or a replaced master | `bench` reported none in any run whose outages were shorter than the client's timeout |
+| Repair of flipped bits | Histories, the data model and `scrub` |
+| `lseek`, `sendfile`, `mmap` after `open`, `SEEK_HOLE` | The data model; `sendfile` only without faults, and before e43e2cd |
+| `msync` | 166 rounds of stores during `stat`, `sendfile` and remote `chmod` |
+| Backups, `diff`, `watch` and totals | 14 rounds of random changes: each restore was identical, and no changed existing path was omitted |
+| Range locks | Eight processes on four mounts lost no increment |
+| Quotas | Four concurrent writers exceeded neither limit |
+| Roles and root squashing | Both client roles, on a strict and a lagging mount, and four admin commands |
 
-Not checked: `diff`, `watch`, backups, schedules, quotas, totals and `ENOSPC`; repair of flipped bits;
-membership changes, `trust-disk` and upgrades; TLS, roles, root squashing and revocation; range locks and
-the order of waiters; signals; `msync`, `sendfile` and `splice`; supplementary groups; `memory_limit`;
-listings beyond 32,768 names or of several pages across a failover; `--writeback` and
-`--cache-directories`; Samba, `cp` and `cache warm`; configuration parsing; clock drift; one-way
-partitions; and all figures of time.
+Not checked: schedules and `ENOSPC`; removals and surplus events in `diff` and `watch`; interrupted restores;
+flipped bits in the log; `trust-disk` and upgrades; TLS and revocation; the order of lock waiters; signals;
+`splice` and `io_uring`; kernels other than the test machines'; supplementary groups; `memory_limit`; listings
+beyond 32,768 names or of several pages across a failover; `--writeback` and `--cache-directories`; Samba,
+`cp` and `cache warm`; configuration parsing; clock drift; and all figures of time. The power losses kept
+direct writes and tore no block, so they say little about the syncs of such writes. No counter confirmed how
+many chunks the data model had compacted.
 
 ## Findings
 
@@ -70,7 +104,7 @@ partitions; and all figures of time.
 2. **`lseek(SEEK_END)` can miss an acknowledged remote write**, against P3: 31 of 1,747 times while eight
    processes called `stat`. The kernel discards a reply if it has applied another, even an older one, since
    the request. So `flock`, `lseek` and `write` could overwrite data. An exclusive lock on the whole file
-   now discards pending replies (b146f50). **Without such a lock the race remains**, and is documented. An
+   now discards pending replies (b146f50). The race without a lock was [closed later](mount-cached-size.md). An
    empty `FUSE_NOTIFY_STORE` did not raise the size and made every such `lseek` stale. A store with data
    was rejected because it locks a page, which can deadlock the daemon.
 3. **A read of more than 512 extents could mix two versions of a file**, against P4 and the atomicity of
@@ -85,3 +119,33 @@ The remainders of findings 1 and 2 were fixed later: see [mount-rename-race.md](
 
 Findings 1 to 3 have tests that fail without their fix. The random histories did not show 2 to 4, which
 came from reading the code and from directed tests. No violation came from the leases.
+
+The second audit found these:
+
+6. **`copy_file_range` returned 0 before the end of a file that another mount had extended**, against P3, even
+   directly after `fstat`. The kernel clips the call to its cached size. The data model showed it 13 times in
+   30 s. `stat` and each clone now update that size (1f7170c).
+7. **Asynchronous reads did the same**, also with `O_DIRECT`. A read that shows a larger file now updates the
+   size, and the periodic validation runs on every kernel (cc756a3). **For both findings, a call that starts at
+   or beyond the cached size still returns 0**, because the kernel sends no request. That and `FIONREAD` are
+   documented. A lease on each open file would close the gap, but costs a commit per `open`, and was not built.
+   1f7170c delayed an `fstat` by 8.2 s among 48 writers, since each write makes the kernel discard the update.
+   Only `lseek`, which excludes writes, now retries; the worst `fstat` took 34 ms. That delay has no test.
+8. **An unprivileged `truncate` of a file with `security.capability` failed with `EPERM`.** The kernel removes the
+   xattr as the caller. Letting writers remove it on the masters was rejected, because a refused `chown` would
+   then have an effect. The mount leaves the removal to the change itself (d5cdcb4).
+9. **After `EACCES`, `EPERM` or `ENODATA` from the masters, a lagging client could read an older state** than the
+   error had shown, against P4. These errors now advance the view, as `EEXIST` does (761fa5a).
+10. **Concurrent exchanges of directories between two parents failed with `ESTALE` on a lagging mount**: 6 of
+    1,445, and one `stat`. The first guess blamed the kernel's cached entries, but neither recording their inodes
+    nor omitting the restart helped, and a build from before them failed 2 of 1,472. A lookup from before a
+    rename was answered after it, and restored the old parent in the daemon's table or confirmed a move. Such a
+    lookup is now repeated, and confirms nothing (eec1220). None of 6,185 exchanges failed then. Only the
+    confirmation has a test in the repository.
+11. A hard link into a directory at its quota succeeds, because a file counts under one link only. That is now
+    documented.
+12. After a power loss of all masters, two of them with a 2 MiB page cache, the cluster took 15 s to serve, and
+    clients timed out. With the default cache, every master had caught up within 2.2 s of its start, twice, and
+    `bench` had no error. The probable cause is that recovery waits for the slowest replay. Nothing was changed.
+
+Findings 6 to 9 have tests that fail without their fix. The recorded histories showed none of 6 to 10.
