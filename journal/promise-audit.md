@@ -42,7 +42,7 @@ master replaced by `node remove` and `node add`. Not every run has every fault.
 | e43e2cd | The same, with the default page cache | 27,546 | 1,361,978 | 212,074 | 9,562 | 0 | 50 of 50 |
 | e43e2cd | About 40 faults in 150 s | 48,166 | 2,899,934 | 167,977 | 11,057 | 0 | 70 of 70 |
 | e43e2cd | 15 faults, with a lost majority and expired sessions; 8 MiB page cache, 16 MiB log | 25,941 | 1,448,047 | 74,167 | 4,569 | 0 | 48 of 48 |
-| eec1220 | 21 faults | 40,696 | 1,213,890 | 75,565 | 4,979 | 0 | 38 of 38 |
+| eec1220 | 19 faults | 56,237 | 1,335,625 | 71,651 | 4,934 | 0 | 36 of 36 |
 
 In the three runs on e43e2cd, the data model drew 86,853 changes and compared 12.4 GB, and the name model
 compared 3,948 attempted changes and 47,376 queries, with no difference. On the 12 machines, only the client
