@@ -50,6 +50,14 @@ Such a short run gives the takeovers four times their weight in p99.
 
 Checkpoints also got a random interval, so that a quorum is rarely writing at once. Its gain was not measured.
 
+**A scrub pauses for 16 times as long as the foreground work between its slices.** At 80,000 ops/s, a run with
+a scrub and then snapshots had a mutation p99 of 37 ms. With the pauses, a scrub alone gave 10.2 ms, but snapshots
+alone gave 32 ms, so the gain of the pauses is unknown. Each snapshot makes apply copy every hot page again, which
+is the likely cause; it was not profiled.
+
+With all changes, the 60 s headline held at 80,000 ops/s in three runs of three, and at 100,000 in one.
+The slowest operation of a takeover rose with the rate, from 52 to 89 ms at up to 50,000 ops/s to 99 to 175 ms.
+
 ## Wrong guesses
 
 - I had named query threads as the next step. Queries are 12% of a saturated loop and apply is 47%. Concurrent
