@@ -71,6 +71,10 @@ bool Client::is_writable() const { return components_->check_writable().has_valu
 
 Txid Client::get_observed_txid() const { return components_->queries.get_observed_txid(); }
 
+WatchedFiles& Client::get_watched_files() { return components_->queries.get_watched_files(); }
+
+Task<Status> Client::check_watched_files() { return components_->queries.check_watched_files(); }
+
 Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, Buffer data) {
   return components_->run_mutation(
       nullptr, {.caller = std::move(caller), .operation = std::move(operation)}, std::move(data));

@@ -15,6 +15,7 @@
 namespace quorumfs::client {
 
 struct ClientComponents;
+class WatchedFiles;
 
 // Keeps the pages of one directory listing on one transaction. Use one for each open directory.
 struct ListingView {
@@ -55,6 +56,11 @@ class Client {
 
   // Returns the highest txid that a call has shown. No later call shows a lower one.
   Txid get_observed_txid() const;
+
+  // After check_watched_files, the watched files include every change up to the txid that was
+  // observed before it. It usually needs no round trip, because queries carry the check.
+  WatchedFiles& get_watched_files();
+  Task<Status> check_watched_files();
 
   // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
   // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.

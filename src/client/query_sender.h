@@ -2,7 +2,7 @@
 
 #include "base/semaphore.h"
 #include "client/router.h"
-#include "protocol/client_messages.h"
+#include "client/watched_files.h"
 
 namespace quorumfs::client {
 
@@ -18,10 +18,24 @@ class QuerySender {
   void observe_txid(Txid txid) { observed_txid_ = std::max(observed_txid_, txid); }
   Txid get_observed_txid() const { return observed_txid_; }
 
+  // Each query of the newest tree checks these files, if there are at most kMaxCheckedInodeCount.
+  WatchedFiles& get_watched_files() { return watched_files_; }
+
+  // Checks the watched files up to the observed txid. Sends nothing if queries have done so.
+  Task<Status> check_watched_files();
+
  private:
+  Task<> send_all_checks();
+  Task<Status> send_check(ChangeCheck check);
+
   Router& router_;
   Semaphore call_slots_{kMaxConcurrentCallCount};
   Txid observed_txid_ = 0;
+  WatchedFiles watched_files_;
+  bool is_checking_ = false;
+  Status check_status_;  // Of the last send_all_checks.
+  Notifier check_finished_;
+  TaskScope tasks_;
 };
 
 }  // namespace quorumfs::client

@@ -187,6 +187,17 @@ Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller,
       query);
 }
 
+std::vector<InodeChange> find_inode_changes(btree::RecordSource& source, const ChangeCheck& check) {
+  std::vector<InodeChange> changes;
+  if (source.get_txid() <= check.after_txid) return changes;
+  for (const InodeId inode : check.inodes) {
+    const Key key = make_key(inode, InodePart::attributes);
+    const auto record = source.find_record(key);
+    if (record && record->txid > check.after_txid) changes.push_back({inode, record->txid});
+  }
+  return changes;
+}
+
 Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source) {
   Reader reader(source);
   consensus::AppliedState state{reader.read_volume().position};

@@ -20,7 +20,8 @@ inline Task<Result<QueryResponse>> read_answer(btree::RecordSource& source,
                                                fs::PathCache* path_cache = nullptr) {
   return btree::run_read(source, [&source, &request, path_cache]() -> Result<QueryResponse> {
     return QueryResponse{source.get_txid(),
-                         fs::run_query(source, request.caller, request.query, path_cache)};
+                         fs::run_query(source, request.caller, request.query, path_cache),
+                         fs::find_inode_changes(source, request.change_check)};
   });
 }
 

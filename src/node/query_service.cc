@@ -16,6 +16,12 @@ Status authorize_query(const PeerIdentity& peer, const QueryRequest& request) {
                     "listing changes needs an admin credential that allows root");
 }
 
+Status check_inode_count(const ChangeCheck& check) {
+  if (check.inodes.size() <= kMaxCheckedInodeCount) return {};
+  return make_error(ErrorCode::invalid_argument, "limit exceeded: inode_count={} limit={}",
+                    check.inodes.size(), kMaxCheckedInodeCount);
+}
+
 }  // namespace
 
 QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
@@ -44,6 +50,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   // A node forwards a caller that it has already squashed.
   if (!kNodeRoles.contains(peer.role)) squash_root(peer, request.caller);
   QFS_CO_TRY(authorize_query(peer, request));
+  QFS_CO_TRY(check_inode_count(request.change_check));
   QFS_CO_TRY(co_await wait_until_readable_(request));
   Result<QueryResponse> response = co_await executor_.run_query(request);
 

@@ -34,6 +34,7 @@ struct MutateRequest {
 struct QueryResponse {
   Txid txid = 0;  // The transaction that `answer` shows, an error included.
   Result<QueryAnswer> answer;
+  std::vector<InodeChange> changes;  // The result of `change_check` at `txid`.
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot
@@ -53,6 +54,7 @@ struct QueryRequest {
   // A lease proves that the answer has not changed since `minimum_txid`, so a master that has
   // applied that transaction needs no read barrier.
   bool is_leased = false;
+  ChangeCheck change_check;
 };
 
 // Any node answers, from its peers if it has no good copy. Use a bulk connection.

@@ -79,6 +79,19 @@ struct DirectoryTotals {
   uint64_t max_file_count = 0;
 };
 
+constexpr size_t kMaxCheckedInodeCount = 1024;
+
+// Asks which of `inodes` have changed after `after_txid`. It can accompany any query.
+struct ChangeCheck {
+  std::vector<InodeId> inodes;  // At most kMaxCheckedInodeCount.
+  Txid after_txid = 0;
+};
+
+struct InodeChange {
+  InodeId inode{};
+  Txid txid = 0;  // Of the last change of its contents or attributes.
+};
+
 namespace query {
 
 // stat, lookup, access and the permission check of open.

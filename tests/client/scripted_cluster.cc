@@ -126,7 +126,13 @@ Task<Result<QueryResponse>> ScriptedCluster::handle_query(Node& node, QueryReque
   ++node.request_count;
   ++query_count;
   if (node.refusal) co_return *node.refusal;
-  const QueryResponse response{node.frozen_txid.value_or(txid), answer_query(request.query)};
+  QueryResponse response{node.frozen_txid.value_or(txid), answer_query(request.query)};
+  EXPECT_LE(request.change_check.inodes.size(), kMaxCheckedInodeCount);
+  for (const InodeId inode : request.change_check.inodes) {
+    if (change_txids[inode] > request.change_check.after_txid) {
+      response.changes.push_back({inode, change_txids[inode]});
+    }
+  }
   if (response.txid < request.minimum_txid) co_return ErrorCode::unavailable;
   if (request.view_txid != 0 && request.view_txid != response.txid) {
     co_return ErrorCode::txid_not_covered;

@@ -93,6 +93,7 @@ class ScriptedCluster : public testing::Test {
   Duration chunk_delay{};
   std::vector<std::string> listed_names;  // If not empty, the only page of every listing.
   std::vector<InodeId> recalled_directories;
+  std::map<InodeId, Txid> change_txids;  // Of the last change of each inode.
   std::vector<MutateRequest> mutations;
   size_t query_count = 0;
   size_t chunk_read_count = 0;
