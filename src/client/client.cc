@@ -140,13 +140,11 @@ std::optional<Result<Attributes>> Client::find_leased_entry(const Caller& caller
   return leases != nullptr ? leases->lookup(caller, parent, name) : std::nullopt;
 }
 
-Task<std::shared_ptr<FileLease>> Client::acquire_file_lease(InodeId file) {
+void Client::set_contents_cache(ContentsCache* cache) {
   // Readers behind read nodes must not delay writers.
-  if (is_lagging() || !co_await components_->confirm_session()) co_return nullptr;
-  LeaseManager* leases = components_->get_leases(0);
-  auto lease = std::make_shared<FileLease>(get_runtime(), components_->session, file);
-  if (leases == nullptr || !leases->register_file_lease(file, lease)) co_return nullptr;
-  co_return co_await lease->acquire_lease() ? lease : nullptr;
+  if (is_lagging() || !components_->options.uses_leases) return;
+  components_->contents_cache = cache;
+  components_->reset_leases();
 }
 
 std::optional<Attributes> Client::find_leased_file(const Caller& caller, const Location& location,

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "client/client_options.h"
+#include "client/contents_cache.h"
 #include "client/file_handle.h"
-#include "client/file_lease.h"
 #include "client/lease_hold.h"
 #include "client/query_answer.h"
 #include "io/network.h"
@@ -120,7 +120,7 @@ class Client {
   Task<Result<std::vector<Xattr>>> read_xattrs(Caller caller, Location location,
                                                Txid view_txid = 0);
 
-  // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query and no transaction.
+  // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query. See also set_contents_cache.
   Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
                                                       uint32_t access_mask, Txid view_txid = 0);
 
@@ -138,9 +138,10 @@ class Client {
   Task<Status> write_file(FileHandle& file, uint64_t offset, Buffer data);
   Task<Result<uint64_t>> append_file(FileHandle& file, Buffer data);
 
-  // Leases the contents of a regular file, after any change that is waiting for a recall. Returns
-  // null if the lease is refused or already held, or the client is lagging or uses no leases.
-  Task<std::shared_ptr<FileLease>> acquire_file_lease(InodeId file);
+  // Makes a strict client that uses leases keep `cache` current. It then leases each file that it
+  // creates or opens by inode for reading, which takes a transaction unless the file's directory is
+  // leased. Call it before the first open, and with null before `cache` is destroyed.
+  void set_contents_cache(ContentsCache* cache);
 
   // Acquires, changes or releases a lock. On a conflict it fails with would_block or, if `waits`,
   // waits without a time limit. A cancelled call leaves no new lock behind.
@@ -167,6 +168,11 @@ class Client {
   Task<Result<DirectoryPage>> read_first_pages(const Caller& caller,
                                                query::ListDirectory page_query, ListingView& view,
                                                size_t entry_count);
+  Task<Result<std::unique_ptr<FileHandle>>> open_with_lease(const Caller& caller, InodeId inode,
+                                                            uint32_t access_mask);
+  Task<Status> attach_lease(FileHandle& file, std::shared_ptr<FileLease> lease,
+                            std::optional<uint64_t> update_count);
+  bool needs_file_lease(uint32_t access_mask) const;
   Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
                                                            query::GetAttributes check);
   Task<Status> acquire_queued_lock(FileHandle& file, FileLock lock);

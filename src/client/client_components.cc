@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "chunk/chunk_codec.h"
+#include "client/query_answer.h"
 
 namespace quorumfs::client {
 namespace {
@@ -18,6 +19,17 @@ bool reveals_file_state(ErrorCode code) {
          code == ErrorCode::is_directory || code == ErrorCode::not_directory ||
          code == ErrorCode::no_attribute || code == ErrorCode::access_denied ||
          code == ErrorCode::not_permitted;
+}
+
+// The change has run, so a failure must not look like a refusal.
+Task<Status> wait_for_confirmations(Session& session, const MutationResult& change) {
+  const InodeId file = QFS_CO_TRY(get_result_attributes(change)).inode;
+  const auto result =
+      co_await session.submit({.operation = operation::CheckConfirmations{file, change.txid}});
+  if (result) co_return {};
+  co_return make_error(ErrorCode::timeout,
+                       "the change ran, but the file's readers have not confirmed it: {}",
+                       result.error());
 }
 
 }  // namespace
@@ -36,11 +48,14 @@ const std::shared_ptr<Session>& ClientComponents::get_session() {
   if (session && !session->has_ended()) return session;
   leases.reset();
   session = std::make_shared<Session>(router, options);
-  if (options.uses_leases) {
-    leases = std::make_unique<LeaseManager>(router, queries, *session);
-  }
+  reset_leases();
   heartbeats.spawn(run_session(session));
   return session;
+}
+
+void ClientComponents::reset_leases() {
+  if (!session || !options.uses_leases) return;
+  leases = std::make_unique<LeaseManager>(router, queries, *session, contents_cache);
 }
 
 Task<Result<std::shared_ptr<Session>>> ClientComponents::confirm_session() {
@@ -81,6 +96,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(std::shared_ptr<Sess
   auto result = co_await owner->submit(std::move(request));
   if (result) {
     queries.observe_txid(result->txid);
+    if (result->needs_confirmations) QFS_CO_TRY(co_await wait_for_confirmations(*owner, *result));
   } else if (router.is_lagging() && reveals_file_state(result.error().code)) {
     // An error carries no txid. After EEXIST, for example, the caller must be able to see the file.
     std::ignore =

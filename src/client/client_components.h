@@ -14,6 +14,9 @@ struct ClientComponents {
   // Returns the current session, which may still be opening. Replaces one that has ended.
   const std::shared_ptr<Session>& get_session();
 
+  // Replaces `leases`, which cancels its background work.
+  void reset_leases();
+
   // Returns a confirmed session. A mutation is never moved to another session once it was sent, so
   // a client that was paused must learn the fate of its session before it sends any.
   Task<Result<std::shared_ptr<Session>>> confirm_session();
@@ -36,6 +39,7 @@ struct ClientComponents {
   Semaphore write_memory;
   LockManager locks;
   RecentLookups recent_lookups;
+  ContentsCache* contents_cache = nullptr;  // Null unless open files are leased.
   std::shared_ptr<Session> session;
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
   TaskScope heartbeats;

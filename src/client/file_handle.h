@@ -7,6 +7,7 @@
 namespace quorumfs::client {
 
 class Session;
+struct FileLease;
 
 // The recent reads of one descriptor, from which read-ahead is sized.
 struct ReadPattern {
@@ -47,7 +48,8 @@ class FileHandle {
 
   const std::shared_ptr<Session> session_;  // Null in a snapshot.
   const Caller caller_;
-  const Attributes attributes_;
+  Attributes attributes_;
+  std::shared_ptr<FileLease> lease_;
   Txid view_txid_ = 0;
   bool was_created_ = false;
   // False in a snapshot, and for a lagging reader without locks, which must work without a quorum.

@@ -8,6 +8,9 @@
 
 namespace quorumfs::client {
 
+constexpr size_t kMaxReleaseCount =
+    32;  // Of the leases in one command, which delays all behind it.
+
 // Returns true if `path` is one ordinary name, so that its parent is known without resolving it.
 bool is_plain_name(std::string_view path);
 
@@ -32,6 +35,11 @@ class LeaseCache {
   bool grants_directory_access(const Caller& caller, InodeId directory, uint32_t access_mask,
                                Txid minimum_txid);
 
+  // Returns the parent and name of a file that find_file has just returned.
+  const Location& get_file_entry(InodeId inode) const {
+    return entries_.find_file(inode)->location;
+  }
+
   // A query's answer is stored with the version from before it was sent, and the txid it shows.
   uint64_t get_version() const { return version_; }
   void record_file(const Location& location, const Attributes& file, uint64_t version, Txid txid);
@@ -42,6 +50,7 @@ class LeaseCache {
 
   uint64_t get_epoch() const { return epoch_; }
   bool is_term_valid(MonotonicTime now) const { return now < term_end_time_; }
+  MonotonicTime get_term_end_time() const { return term_end_time_; }
   void extend_term(uint64_t epoch, MonotonicTime send_time);
 
   bool has_attributes(InodeId directory) { return find_trusted_lease(directory) != nullptr; }

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxLeaseCount = 16384;
 constexpr size_t kMaxPendingRequestCount = 64;
-constexpr size_t kMaxReleaseCount = 32;  // Of one command, which delays all behind it.
 // A lease costs two mutations, so it is requested only for a directory that is used repeatedly.
 constexpr uint32_t kMinLookupCount = 3;
 constexpr Duration kRequestInterval = 250ms;
@@ -38,12 +37,14 @@ NodeLink* select_healthy_master(const Router& router, size_t rank, MonotonicTime
 
 }  // namespace
 
-LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session)
+LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session,
+                           ContentsCache* contents)
     : router_(router),
       runtime_(router.get_runtime()),
       queries_(queries),
       session_(session),
-      cache_(*session.get_leases()) {}
+      cache_(*session.get_leases()),
+      contents_(contents) {}
 
 std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, InodeId parent,
                                                        std::string_view name) {
@@ -92,11 +93,9 @@ LeaseScope LeaseManager::prepare_new_directory(const Location& location) {
   return LeaseScope::entries;
 }
 
-bool LeaseManager::register_file_lease(InodeId file, const std::shared_ptr<FileLease>& lease) {
-  if (!file_leases_[file].expired()) return false;
-  file_leases_[file] = lease;
+std::shared_ptr<FileLease> LeaseManager::use_file_lease(InodeId file) {
   start_maintenance();
-  return true;
+  return session_.get_file_leases().get_lease(file);
 }
 
 // A lease that is newer than a lagging view would show the future, and the next read the past.
@@ -197,14 +196,6 @@ void LeaseManager::record_recall(InodeId directory) {
   }
 }
 
-// Returns true if a FileLease is responsible for the release.
-bool LeaseManager::forward_file_recall(InodeId file, Txid txid) {
-  const auto entry = file_leases_.find(file);
-  const auto lease = entry != file_leases_.end() ? entry->second.lock() : nullptr;
-  if (lease) lease->record_recall(txid);
-  return lease != nullptr;
-}
-
 void LeaseManager::start_maintenance() {
   last_request_time_ = runtime_.get_time();
   session_.record_lease_use(last_request_time_);
@@ -212,14 +203,15 @@ void LeaseManager::start_maintenance() {
 }
 
 Task<> LeaseManager::maintain_leases() {
-  TaskScope polls;
-  for (size_t rank = 0; rank < kPolledMasterCount; ++rank) polls.spawn(poll_recalls(rank));
+  TaskScope tasks;
+  for (size_t rank = 0; rank < kPolledMasterCount; ++rank) tasks.spawn(poll_recalls(rank));
+  if (contents_ != nullptr) tasks.spawn(session_.get_file_leases().maintain_leases(*contents_));
   while (!session_.has_ended() &&
          (cache_.get_lease_count() > 0 ||
           runtime_.get_time() < last_request_time_ + router_.get_timeout())) {
     co_await runtime_.sleep_for(kAgingInterval);
-    absl::erase_if(file_leases_, [](const auto& entry) { return entry.second.expired(); });
-    if (!file_leases_.empty()) start_maintenance();  // Keeps the renewals frequent.
+    if (!session_.get_file_leases().is_empty())
+      start_maintenance();  // Keeps the renewals frequent.
     co_await release_leases(cache_.age_leases(kMaxLeaseAge, kMaxLeaseCount * 7 / 8));
   }
   is_maintaining_ = false;
@@ -238,10 +230,12 @@ Task<> LeaseManager::poll_recalls(size_t rank) {
     }
     if (recalls->txid <= recall_txid_) continue;
     recall_txid_ = recalls->txid;
-    std::erase_if(recalls->inodes,
-                  [&](InodeId inode) { return forward_file_recall(inode, recall_txid_); });
-    for (const InodeId directory : recalls->inodes) record_recall(directory);
-    tasks_.spawn(release_leases(std::move(recalls->inodes)));
+    for (const InodeId file : recalls->files) {
+      if (contents_ == nullptr) break;
+      tasks_.spawn(session_.get_file_leases().answer_recall(*contents_, file, recall_txid_));
+    }
+    for (const InodeId directory : recalls->directories) record_recall(directory);
+    tasks_.spawn(release_leases(std::move(recalls->directories)));
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/file_lease.h"
 #include "client/query_sender.h"
 #include "client/session.h"
 
@@ -12,7 +11,7 @@ namespace quorumfs::client {
 // looked up repeatedly, lists those directories, and releases those that are recalled or unused.
 class LeaseManager {
  public:
-  LeaseManager(Router& router, QuerySender& queries, Session& session);
+  LeaseManager(Router& router, QuerySender& queries, Session& session, ContentsCache* contents);
 
   // Returns the answer if valid leases determine it.
   std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
@@ -35,9 +34,11 @@ class LeaseManager {
   // Returns the lease to request with a new directory at `location`.
   LeaseScope prepare_new_directory(const Location& location);
 
-  // Passes the recalls of `file` to `lease` until that is destroyed. Returns false if the file
-  // already has such a lease.
-  bool register_file_lease(InodeId file, const std::shared_ptr<FileLease>& lease);
+  // Returns the contents lease of `file`, and maintains it while it is in use.
+  std::shared_ptr<FileLease> use_file_lease(InodeId file);
+
+  // Renews the leases and polls for recalls. It must precede each request for a lease.
+  void start_maintenance();
 
  private:
   // The demand for one scope of one directory.
@@ -64,8 +65,6 @@ class LeaseManager {
   void start_listing(const Caller& caller, InodeId directory);
   Task<> list_page(Caller caller, InodeId directory, uint64_t offset, uint64_t version);
   void record_recall(InodeId directory);
-  bool forward_file_recall(InodeId file, Txid txid);
-  void start_maintenance();
   Task<> maintain_leases();
   Task<> poll_recalls(size_t rank);
   Task<> release_leases(std::vector<InodeId> directories);
@@ -75,10 +74,10 @@ class LeaseManager {
   QuerySender& queries_;
   Session& session_;
   LeaseCache& cache_;
+  ContentsCache* const contents_;           // Null if the session leases no files.
   std::array<Candidate, 4096> candidates_;  // Indexed by a hash; a collision evicts.
   size_t pending_request_count_ = 0;
   absl::flat_hash_set<InodeId> listed_directories_;  // Those with a page in flight.
-  absl::flat_hash_map<InodeId, std::weak_ptr<FileLease>> file_leases_;
   bool is_maintaining_ = false;
   MonotonicTime last_request_time_;
   MonotonicTime recall_budget_time_;  // Each recall of entries moves it into the future.

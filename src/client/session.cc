@@ -123,12 +123,19 @@ Task<Status> Session::wait_for_heartbeat(uint64_t heartbeat_number) {
 Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_timeout) {
   std::optional<Semaphore::Permit> permit;
   if (has_timeout) permit.emplace(co_await call_slots_.acquire());
+  co_return co_await send_mutation(std::move(request), has_timeout);
+}
+
+Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool has_timeout) {
   if (has_ended()) co_return make_expiry_error();
   PendingSequence pending{.sequence = next_sequence_++};
   pending_sequences_.push_back(pending);
   request.id = {id_, pending.sequence, pending_sequences_.front().sequence};
   std::optional<PendingChange> change;
   if (leases_) change.emplace(*leases_, request);
+  if (file_leases_.has_covered_files()) {
+    QFS_CO_TRY(co_await file_leases_.prepare_change(request.operation));
+  }
 
   const bool is_bulk = request.encoded_chunk.size() > kMaxControlChunkSize;
   auto result = co_await call_cluster(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "client/file_lease_table.h"
 #include "client/lease_cache.h"
 #include "client/open_set.h"
 #include "client/router.h"
@@ -36,7 +37,11 @@ class Session {
   // Gives `request` its ID and runs it at most once. See Route for `has_timeout`.
   Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout = true);
 
+  // Like submit, without waiting for the limit on concurrent calls.
+  Task<Result<MutationResult>> send_mutation(MutateRequest request, bool has_timeout);
+
   OpenSet& get_open_set() { return open_set_; }
+  FileLeaseTable& get_file_leases() { return file_leases_; }
 
   // Returns null if the client uses no leases.
   LeaseCache* get_leases() { return leases_.get(); }
@@ -82,6 +87,7 @@ class Session {
 
   OpenSet open_set_;
   std::unique_ptr<LeaseCache> leases_;
+  FileLeaseTable file_leases_{router_, *this};
 };
 
 }  // namespace quorumfs::client

@@ -88,6 +88,7 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   change_time(update.access_time, transaction.get_time(), inode.access_time);
   change_time(update.modify_time, transaction.get_time(), inode.modify_time);
   QFS_TRY(update_inode(transaction, previous, inode));
+  if (update.size) return finish_contents_change(context, inode);
   return MutationResult{.attributes = inode.get_attributes()};
 }
 

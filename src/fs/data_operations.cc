@@ -23,9 +23,11 @@ Result<Inode> resolve_file(Reader& reader, const Caller& caller, const Location&
   return file;
 }
 
-Status store_modified_file(const OperationContext& context, const Inode& previous, Inode& file) {
+OperationResult store_modified_file(const OperationContext& context, const Inode& previous,
+                                    Inode& file, const MutationResult& result) {
   mark_modified(context, file);
-  return update_inode(context.transaction, previous, file);
+  QFS_TRY(update_inode(context.transaction, previous, file));
+  return finish_contents_change(context, file, result);
 }
 
 Result<CloneSource> read_clone_source(Reader& reader, const Caller& caller,
@@ -84,8 +86,8 @@ OperationResult run_operation(const OperationContext& context, const operation::
   Inode file = previous;
   const uint64_t offset = write.appends ? file.size : write.offset;
   const uint64_t size = QFS_TRY(write_data(transaction, file, offset, context.data));
-  if (size != 0) QFS_TRY(store_modified_file(context, previous, file));
-  return MutationResult{.attributes = file.get_attributes(), .offset = offset, .size = size};
+  if (size == 0) return MutationResult{.attributes = file.get_attributes(), .offset = offset};
+  return store_modified_file(context, previous, file, {.offset = offset, .size = size});
 }
 
 OperationResult run_operation(const OperationContext& context,
@@ -106,8 +108,7 @@ OperationResult run_operation(const OperationContext& context,
     QFS_TRY(transaction.get_volume().check_space(allocate.size - file.allocated_size));
   }
   if (!allocate.keeps_size) file.size = std::max(file.size, end);
-  QFS_TRY(store_modified_file(context, previous, file));
-  return MutationResult{.attributes = file.get_attributes()};
+  return store_modified_file(context, previous, file, {});
 }
 
 OperationResult run_operation(const OperationContext& context, const operation::CloneRange& clone) {
@@ -127,8 +128,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
 
   Inode file = previous;
   const uint64_t cloned_size = QFS_TRY(clone_extents(transaction, file, clone, source.map));
-  QFS_TRY(store_modified_file(context, previous, file));
-  return MutationResult{.attributes = file.get_attributes(), .offset = offset, .size = cloned_size};
+  return store_modified_file(context, previous, file, {.offset = offset, .size = cloned_size});
 }
 
 }  // namespace quorumfs::fs

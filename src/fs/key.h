@@ -26,7 +26,7 @@ enum class KeySpace : uint8_t {
   // Only full copies need these.
   session = 32,    // session -> Session
   session_part,    // session, SessionPart, ...
-  lease,           // inode, scope, session, lease epoch
+  lease,           // inode, scope, session, lease epoch -> confirmed txid of a contents lease
   lock,            // inode, session, family, owner, begin -> FileLock
   opener,          // inode, session
   orphan,          // txid, inode: the queue of files without links
@@ -53,8 +53,8 @@ enum class InodePart : uint8_t {
 enum class SessionPart : uint8_t {
   results,          // -> ResultWindow
   spilled_results,  // last sequence, first sequence -> StoredResult list
-  lease,            // lease epoch, directory -> scope
-  recall,           // lease epoch, directory
+  lease,            // lease epoch, inode -> scope
+  recall,           // lease epoch, inode -> scope
   locked_inode,     // inode
   open_inode,       // inode
 };

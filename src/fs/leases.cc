@@ -1,6 +1,7 @@
 #include "fs/leases.h"
 
 #include "fs/path_resolution.h"
+#include "fs/permissions.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -60,8 +61,12 @@ void count_lease(Transaction& transaction, const Lease& lease, int change, bool 
   transaction.put_inode(*inode);
 }
 
-void add_lease(Transaction& transaction, const Lease& lease) {
-  transaction.put_key(lease.get_key());
+void add_lease(Transaction& transaction, const Lease& lease, Txid confirmed_txid) {
+  if (lease.scope == LeaseScope::contents) {
+    transaction.put_value(lease.get_key(), confirmed_txid);
+  } else {
+    transaction.put_key(lease.get_key());
+  }
   transaction.put_value(lease.get_index_key(), lease.scope);
   count_lease(transaction, lease, +1, /*is_recalled=*/false);
 }
@@ -81,7 +86,7 @@ bool recall_lease(Transaction& transaction, const Lease& lease) {
   if (!holder) {
     remove_lease(transaction, lease);
   } else if (!transaction.has_record(lease.get_recall_key())) {
-    transaction.put_key(lease.get_recall_key());
+    transaction.put_value(lease.get_recall_key(), lease.scope);
     ++holder->recall_count;
     transaction.put_session(lease.session, *holder);
     transaction.add_recalled_session(lease.session);
@@ -89,11 +94,14 @@ bool recall_lease(Transaction& transaction, const Lease& lease) {
   return holder.has_value();
 }
 
-// Recalls the leases of exactly `scope`. Returns whether the mutation has to wait.
-bool recall_scope(const OperationContext& context, InodeId inode, LeaseScope scope) {
+// Recalls the leases of exactly `scope`, except contents leases that have confirmed `change_txid`.
+// Returns whether the mutation has to wait.
+bool recall_scope(const OperationContext& context, InodeId inode, LeaseScope scope,
+                  Txid change_txid = 0) {
   std::vector<Lease> leases;
   const Key prefix(KeySpace::lease, inode, scope);
-  context.transaction.scan_prefix(prefix, [&](KeyParser key, std::string_view) {
+  context.transaction.scan_prefix(prefix, [&](KeyParser key, std::string_view value) {
+    if (!value.empty() && context.transaction.decode_value<Txid>(value) >= change_txid) return true;
     leases.push_back({inode, scope, key.read_integer<SessionId>(), key.read_integer()});
     return leases.size() < kMaxRecalledLeaseCount;
   });
@@ -128,11 +136,6 @@ Result<bool> recall_directory(const OperationContext& context, const PlannedChan
   return true;
 }
 
-void set_contents_recall_time(Transaction& transaction, Inode file, WallTime time) {
-  file.contents_recall_time = time;
-  transaction.put_inode(file);
-}
-
 void release_own_lease(const OperationContext& context, InodeId inode) {
   const uint64_t epoch = context.transaction.find_session(context.session)->lease_epoch;
   remove_lease(context.transaction, read_own_lease(context, inode, epoch));
@@ -147,12 +150,7 @@ LeaseScope get_grantable_scope(const Inode& inode, LeaseScope scope, const Sessi
   if (session.lease_count >= kMaxSessionLeaseCount || session.is_revoking_leases()) {
     return LeaseScope::none;
   }
-  if (scope == LeaseScope::contents) {
-    // A reader waits for this lease, so the suspension ends as soon as a change has run.
-    const WallTime recall_time = inode.contents_recall_time.value_or(WallTime());
-    const bool is_suspended = is_recent(recall_time) && inode.change_time < recall_time;
-    return inode.is_regular() && !is_suspended ? scope : LeaseScope::none;
-  }
+  if (scope == LeaseScope::contents) return inode.is_regular() ? scope : LeaseScope::none;
   if (!inode.is_directory() || inode.is_orphan() ||
       is_recent(inode.directory->binding_recall_time)) {
     return LeaseScope::none;
@@ -178,13 +176,17 @@ Status recall_leases(const OperationContext& context,
 }
 
 Status recall_file_leases(const OperationContext& context, const Inode& file) {
-  if (file.contents_recall_time && recall_scope(context, file.id, LeaseScope::contents)) {
-    set_contents_recall_time(context.transaction, file, context.transaction.get_time());
-    return context.transaction.fail_with_changes(ErrorCode::retry);
-  }
   if (file.is_directory() || file.link_count != 1) return {};
   Inode parent = QFS_TRY(context.transaction.get_inode(file.get_parent()));
   return recall_leases(context, {{parent, DirectoryChange::entries}});
+}
+
+MutationResult finish_contents_change(const OperationContext& context, const Inode& file,
+                                      MutationResult result) {
+  result.attributes = file.get_attributes();
+  result.needs_confirmations =
+      recall_scope(context, file.id, LeaseScope::contents, context.transaction.get_txid());
+  return result;
 }
 
 MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope) {
@@ -195,17 +197,15 @@ MutationResult grant_lease(const OperationContext& context, const Inode& inode, 
   result.lease_epoch = session.get_reported_lease_epoch();
 
   Lease lease = read_own_lease(context, inode.id, session.lease_epoch);
-  if (lease.scope != LeaseScope::none && transaction.has_record(lease.get_recall_key())) {
+  if (inode.is_directory() && lease.scope != LeaseScope::none &&
+      transaction.has_record(lease.get_recall_key())) {
     return result;
   }
   result.lease_scope = get_grantable_scope(inode, scope, session, transaction.get_time());
   if (result.lease_scope > lease.scope) {
     remove_lease(transaction, lease);
     lease.scope = result.lease_scope;
-    add_lease(transaction, lease);
-  }
-  if (result.lease_scope == LeaseScope::contents && !inode.contents_recall_time) {
-    set_contents_recall_time(transaction, inode, WallTime());
+    add_lease(transaction, lease, transaction.get_txid() - 1);  // More commands may follow.
   }
   return result;
 }
@@ -229,6 +229,7 @@ OperationResult run_operation(const OperationContext& context,
                               const operation::AcquireLease& acquire) {
   const Inode inode =
       QFS_TRY(resolve_location(context.transaction, context.caller, acquire.location));
+  QFS_TRY(check_access(context.caller, inode, acquire.access_mask));
   return grant_lease(context, inode, acquire.scope);
 }
 
@@ -237,6 +238,25 @@ OperationResult run_operation(const OperationContext& context,
   for (const InodeId inode : release.inodes) release_own_lease(context, inode);
   const Session session = *context.transaction.find_session(context.session);
   return MutationResult{.lease_epoch = session.get_reported_lease_epoch()};
+}
+
+OperationResult run_operation(const OperationContext& context,
+                              const operation::ConfirmContents& confirmation) {
+  Transaction& transaction = context.transaction;
+  const uint64_t epoch = transaction.find_session(context.session)->lease_epoch;
+  const Lease lease = read_own_lease(context, confirmation.file, epoch);
+  if (lease.scope != LeaseScope::contents) return MutationResult();
+  remove_lease(transaction, lease);  // Ends the recall.
+  add_lease(transaction, lease, std::min(confirmation.txid, transaction.get_txid() - 1));
+  return MutationResult();
+}
+
+OperationResult run_operation(const OperationContext& context,
+                              const operation::CheckConfirmations& check) {
+  if (!recall_scope(context, check.file, LeaseScope::contents,
+                    std::min(check.txid, context.transaction.get_txid())))
+    return MutationResult();
+  return context.transaction.fail_with_changes(ErrorCode::retry);
 }
 
 }  // namespace quorumfs::fs

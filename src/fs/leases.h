@@ -17,9 +17,13 @@ struct PlannedChange {
 // leases and fails with `retry`, which keeps the command's writes: call it before any other write.
 Status recall_leases(const OperationContext& context, std::initializer_list<PlannedChange> changes);
 
-// The same for a change of the attributes or data of `file`, which its own and its parent's leases
-// cover.
+// The same for a change of the attributes or data of `file`, which its parent's leases cover.
 Status recall_file_leases(const OperationContext& context, const Inode& file);
+
+// Recalls the contents leases of `file` after a change of its size or data. Returns `result` with
+// the file's attributes, and whether the caller has to wait for the holders.
+MutationResult finish_contents_change(const OperationContext& context, const Inode& file,
+                                      MutationResult result = {});
 
 // Grants as much of `scope` as is possible now. Returns it with the attributes of `inode`.
 MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope);

@@ -143,7 +143,7 @@ CredentialRole get_required_role(const T& operation) {
     return CredentialRole::admin;
   } else if constexpr (kIsOneOf<T, operation::OpenSession, operation::RenewSession,
                                 operation::CloseSession, operation::AcquireLease,
-                                operation::ReleaseLeases>) {
+                                operation::ReleaseLeases, operation::ConfirmContents>) {
     return CredentialRole::read_only;
   } else if constexpr (std::same_as<T, operation::SetLock>) {
     if (operation.lock.type != LockType::exclusive) return CredentialRole::read_only;

@@ -29,15 +29,15 @@ OperationResult open_existing_file(const OperationContext& context, const operat
   QFS_TRY(
       check_access(context.caller, existing, create.access_mask | (create.truncates ? W_OK : 0)));
 
+  if (!create.truncates) return grant_lease(context, existing, create.lease_scope);
+
   Inode file = existing;
-  if (create.truncates) {
-    QFS_TRY(recall_file_leases(context, existing));
-    QFS_TRY(resize_file(context.transaction, file, 0));
-    QFS_TRY(write_data(context.transaction, file, 0, context.data));
-    mark_modified(context, file);
-    QFS_TRY(update_inode(context.transaction, existing, file));
-  }
-  return MutationResult{.attributes = file.get_attributes()};
+  QFS_TRY(recall_file_leases(context, existing));
+  QFS_TRY(resize_file(context.transaction, file, 0));
+  QFS_TRY(write_data(context.transaction, file, 0, context.data));
+  mark_modified(context, file);
+  QFS_TRY(update_inode(context.transaction, existing, file));
+  return finish_contents_change(context, file, grant_lease(context, file, create.lease_scope));
 }
 
 OperationResult remove_name(const OperationContext& context, ResolvedName& name,

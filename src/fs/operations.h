@@ -68,5 +68,9 @@ OperationResult run_operation(const OperationContext& context,
                               const operation::AcquireLease& acquire);
 OperationResult run_operation(const OperationContext& context,
                               const operation::ReleaseLeases& release);
+OperationResult run_operation(const OperationContext& context,
+                              const operation::ConfirmContents& confirmation);
+OperationResult run_operation(const OperationContext& context,
+                              const operation::CheckConfirmations& check);
 
 }  // namespace quorumfs::fs

@@ -208,13 +208,19 @@ Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source) 
   return state;
 }
 
-Result<std::vector<InodeId>> read_lease_recalls(btree::RecordSource& source, SessionId session) {
+Result<LeaseRecalls> read_lease_recalls(btree::RecordSource& source, SessionId session) {
   Reader reader(source);
   const std::optional<Session> holder = reader.find_session(session);
   QFS_TRY(reader.get_status());
-  if (!holder || holder->recall_count == 0) return {};
+  LeaseRecalls recalls{.txid = source.get_txid()};
+  if (!holder || holder->recall_count == 0) return recalls;
   const Key prefix = make_key(session, SessionPart::recall, holder->lease_epoch);
-  return reader.list_components<InodeId>(prefix, kMaxRecallCount);
+  reader.scan_prefix(prefix, [&](KeyParser key, std::string_view value) {
+    const bool is_file = reader.decode_value<LeaseScope>(value) == LeaseScope::contents;
+    (is_file ? recalls.files : recalls.directories).push_back(key.read_integer<InodeId>());
+    return recalls.files.size() + recalls.directories.size() < kMaxRecallCount;
+  });
+  return recalls;
 }
 
 }  // namespace quorumfs::fs

@@ -5,7 +5,7 @@
 #include "btree/record_source.h"
 #include "consensus/log_entry.h"
 #include "fs/path_cache.h"
-#include "protocol/queries.h"
+#include "protocol/client_messages.h"
 
 namespace quorumfs::fs {
 
@@ -23,7 +23,7 @@ std::vector<InodeChange> find_inode_changes(btree::RecordSource& source, const C
 // All zero in an empty tree.
 Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source);
 
-// Returns up to 4,096 of the directories whose leases `session` must release.
-Result<std::vector<InodeId>> read_lease_recalls(btree::RecordSource& source, SessionId session);
+// Returns up to 4,096 of the recalled leases of `session`.
+Result<LeaseRecalls> read_lease_recalls(btree::RecordSource& source, SessionId session);
 
 }  // namespace quorumfs::fs

@@ -5,6 +5,7 @@
 namespace quorumfs::mount {
 namespace {
 
+constexpr size_t kMaxPageReadCount = 4;   // For one READ of a file whose size keeps changing.
 constexpr uint64_t kMaxCloneSize = kGiB;  // The reply's byte count has 32 bits.
 
 // A live file bypasses the page cache, whose pages never expire. It still needs FLUSH, because
@@ -12,22 +13,49 @@ constexpr uint64_t kMaxCloneSize = kGiB;  // The reply's byte count has 32 bits.
 constexpr uint32_t kLiveOpenFlags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
 constexpr uint32_t kSnapshotOpenFlags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
 
-fuse_open_out register_file(Request& request, const Node& node,
+bool is_readable(int open_flags) { return (to_access_mask(open_flags) & R_OK) != 0; }
+
+// Returns the state of a live file, after adding a handle with `open_flags` to it.
+OpenInode& add_live_handle(MountState& mount, const Node& node, uint64_t node_id,
+                           const client::FileHandle& handle, int open_flags) {
+  OpenInode& inode = mount.open_inodes.add_handle(node, node_id, handle.get_attributes_at_open(),
+                                                  is_readable(open_flags));
+  inode.is_appended |= (open_flags & O_APPEND) != 0;
+  if (is_readable(open_flags)) mount.validator.start_validation();
+  return inode;
+}
+
+fuse_open_out register_file(MountState& mount, const Node& node,
                             std::unique_ptr<client::FileHandle> handle, int open_flags) {
-  MountState& mount = request.mount;
-  const bool is_readable = (to_access_mask(open_flags) & R_OK) != 0;
-  if (node.is_live() &&
-      mount.open_inodes.add_handle(node, handle->get_attributes_at_open(), is_readable)) {
-    // The reply to a CREATE discards earlier replies by itself. The negative offset leaves the
-    // pages alone, so the notification cannot block.
-    if (node == request.node) {
-      fuse_lowlevel_notify_inval_inode(mount.session, request.node_id, -1, 0);
-    }
-  }
-  if ((open_flags & O_TRUNC) != 0) mount.open_inodes.record_reply(node, 0);
-  if (is_readable) mount.validator.start_validation();
-  return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), is_readable)),
+  return {.fh = mount.files.add_object(
+              std::make_unique<OpenFile>(std::move(handle), is_readable(open_flags))),
           .open_flags = node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
+}
+
+Task<Status> finish_live_open(Request& request, client::FileHandle& handle, int open_flags) {
+  MountState& mount = request.mount;
+  OpenInode& inode = add_live_handle(mount, request.node, request.node_id, handle, open_flags);
+  absl::Cleanup remove_handle = [&] {
+    mount.open_inodes.remove_handle(request.node, is_readable(open_flags));
+  };
+  if (inode.handle_count == 1) mount.open_inodes.discard_replies(inode);  // Some may be untracked.
+  if (inode.is_suspended) {
+    QFS_CO_TRY(co_await mount.updater.update_file(request.node.inode));
+  } else if (is_readable(open_flags) && (inode.reader_count == 1 || inode.refresh_count > 0)) {
+    // The kernel's size comes from a lookup, which is older than the open.
+    std::ignore = co_await mount.open_inodes.synchronize_size(
+        request.node, handle.get_attributes_at_open().size, DiscardPolicy::fail);
+  }
+  if ((open_flags & O_TRUNC) != 0) {
+    const PendingResize resize = request.start_resize(request.node);
+    QFS_CO_TRY(co_await mount.client.mutate_file(
+        handle,
+        operation::SetAttributes{.location = handle.get_location(), .size = 0, .is_open = true}));
+    mount.open_inodes.record_reply(request.node, 0);
+    QFS_CO_TRY(co_await mount.updater.update_aliases(request.node));
+  }
+  std::move(remove_handle).Cancel();
+  co_return {};
 }
 
 // Reads a live file into the page cache, for mmap, readahead or splice. Only the first such READ of
@@ -37,13 +65,21 @@ Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t off
   MountState& mount = request.mount;
   OpenFile& file = mount.files.get_object(info.fh);
   const auto inode = mount.open_inodes.find_inode(request.node);
-  inode->has_pages = true;
+  ++inode->page_read_count;
   if (!file.has_read_pages && !inode->is_spliced) {
     if (co_await is_splicing(mount.runtime, request.context.pid)) inode->is_spliced = true;
     file.has_read_pages = true;
   }
-  if (inode->is_spliced) co_await mount.splice_guard.prepare_page_read(request.node);
-  co_return co_await mount.client.read_file(*file.handle, offset, size);
+  // The kernel fills a short READ with zeros, which are visible if its size is too large.
+  for (size_t read_count = 1;; ++read_count) {
+    BufferChain bytes = QFS_CO_TRY(co_await mount.client.read_file(*file.handle, offset, size));
+    const uint64_t end = offset + get_total_size(bytes);
+    if (end == offset + size || read_count == kMaxPageReadCount ||
+        (inode->size.value_or(UINT64_MAX) <= end && inode->refresh_count == 0) ||
+        !co_await mount.open_inodes.synchronize_size(request.node, end, DiscardPolicy::fail)) {
+      co_return bytes;
+    }
+  }
 }
 
 // The kernel ends copy_file_range at the size that it has cached for the source. So that must be
@@ -51,7 +87,7 @@ Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t off
 Task<Status> synchronize_source_size(Request& request) {
   MountState& mount = request.mount;
   const auto source = mount.open_inodes.find_inode(request.node);
-  if (!source || source->clone_count > 0) co_return {};
+  if (!source || source->resize_count > 0) co_return {};
   const Attributes file = QFS_CO_TRY(co_await mount.client.get_attributes({}, request.node.inode));
   co_return co_await mount.open_inodes.synchronize_size(request.node, file.size,
                                                         DiscardPolicy::fail);
@@ -67,11 +103,8 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   const Location location = request.node.get_location();
   auto handle = QFS_CO_TRY(co_await client.open_file(
       request.get_caller(), location, to_access_mask(info.flags), request.node.view_txid));
-  if ((info.flags & O_TRUNC) != 0) {
-    QFS_CO_TRY(co_await client.mutate_file(
-        *handle, operation::SetAttributes{.location = location, .size = 0, .is_open = true}));
-  }
-  co_return register_file(request, request.node, std::move(handle), info.flags);
+  if (request.node.is_live()) QFS_CO_TRY(co_await finish_live_open(request, *handle, info.flags));
+  co_return register_file(request.mount, request.node, std::move(handle), info.flags);
 }
 
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
@@ -89,17 +122,17 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
     co_return ErrorCode::stale_inode;
   }
   auto handle = QFS_CO_TRY(convert_stale_directory(std::move(result)));
-  const Attributes attributes = handle->get_attributes_at_open();
-  co_return CreateReply{make_entry_reply(request, {attributes.inode}, attributes),
-                        register_file(request, {attributes.inode}, std::move(handle), info.flags)};
+  const Node node{handle->get_inode()};
+  const fuse_entry_out entry = make_entry_reply(request, node, handle->get_attributes_at_open());
+  add_live_handle(request.mount, node, entry.nodeid, *handle, info.flags);
+  const PendingResize resize = request.start_resize(node);
+  co_return CreateReply{entry, register_file(request.mount, node, std::move(handle), info.flags)};
 }
 
 Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offset,
                                     fuse_file_info info) {
-  if (info.fh == kProbeHandle) co_return ErrorCode::bad_descriptor;
   // Only a READ into the page cache has no lock owner.
-  if (info.lock_owner == 0 && request.node.is_live() &&
-      request.mount.validator.may_splice_from_page_cache()) {
+  if (info.lock_owner == 0 && request.node.is_live()) {
     co_return co_await read_pages(request, size, offset, info);
   }
   client::FileHandle& file = request.get_file_handle(info);
@@ -120,9 +153,16 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   OpenFile& file = request.mount.files.get_object(info.fh);
   Buffer bytes = request.message.slice(data - request.message.data(), size);
   const bool appends = (info.flags & O_APPEND) != 0 && !info.writepage;
+  const auto inode = request.mount.open_inodes.find_inode(request.node);
+  inode->is_appended |= appends;
+  if (inode->was_inflated && offset >= OpenInodeTable::kSizeInflation) {
+    // An append by RWF_APPEND, or the first after F_SETFL.
+    co_return make_error(ErrorCode::no_quorum, "an append began while the file's lease had lapsed");
+  }
   if (info.writepage) {
-    request.mount.open_inodes.find_inode(request.node)->has_written_pages = true;
+    inode->has_written_pages = true;
   } else {
+    while (inode->update_count > 0) co_await inode->update_finished.wait();
     request.mount.open_inodes.record_write(request.node, offset + size);
   }
   if (request.mount.buffers_writes) {
@@ -137,10 +177,14 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   }
   if (appends) {
     const Semaphore::Permit permit = co_await file.append_mutex.acquire();
-    QFS_CO_TRY(co_await client.append_file(*file.handle, std::move(bytes)));
+    // After another mount's append, the kernel would derive too small a size from this one.
+    if (QFS_CO_TRY(co_await client.append_file(*file.handle, std::move(bytes))) != offset) {
+      QFS_CO_TRY(co_await request.mount.updater.update_file(request.node.inode));
+    }
   } else {
     QFS_CO_TRY(co_await client.write_file(*file.handle, offset, std::move(bytes)));
   }
+  if (!info.writepage) QFS_CO_TRY(co_await request.mount.updater.update_aliases(request.node));
   co_return fuse_write_out{size};
 }
 
@@ -154,6 +198,7 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
   if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) {
     co_return ErrorCode::not_supported;
   }
+  const PendingResize resize = request.start_resize(request.node);
   const operation::Allocate allocate{.location = request.node.get_location(),
                                      .offset = offset,
                                      .size = size,
@@ -161,7 +206,8 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
                                      .punches_hole = (mode & FALLOC_FL_PUNCH_HOLE) != 0,
                                      .is_open = true};
   QFS_CO_TRY(co_await request.mount.client.mutate_file(request.get_file_handle(info), allocate));
-  co_return {};
+  if (!allocate.keeps_size) request.mount.open_inodes.record_write(request.node, offset + size);
+  co_return co_await request.mount.updater.update_aliases(request.node);
 }
 
 Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offset,
@@ -170,10 +216,8 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
                                          fuse_file_info destination_info, size_t size, int flags) {
   if (flags != 0) co_return ErrorCode::invalid_argument;
   client::FileHandle& destination = request.get_file_handle(destination_info);
-  const auto inode =
-      request.mount.open_inodes.find_inode(request.mount.nodes.get_node(destination_id));
-  ++inode->clone_count;
-  const absl::Cleanup finish_clone = [&] { --inode->clone_count; };
+  const Node node = request.mount.nodes.get_node(destination_id);
+  const PendingResize resize = request.start_resize(node);
   co_await request.mount.write_buffers.flush_buffer(destination.get_inode());
   const operation::CloneRange clone{.source = request.node.get_location(),
                                     .source_snapshot = request.node.view_txid,
@@ -183,6 +227,9 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
                                     .size = std::min(size, kMaxCloneSize),
                                     .is_open = true};
   const auto result = QFS_CO_TRY(co_await request.mount.client.mutate_file(destination, clone));
+  if (result.size > 0)
+    request.mount.open_inodes.record_write(node, destination_offset + result.size);
+  QFS_CO_TRY(co_await request.mount.updater.update_aliases(node));
   std::ignore = co_await synchronize_source_size(request);  // The clone has taken effect.
   co_return fuse_write_out{static_cast<uint32_t>(result.size)};
 }

@@ -27,17 +27,10 @@ Result<uint64_t> read_cached_size(const std::string& path) {
   return attributes.stx_size;
 }
 
-// The open drops the pages. A splice beyond the cached size returns zero if it uses the page cache,
-// and otherwise sends a READ, which the daemon refuses.
-Result<bool> open_and_splice(const std::string& path) {
+// An open without FOPEN_KEEP_CACHE drops the pages.
+Status open_and_close(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!file.is_open()) return make_probe_error("open");
-  int pipe_ends[2];
-  if (pipe2(pipe_ends, O_CLOEXEC) != 0) return make_probe_error("pipe2");
-  const FileDescriptor read_end(pipe_ends[0]);
-  const FileDescriptor write_end(pipe_ends[1]);
-  loff_t offset = INT64_MAX - 1;
-  return splice(file.get(), &offset, write_end.get(), nullptr, 1, 0) == 0;
+  return file.is_open() ? Status() : make_probe_error("open");
 }
 
 // The kernel aborts pending requests when the last descriptor of /dev/fuse is closed. A thread that
@@ -110,9 +103,15 @@ Task<> InodeRefresher::observe_size(Node node, std::shared_ptr<Refresh> refresh)
   }
 }
 
-Task<Result<bool>> InodeRefresher::drop_pages(Node node) {
+Task<Status> InodeRefresher::drop_pages(Node node, AttributeSource get_attributes) {
   const Semaphore::Permit permit = co_await drop_slots_.acquire();
-  co_return co_await run_probe({node}, open_and_splice);
+  co_return co_await run_probe({node, nullptr, std::move(get_attributes)}, open_and_close);
+}
+
+Task<Status> InodeRefresher::report_attributes(Node node, AttributeSource get_attributes) {
+  const Semaphore::Permit permit = co_await drop_slots_.acquire();
+  QFS_CO_TRY(co_await run_probe({node, nullptr, std::move(get_attributes)}, read_cached_size));
+  co_return {};
 }
 
 std::optional<Node> InodeRefresher::start_lookup(std::string_view name, pid_t thread_id) {
@@ -120,6 +119,12 @@ std::optional<Node> InodeRefresher::start_lookup(std::string_view name, pid_t th
   if (probe == probes_.end()) return std::nullopt;
   probe->second.thread_id = thread_id;
   return probe->second.node;
+}
+
+std::optional<Attributes> InodeRefresher::find_attributes(std::string_view name) const {
+  const auto probe = probes_.find(name);
+  if (probe == probes_.end() || !probe->second.get_attributes) return std::nullopt;
+  return probe->second.get_attributes();
 }
 
 void InodeRefresher::finish_lookup(std::string_view name, uint64_t size) {

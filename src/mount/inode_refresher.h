@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "base/semaphore.h"
@@ -24,10 +25,12 @@ class InodeRefresher {
   // to all earlier requests. A READ of the file's pages may wait for this.
   Task<Status> refresh_size(Node node, DiscardPolicy policy);
 
-  // Drops the pages of `node`, after waiting for those that are being read. Returns whether this
-  // kernel splices a direct I/O file from the page cache. Cancel it only when the session has
-  // ended.
-  Task<Result<bool>> drop_pages(Node node);
+  // These need no quorum, because `get_attributes` answers their lookup. The first drops the pages
+  // of `node`, after waiting for those that are being read. The second only makes the lookup.
+  // Cancel them only when the session has ended.
+  using AttributeSource = std::function<Attributes()>;
+  Task<Status> drop_pages(Node node, AttributeSource get_attributes);
+  Task<Status> report_attributes(Node node, AttributeSource get_attributes);
 
   // Returns true for the components of the private paths.
   bool is_private_name(std::string_view name) const { return name.starts_with(directory_name_); }
@@ -35,6 +38,7 @@ class InodeRefresher {
   // Returns the file that `thread_id` reaches through the private `name`, or nullopt for the
   // directory.
   std::optional<Node> start_lookup(std::string_view name, pid_t thread_id);
+  std::optional<Attributes> find_attributes(std::string_view name) const;
   void finish_lookup(std::string_view name, uint64_t size);
 
   bool is_probe_thread(pid_t thread_id) const;
@@ -49,8 +53,9 @@ class InodeRefresher {
 
   struct Probe {
     Node node;
-    std::shared_ptr<Refresh> refresh;  // Null for drop_pages.
-    pid_t thread_id = -1;              // Known from its lookup on.
+    std::shared_ptr<Refresh> refresh;
+    AttributeSource get_attributes;  // Set instead of `refresh`.
+    pid_t thread_id = -1;            // Known from its lookup on.
   };
 
   template <typename T>

@@ -70,14 +70,21 @@ EntryTask look_up_file(Request& request, const char* name) {
 EntryTask look_up_private_name(Request& request, const char* name) {
   MountState& mount = request.mount;
   const std::optional<Node> file = mount.refresher.start_lookup(name, request.context.pid);
-  Node node = file.value_or(request.node);
-  if (!file) node.alias_number = mount.cached_directories.allocate_alias_number();
-  co_await mount.write_buffers.flush_buffer(node.inode);
-  const Attributes attributes = QFS_CO_TRY(co_await mount.client.get_attributes({}, node.inode));
-  mount.refresher.finish_lookup(name, attributes.size);
-  fuse_entry_out reply = make_entry_reply(request, node, attributes);
-  if (!file) reply.entry_valid = UINT32_MAX;
-  co_return reply;
+  if (!file) {
+    Node directory = request.node;
+    directory.alias_number = mount.cached_directories.allocate_alias_number();
+    fuse_entry_out reply = make_entry_reply(
+        request, directory, {.inode = directory.inode, .mode = S_IFDIR | 0111, .link_count = 1});
+    reply.entry_valid = UINT32_MAX;
+    co_return reply;
+  }
+  std::optional<Attributes> attributes = mount.refresher.find_attributes(name);
+  if (!attributes) {
+    co_await mount.write_buffers.flush_buffer(file->inode);
+    attributes = QFS_CO_TRY(co_await mount.client.get_attributes({}, file->inode));
+  }
+  mount.refresher.finish_lookup(name, attributes->size);
+  co_return make_entry_reply(request, *file, *attributes);
 }
 
 }  // namespace

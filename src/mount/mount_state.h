@@ -9,12 +9,12 @@
 #include "mount/calling_thread.h"
 #include "mount/directory_table.h"
 #include "mount/entry_table.h"
+#include "mount/kernel_cache_updater.h"
 #include "mount/libfuse.h"
 #include "mount/lookup_history.h"
 #include "mount/node_table.h"
 #include "mount/open_file.h"
 #include "mount/open_file_validator.h"
-#include "mount/splice_guard.h"
 #include "mount/write_buffers.h"
 
 namespace quorumfs::mount {
@@ -60,12 +60,12 @@ struct MountState {
   LookupHistory lookups;
   DirectoryTable cached_directories;
   EntryTable assigned_entries;
-  OpenInodeTable open_inodes{refresher};
-  OpenFileValidator validator{client, refresher, open_inodes};
-  SpliceGuard splice_guard{client, refresher, open_inodes};
+  OpenInodeTable open_inodes{refresher, session};
   HandleTable<OpenFile> files;
   HandleTable<OpenDirectory> directories;
   WriteBuffers write_buffers{runtime, client};
+  KernelCacheUpdater updater{client, refresher, open_inodes, write_buffers};
+  OpenFileValidator validator{client, updater, open_inodes};
   CachedEntries cached_entries{client};
 
   // The files whose locks are being released after close(2) has already returned.

@@ -4,20 +4,39 @@
 
 namespace quorumfs::mount {
 
-bool OpenInodeTable::add_handle(const Node& node, const Attributes& file, bool is_readable) {
+PendingResize::PendingResize(Runtime& runtime, std::shared_ptr<OpenInode> inode, pid_t thread_id)
+    : runtime_(runtime), inode_(std::move(inode)), thread_id_(thread_id) {
+  if (inode_) ++inode_->resize_count;
+}
+
+PendingResize::~PendingResize() {
+  if (!inode_) return;
+  const MonotonicTime now = runtime_.get_time();
+  --inode_->resize_count;
+  inode_->resizing_thread_id = now < inode_->resize_end_time ? kAnonymousThreadId : thread_id_;
+  inode_->resize_end_time = now + kApplyTimeout;
+}
+
+OpenInode& OpenInodeTable::add_handle(const Node& node, uint64_t node_id, const Attributes& file,
+                                      bool is_readable) {
   std::shared_ptr<OpenInode>& inode = inodes_[node];
   if (!inode) {
-    inode =
-        std::make_shared<OpenInode>(OpenInode{.size = file.size, .change_time = file.change_time});
+    inode = std::make_shared<OpenInode>(node_id, file);
+    if (const ClosedInode& closed = get_closed_inode(node); closed.node == node)
+      inode->size = closed.size;
   }
   if (is_readable) ++inode->reader_count;
-  return ++inode->handle_count == 1;
+  ++inode->handle_count;
+  return *inode;
 }
 
 void OpenInodeTable::remove_handle(const Node& node, bool is_readable) {
   const auto inode = inodes_.find(node);
   if (is_readable) --inode->second->reader_count;
-  if (--inode->second->handle_count == 0) inodes_.erase(inode);
+  if (--inode->second->handle_count > 0) return;
+  get_closed_inode(node) = {node,
+                            inode->second->refresh_count == 0 ? inode->second->size : std::nullopt};
+  inodes_.erase(inode);
 }
 
 std::shared_ptr<OpenInode> OpenInodeTable::find_inode(const Node& node) const {
@@ -25,14 +44,43 @@ std::shared_ptr<OpenInode> OpenInodeTable::find_inode(const Node& node) const {
   return inode == inodes_.end() ? nullptr : inode->second;
 }
 
+absl::InlinedVector<Node, 1> OpenInodeTable::list_readable_nodes(InodeId file) const {
+  absl::InlinedVector<Node, 1> nodes;
+  for (auto inode = inodes_.lower_bound({file});
+       inode != inodes_.end() && inode->first.inode == file; ++inode) {
+    if (inode->second->reader_count > 0) nodes.push_back(inode->first);
+  }
+  return nodes;
+}
+
+void OpenInodeTable::record_request(const Node& node, pid_t thread_id, MonotonicTime now) {
+  const auto entry = inodes_.find(node);
+  if (entry == inodes_.end() || thread_id == kAnonymousThreadId) return;
+  OpenInode& inode = *entry->second;
+  if (inode.resizing_thread_id == thread_id)
+    inode.resize_end_time = std::min(inode.resize_end_time, now);
+}
+
 void OpenInodeTable::record_reply(const Node& node, uint64_t size) {
   const auto inode = inodes_.find(node);
-  if (inode != inodes_.end() && inode->second->size != size) inode->second->size.reset();
+  if (inode == inodes_.end()) {
+    ClosedInode& closed = get_closed_inode(node);
+    closed = {node,
+              closed.node != node || closed.size == size ? std::optional(size) : std::nullopt};
+    return;
+  }
+  if (inode->second->size != size) inode->second->size.reset();
+  inode->second->attributes.size = size & ~kSizeInflation;
 }
 
 void OpenInodeTable::record_write(const Node& node, uint64_t end_offset) {
-  std::optional<uint64_t>& size = inodes_.at(node)->size;
-  if (size) size = std::max(*size, end_offset);
+  OpenInode& inode = *inodes_.at(node);
+  if (inode.size) inode.size = std::max(*inode.size, end_offset);
+  inode.attributes.size = std::max(inode.attributes.size, end_offset);
+}
+
+void OpenInodeTable::discard_replies(const OpenInode& inode) const {
+  fuse_lowlevel_notify_inval_inode(session_, inode.node_id, -1, 0);
 }
 
 bool OpenInodeTable::may_have_smaller_size(const Node& node, uint64_t size) const {

@@ -1,28 +1,62 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
+#include "mount/calling_thread.h"
 #include "mount/inode_refresher.h"
+#include "mount/libfuse.h"
 
 namespace quorumfs::mount {
 
 // What the kernel caches for a live file that is open.
 struct OpenInode {
+  // Returns true if the reply to a resize may be applied at or after `time`.
+  bool is_resizing(MonotonicTime time) const { return resize_count > 0 || time < resize_end_time; }
+
+  uint64_t node_id = 0;
+  Attributes attributes;  // Of the first open, with the size that was last reported to the kernel.
   size_t handle_count = 0;
   size_t reader_count = 0;  // Of the handles that were opened for reading.
 
   // The size in every reply that the kernel may still apply, or nullopt if they differ.
   std::optional<uint64_t> size;
   size_t refresh_count = 0;  // `size` holds only while no refresh is in progress.
-  size_t clone_count = 0;    // Of those into the file, during which the kernel may accept no size.
 
-  // The state of SpliceGuard and OpenFileValidator.
-  bool has_pages = false;
+  // See PendingResize.
+  size_t resize_count = 0;
+  pid_t resizing_thread_id = kAnonymousThreadId;
+  MonotonicTime resize_end_time;
+
+  // The state of KernelCacheUpdater.
+  uint64_t page_read_count = 0;
+  uint64_t suspension_number = 0;
+  size_t update_count = 0;  // Of those that are refreshing the size, which writes would disturb.
+  Notifier update_finished;
+  bool is_suspended = false;
+  bool was_inflated = false;
+  bool is_appended = false;
   bool is_spliced = false;
   bool has_written_pages = false;  // Of a shared mapping, which each drop would write back.
-  bool is_validated = false;
-  WallTime change_time;           // At the first open or the last validation.
-  uint64_t validation_round = 0;  // The round that first saw the file or last validated it.
+  bool has_queued_update = false;
+};
+
+// A request whose reply sets the kernel's size however old it is, or during which the kernel
+// accepts no other size. The reply counts as applied at the caller's next request for the file, or
+// after kApplyTimeout.
+class PendingResize {
+ public:
+  static constexpr Duration kApplyTimeout = 50ms;
+
+  // `inode` is null if the file is not open.
+  PendingResize(Runtime& runtime, std::shared_ptr<OpenInode> inode, pid_t thread_id);
+  PendingResize(const PendingResize&) = delete;
+  ~PendingResize();
+
+ private:
+  Runtime& runtime_;
+  const std::shared_ptr<OpenInode> inode_;
+  const pid_t thread_id_;
 };
 
 // Tracks the size that the kernel has for each open file. lseek(SEEK_END) uses that size, and the
@@ -31,17 +65,24 @@ class OpenInodeTable {
  public:
   using Inodes = absl::btree_map<Node, std::shared_ptr<OpenInode>>;
 
-  explicit OpenInodeTable(InodeRefresher& refresher) : refresher_(refresher) {}
+  // No file is this large in practice. As a multiple of 2^32, it leaves FIONREAD unchanged.
+  static constexpr uint64_t kSizeInflation = uint64_t{1} << 62;
 
-  // Returns true for the first handle. The caller must then make the kernel discard all earlier
-  // replies about `node`, which were not tracked.
-  bool add_handle(const Node& node, const Attributes& file, bool is_readable);
+  OpenInodeTable(InodeRefresher& refresher, fuse_session* const& session)
+      : refresher_(refresher), session_(session) {}
+
+  OpenInode& add_handle(const Node& node, uint64_t node_id, const Attributes& file,
+                        bool is_readable);
   void remove_handle(const Node& node, bool is_readable);
 
   // Returns null if `node` is not open.
   std::shared_ptr<OpenInode> find_inode(const Node& node) const;
   const Inodes& get_inodes() const { return inodes_; }
 
+  // Returns the kernel inodes of `file` that are open for reading.
+  absl::InlinedVector<Node, 1> list_readable_nodes(InodeId file) const;
+
+  void record_request(const Node& node, pid_t thread_id, MonotonicTime now);
   void record_reply(const Node& node, uint64_t size);
 
   // After a write(2) the kernel raises its size to `end_offset` and discards earlier replies.
@@ -49,13 +90,28 @@ class OpenInodeTable {
 
   bool may_have_smaller_size(const Node& node, uint64_t size) const;
 
+  // Makes the kernel discard the replies to all earlier requests. It cannot block.
+  void discard_replies(const OpenInode& inode) const;
+
   // Leaves the kernel with the current `size` or a newer one, whichever replies it applies. It does
   // no I/O unless the size has changed by other means than write(2) on this mount.
   Task<Status> synchronize_size(Node node, uint64_t size, DiscardPolicy policy);
 
  private:
+  // OpenInode::size of a file that is not open.
+  struct ClosedInode {
+    Node node;
+    std::optional<uint64_t> size;
+  };
+
+  ClosedInode& get_closed_inode(const Node& node) {
+    return closed_inodes_[to_underlying(node.inode) % closed_inodes_.size()];
+  }
+
   InodeRefresher& refresher_;
+  fuse_session* const& session_;
   Inodes inodes_;
+  std::vector<ClosedInode> closed_inodes_{4093};  // A collision evicts.
 };
 
 }  // namespace quorumfs::mount

@@ -41,6 +41,10 @@ struct Request {
     return *mount.files.get_object(info.fh).handle;
   }
 
+  PendingResize start_resize(const Node& file) const {
+    return {mount.runtime, mount.open_inodes.find_inode(file), context.pid};
+  }
+
   // From now on any signal interrupts the request at once.
   void start_lock_wait() {
     waits_for_lock = true;

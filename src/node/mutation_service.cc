@@ -19,7 +19,8 @@ constexpr Duration kRequestTimeout = 5s;
 // A busy client must keep its session, and other clients wait for its leases.
 bool is_urgent(const Operation& operation) {
   return std::holds_alternative<operation::RenewSession>(operation) ||
-         std::holds_alternative<operation::ReleaseLeases>(operation);
+         std::holds_alternative<operation::ReleaseLeases>(operation) ||
+         std::holds_alternative<operation::ConfirmContents>(operation);
 }
 
 }  // namespace

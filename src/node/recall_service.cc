@@ -37,7 +37,8 @@ Task<Result<LeaseRecalls>> RecallService::handle_request(WaitForRecallsRequest r
   };
 
   LeaseRecalls recalls = QFS_CO_TRY(co_await read_recalls(request.session));
-  if (!recalls.inodes.empty() && recalls.txid > request.after_txid) co_return recalls;
+  if ((!recalls.directories.empty() || !recalls.files.empty()) && recalls.txid > request.after_txid)
+    co_return recalls;
   if (waiters.last_recall_txid <= recalls.txid) {
     co_await runtime_.wait_for(waiters.lease_recalled, std::clamp(request.timeout, {}, kMaxWait));
   }
@@ -46,9 +47,8 @@ Task<Result<LeaseRecalls>> RecallService::handle_request(WaitForRecallsRequest r
 
 Task<Result<LeaseRecalls>> RecallService::read_recalls(SessionId session) {
   btree::TreeReader reader(tree_);
-  co_return co_await btree::run_read(reader, [&]() -> Result<LeaseRecalls> {
-    return LeaseRecalls{reader.get_txid(), QFS_TRY(fs::read_lease_recalls(reader, session))};
-  });
+  co_return co_await btree::run_read(reader,
+                                     [&] { return fs::read_lease_recalls(reader, session); });
 }
 
 }  // namespace quorumfs::node

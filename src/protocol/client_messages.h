@@ -81,7 +81,8 @@ struct WarmChunkRequest {
 
 struct LeaseRecalls {
   Txid txid = 0;
-  std::vector<InodeId> inodes;  // Whose leases the session must release, as of `txid`.
+  std::vector<InodeId> directories;  // Whose leases the session must release, as of `txid`.
+  std::vector<InodeId> files;        // Whose leases it must release or confirm.
 };
 
 // Masters only. Returns once a lease of `session` was recalled after `after_txid`, or after

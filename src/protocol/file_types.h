@@ -127,7 +127,9 @@ enum class LeaseScope : uint8_t {
   // Also which inode each name in the directory refers to, and the attributes and data of those
   // that have one link and are not directories.
   entries,
-  contents,  // A regular file's size and data. The other scopes are for directories.
+  // For a regular file. A change of its size or data runs at once, but its caller then waits until
+  // the holder has confirmed that its caches show the change. See operation::ConfirmContents.
+  contents,
 };
 
 }  // namespace quorumfs

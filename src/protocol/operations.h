@@ -20,7 +20,7 @@ struct Create {
   uint32_t access_mask = 0;  // R_OK and W_OK.
   std::string symlink_target;
   uint64_t device = 0;
-  LeaseScope lease_scope = LeaseScope::none;  // Granted on a new directory.
+  LeaseScope lease_scope = LeaseScope::none;  // Requested on the resulting file.
 };
 
 struct Link {
@@ -163,10 +163,23 @@ struct CloseSession {};
 struct AcquireLease {
   Location location;
   LeaseScope scope = LeaseScope::binding;
+  uint32_t access_mask = 0;  // Checked first.
 };
 
 struct ReleaseLeases {
   std::vector<InodeId> inodes;
+};
+
+// Answers the recall of a contents lease, and keeps the lease: the holder's caches show `txid`.
+struct ConfirmContents {
+  InodeId file{};
+  Txid txid = 0;
+};
+
+// Fails with `retry` until each other holder of a contents lease on `file` has confirmed `txid`.
+struct CheckConfirmations {
+  InodeId file{};
+  Txid txid = 0;
 };
 
 }  // namespace quorumfs::operation
@@ -184,7 +197,8 @@ using Operation =
                  operation::SetLock, operation::SetQuota, operation::CreateSnapshot,
                  operation::DeleteSnapshot, operation::OpenSession, operation::RenewSession,
                  operation::CloseSession, operation::AcquireLease, operation::ReleaseLeases,
-                 operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule>;
+                 operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule,
+                 operation::ConfirmContents, operation::CheckConfirmations>;
 
 struct SessionGrant {
   SessionId session{};
@@ -206,6 +220,7 @@ struct MutationResult {
   std::optional<SessionGrant> session;  // OpenSession.
   // Set by the master that replies. When it rises, the client fetches the topology.
   uint64_t membership_epoch = 0;
+  bool needs_confirmations = false;  // The change is acknowledged after CheckConfirmations.
 };
 
 }  // namespace quorumfs

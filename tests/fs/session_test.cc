@@ -21,7 +21,9 @@ class SessionTest : public VolumeTest {
     return run_mutation(holder, operation::AcquireLease{{directory}, scope}).value().lease_scope;
   }
 
-  std::vector<InodeId> get_recalls() {
+  std::vector<InodeId> get_recalls() { return read_recalls().directories; }
+
+  LeaseRecalls read_recalls() {
     return *read_records([&](auto& source) { return read_lease_recalls(source, client.session); });
   }
 
@@ -169,27 +171,39 @@ TEST_F(SessionTest, BindingLeaseIsRecalledOnlyByAChangeOfTheBinding) {
   EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::binding);
 }
 
-TEST_F(SessionTest, ContentsLeaseIsRefusedOnlyWhileAChangeWaits) {
-  const auto acquire_contents = [&] {
-    timestamp += 1ms;
-    return run_mutation(client, operation::AcquireLease{{file}, LeaseScope::contents})->lease_scope;
-  };
+TEST_F(SessionTest, ChangeOfLeasedContentsRunsAndThenNeedsAConfirmation) {
   EXPECT_EQ(acquire_lease(client, LeaseScope::contents), LeaseScope::none);
-  EXPECT_EQ(acquire_contents(), LeaseScope::contents);
-  EXPECT_OUTCOME(success, apply_command(client.make_mutation(append, "own")));
+  EXPECT_EQ(
+      run_mutation(client, operation::AcquireLease{{file}, LeaseScope::contents})->lease_scope,
+      LeaseScope::contents);
+  EXPECT_FALSE(apply_command(client.make_mutation(append, "own"))->needs_confirmations);
+  EXPECT_FALSE(run_mutation(operation::SetAttributes{{file}, 0600})->needs_confirmations);
 
-  const ClientMutation mutation = root.make_mutation(append, "other");
-  timestamp += 1ms;
-  EXPECT_OUTCOME(retry, apply_command(mutation));
-  EXPECT_THAT(get_recalls(), ElementsAre(file));
-  EXPECT_OUTCOME(success, run_mutation(client, operation::ReleaseLeases{{file}}));
-  EXPECT_EQ(count_records(KeySpace::lease), 0U);
-  EXPECT_EQ(acquire_contents(), LeaseScope::none);
-  EXPECT_OUTCOME(success, apply_command(mutation));
-  EXPECT_EQ(acquire_contents(), LeaseScope::contents);
+  const MutationResult first = *apply_command(root.make_mutation(append, "first"));
+  const MutationResult second =
+      *run_mutation(operation::SetAttributes{.location = {file}, .size = 0});
+  EXPECT_TRUE(first.needs_confirmations);
+  EXPECT_TRUE(second.needs_confirmations);
+  EXPECT_THAT(read_recalls().files, ElementsAre(file));
+  EXPECT_OUTCOME(retry, run_mutation(operation::CheckConfirmations{file, first.txid}));
+
+  EXPECT_OUTCOME(success, run_mutation(client, operation::ConfirmContents{file, first.txid}));
+  EXPECT_THAT(read_recalls().files, IsEmpty());
+  EXPECT_OUTCOME(success, run_mutation(operation::CheckConfirmations{file, first.txid}));
+  EXPECT_OUTCOME(retry, run_mutation(operation::CheckConfirmations{file, second.txid}));
+  EXPECT_THAT(read_recalls().files, ElementsAre(file));
 
   apply_commands({ExpireLeases{client.session, 0}});
-  EXPECT_OUTCOME(success, apply_command(root.make_mutation(append, "other")));
+  EXPECT_OUTCOME(success, run_mutation(operation::CheckConfirmations{file, second.txid}));
+  EXPECT_EQ(count_records(KeySpace::lease), 0U);
+}
+
+TEST_F(SessionTest, ContentsLeaseDoesNotConfirmTheTransactionOfItsGrant) {
+  const auto entry =
+      apply_commands({client.make_mutation(operation::AcquireLease{{file}, LeaseScope::contents}),
+                      root.make_mutation(append, "x")});
+  EXPECT_OUTCOME(retry,
+                 run_mutation(operation::CheckConfirmations{file, entry.changes.change_set.txid}));
 }
 
 TEST_F(SessionTest, EntriesLeaseBlocksOnlyOtherSessions) {

@@ -55,6 +55,8 @@ inline std::vector<Operation> list_example_operations() {
           DeleteSnapshotSchedule{"hourly"},
           AcquireLease{directory},
           ReleaseLeases{{kRootInode}},
+          ConfirmContents{InodeId{2}, 3},
+          CheckConfirmations{InodeId{2}, 3},
           RenewSession{{kRootInode}}};
 }
 

@@ -62,7 +62,9 @@ class RandomRun {
         cluster_.create_client(machine, {.preferred_node = node.get_descriptor().name,
                                          .is_writable = actors_.size() % 2 == 0,
                                          .timeout = 3s}));
-    return actors_.emplace_back(actors_.size(), *clients_.back(), machine, violations_);
+    Actor& actor = actors_.emplace_back(actors_.size(), *clients_.back(), machine, violations_);
+    for (const auto& workload : workloads_) workload->prepare_client(actor);
+    return actor;
   }
 
   Task<Status> run_step(Actor& actor) {
@@ -124,9 +126,9 @@ class RandomRun {
   SimulatedCluster cluster_;
   CapacityModel capacity_{cluster_};
   ViolationLog violations_;
-  const std::array<std::unique_ptr<Workload>, 5> workloads_{
-      create_append_workload(), create_namespace_workload(), create_file_workload(),
-      create_overwrite_workload(), create_lease_workload()};
+  const std::array<std::unique_ptr<Workload>, 6> workloads_{
+      create_append_workload(),    create_namespace_workload(), create_file_workload(),
+      create_overwrite_workload(), create_lease_workload(),     create_open_file_workload()};
   std::vector<SimulatedMachine*> client_machines_;
   std::vector<std::unique_ptr<client::Client>> clients_;
   std::deque<Actor> actors_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "support/simulated_machine.h"
 
 namespace quorumfs {
 
@@ -25,7 +26,7 @@ class ViolationLog {
 struct Actor {
   size_t index = 0;
   client::Client& client;
-  Runtime& runtime;
+  SimulatedMachine& runtime;
   ViolationLog& violations;
 };
 
@@ -34,6 +35,9 @@ struct Actor {
 class Workload {
  public:
   virtual ~Workload() = default;
+
+  // Runs before the first call of `actor`.
+  virtual void prepare_client(Actor& /*actor*/) {}
 
   virtual Task<Status> create_files(Actor& actor) = 0;
   virtual Task<Status> run_step(Actor& actor) = 0;
@@ -53,6 +57,8 @@ std::unique_ptr<Workload> create_file_workload();
 std::unique_ptr<Workload> create_overwrite_workload();
 // Names and attributes that are answered under leases: P3 and P4.
 std::unique_ptr<Workload> create_lease_workload();
+// The sizes of open files in a cache that leases keep current: P3.
+std::unique_ptr<Workload> create_open_file_workload();
 
 // True for the errors with which a call may end while nodes are failing.
 bool is_fault_error(const Error& error);

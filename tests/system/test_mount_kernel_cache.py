@@ -1,22 +1,24 @@
 """Calls that the kernel answers from its cached size and pages, such as lseek and sendfile."""
 
+import concurrent.futures
 import ctypes
 import errno
+import fcntl
 import os
 import random
 import signal
 import struct
+import termios
 import threading
-import time
 from collections.abc import Callable
 
 import pytest
 
 from harness import Cluster, run_command, wait_until
+from harness.network import RoutedCluster
 from mount_support import expect_errno, mount_two_masters, open_descriptor, run_during_calls
 
 MAX_FILE_SIZE = 1 << 20
-MIN_RECALL_SECONDS = 0.5  # A write waits at least this long for pages to be dropped.
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 
 Reader = Callable[[int], bytes]
@@ -60,16 +62,18 @@ def read_asynchronously(descriptor: int) -> bytes:
 
 
 def check_each_write_is_seen(writer: int, reader: int, read: Reader) -> None:
-    read_time = time.monotonic()
-    for size in (3, 3, 6, 2, 300_000, 300_000, 4096, 700_000, 1):
+    for size in (3, 3, 6, 0, 2, 300_000, 300_000, 4096, 700_000, 1):
         data = os.urandom(size)
         os.pwrite(writer, data, 0)
         os.ftruncate(writer, size)
         os.utime(writer, (0, 0))
-        previous_read_time, read_time = read_time, time.monotonic()
-        if read(reader) != data:
-            assert time.monotonic() - previous_read_time > MIN_RECALL_SECONDS
-            return  # The machine was too busy to keep the lease.
+        assert read(reader) == data
+
+
+def check_each_append_is_copied(writer: int, source: int, destination: int) -> None:
+    for _ in range(20):
+        os.write(writer, b"x")
+        assert os.copy_file_range(source, destination, MAX_FILE_SIZE) == 1
 
 
 def test_seeking_to_the_end_sees_remote_appends_and_truncations(cluster: Cluster) -> None:
@@ -151,6 +155,79 @@ def test_asynchronous_reads_to_the_end_include_remote_appends(cluster: Cluster) 
                 assert read_asynchronously(reader) == block * block_count
 
 
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR | os.O_TRUNC, os.O_RDWR | os.O_CREAT])
+def test_calls_at_the_cached_size_see_each_remote_append(cluster: Cluster, flags: int) -> None:
+    first, second = mount_two_masters(cluster)
+    if not flags & os.O_CREAT:
+        (first / "log").touch()
+    with (
+        open_descriptor(second / "log", flags) as source,
+        open_descriptor(first / "log") as writer,
+        open_descriptor(second / "copy") as destination,
+    ):
+        check_each_append_is_copied(writer, source, destination)
+        os.write(writer, b"yz")
+        assert struct.unpack("i", fcntl.ioctl(source, termios.FIONREAD, bytes(4))) == (2,)
+        assert os.sendfile(destination, source, None, MAX_FILE_SIZE) == 2
+
+
+def test_asynchronous_read_at_the_cached_size_sees_a_remote_append(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    with open_descriptor(first / "log") as writer:
+        with open_descriptor(second / "log", os.O_RDONLY | os.O_DIRECT) as reader:
+            assert read_asynchronously(reader) == b""
+            os.write(writer, b"data")
+            assert read_asynchronously(reader) == b"data"
+
+
+@pytest.mark.parametrize("change", ["none", "move", "replace", "link", "unlink"])
+def test_file_opened_under_its_directorys_lease_stays_current(
+    cluster: Cluster, change: str
+) -> None:
+    first, second = mount_two_masters(cluster)
+    directory = second / "leased"
+    directory.mkdir()
+    for name in ("log", "other"):
+        (directory / name).write_bytes(b"")
+    with (
+        open_descriptor(first / "leased/log", os.O_WRONLY) as writer,
+        open_descriptor(directory / "log", os.O_RDONLY) as source,
+        open_descriptor(second / "copy") as destination,
+    ):
+        if change == "move":
+            (directory / "log").rename(second / "moved")
+        elif change == "replace":
+            (directory / "other").rename(directory / "log")
+        elif change == "link":
+            (second / "link").hardlink_to(directory / "log")
+        elif change == "unlink":
+            (directory / "log").unlink()
+        check_each_append_is_copied(writer, source, destination)
+
+
+def test_mounts_that_read_and_append_to_one_file_see_all_appends(cluster: Cluster) -> None:
+    paths = [root / "log" for root in mount_two_masters(cluster)]
+    paths[0].touch()
+    acknowledged: list[int] = []
+
+    def append_and_read(descriptor: int) -> None:
+        acknowledged.append(os.write(descriptor, b"x"))
+        minimum_size = len(acknowledged)
+        data = read_with_sendfile(descriptor)
+        assert len(data) >= minimum_size and set(data) == set(b"x")
+
+    with (
+        open_descriptor(paths[0], os.O_RDWR | os.O_APPEND) as first,
+        open_descriptor(paths[1], os.O_RDWR | os.O_APPEND) as second,
+    ):
+
+        def append_repeatedly() -> None:
+            for _ in range(200):
+                append_and_read(first)
+
+        run_during_calls(append_repeatedly, lambda: append_and_read(second))
+
+
 def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     with (
@@ -216,6 +293,26 @@ def test_sendfile_recovers_after_its_lease_has_expired(cluster: Cluster) -> None
         finally:
             mount.daemon.send_signal(signal.SIGCONT)
         wait_until(lambda: read_with_sendfile(reader) == b"new", "sendfile returns the new data")
+
+
+@pytest.mark.slow
+def test_isolated_mount_does_not_answer_from_the_kernel_cache(
+    routed_cluster: RoutedCluster,
+) -> None:
+    first, second = mount_two_masters(routed_cluster)
+    (first / "spliced").write_bytes(b"old")
+    with open_descriptor(second / "empty") as empty, open_descriptor(second / "spliced") as spliced:
+        assert read_with_sendfile(spliced) == b"old"
+        routed_cluster.isolate_nodes("master-2", includes_clients=True)
+        for name in ("empty", "spliced"):
+            (first / name).write_bytes(b"newer")
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            reads = [executor.submit(read_with_sendfile, each) for each in (empty, spliced)]
+            finished_reads = concurrent.futures.wait(reads, timeout=1).done
+            routed_cluster.heal_network()
+        assert not finished_reads
+        assert [read.result() for read in reads] == [b"newer"] * 2
+        assert os.lseek(empty, 0, os.SEEK_END) == 5
 
 
 def test_sendfile_is_current_after_fstat(cluster: Cluster) -> None:
