@@ -39,6 +39,7 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
 void QueryService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("queries_total", query_count_);
   metrics.emplace_back("query_seconds_total", to_seconds(total_latency_));
+  metrics.emplace_back("pending_queries", admission_.get_request_count());
 }
 
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,

@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "base/random.h"
-#include "base/semaphore.h"
 #include "base/task_scope.h"
 #include "client/path_access.h"
 
@@ -21,6 +20,7 @@ constexpr Duration kStartDelay = 200ms;  // For the workers to start.
 // An arrival that has not started this long after the end of the run is dropped.
 constexpr Duration kDrainTimeout = 10s;
 constexpr size_t kMinShardCount = 8;
+constexpr size_t kMinClientConcurrency = 8;
 
 struct Arrival {
   Clock::time_point time;
@@ -115,6 +115,12 @@ class LoadGenerator {
     Measurements measurements;
   };
 
+  // Each library session stands for one machine, so its arrivals wait only for its own operations.
+  struct ClientQueue {
+    size_t free_slot_count = 0;
+    std::deque<Clock::time_point> arrival_times;
+  };
+
   std::vector<std::future<Status>> start_closed_loop() {
     std::vector<std::future<Status>> workers;
     for (size_t index = 0; index < options_.concurrency; ++index) {
@@ -138,20 +144,21 @@ class LoadGenerator {
       total_weight += get_weight(index);
     }
     for (size_t index = 0; index < driver_.get_client_count(); ++index) {
-      schedules_[driver_.get_group(index)].add_client(
-          index, options_.rate * get_weight(index) / total_weight);
+      const double share = get_weight(index) / total_weight;
+      schedules_[driver_.get_group(index)].add_client(index, options_.rate * share);
+      client_queues_.push_back(
+          {std::max<size_t>(std::lround(share * options_.concurrency),
+                            std::min(kMinClientConcurrency, options_.concurrency))});
     }
 
     std::vector<std::future<Status>> workers;
     for (size_t group = 0; group < schedules_.size(); ++group) {
-      const double share = schedules_[group].get_rate() / options_.rate;
-      const size_t worker_count = std::max(std::lround(share * options_.concurrency), 1L);
       if (driver_.has_event_loops()) {
         workers.push_back(driver_.start_task(
-            group, dispatch_arrivals(schedules_[group], get_shard(group, 0), worker_count)));
+            group, dispatch_arrivals(schedules_[group], get_shard(group, 0))));
         continue;
       }
-      for (size_t index = 0; index < worker_count; ++index) {
+      for (size_t index = 0; index < options_.concurrency; ++index) {
         workers.push_back(
             driver_.start_task(group, run_open_loop(schedules_[group], get_shard(group, index))));
       }
@@ -170,7 +177,7 @@ class LoadGenerator {
     co_await sleep_until(client_index, warmup_time_);
     for (auto time = Clock::now(); time < end_time_ && !actor->is_finished(); time = Clock::now()) {
       const Outcome outcome = co_await actor->run_operation();
-      record_outcome(shard, outcome, time);
+      record_outcome(shard, outcome, {time, client_index});
       // After an error the state of the actor's files is unknown.
       if (!outcome.status) actor = create_actor(client_index);
     }
@@ -180,22 +187,35 @@ class LoadGenerator {
   Task<Status> run_open_loop(ArrivalSchedule& schedule, Shard& shard) {
     while (const std::optional<Arrival> arrival = take_arrival(schedule, shard)) {
       co_await sleep_until(arrival->client_index, arrival->time);
-      co_await run_arrival(schedule, shard, *arrival, std::nullopt);
+      co_await run_arrival(schedule, shard, *arrival);
     }
     co_return {};
   }
 
-  // Equivalent to `worker_count` tasks of run_open_loop, whose timers and frames would not fit in
-  // the CPU cache.
-  Task<Status> dispatch_arrivals(ArrivalSchedule& schedule, Shard& shard, size_t worker_count) {
-    Semaphore slots(worker_count);
+  // Unlike run_open_loop it has no idle tasks, whose timers and frames would not fit in the CPU cache.
+  Task<Status> dispatch_arrivals(ArrivalSchedule& schedule, Shard& shard) {
     TaskScope operations;
     while (const std::optional<Arrival> arrival = take_arrival(schedule, shard)) {
       co_await sleep_until(arrival->client_index, arrival->time);
-      operations.spawn(run_arrival(schedule, shard, *arrival, co_await slots.acquire()));
+      ClientQueue& queue = client_queues_[arrival->client_index];
+      queue.arrival_times.push_back(arrival->time);
+      if (queue.free_slot_count > 0) {
+--queue.free_slot_count;
+        operations.spawn(drain_client_queue(schedule, shard, arrival->client_index));
+      }
     }
     co_await operations.join_all();
     co_return {};
+  }
+
+  Task<> drain_client_queue(ArrivalSchedule& schedule, Shard& shard, size_t client_index) {
+    ClientQueue& queue = client_queues_[client_index];
+    while (!queue.arrival_times.empty()) {
+      const Arrival arrival{queue.arrival_times.front(), client_index};
+      queue.arrival_times.pop_front();
+      if (!drop_arrival_if_overdue(shard)) co_await run_arrival(schedule, shard, arrival);
+    }
+    ++queue.free_slot_count;
   }
 
   // Returns nothing once the run has ended.
@@ -203,18 +223,22 @@ class LoadGenerator {
     while (true) {
       const Arrival arrival = schedule.take_arrival();
       if (arrival.time >= end_time_) return std::nullopt;
-      if (Clock::now() <= end_time_ + kDrainTimeout) return arrival;
-      const std::lock_guard lock(shard.mutex);
-      ++shard.measurements.dropped_count;
+      if (!drop_arrival_if_overdue(shard)) return arrival;
     }
   }
 
-  Task<> run_arrival(ArrivalSchedule& schedule, Shard& shard, Arrival arrival,
-                     std::optional<Semaphore::Permit> /*permit*/) {
+  bool drop_arrival_if_overdue(Shard& shard) const {
+    if (Clock::now() <= end_time_ + kDrainTimeout) return false;
+    const std::lock_guard lock(shard.mutex);
+    ++shard.measurements.dropped_count;
+    return true;
+  }
+
+  Task<> run_arrival(ArrivalSchedule& schedule, Shard& shard, Arrival arrival) {
     std::unique_ptr<Actor> actor = schedule.take_idle_actor(arrival.client_index);
     if (!actor) actor = create_actor(arrival.client_index);
     const Outcome outcome = co_await actor->run_operation();
-    record_outcome(shard, outcome, arrival.time);
+    record_outcome(shard, outcome, arrival);
     if (outcome.status && !actor->is_finished()) {
       schedule.add_idle_actor(arrival.client_index, std::move(actor));
     }
@@ -236,11 +260,15 @@ class LoadGenerator {
          .seed = derive_seed(options_.seed, number)});
   }
 
-  void record_outcome(Shard& shard, const Outcome& outcome,
-                      Clock::time_point scheduled_time) const {
+  void record_outcome(Shard& shard, const Outcome& outcome, Arrival arrival) const {
     const Duration finish_time = Clock::now() - start_time_;
     const std::lock_guard lock(shard.mutex);
-    shard.measurements.add_outcome(outcome, scheduled_time - start_time_, finish_time);
+    shard.measurements.add_outcome(outcome, classify_client(arrival.client_index), arrival.time - start_time_, finish_time);
+  }
+
+  ClientClass classify_client(size_t client_index) const {
+    if (client_index * 100 < driver_.get_client_count()) return ClientClass::heavy;
+    return client_index * 2 < driver_.get_client_count() ? ClientClass::medium : ClientClass::light;
   }
 
   std::string describe_progress() {
@@ -263,6 +291,7 @@ class LoadGenerator {
   const Clock::time_point start_time_ = warmup_time_ + options_.warmup;
   const Clock::time_point end_time_ = start_time_ + options_.duration;
   std::deque<ArrivalSchedule> schedules_;  // By group.
+  std::vector<ClientQueue> client_queues_;
   std::vector<Shard> shards_;
   std::atomic<uint64_t> actor_count_ = 0;
 };

@@ -7,10 +7,12 @@ constexpr size_t kMaxErrorMessageCount = 10;
 
 }  // namespace
 
-void Measurements::add_outcome(const Outcome& outcome, Duration scheduled_time,
+void Measurements::add_outcome(const Outcome& outcome, ClientClass client_class, Duration scheduled_time,
                                Duration finish_time) {
+  ClientClassEntry& class_entry = client_classes[to_underlying(client_class)];
   if (!outcome.status) {
     ++error_count;
+    ++class_entry.error_count;
     if (error_messages.size() < kMaxErrorMessageCount) {
       error_messages.push_back(to_string(outcome.status.error()));
     }
@@ -26,6 +28,7 @@ void Measurements::add_outcome(const Outcome& outcome, Duration scheduled_time,
   if (outcome.size <= kMaxSmallSize) {
     (mutates ? small_mutations : small_reads).add_sample(latency);
     scheduled_entry.latencies.add_sample(latency);
+    class_entry.latencies.add_sample(latency);
   } else {
     (mutates ? large_mutations : large_reads).add_sample(latency);
   }
@@ -48,6 +51,10 @@ void Measurements::add_measurements(const Measurements& other) {
   large_mutations.add_histogram(other.large_mutations);
   for (size_t type = 0; type < latencies_by_type.size(); ++type) {
     latencies_by_type[type].add_histogram(other.latencies_by_type[type]);
+  }
+  for (size_t index = 0; index < client_classes.size(); ++index) {
+    client_classes[index].latencies.add_histogram(other.client_classes[index].latencies);
+    client_classes[index].error_count += other.client_classes[index].error_count;
   }
   timeline.resize(std::max(timeline.size(), other.timeline.size()));
   for (size_t index = 0; index < other.timeline.size(); ++index) {

@@ -10,6 +10,15 @@ namespace quorumfs::cli::bench {
 constexpr uint64_t kMaxSmallSize = 256 * kKiB;
 constexpr Duration kTimelineInterval = 100ms;
 
+// The busiest 1% of the clients, the rest of the busier half, and the other half.
+enum class ClientClass : uint8_t { heavy, medium, light };
+constexpr std::array<std::string_view, 3> kClientClassNames{"heavy", "medium", "light"};
+
+struct ClientClassEntry {
+  LatencyHistogram latencies;  // Of the small operations.
+  uint64_t error_count = 0;
+};
+
 struct TimelineEntry {
   LatencyHistogram latencies;    // Of the small operations that were scheduled in the interval.
   uint64_t error_count = 0;      // Of those of any size.
@@ -19,7 +28,7 @@ struct TimelineEntry {
 
 // The results of a run. Times count from its start. Latencies include the operations that failed.
 struct Measurements {
-  void add_outcome(const Outcome& outcome, Duration scheduled_time, Duration finish_time);
+  void add_outcome(const Outcome& outcome, ClientClass client_class, Duration scheduled_time, Duration finish_time);
   void add_measurements(const Measurements& other);
 
   LatencyHistogram small_reads;
@@ -27,6 +36,7 @@ struct Measurements {
   LatencyHistogram large_reads;
   LatencyHistogram large_mutations;
   std::array<LatencyHistogram, kOperationNames.size()> latencies_by_type;
+  std::array<ClientClassEntry, kClientClassNames.size()> client_classes;
   std::deque<TimelineEntry> timeline;
 
   // Successful operations only.

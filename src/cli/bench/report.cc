@@ -65,6 +65,13 @@ Json describe_run(const BenchOptions& options, const Measurements& measurements)
       by_type[std::string(kOperationNames[type])] = describe_latencies(latencies);
     }
   }
+  Json by_class = Json::object();
+  for (size_t index = 0; index < kClientClassNames.size(); ++index) {
+    const ClientClassEntry& entry = measurements.client_classes[index];
+    Json row = describe_latencies(entry.latencies);
+    row["errors"] = entry.error_count;
+    by_class[std::string(kClientClassNames[index])] = std::move(row);
+  }
   return {{"options", describe_options(options)},
           {"start_unix_time", to_seconds(measurements.start_time.time_since_epoch())},
           {"elapsed_seconds", to_seconds(measurements.elapsed)},
@@ -82,6 +89,7 @@ Json describe_run(const BenchOptions& options, const Measurements& measurements)
             {"large_reads", describe_latencies(measurements.large_reads)},
             {"large_mutations", describe_latencies(measurements.large_mutations)}}},
           {"latency_by_operation", std::move(by_type)},
+          {"latency_by_client_class", std::move(by_class)},
           {"timeline", describe_timeline(measurements)}};
 }
 
