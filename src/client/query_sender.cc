@@ -5,7 +5,8 @@
 namespace quorumfs::client {
 
 Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination) {
-  const Semaphore::Permit permit = co_await call_slots_.acquire();
+  CallWindow::Slot slot(destination == Destination::master ? master_window_ : reader_window_);
+  co_await slot;
   request.minimum_txid = std::max({request.minimum_txid, request.view_txid, observed_txid_});
   if (request.view_txid == 0 && request.change_check.inodes.empty() &&
       watched_files_.get_file_count() <= kMaxCheckedInodeCount) {
@@ -14,7 +15,9 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
   }
   // A retained view exists on one node only.
   auto response = co_await call_cluster(
-      router_, request, {.destination = destination, .is_balanced = !request.retains_view});
+      router_, request,
+      {.destination = destination, .is_balanced = !request.retains_view, .slot = &slot});
+  slot.record_result(response);
   if (response) {
     observe_txid(response->txid);
     watched_files_.record_response(request.change_check, *response);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/semaphore.h"
+#include "client/call_window.h"
 #include "client/router.h"
 #include "client/watched_files.h"
 
@@ -29,7 +29,8 @@ class QuerySender {
   Task<Status> send_check(ChangeCheck check);
 
   Router& router_;
-  Semaphore call_slots_{kMaxConcurrentCallCount};
+  CallWindow master_window_{router_.get_runtime()};
+  CallWindow reader_window_{router_.get_runtime()};
   Txid observed_txid_ = 0;
   WatchedFiles watched_files_;
   bool is_checking_ = false;

@@ -52,17 +52,23 @@ FailureKind classify_failure(ErrorCode code, bool is_mutation) {
 }  // namespace
 
 RoutedCall::RoutedCall(Router& router, Route route)
-    : router_(router), route_(route), timer_(router.get_runtime()) {
+    : router_(router),
+      route_(route),
+      timer_(router.get_runtime()),
+      max_elapsed_(router.get_timeout()) {
+  if (route.slot != nullptr) max_elapsed_ -= route.slot->get_stalled_duration();
   router.add_observer(observer_);
 }
 
 NodeLink* RoutedCall::plan_copy() {
+  const bool restarts_timeout = is_delayed_by_congestion();
   const Duration elapsed = timer_.update_elapsed();
   const MonotonicTime now = timer_.get_update_time();
   wake_time_ =
       now + std::max(router_.get_hedge_policy().get_delay(route_.request_class), elapsed / 2);
-  if (route_.has_timeout && elapsed >= router_.get_timeout()) {
-    if (elapsed >= router_.get_timeout() + kTimeoutGrace ||
+  if (restarts_timeout) max_elapsed_ = elapsed + router_.get_timeout();
+  if (route_.has_timeout && elapsed >= max_elapsed_) {
+    if (elapsed >= max_elapsed_ + kTimeoutGrace ||
         std::ranges::none_of(copies_, &Copy::is_in_flight)) {
       finish_without_result(false);
     }
@@ -74,6 +80,15 @@ NodeLink* RoutedCall::plan_copy() {
   if (link != nullptr) copies_.push_back({link, now, link->get_demotion_count()});
   if (next_send_time_ > now) wake_time_ = std::min(wake_time_, next_send_time_);
   return link;
+}
+
+// True if a congested node has answered another call since the last plan_copy, and no node has
+// given this call another reason to wait.
+bool RoutedCall::is_delayed_by_congestion() const {
+  return route_.slot != nullptr && timer_.get_elapsed() > 0s &&
+         route_.slot->get_congestion_time() >= timer_.get_update_time() &&
+         (error_link_ == nullptr || error_.code == ErrorCode::overloaded ||
+          error_.code == ErrorCode::timeout);
 }
 
 NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
@@ -286,7 +301,9 @@ void RoutedCall::finish_without_result(bool is_rejected) {
                                       : Error{ErrorCode::timeout, "no response"};
   }
   const std::string details =
-      fmt::format("waited={:.1f}s node={} error=\"{}\"", to_seconds(timer_.get_elapsed()),
+      fmt::format("waited={:.1f}s node={} error=\"{}\"",
+                  to_seconds(is_rejected ? timer_.get_elapsed()
+                                         : std::max(timer_.get_elapsed(), router_.get_timeout())),
                   error_link_->get_node().name, error_);
   if (!is_mutation()) {
     error_ = make_error(ErrorCode::timeout, "no node can serve the read: {}", details);

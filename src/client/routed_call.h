@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "client/call_window.h"
 #include "client/router.h"
 #include "client/wait_timer.h"
 
@@ -15,6 +16,7 @@ struct Route {
   bool has_timeout = true;   // If false, the call continues until its outcome is known.
   bool is_balanced = false;  // Another master may take it if this client keeps the first one busy.
   Duration minimum_hedge_delay{};
+  const CallWindow::Slot* slot = nullptr;  // If set, it shifts the start of the timeout.
 };
 
 // Decides when and where the copies of one request go. A new copy is sent:
@@ -59,6 +61,7 @@ class RoutedCall {
     const RpcChannel* channel = nullptr;
   };
 
+  bool is_delayed_by_congestion() const;
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
   NodeLink* select_link(MonotonicTime now, bool may_connect);
@@ -78,6 +81,7 @@ class RoutedCall {
   const Route route_;
   Router::Observer observer_;
   WaitTimer timer_;
+  Duration max_elapsed_;  // The value of `timer_` at which the call times out.
   MonotonicTime wake_time_;
   MonotonicTime next_send_time_;
 

@@ -15,10 +15,6 @@ enum class Destination : uint8_t {
   chunk_holder,  // ClientOptions::chunk_node, then the readers.
 };
 
-// A client runs this many queries, and this many mutations, at once. More would make a node stop
-// reading the connection, and so miss its probes. The timeout of the others has not started yet.
-constexpr size_t kMaxConcurrentCallCount = 1024;
-
 // Knows the nodes, ranks them and tracks their health. RoutedCall sends the requests.
 //
 // A slow response does not tell a stopped node from a busy cluster, so the router sends a probe

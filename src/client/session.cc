@@ -121,12 +121,16 @@ Task<Status> Session::wait_for_heartbeat(uint64_t heartbeat_number) {
 }
 
 Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_timeout) {
-  std::optional<Semaphore::Permit> permit;
-  if (has_timeout) permit.emplace(co_await call_slots_.acquire());
-  co_return co_await send_mutation(std::move(request), has_timeout);
+  if (!has_timeout) co_return co_await send_mutation(std::move(request), false);
+  CallWindow::Slot slot(window_);
+  co_await slot;
+  auto result = co_await send_mutation(std::move(request), true, &slot);
+  slot.record_result(result);
+  co_return result;
 }
 
-Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool has_timeout) {
+Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool has_timeout,
+                                                    const CallWindow::Slot* slot) {
   if (has_ended()) co_return make_expiry_error();
   PendingSequence pending{.sequence = next_sequence_++};
   pending_sequences_.push_back(pending);
@@ -142,7 +146,8 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
       router_, request,
       {.request_class = is_bulk ? RequestClass::bulk_write : RequestClass::mutation,
        .has_timeout = has_timeout,
-       .is_balanced = true});
+       .is_balanced = true,
+       .slot = slot});
   if (result.has_error(ErrorCode::session_expired)) {
     if (!has_ended()) QFS_LOG(warning, "{}", make_expiry_error());
     set_state(State::ended);

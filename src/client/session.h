@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/semaphore.h"
+#include "client/call_window.h"
 #include "client/file_lease_table.h"
 #include "client/lease_cache.h"
 #include "client/open_set.h"
@@ -38,7 +38,8 @@ class Session {
   Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout = true);
 
   // Like submit, without waiting for the limit on concurrent calls.
-  Task<Result<MutationResult>> send_mutation(MutateRequest request, bool has_timeout);
+  Task<Result<MutationResult>> send_mutation(MutateRequest request, bool has_timeout,
+                                             const CallWindow::Slot* slot = nullptr);
 
   OpenSet& get_open_set() { return open_set_; }
   FileLeaseTable& get_file_leases() { return file_leases_; }
@@ -74,7 +75,7 @@ class Session {
   Notifier state_changed_;
   Notifier open_finished_;
 
-  Semaphore call_slots_{kMaxConcurrentCallCount};
+  CallWindow window_{runtime_};
   uint64_t next_sequence_ = 1;
   AutoUnlinkList<PendingSequence> pending_sequences_;  // Ascending.
 

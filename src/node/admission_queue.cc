@@ -3,35 +3,41 @@
 namespace quorumfs::node {
 
 AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, const PeerIdentity& peer, size_t size)
-    : queue_(queue), peer_(peer), connection_(queue.connections_[&peer]), size_(size) {
+    : queue_(queue), connection_(queue.connections_[&peer]), size_(size) {
+  connection_.peer = &peer;
+  connection_.AutoUnlinkHook::unlink();
+  if (connection_.waiting_tickets.empty()) {
+    connection_.virtual_time = std::clamp(
+        connection_.virtual_time, queue_.virtual_time_ - kBurstCount, queue_.virtual_time_ + 1);
+  }
   ++connection_.request_count;
   ++queue_.request_count_;
   queue_.request_bytes_ += size_;
   connection_.waiting_tickets.push_back(*this);
-  if (connection_.running_count == 0 || queue_.running_count_ < kMaxRunningCount) {
+  if (connection_.request_count == 1) {
     queue_.admit_ticket(*this);
-  } else if (!connection_.is_linked()) {
-    queue_.waiting_connections_.push_back(connection_);
+    return;
   }
+  if (!connection_.SetHook::is_linked()) queue_.waiting_connections_.insert(connection_);
+  queue_.fill_free_slots();
+  if (is_linked()) wait_start_time_ = queue_.runtime_.get_time();
 }
 
 AdmissionQueue::Ticket::~Ticket() {
-  if (!is_linked()) {
-    --connection_.running_count;
-    --queue_.running_count_;
-  }
+  if (!is_linked()) --connection_.running_count;
+  if (holds_slot_) --queue_.used_slot_count_;
   unlink();
   if (connection_.waiting_tickets.empty()) {
-    connection_.unlink();
-  } else if (connection_.running_count == 0) {
+    connection_.SetHook::unlink();
+  } else if (connection_.running_count == 0 && !queue_.limit_.is_reduced()) {
+    // The node has CPU time to spare, so the slots may be held by requests that wait for long.
     queue_.admit_ticket(connection_.waiting_tickets.front());
   }
-  if (queue_.running_count_ < kMaxRunningCount && !queue_.waiting_connections_.empty()) {
-    queue_.admit_ticket(queue_.waiting_connections_.front().waiting_tickets.front());
-  }
+  queue_.fill_free_slots();
   --queue_.request_count_;
   queue_.request_bytes_ -= size_;
-  if (--connection_.request_count == 0) queue_.connections_.erase(&peer_);
+  if (--connection_.request_count == 0) queue_.idle_connections_.push_back(connection_);
+  queue_.erase_idle_connections();
 }
 
 void AdmissionQueue::Ticket::skip_queue() {
@@ -51,14 +57,50 @@ Status AdmissionQueue::check_capacity(const PeerIdentity& peer, size_t size) con
                     request_count_, request_bytes_);
 }
 
+void AdmissionQueue::fill_free_slots() {
+  while (used_slot_count_ < limit_.get_count() && !waiting_connections_.empty()) {
+    ConnectionState& connection = *waiting_connections_.begin();
+    virtual_time_ = std::max(virtual_time_, connection.virtual_time);
+    Ticket& ticket = connection.waiting_tickets.front();
+    ticket.holds_slot_ = true;
+    ++used_slot_count_;
+    admit_ticket(ticket);
+  }
+  if (used_slot_count_ > AdmissionLimit::kMinCount && !std::exchange(is_adjusting_limit_, true)) {
+    tasks_.spawn(adjust_limit());
+  }
+}
+
 void AdmissionQueue::admit_ticket(Ticket& ticket) {
   ConnectionState& connection = ticket.connection_;
   ++connection.running_count;
-  ++running_count_;
   ticket.unlink();
-  connection.unlink();
-  if (!connection.waiting_tickets.empty()) waiting_connections_.push_back(connection);
+  connection.SetHook::unlink();
+  ++connection.virtual_time;
+  if (!connection.waiting_tickets.empty()) waiting_connections_.insert(connection);
+  ticket.is_congested_ =
+      ticket.wait_start_time_ && runtime_.get_time() - *ticket.wait_start_time_ > kCongestionDelay;
   if (ticket.waiter_.coroutine) ticket.waiter_.wake();
+}
+
+void AdmissionQueue::erase_idle_connections() {
+  while (!idle_connections_.empty() &&
+         (waiting_connections_.empty() ||
+          idle_connections_.front().virtual_time + kBurstCount <= virtual_time_)) {
+    connections_.erase(connections_.find(idle_connections_.front().peer));
+  }
+}
+
+Task<> AdmissionQueue::adjust_limit() {
+  while (used_slot_count_ > AdmissionLimit::kMinCount || limit_.is_reduced()) {
+    co_await runtime_.sleep_for(AdmissionLimit::kSampleInterval);
+    co_await runtime_.yield();
+    const MonotonicTime start_time = runtime_.get_time();
+    co_await runtime_.yield();
+    limit_.record_iteration(runtime_.get_time() - start_time);
+    fill_free_slots();
+  }
+  is_adjusting_limit_ = false;
 }
 
 }  // namespace quorumfs::node

@@ -2,26 +2,32 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "base/notifier.h"
+#include "base/task_scope.h"
 #include "io/network.h"
+#include "io/runtime.h"
+#include "node/admission_limit.h"
 
 namespace quorumfs::node {
 
 // Limits the requests that run at once, so that the backlog of an overload forms here, where the
-// connections are served round-robin, and not in the log or the event loop, which are first-in,
-// first-out. A connection with no running request never waits. See journal/admission-control.md.
+// connections get equal shares, and not in the log or the event loop, which are first-in,
+// first-out. The only request of a connection never waits, and does not count toward the limit.
+// See journal/admission-control.md.
 class AdmissionQueue {
   struct ConnectionState;
 
  public:
-  // Bounds the throughput of one queue to this many requests per request latency.
-  static constexpr size_t kMaxRunningCount = 512;
-
   // Limits of the running and waiting requests together. Above half of either, only connections
   // with fewer than kFairRequestCount requests may add one.
   static constexpr size_t kMaxRequestCount = 65536;
   static constexpr size_t kMaxRequestBytes = 512 * kMiB;
   static constexpr size_t kFairRequestCount = 8;
+
+  // A connection that has used less than its share may run this many requests ahead of the others.
+  static constexpr uint64_t kBurstCount = 16;
+
+  // A longer wait is reported to the client, which then keeps more of its backlog to itself.
+  static constexpr Duration kCongestionDelay = 20ms;
 
   // One request, from its arrival until it is destroyed. Await it before running the request. The
   // address of `peer` identifies the connection.
@@ -38,35 +44,60 @@ class AdmissionQueue {
     // Lets the request run without waiting.
     void skip_queue();
 
+    // True if the request waited for longer than kCongestionDelay.
+    bool is_congested() const { return is_congested_; }
+
    private:
     friend class AdmissionQueue;
 
     AdmissionQueue& queue_;
-    const PeerIdentity& peer_;
     ConnectionState& connection_;
     const size_t size_;
+    std::optional<MonotonicTime> wait_start_time_;
+    bool holds_slot_ = false;
+    bool is_congested_ = false;
     Waiter waiter_;
   };
+
+  explicit AdmissionQueue(Runtime& runtime) : runtime_(runtime) {}
 
   // Fails with `overloaded` if `peer` may not add a request of `size` bytes.
   Status check_capacity(const PeerIdentity& peer, size_t size = 0) const;
 
   size_t get_request_count() const { return request_count_; }
+  size_t get_limit() const { return limit_.get_count(); }
 
  private:
-  struct ConnectionState : AutoUnlinkHook {
+  using SetHook =
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  struct ConnectionState : AutoUnlinkHook, SetHook {
+    bool operator<(const ConnectionState& other) const { return virtual_time < other.virtual_time; }
+
+    const PeerIdentity* peer = nullptr;  // Only a key: the connection of an idle state may be gone.
+    uint64_t virtual_time = 0;  // Rises with each admitted request. The lowest is served first.
     size_t request_count = 0;
     size_t running_count = 0;
     AutoUnlinkList<Ticket> waiting_tickets;
   };
 
+  void fill_free_slots();
   void admit_ticket(Ticket& ticket);
+  void erase_idle_connections();
+  Task<> adjust_limit();
 
-  absl::node_hash_map<const PeerIdentity*, ConnectionState> connections_;  // Those with requests.
-  AutoUnlinkList<ConnectionState> waiting_connections_;
+  Runtime& runtime_;
+  AdmissionLimit limit_;
+  absl::node_hash_map<const PeerIdentity*, ConnectionState> connections_;
+  boost::intrusive::multiset<ConnectionState, boost::intrusive::constant_time_size<false>>
+      waiting_connections_;
+  AutoUnlinkList<ConnectionState> idle_connections_;  // Kept while their virtual time matters.
+  uint64_t virtual_time_ = kBurstCount;  // The highest at which a connection got a slot.
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
-  size_t running_count_ = 0;
+  size_t used_slot_count_ = 0;
+  bool is_adjusting_limit_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace quorumfs::node

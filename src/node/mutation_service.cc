@@ -47,6 +47,7 @@ void MutationService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("mutation_seconds_total", to_seconds(total_latency_));
   metrics.emplace_back("written_bytes_total", written_bytes_);
   metrics.emplace_back("pending_mutations", admission_.get_request_count());
+  metrics.emplace_back("mutation_limit", admission_.get_limit());
 }
 
 Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity& peer,
@@ -54,19 +55,24 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
   const size_t data_size = request.encoded_chunk.size();
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
   QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
-  QFS_CO_TRY(admission_.check_capacity(peer, data_size));
+  if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
   squash_root(peer, request.caller);
 
   const MonotonicTime start_time = runtime_.get_time();
   AdmissionQueue::Ticket ticket(admission_, peer, data_size);
   if (is_urgent(request.operation)) ticket.skip_queue();
   co_await ticket;
-  const absl::Cleanup finish_request = [&] {
-    ++mutation_count_;
-    written_bytes_ += data_size;
-    total_latency_ += runtime_.get_time() - start_time;
-  };
+  Result<MutationResult> result = co_await commit_request(peer, request);
+  if (result) result->is_congested = ticket.is_congested();
+  ++mutation_count_;
+  written_bytes_ += data_size;
+  total_latency_ += runtime_.get_time() - start_time;
+  co_return result;
+}
 
+Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity& peer,
+                                                             MutateRequest& request) {
+  const size_t data_size = request.encoded_chunk.size();
   fs::Command command{.body = fs::ClientMutation{.id = request.id,
                                                  .caller = std::move(request.caller),
                                                  .owner = fs::compute_owner(peer.name),

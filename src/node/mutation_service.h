@@ -27,6 +27,7 @@ class MutationService {
   };
 
   Task<Result<MutationResult>> handle_request(const PeerIdentity& peer, MutateRequest request);
+  Task<Result<MutationResult>> commit_request(const PeerIdentity& peer, MutateRequest& request);
   Task<Result<MutationResult>> commit_with_stored_chunk(fs::Command& command, Buffer encoded_chunk,
                                                         MonotonicTime deadline);
   Task<Result<MutationResult>> commit_command(fs::Command& command, MonotonicTime deadline);
@@ -38,7 +39,7 @@ class MutationService {
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;
-  AdmissionQueue admission_;
+  AdmissionQueue admission_{runtime_};
   uint64_t mutation_count_ = 0;
   uint64_t written_bytes_ = 0;
   Duration total_latency_{};

@@ -40,6 +40,7 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("queries_total", query_count_);
   metrics.emplace_back("query_seconds_total", to_seconds(total_latency_));
   metrics.emplace_back("pending_queries", admission_.get_request_count());
+  metrics.emplace_back("query_limit", admission_.get_limit());
 }
 
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
@@ -60,6 +61,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
     auto* contents = std::get_if<FileContents>(&*response->answer);
     if (contents != nullptr) co_await attach_slices(*read, *contents);
   }
+  if (response) response->is_congested = ticket.is_congested();
   ++query_count_;
   total_latency_ += runtime_.get_time() - start_time;
   co_return response;

@@ -28,7 +28,7 @@ class QueryService {
   QueryExecutor& executor_;
   replication::ChunkService& chunks_;
   const WaitUntilReadable wait_until_readable_;
-  AdmissionQueue admission_;
+  AdmissionQueue admission_{runtime_};
   uint64_t query_count_ = 0;
   Duration total_latency_{};
 };

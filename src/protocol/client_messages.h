@@ -35,6 +35,8 @@ struct QueryResponse {
   Txid txid = 0;  // The transaction that `answer` shows, an error included.
   Result<QueryAnswer> answer;
   std::vector<InodeChange> changes;  // The result of `change_check` at `txid`.
+  // The request waited long for admission, so the client must keep fewer in flight.
+  bool is_congested = false;
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot

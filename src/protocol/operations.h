@@ -221,6 +221,7 @@ struct MutationResult {
   // Set by the master that replies. When it rises, the client fetches the topology.
   uint64_t membership_epoch = 0;
   bool needs_confirmations = false;  // The change is acknowledged after CheckConfirmations.
+  bool is_congested = false;         // Set by the master that replies. See QueryResponse.
 };
 
 }  // namespace quorumfs

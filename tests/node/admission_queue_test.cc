@@ -4,14 +4,20 @@
 
 #include <list>
 
+#include "support/simulation.h"
+
 namespace quorumfs::node {
 namespace {
 
-constexpr size_t kMaxRunningCount = AdmissionQueue::kMaxRunningCount;
+constexpr size_t kMaxRunningCount = AdmissionLimit::kMaxCount;
 
 struct TestConnection {
   void add_requests(size_t count, size_t size = 0) {
     for (size_t index = 0; index < count; ++index) tickets.emplace_back(queue, peer, size);
+  }
+
+  void finish_requests(size_t count) {
+    for (size_t index = 0; index < count; ++index) tickets.pop_front();
   }
 
   size_t count_running_requests() const {
@@ -25,13 +31,25 @@ struct TestConnection {
 
 class AdmissionQueueTest : public testing::Test {
  public:
-  AdmissionQueue queue;
+  Task<> prolong_iterations() {
+    while (true) {
+      co_await machine.yield();
+      machine.set_paused(true);
+      simulation.schedule_event(2 * AdmissionLimit::kTargetIterationDuration,
+                                [this] { machine.set_paused(false); });
+    }
+  }
+
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine();
+  AdmissionQueue queue{machine};
   TestConnection first{queue};
   TestConnection second{queue};
 };
 
 TEST_F(AdmissionQueueTest, AlwaysRunsOneRequestOfEachConnection) {
   first.add_requests(2 * kMaxRunningCount);
+  first.tickets.pop_front();  // It held no slot.
   second.add_requests(3);
   while (!second.tickets.empty()) {
     EXPECT_EQ(first.count_running_requests(), kMaxRunningCount);
@@ -43,9 +61,67 @@ TEST_F(AdmissionQueueTest, AlwaysRunsOneRequestOfEachConnection) {
 TEST_F(AdmissionQueueTest, AlternatesBetweenWaitingConnections) {
   first.add_requests(4 * kMaxRunningCount);
   second.add_requests(100);
-  for (int index = 0; index < 101; ++index) first.tickets.pop_front();
-  EXPECT_EQ(second.count_running_requests(), 51);
-  EXPECT_EQ(first.count_running_requests(), kMaxRunningCount - 51);
+  first.finish_requests(2 * AdmissionQueue::kBurstCount);
+  const size_t initial_count = second.count_running_requests();
+  first.finish_requests(100);
+  EXPECT_EQ(second.count_running_requests(), initial_count + 50);
+  EXPECT_EQ(first.count_running_requests() + second.count_running_requests(), kMaxRunningCount + 1);
+}
+
+TEST_F(AdmissionQueueTest, GivesTheNextSlotsToALightConnection) {
+  first.add_requests(4 * kMaxRunningCount);
+  first.finish_requests(1);
+  second.add_requests(8);
+  first.finish_requests(7);
+  EXPECT_EQ(second.count_running_requests(), 8);
+}
+
+TEST_F(AdmissionQueueTest, GivesNoNewBurstToAConnectionThatWasIdleBriefly) {
+  first.add_requests(4 * kMaxRunningCount);
+  second.add_requests(2 * AdmissionQueue::kBurstCount);
+  while (!second.tickets.back().await_ready()) first.finish_requests(1);
+  second.tickets.clear();
+  for (size_t index = 0; index < 2 * AdmissionQueue::kBurstCount; ++index) {
+    second.add_requests(1);
+    second.finish_requests(1);
+  }
+  second.add_requests(8);
+  first.finish_requests(7);
+  EXPECT_LE(second.count_running_requests(), 5);
+}
+
+TEST_F(AdmissionQueueTest, ReportsCongestionOnlyAfterALongWait) {
+  first.add_requests(kMaxRunningCount + 3);
+  simulation.run_for(AdmissionQueue::kCongestionDelay / 2);
+  first.finish_requests(2);
+  simulation.run_for(AdmissionQueue::kCongestionDelay);
+  first.finish_requests(1);
+  EXPECT_EQ(std::ranges::count_if(first.tickets, &AdmissionQueue::Ticket::is_congested), 1);
+  EXPECT_TRUE(first.tickets.back().is_congested());
+}
+
+TEST_F(AdmissionQueueTest, RunsFewerRequestsOnlyWhileTheEventLoopIsSaturated) {
+  first.add_requests(4 * kMaxRunningCount);
+  simulation.run_for(3s);
+  first.finish_requests(kMaxRunningCount);
+  EXPECT_EQ(first.count_running_requests(), kMaxRunningCount);
+
+  TaskScope load;
+  load.spawn(prolong_iterations());
+  simulation.run_for(3s);
+  first.finish_requests(kMaxRunningCount);
+  EXPECT_EQ(first.count_running_requests(), AdmissionLimit::kMinCount);
+
+  load.cancel_all();
+  simulation.run_for(3s);
+  EXPECT_EQ(first.count_running_requests(), kMaxRunningCount);
+}
+
+TEST_F(AdmissionQueueTest, SequentialConnectionsDoNotStarveABusyOne) {
+  std::list<TestConnection> others;
+  while (others.size() < 2 * kMaxRunningCount) others.emplace_back(queue).add_requests(1);
+  first.add_requests(100);
+  EXPECT_EQ(first.count_running_requests(), 100);
 }
 
 TEST_F(AdmissionQueueTest, SkipsCancelledRequests) {

@@ -154,8 +154,8 @@ class LoadGenerator {
     std::vector<std::future<Status>> workers;
     for (size_t group = 0; group < schedules_.size(); ++group) {
       if (driver_.has_event_loops()) {
-        workers.push_back(driver_.start_task(
-            group, dispatch_arrivals(schedules_[group], get_shard(group, 0))));
+        workers.push_back(
+            driver_.start_task(group, dispatch_arrivals(schedules_[group], get_shard(group, 0))));
         continue;
       }
       for (size_t index = 0; index < options_.concurrency; ++index) {
@@ -192,7 +192,8 @@ class LoadGenerator {
     co_return {};
   }
 
-  // Unlike run_open_loop it has no idle tasks, whose timers and frames would not fit in the CPU cache.
+  // Unlike run_open_loop it has no idle tasks, whose timers and frames would not fit in the CPU
+  // cache.
   Task<Status> dispatch_arrivals(ArrivalSchedule& schedule, Shard& shard) {
     TaskScope operations;
     while (const std::optional<Arrival> arrival = take_arrival(schedule, shard)) {
@@ -200,7 +201,7 @@ class LoadGenerator {
       ClientQueue& queue = client_queues_[arrival->client_index];
       queue.arrival_times.push_back(arrival->time);
       if (queue.free_slot_count > 0) {
---queue.free_slot_count;
+        --queue.free_slot_count;
         operations.spawn(drain_client_queue(schedule, shard, arrival->client_index));
       }
     }
@@ -263,7 +264,8 @@ class LoadGenerator {
   void record_outcome(Shard& shard, const Outcome& outcome, Arrival arrival) const {
     const Duration finish_time = Clock::now() - start_time_;
     const std::lock_guard lock(shard.mutex);
-    shard.measurements.add_outcome(outcome, classify_client(arrival.client_index), arrival.time - start_time_, finish_time);
+    shard.measurements.add_outcome(outcome, classify_client(arrival.client_index),
+                                   arrival.time - start_time_, finish_time);
   }
 
   ClientClass classify_client(size_t client_index) const {

@@ -7,8 +7,8 @@ constexpr size_t kMaxErrorMessageCount = 10;
 
 }  // namespace
 
-void Measurements::add_outcome(const Outcome& outcome, ClientClass client_class, Duration scheduled_time,
-                               Duration finish_time) {
+void Measurements::add_outcome(const Outcome& outcome, ClientClass client_class,
+                               Duration scheduled_time, Duration finish_time) {
   ClientClassEntry& class_entry = client_classes[to_underlying(client_class)];
   if (!outcome.status) {
     ++error_count;

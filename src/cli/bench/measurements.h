@@ -28,7 +28,8 @@ struct TimelineEntry {
 
 // The results of a run. Times count from its start. Latencies include the operations that failed.
 struct Measurements {
-  void add_outcome(const Outcome& outcome, ClientClass client_class, Duration scheduled_time, Duration finish_time);
+  void add_outcome(const Outcome& outcome, ClientClass client_class, Duration scheduled_time,
+                   Duration finish_time);
   void add_measurements(const Measurements& other);
 
   LatencyHistogram small_reads;

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "base/result.h"
+#include "io/runtime.h"
+
+namespace quorumfs::client {
+
+// Limits a client's queries, or its mutations, in flight. The limit falls while the nodes report
+// congestion, so the backlog of an overload waits here, where it costs the nodes nothing and does
+// not time out. See journal/admission-control.md.
+class CallWindow {
+ public:
+  static constexpr size_t kMinLimit = 4;
+  // More calls would make a node stop reading the connection, and so miss its probes.
+  static constexpr size_t kMaxLimit = 1024;
+
+  // One call, from its arrival until it is destroyed. Await it before sending the request.
+  class Slot : public AutoUnlinkHook {
+   public:
+    explicit Slot(CallWindow& window);
+    Slot(Slot&&) = delete;
+    ~Slot();
+
+    bool await_ready() const { return !is_linked(); }
+    void await_suspend(std::coroutine_handle<> coroutine) { waiter_.coroutine = coroutine; }
+    void await_resume() const {}
+
+    // Returns the part of the wait for this slot that counts toward the call's timeout: that in
+    // which earlier calls were timing out and none was answered.
+    Duration get_stalled_duration() const;
+
+    // Returns when a congested node last answered any call of the window.
+    MonotonicTime get_congestion_time() const { return window_.congestion_time_; }
+
+    template <typename Response>
+    void record_result(const Result<Response>& result) {
+      result ? record_response(result->is_congested) : record_error(result.error());
+    }
+
+   private:
+    friend class CallWindow;
+
+    void record_response(bool is_congested);
+    void record_error(const Error& error);
+
+    CallWindow& window_;
+    const MonotonicTime arrival_time_;
+    MonotonicTime start_time_;
+    Waiter waiter_;
+  };
+
+  explicit CallWindow(Runtime& runtime) : runtime_(runtime) {}
+
+ private:
+  void start_waiting_calls(MonotonicTime now);
+
+  Runtime& runtime_;
+  double limit_ = kMaxLimit;
+  size_t running_count_ = 0;
+  AutoUnlinkList<Slot> waiting_slots_;
+  MonotonicTime congestion_time_;
+  MonotonicTime response_time_;
+  std::optional<MonotonicTime> stall_start_time_;
+};
+
+}  // namespace quorumfs::client
