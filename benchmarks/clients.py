@@ -5,14 +5,16 @@ Run it as `scripts/benchmark clients`. It prints one JSON line for each run.
 
 import argparse
 import bisect
+from typing import Any
 
 from harness.bench import create_argument_parser, open_temporary_cluster
 from harness.bench_run import populate_studio_tree, print_result, start_bench_run
 from harness.cluster import Cluster
 from harness.process import get_resident_bytes
 
-SCENARIOS = ["steady", "rack-loss", "overload", "fairness"]
+SCENARIOS = ["steady", "rack-loss", "overload", "overload-rack-loss", "fairness"]
 OVERLOAD_FACTOR = 2
+INTERVAL_COUNT = 6  # Goodput and memory are reported for this many equal parts of a run.
 ARTIST_OPTIONS = ["--clients=1", "--rate=200"]
 BUILD_MACHINE_OPTIONS = ["--clients=1", "--concurrency=16384"]
 
@@ -22,7 +24,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--scenarios", nargs="+", default=SCENARIOS, choices=SCENARIOS)
     parser.add_argument("--sessions", type=int, nargs="+", default=[1800, 5000])
     parser.add_argument("--rate", type=int, default=50_000, help="of steady and rack-loss")
-    parser.add_argument("--duration", type=int, default=20, help="seconds per run")
+    parser.add_argument("--duration", type=int, default=30, help="seconds per run")
+    parser.add_argument("--threads", type=int, default=12, help="that run the sessions")
     parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--size-divisor", type=int, default=1000)
     return parser.parse_args()
@@ -48,12 +51,35 @@ def get_master_memory_mib(cluster: Cluster) -> int:
     return round(max(sizes) / 2**20)
 
 
+def summarize_service(report: Any, duration: int) -> dict[str, Any]:
+    """Returns the successful operations per second over time, and the results by client class."""
+    interval_ms = duration * 1000 / INTERVAL_COUNT
+    counts = [0] * INTERVAL_COUNT
+    for entry in report["timeline"]:
+        if entry["time_ms"] < duration * 1000:
+            counts[int(entry["time_ms"] / interval_ms)] += entry["completed"]
+    return {"goodput": [round(count * 1000 / interval_ms) for count in counts]} | {
+        f"{name}_p50_p99_max_ms_errors": [
+            round(row[key], 1) for key in ("p50_ms", "p99_ms", "max_ms", "errors")
+        ]
+        for name, row in report["latency_by_client_class"].items()
+        if report["options"]["clients"] > 1
+    }
+
+
 def measure_load(cluster: Cluster, scenario: str, options: list[str], duration: int) -> float:
     """Returns the operations per second."""
+    memory_mib = []
     with start_bench_run(cluster, options, duration) as run:
-        run.wait_until_fraction(1)
-        memory_mib = get_master_memory_mib(cluster)
-    print_result(scenario, run.report, master_memory_mib=memory_mib)
+        for index in range(INTERVAL_COUNT):
+            run.wait_until_fraction((index + 1) / INTERVAL_COUNT)
+            memory_mib.append(get_master_memory_mib(cluster))
+    print_result(
+        scenario,
+        run.report,
+        **summarize_service(run.report, duration),
+        master_memory_mib=memory_mib,
+    )
     return float(run.report["ops_per_second"])
 
 
@@ -65,7 +91,7 @@ def measure_rack_loss(cluster: Cluster, scenario: str, options: list[str], durat
         rack = max(nodes, key=lambda node: (racks.count(node.rack), node.is_sequencer)).rack
         run.wait_until_fraction(0.5)
         cluster.kill_nodes(*(node.name for node in nodes if node.rack == rack))
-    print_result(scenario, run.report)
+    print_result(scenario, run.report, **summarize_service(run.report, duration))
     cluster.start_all_nodes()
 
 
@@ -81,15 +107,20 @@ def measure_sessions(
     cluster: Cluster, options: list[str], count: int, arguments: argparse.Namespace
 ) -> None:
     options = [*options, f"--clients={count}", f"--client-skew={compute_client_skew(count)}"]
+    options.append(f"--threads={arguments.threads}")
     steady_options = [*options, f"--rate={arguments.rate}"]
     if "steady" in arguments.scenarios:
         measure_load(cluster, f"steady-{count}", steady_options, arguments.duration)
     if "rack-loss" in arguments.scenarios:
         measure_rack_loss(cluster, f"rack-loss-{count}", steady_options, arguments.duration)
+    if not {"overload", "overload-rack-loss"} & set(arguments.scenarios):
+        return
+    rate = measure_load(cluster, f"closed-loop-{count}", options, arguments.duration)
+    options.append(f"--rate={round(OVERLOAD_FACTOR * rate)}")
     if "overload" in arguments.scenarios:
-        rate = measure_load(cluster, f"closed-loop-{count}", options, arguments.duration)
-        options.append(f"--rate={round(OVERLOAD_FACTOR * rate)}")
         measure_load(cluster, f"overload-{count}", options, arguments.duration)
+    if "overload-rack-loss" in arguments.scenarios:
+        measure_rack_loss(cluster, f"overload-rack-loss-{count}", options, arguments.duration)
 
 
 def main() -> None:
