@@ -13,7 +13,8 @@ constexpr Duration kTopologyInterval = 5s;
 // A client whose query is refused asks a master, which is sooner than a change of upstream.
 constexpr Duration kMinStallTimeout = 40ms;
 constexpr Duration kMaxQueryWait = 1s;
-constexpr size_t kChangesPerYield = 512;
+// Half of what a connection receives in one loop iteration.
+constexpr size_t kMinBacklogSize = 128 * kKiB;
 
 bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
 
@@ -24,7 +25,8 @@ ReadNode::ReadNode(Environment environment, NodeOptions options)
       options_(std::move(options)),
       topology_(options_.nodes),
       server_(environment.runtime, environment.network),
-      upstream_(environment.runtime, environment.network, options_.self.id),
+      upstream_(environment.runtime, environment.network, options_.self.id,
+                /*includes_chunks=*/options_.self.role == NodeRole::slave),
       feed_(environment.runtime, server_, options_.feed_size, [this] { return get_route(); }) {
   update_candidates();
 }
@@ -83,6 +85,11 @@ Error ReadNode::report_digest_mismatch(Digest upstream_digest) {
 // Only a stalled feed sends the client to a master. One that is behind but advances is overloaded,
 // probably like those of all other read nodes.
 Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
+  // Short iterations give the feed most of a saturated loop, and delay nothing on an idle one.
+  if (has_feed_backlog_) {
+    const Semaphore::Permit permit = co_await backlog_query_slots_.acquire();
+    co_await environment_.runtime.yield();
+  }
   const Txid minimum_txid = std::max(request.minimum_txid, request.view_txid);
   const MonotonicTime deadline = environment_.runtime.get_time() + kMaxQueryWait;
   while (is_readable()) {
@@ -142,32 +149,30 @@ Task<> ReadNode::run_catch_up() {
 }
 
 Task<Status> ReadNode::follow_feed() {
-  const bool includes_chunks = options_.self.role == NodeRole::slave;
   while (!needs_repair()) {
-    auto batch = co_await upstream_.poll_feed(feed_.get_txid(), includes_chunks, feed_.is_urgent());
+    auto batch = co_await upstream_.poll_feed(feed_.get_txid(), feed_.is_urgent());
     if (batch.has_error(ErrorCode::txid_not_covered)) co_return batch.error();
     if (batch) QFS_CO_TRY(co_await apply_batch(batch.take_value()));
   }
   co_return {};
 }
 
+// Does not yield: the feed's rate is fixed, so any fixed quota per loop iteration would let enough
+// queries make the lag grow without bound. Queries run while the next poll is in flight.
 Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
   if (batch.base_digest && *batch.base_digest != feed_.get_root_digest()) {
     // A node that is not live may be repairing a fork of its own.
     if (!batch.position.route.is_live) co_return {};
     co_return report_digest_mismatch(*batch.base_digest);
   }
-  size_t change_count = 0;
+  size_t size = 0;
   for (replication::FeedTransaction& transaction : batch.transactions) {
+    size += transaction.encoded_changes.size();
     replication::FeedEntry entry =
         QFS_CO_TRY(replication::decode_transaction(std::move(transaction), feed_.get_txid() + 1));
-    change_count += entry.changes.change_set.changes.size();
     QFS_CO_TRY(co_await apply_entry(std::move(entry)));
-    if (change_count >= kChangesPerYield) {
-      change_count = 0;
-      co_await environment_.runtime.yield();
-    }
   }
+  has_feed_backlog_ = size >= kMinBacklogSize;
   co_return {};
 }
 

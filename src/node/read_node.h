@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/semaphore.h"
 #include "node/node.h"
 #include "protocol/client_messages.h"
 #include "replication/change_feed.h"
@@ -50,6 +51,8 @@ class ReadNode : public Node {
   replication::ChangeFeed& get_feed() { return feed_; }
 
  private:
+  static constexpr size_t kBacklogQueriesPerIteration = 32;
+
   bool is_readable() const;
   replication::FeedRoute get_route() const;
   Task<> follow_upstream();
@@ -66,6 +69,8 @@ class ReadNode : public Node {
   replication::Upstream upstream_;
   replication::ChangeFeed feed_;
   std::optional<Txid> first_readable_txid_;
+  bool has_feed_backlog_ = false;  // The last batch was large.
+  Semaphore backlog_query_slots_{kBacklogQueriesPerIteration};
   uint64_t requested_repair_count_ = 0;
   uint64_t finished_repair_count_ = 0;
   TaskScope tasks_;

@@ -22,13 +22,17 @@ constexpr Duration kFailoverProbeTime = 20ms;
 
 }  // namespace
 
-Upstream::Candidate::Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node)
-    : feed_channel(runtime, network, node, TrafficClass::bulk) {}
+// A bulk connection takes turns with all chunk transfers on its thread, which delays each poll.
+Upstream::Candidate::Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node,
+                               bool includes_chunks)
+    : feed_channel(runtime, network, node,
+                   includes_chunks ? TrafficClass::bulk : TrafficClass::control) {}
 
-Upstream::Upstream(Runtime& runtime, Network& network, NodeId self)
+Upstream::Upstream(Runtime& runtime, Network& network, NodeId self, bool includes_chunks)
     : runtime_(runtime),
       network_(network),
       self_(self),
+      includes_chunks_(includes_chunks),
       heartbeat_interval_(kMaxHeartbeatInterval) {
   adopt_route({});
   tasks_.spawn(run_selection());
@@ -40,9 +44,10 @@ void Upstream::set_candidates(const std::vector<NodeDescriptor>& nodes) {
     const auto existing = std::ranges::find_if(previous, [&](const auto& candidate) {
       return candidate->feed_channel.get_node() == node;
     });
-    candidates_.push_back(existing != previous.end()
-                              ? *existing
-                              : std::make_shared<Candidate>(runtime_, network_, node));
+    candidates_.push_back(
+        existing != previous.end()
+            ? *existing
+            : std::make_shared<Candidate>(runtime_, network_, node, includes_chunks_));
   }
 }
 
@@ -54,14 +59,14 @@ Task<Txid> Upstream::wait_for_live_node() {
   co_return *highest_txid_;
 }
 
-Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool includes_chunks, bool is_urgent) {
+Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool is_urgent) {
   co_await runtime_.sleep_until(next_poll_time_);
   while (needs_selection_) co_await selection_finished_.wait();
   const std::shared_ptr<Candidate> candidate = selected_;
   const MonotonicTime start_time = runtime_.get_time();
   next_poll_time_ = start_time + (is_urgent ? kUrgentPollInterval : kPollInterval);
   Result<FeedBatch> batch = co_await candidate->feed_channel.call(
-      PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks, is_urgent},
+      PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks_, is_urgent},
       heartbeat_interval_ + response_timeout_);
 
   if (batch) {

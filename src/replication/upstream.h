@@ -11,7 +11,8 @@ namespace quorumfs::replication {
 // poll fails, and periodically, so that it returns to a better candidate.
 class Upstream {
  public:
-  Upstream(Runtime& runtime, Network& network, NodeId self);
+  // `includes_chunks` requests the file data that is embedded in the transactions.
+  Upstream(Runtime& runtime, Network& network, NodeId self, bool includes_chunks);
 
   // `nodes` are ordered best first.
   void set_candidates(const std::vector<NodeDescriptor>& nodes);
@@ -22,7 +23,7 @@ class Upstream {
   // Waits for an upstream node and for the pacing interval, then polls once. The batch may be
   // empty. Any error but txid_not_covered starts a new selection. `is_urgent` shortens the
   // interval.
-  Task<Result<FeedBatch>> poll_feed(Txid after_txid, bool includes_chunks, bool is_urgent = false);
+  Task<Result<FeedBatch>> poll_feed(Txid after_txid, bool is_urgent = false);
 
   // Sends the idempotent `request` upstream, and again if the upstream node changes meanwhile.
   // Fails with `unavailable` if no node answers within kCallTimeout.
@@ -65,7 +66,7 @@ class Upstream {
   static constexpr Duration kMinResponseTimeout = 50ms;
 
   struct Candidate {
-    Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node);
+    Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node, bool includes_chunks);
 
     RpcChannel feed_channel;
     std::optional<RpcChannel> request_channel;  // Set while it is selected.
@@ -89,6 +90,7 @@ class Upstream {
   Runtime& runtime_;
   Network& network_;
   const NodeId self_;
+  const bool includes_chunks_;
   std::vector<std::shared_ptr<Candidate>> candidates_;
   std::shared_ptr<Candidate> selected_;
   FeedRoute route_;

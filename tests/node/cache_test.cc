@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <set>
+
 #include "scripted_cluster.h"
 
 namespace quorumfs::node {
@@ -153,6 +155,60 @@ TEST_F(CacheTest, ScrubFindsNoDifferenceWhileRecordsChange) {
   EXPECT_GT(progress.record_count, 1000);
   EXPECT_EQ(progress.repaired_count, 0);
   EXPECT_TRUE(progress.problems.empty());
+}
+
+// A paused cache that lacks 1,000 transactions, which fit into one feed batch.
+class CacheBacklogTest : public CacheTest {
+ protected:
+  void SetUp() override {
+    master.options.feed_size = slave.options.feed_size = 64 * kMiB;
+    CacheTest::SetUp();
+    ASSERT_TRUE(run_query(cache, cached_query));
+    cache.machine.set_paused(true);
+    create_files("backlog", 1000, 100);
+    ASSERT_TRUE(simulation.run_until([&] { return is_up_to_date(slave); }));
+  }
+
+  bool is_up_to_date(const Member& member) const {
+    return member.node->get_status().applied_txid == entries.size();
+  }
+
+  const query::GetAttributes cached_query{{.path = "build/500"}};
+};
+
+// On a busy node, each further iteration would add the time of all waiting queries to the lag.
+TEST_F(CacheBacklogTest, AppliesEachBatchInOneLoopIteration) {
+  cache.machine.set_paused(false);
+  std::set<Txid> txids;
+  ASSERT_TRUE(simulation.run_until([&] {
+    txids.insert(cache.node->get_status().applied_txid);
+    return is_up_to_date(cache);
+  }));
+  // At the start, after the poll that was in flight, and after the rest of the backlog.
+  EXPECT_LE(txids.size(), 3);
+  EXPECT_GT(cache.get_metric("feed_transactions"), 0) << "the cache skipped the backlog";
+}
+
+TEST_F(CacheBacklogTest, LimitsQueriesPerLoopIterationAfterLargeBatch) {
+  cache.machine.set_paused(false);
+  ASSERT_TRUE(simulation.run_until([&] { return is_up_to_date(cache); }));
+  cache.machine.set_paused(true);
+  int pending_count = 200;
+  const auto send_query = [&]() -> Task<> {
+    EXPECT_TRUE(co_await send_checked_query(cache, {.query = cached_query}));
+    --pending_count;
+  };
+  TaskScope tasks;
+  for (int index = 0; index < pending_count; ++index) tasks.spawn(send_query());
+  simulation.run_for(1ms);
+
+  double query_count = cache.get_metric("queries_total");
+  cache.machine.set_paused(false);
+  ASSERT_TRUE(simulation.run_until([&] {
+    const double previous_count = std::exchange(query_count, cache.get_metric("queries_total"));
+    EXPECT_LE(query_count - previous_count, 32);
+    return pending_count == 0;
+  }));
 }
 
 }  // namespace

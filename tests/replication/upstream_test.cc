@@ -42,13 +42,33 @@ struct FeedServer {
   ChangeFeed feed;
 };
 
+// Records the traffic class of each outgoing connection.
+struct RecordingNetwork : Network {
+  explicit RecordingNetwork(Network& network) : inner_network(network) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptHandler on_accept) override {
+    return inner_network.listen(address, std::move(on_accept));
+  }
+
+  Future<Result<std::unique_ptr<Connection>>> connect(std::string address,
+                                                      TrafficClass traffic_class,
+                                                      Duration timeout) override {
+    traffic_classes.push_back(traffic_class);
+    return inner_network.connect(std::move(address), traffic_class, timeout);
+  }
+
+  Network& inner_network;
+  std::vector<TrafficClass> traffic_classes;
+};
+
 class UpstreamTest : public testing::Test {
  protected:
   UpstreamTest() { upstream.set_candidates({first.node, second.node}); }
 
   Task<> follow_feed() {
     while (true) {
-      const Result<FeedBatch> batch = co_await upstream.poll_feed(txid, false, is_urgent);
+      const Result<FeedBatch> batch = co_await upstream.poll_feed(txid, is_urgent);
       if (batch.has_value()) txid += batch->transactions.size();
     }
   }
@@ -69,7 +89,8 @@ class UpstreamTest : public testing::Test {
   FeedServer first{simulation, 1};
   FeedServer second{simulation, 2};
   SimulatedMachine& machine = simulation.add_machine({"follower", CredentialRole::read_node});
-  Upstream upstream{machine, machine.get_network(), kFollowerId};
+  RecordingNetwork network{machine.get_network()};
+  Upstream upstream{machine, network, kFollowerId, /*includes_chunks=*/false};
   Txid txid = 0;
   bool is_urgent = false;
   TaskScope tasks;
@@ -77,21 +98,28 @@ class UpstreamTest : public testing::Test {
 
 TEST_F(UpstreamTest, ReturnsTransactionsInOrderAndChunksOnRequest) {
   first.publish_transactions(5);
-  Result<FeedBatch> batch = simulation.run_task(upstream.poll_feed(3, true));
+  Upstream slave_upstream(machine, network, kFollowerId, /*includes_chunks=*/true);
+  slave_upstream.set_candidates({first.node});
+  Result<FeedBatch> batch = simulation.run_task(slave_upstream.poll_feed(3));
+  EXPECT_THAT(network.traffic_classes, testing::Contains(TrafficClass::bulk));
   ASSERT_EQ(batch->transactions.size(), 2);
   const Result<FeedEntry> entry = decode_transaction(batch->transactions[0], 4);
   EXPECT_EQ(entry->changes.change_set.changes.at(0).value, "value");
   EXPECT_EQ(entry->embedded_chunks.size(), 1);
   EXPECT_TRUE(decode_transaction(batch->transactions[1], 4).has_error(ErrorCode::corruption));
 
-  batch = simulation.run_task(upstream.poll_feed(3, false));
+  batch = simulation.run_task(upstream.poll_feed(3));
   EXPECT_THAT(batch->transactions.at(0).embedded_chunks, testing::IsEmpty());
+}
+
+TEST_F(UpstreamTest, FeedWithoutChunksSharesNoThreadWithChunkTransfers) {
+  start_following();
+  EXPECT_THAT(network.traffic_classes, testing::Each(TrafficClass::control));
 }
 
 TEST_F(UpstreamTest, ReportsGapOnceFeedHasDroppedTransaction) {
   first.publish_transactions(1000);
-  EXPECT_TRUE(
-      simulation.run_task(upstream.poll_feed(0, false)).has_error(ErrorCode::txid_not_covered));
+  EXPECT_TRUE(simulation.run_task(upstream.poll_feed(0)).has_error(ErrorCode::txid_not_covered));
 }
 
 TEST_F(UpstreamTest, PollRateDoesNotGrowWithTransactionRate) {
