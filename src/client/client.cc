@@ -65,6 +65,8 @@ Task<> Client::close_session() {
 
 Runtime& Client::get_runtime() const { return components_->runtime; }
 
+Duration Client::get_timeout() const { return components_->options.timeout; }
+
 bool Client::is_lagging() const { return components_->router.is_lagging(); }
 
 bool Client::is_writable() const { return components_->check_writable().has_value(); }

@@ -51,6 +51,7 @@ class Client {
   Task<> close_session();
 
   Runtime& get_runtime() const;
+  Duration get_timeout() const;
   bool is_lagging() const;
   bool is_writable() const;
 

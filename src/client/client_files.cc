@@ -154,7 +154,7 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
       session, {.caller = caller, .operation = std::move(create)}, {});
   const Attributes attributes = QFS_CO_TRY(get_result_attributes(result));
   std::unique_ptr<FileHandle> file(new FileHandle(session, std::move(caller), attributes));
-  file->was_created_ = result->was_created;
+  if (result->was_created) file->create_txid_ = result->txid;
   if (!needs_lease || session->has_ended()) co_return file;
 
   const std::shared_ptr<FileLease> lease = components_->leases->use_file_lease(attributes.inode);

@@ -39,7 +39,8 @@ class FileHandle {
   Location get_location() const { return {.base = attributes_.inode}; }
   const Attributes& get_attributes_at_open() const { return attributes_; }
   uint64_t get_size_at_last_read() const { return read_pattern_.file_size; }
-  bool was_created() const { return was_created_; }
+  bool was_created() const { return create_txid_ != 0; }
+  Txid get_create_txid() const { return create_txid_; }
 
  private:
   friend class Client;
@@ -51,7 +52,7 @@ class FileHandle {
   Attributes attributes_;
   std::shared_ptr<FileLease> lease_;
   Txid view_txid_ = 0;
-  bool was_created_ = false;
+  Txid create_txid_ = 0;  // Zero unless this open created the file.
   // False in a snapshot, and for a lagging reader without locks, which must work without a quorum.
   bool requires_session_ = true;
   ReadPattern read_pattern_;

@@ -3,9 +3,10 @@
 namespace quorumfs::client {
 
 void WatchedFiles::add_reference(InodeId inode, Txid txid) {
-  File& file = files_.try_emplace(inode, File{.checked_txid = txid}).first->second;
+  File& file = files_[inode];
   ++file.reference_count;
-  checked_txid_ = std::min(checked_txid_, file.checked_txid);
+  file.checked_txid = std::min(file.checked_txid, txid);
+  checked_txid_ = std::min(checked_txid_, txid);
 }
 
 void WatchedFiles::remove_reference(InodeId inode) {

@@ -27,11 +27,14 @@ class WatchedFiles {
   // A change adds its file once, however many responses report it.
   const absl::btree_set<InodeId>& get_changed_inodes() const { return changed_inodes_; }
   void clear_change(InodeId inode) { changed_inodes_.erase(inode); }
+  void restore_change(InodeId inode) {
+    if (files_.contains(inode)) changed_inodes_.insert(inode);
+  }
 
  private:
   struct File {
     size_t reference_count = 0;
-    Txid checked_txid = 0;
+    Txid checked_txid = UINT64_MAX;
   };
 
   absl::btree_map<InodeId, File> files_;

@@ -52,7 +52,7 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
   if (update.mode && S_ISDIR(values.st_mode) && !is_searchable_by_all(*update.mode)) {
     co_await request.mount.cached_entries.wait_until_expired(request.node.inode);
   }
-  const PendingResize resize = request.start_resize(request.node);
+  request.start_resize(request.node);
   auto mutation = update.is_open
                       ? request.mount.client.mutate_file(request.get_file_handle(info), update)
                       : request.run_mutation(update);

@@ -21,15 +21,20 @@ OpenInode& add_live_handle(MountState& mount, const Node& node, uint64_t node_id
   OpenInode& inode = mount.open_inodes.add_handle(node, node_id, handle.get_attributes_at_open(),
                                                   is_readable(open_flags));
   inode.is_appended |= (open_flags & O_APPEND) != 0;
-  if (is_readable(open_flags)) mount.validator.start_validation();
   return inode;
 }
 
-fuse_open_out register_file(MountState& mount, const Node& node,
-                            std::unique_ptr<client::FileHandle> handle, int open_flags) {
-  return {.fh = mount.files.add_object(
-              std::make_unique<OpenFile>(std::move(handle), is_readable(open_flags))),
-          .open_flags = node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
+// The attributes of `handle` include every change up to `txid`.
+fuse_open_out register_file(Request& request, const Node& node,
+                            std::unique_ptr<client::FileHandle> handle, int open_flags, Txid txid) {
+  MountState& mount = request.mount;
+  if (node.is_live() && is_readable(open_flags)) {
+    mount.validator.add_reader(node.inode, std::max(txid, handle->get_create_txid()));
+  }
+  const uint64_t handle_id = mount.files.add_object(
+      std::make_unique<OpenFile>(std::move(handle), is_readable(open_flags)));
+  request.undo_open = [&mount, node, handle_id] { unregister_file(mount, node, handle_id); };
+  return {.fh = handle_id, .open_flags = node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
 }
 
 Task<Status> finish_live_open(Request& request, client::FileHandle& handle, int open_flags) {
@@ -47,7 +52,7 @@ Task<Status> finish_live_open(Request& request, client::FileHandle& handle, int 
         request.node, handle.get_attributes_at_open().size, DiscardPolicy::fail);
   }
   if ((open_flags & O_TRUNC) != 0) {
-    const PendingResize resize = request.start_resize(request.node);
+    request.start_resize(request.node);
     QFS_CO_TRY(co_await mount.client.mutate_file(
         handle,
         operation::SetAttributes{.location = handle.get_location(), .size = 0, .is_open = true}));
@@ -95,22 +100,32 @@ Task<Status> synchronize_source_size(Request& request) {
 
 }  // namespace
 
+std::unique_ptr<OpenFile> unregister_file(MountState& mount, const Node& node, uint64_t handle_id) {
+  std::unique_ptr<OpenFile> file = mount.files.take_object(handle_id);
+  if (!node.is_live()) return file;
+  mount.open_inodes.remove_handle(node, file->is_readable);
+  if (file->is_readable) mount.validator.remove_reader(node.inode);
+  return file;
+}
+
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   if (request.mount.refresher.is_probe_thread(request.context.pid)) {
     co_return fuse_open_out{.fh = kProbeHandle, .open_flags = kLiveOpenFlags | FOPEN_NOFLUSH};
   }
   client::Client& client = request.mount.client;
   const Location location = request.node.get_location();
+  const Txid txid = client.get_observed_txid();
   auto handle = QFS_CO_TRY(co_await client.open_file(
       request.get_caller(), location, to_access_mask(info.flags), request.node.view_txid));
   if (request.node.is_live()) QFS_CO_TRY(co_await finish_live_open(request, *handle, info.flags));
-  co_return register_file(request.mount, request.node, std::move(handle), info.flags);
+  co_return register_file(request, request.node, std::move(handle), info.flags, txid);
 }
 
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
                                       fuse_file_info info) {
   if (!request.node.is_live()) co_return ErrorCode::read_only;
   const bool is_exclusive = (info.flags & O_EXCL) != 0;
+  const Txid txid = request.mount.client.get_observed_txid();
   auto result = co_await request.mount.client.create_file(
       request.get_caller(), {.location = {request.node.inode, name},
                              .mode = mode,
@@ -125,15 +140,18 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
   const Node node{handle->get_inode()};
   const fuse_entry_out entry = make_entry_reply(request, node, handle->get_attributes_at_open());
   add_live_handle(request.mount, node, entry.nodeid, *handle, info.flags);
-  const PendingResize resize = request.start_resize(node);
-  co_return CreateReply{entry, register_file(request.mount, node, std::move(handle), info.flags)};
+  request.start_resize(node);
+  co_return CreateReply{entry, register_file(request, node, std::move(handle), info.flags, txid)};
 }
 
 Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offset,
                                     fuse_file_info info) {
   // Only a READ into the page cache has no lock owner.
   if (info.lock_owner == 0 && request.node.is_live()) {
-    co_return co_await read_pages(request, size, offset, info);
+    request.waits_for_open_files = false;
+    BufferChain pages = QFS_CO_TRY(co_await read_pages(request, size, offset, info));
+    co_await request.mount.validator.update_files_for_page_read(request.node.inode);
+    co_return pages;
   }
   client::FileHandle& file = request.get_file_handle(info);
   BufferChain bytes = QFS_CO_TRY(co_await request.mount.client.read_file(file, offset, size));
@@ -161,6 +179,7 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   }
   if (info.writepage) {
     inode->has_written_pages = true;
+    request.waits_for_open_files = false;  // A drop waits for this request.
   } else {
     while (inode->update_count > 0) co_await inode->update_finished.wait();
     request.mount.open_inodes.record_write(request.node, offset + size);
@@ -172,6 +191,7 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
       co_await buffers.flush_buffer(request.node.inode);
     } else if (co_await buffers.buffer_write(file, appends ? std::nullopt : std::optional(offset),
                                              bytes.view())) {
+      request.waits_for_open_files = false;  // An update would flush the buffer.
       co_return fuse_write_out{size};
     }
   }
@@ -198,7 +218,7 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
   if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) {
     co_return ErrorCode::not_supported;
   }
-  const PendingResize resize = request.start_resize(request.node);
+  request.start_resize(request.node);
   const operation::Allocate allocate{.location = request.node.get_location(),
                                      .offset = offset,
                                      .size = size,
@@ -217,7 +237,7 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
   if (flags != 0) co_return ErrorCode::invalid_argument;
   client::FileHandle& destination = request.get_file_handle(destination_info);
   const Node node = request.mount.nodes.get_node(destination_id);
-  const PendingResize resize = request.start_resize(node);
+  request.start_resize(node);
   co_await request.mount.write_buffers.flush_buffer(destination.get_inode());
   const operation::CloneRange clone{.source = request.node.get_location(),
                                     .source_snapshot = request.node.view_txid,

@@ -73,12 +73,16 @@ Task<Result<T>> InodeRefresher::run_probe(Probe probe,
 }
 
 // A probe that changes the size goes on to wait for the file's locked pages, and so perhaps for the
-// caller. The next probe then reports the size.
-Task<Status> InodeRefresher::refresh_size(Node node, DiscardPolicy policy) {
+// caller. The next probe then only reports the size, or a file that keeps changing would block it
+// too.
+Task<Status> InodeRefresher::refresh_size(Node node, DiscardPolicy policy,
+                                          AttributeSource keep_size) {
   const Semaphore::Permit permit = co_await refresh_slots_.acquire();
   const auto refresh = std::make_shared<Refresh>(policy);
   for (size_t index = 0; index < kMaxProbeCount && !refresh->outcome.is_ready(); ++index) {
-    tasks_.spawn(observe_size(node, refresh));
+    const bool keeps_size = std::exchange(refresh->is_probe_blocked, false);
+    tasks_.spawn(
+        observe_size(keeps_size ? Probe{node, nullptr, keep_size} : Probe{node, refresh}, refresh));
     co_await loop_.wait_for(refresh->outcome.get_notifier(), kFirstProbeInterval * (1 << index));
   }
   refresh->outcome.set_value(ErrorCode::timeout);
@@ -91,15 +95,18 @@ Task<Status> InodeRefresher::refresh_size(Node node, DiscardPolicy policy) {
 
 // The kernel applies a reply only if it has changed nothing since the request. So after a probe's
 // lookup, whether applied or discarded, only the replies to later requests can change the size.
-Task<> InodeRefresher::observe_size(Node node, std::shared_ptr<Refresh> refresh) {
-  const bool is_repeated = !refresh->observed_sizes.empty();
-  const Result<uint64_t> size = co_await run_probe({node, refresh}, read_cached_size);
+Task<> InodeRefresher::observe_size(Probe probe, std::shared_ptr<Refresh> refresh) {
+  const bool is_repeated = probe.refresh && refresh->was_probe_discarded;
+  const Result<uint64_t> size = co_await run_probe(probe, read_cached_size);
   if (!size) co_return refresh->outcome.set_value(size.error());
   refresh->observed_sizes.insert(*size);
   if (refresh->replied_sizes.contains(*size) || refresh->observed_sizes.size() > 1) {
     refresh->outcome.set_value({});
   } else if (is_repeated && refresh->policy == DiscardPolicy::fail) {
     refresh->outcome.set_value(ErrorCode::retry);
+  } else if (probe.refresh) {
+    refresh->is_probe_blocked = false;
+    refresh->was_probe_discarded = true;
   }
 }
 
@@ -111,6 +118,13 @@ Task<Status> InodeRefresher::drop_pages(Node node, AttributeSource get_attribute
 Task<Status> InodeRefresher::report_attributes(Node node, AttributeSource get_attributes) {
   const Semaphore::Permit permit = co_await drop_slots_.acquire();
   QFS_CO_TRY(co_await run_probe({node, nullptr, std::move(get_attributes)}, read_cached_size));
+  co_return {};
+}
+
+Task<Status> InodeRefresher::cache_directory() {
+  const std::string path = fmt::format("{}/{}", mount_point_, directory_name_);
+  QFS_CO_TRY(co_await loop_.offload_to(
+      threads_, [path] { return call_without_descriptors(read_cached_size, path); }));
   co_return {};
 }
 
@@ -131,6 +145,7 @@ void InodeRefresher::finish_lookup(std::string_view name, uint64_t size) {
   const auto probe = probes_.find(name);
   if (probe == probes_.end() || !probe->second.refresh) return;
   probe->second.refresh->replied_sizes.insert(size);
+  probe->second.refresh->is_probe_blocked = true;
 }
 
 bool InodeRefresher::is_probe_thread(pid_t thread_id) const {

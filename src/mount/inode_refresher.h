@@ -19,18 +19,23 @@ enum class DiscardPolicy : uint8_t { retry, fail };
 // journal/mount-cached-size.md. The session must be destroyed first, which ends blocked probes.
 class InodeRefresher {
  public:
+  using AttributeSource = std::function<Attributes()>;
+
   InodeRefresher(EventLoop& loop, std::string mount_point);
 
   // On success the kernel has a size that `node` had during this call, and it discards the replies
-  // to all earlier requests. A READ of the file's pages may wait for this.
-  Task<Status> refresh_size(Node node, DiscardPolicy policy);
+  // to all earlier requests. A READ of the file's pages may wait for this. `keep_size` answers a
+  // lookup that must change nothing.
+  Task<Status> refresh_size(Node node, DiscardPolicy policy, AttributeSource keep_size);
 
   // These need no quorum, because `get_attributes` answers their lookup. The first drops the pages
   // of `node`, after waiting for those that are being read. The second only makes the lookup.
   // Cancel them only when the session has ended.
-  using AttributeSource = std::function<Attributes()>;
   Task<Status> drop_pages(Node node, AttributeSource get_attributes);
   Task<Status> report_attributes(Node node, AttributeSource get_attributes);
+
+  // Makes the kernel cache the private directory. Until then a probe needs the root's lock.
+  Task<Status> cache_directory();
 
   // Returns true for the components of the private paths.
   bool is_private_name(std::string_view name) const { return name.starts_with(directory_name_); }
@@ -48,6 +53,8 @@ class InodeRefresher {
     DiscardPolicy policy = DiscardPolicy::retry;
     std::set<uint64_t> replied_sizes;
     std::set<uint64_t> observed_sizes;
+    bool is_probe_blocked = false;  // The last probe was answered and has not returned.
+    bool was_probe_discarded = false;
     Future<Status> outcome;
   };
 
@@ -60,7 +67,7 @@ class InodeRefresher {
 
   template <typename T>
   Task<Result<T>> run_probe(Probe probe, Result<T> (*function)(const std::string& path));
-  Task<> observe_size(Node node, std::shared_ptr<Refresh> refresh);
+  Task<> observe_size(Probe probe, std::shared_ptr<Refresh> refresh);
 
   EventLoop& loop_;
   const std::string mount_point_;

@@ -66,12 +66,9 @@ Task<Status> KernelCacheUpdater::update_node(Node node) {
 // A drop writes dirty pages back, which may wait for an update on another mount.
 Task<Status> KernelCacheUpdater::drop_clean_pages(Node node, std::shared_ptr<OpenInode> inode) {
   if (inode->page_read_count == 0 || inode->has_written_pages) co_return {};
-  const auto keep_size = [this, inode] {
-    inodes_.discard_replies(*inode);
-    return inode->attributes;
-  };
-  co_return co_await wait_for_probe(refresher_.drop_pages(node, keep_size),
-                                    [&] { return inode->has_written_pages; });
+  co_return co_await wait_for_probe(
+      refresher_.drop_pages(node, inodes_.make_discarded_answer(inode)),
+      [&] { return inode->has_written_pages; });
 }
 
 Task<Status> KernelCacheUpdater::update_size(Node node, OpenInode& inode, uint64_t size) {

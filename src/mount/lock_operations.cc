@@ -79,8 +79,7 @@ Task<Status> flush_file(Request& request, fuse_file_info info) {
 Task<Status> release_file(Request& request, fuse_file_info info) {
   if (info.fh == kProbeHandle) co_return {};
   MountState& mount = request.mount;
-  const std::unique_ptr<OpenFile> file = mount.files.take_object(info.fh);
-  if (request.node.is_live()) mount.open_inodes.remove_handle(request.node, file->is_readable);
+  const std::unique_ptr<OpenFile> file = unregister_file(mount, request.node, info.fh);
   if (file->lock_owners.empty()) co_return {};
   const auto registration = mount.unlocking_inodes.insert(request.node.inode);
   const absl::Cleanup finish_unlock = [&] {

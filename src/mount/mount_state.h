@@ -65,7 +65,7 @@ struct MountState {
   HandleTable<OpenDirectory> directories;
   WriteBuffers write_buffers{runtime, client};
   KernelCacheUpdater updater{client, refresher, open_inodes, write_buffers};
-  OpenFileValidator validator{client, updater, open_inodes};
+  OpenFileValidator validator{client, refresher, updater};
   CachedEntries cached_entries{client};
 
   // The files whose locks are being released after close(2) has already returned.

@@ -83,6 +83,14 @@ void OpenInodeTable::discard_replies(const OpenInode& inode) const {
   fuse_lowlevel_notify_inval_inode(session_, inode.node_id, -1, 0);
 }
 
+InodeRefresher::AttributeSource OpenInodeTable::make_discarded_answer(
+    std::shared_ptr<OpenInode> inode) const {
+  return [this, file = std::move(inode)] {
+    discard_replies(*file);
+    return file->attributes;
+  };
+}
+
 bool OpenInodeTable::may_have_smaller_size(const Node& node, uint64_t size) const {
   const auto inode = inodes_.find(node);
   return inode != inodes_.end() &&
@@ -99,7 +107,7 @@ Task<Status> OpenInodeTable::synchronize_size(Node node, uint64_t size, DiscardP
     --inode->refresh_count;
     if (!is_refreshed) inode->size.reset();
   };
-  QFS_CO_TRY(co_await refresher_.refresh_size(node, policy));
+  QFS_CO_TRY(co_await refresher_.refresh_size(node, policy, make_discarded_answer(inode)));
   is_refreshed = true;
   co_return {};
 }

@@ -93,6 +93,9 @@ class OpenInodeTable {
   // Makes the kernel discard the replies to all earlier requests. It cannot block.
   void discard_replies(const OpenInode& inode) const;
 
+  // Answers a probe's lookup so that the kernel keeps its size and pages of `inode`.
+  InodeRefresher::AttributeSource make_discarded_answer(std::shared_ptr<OpenInode> inode) const;
+
   // Leaves the kernel with the current `size` or a newer one, whichever replies it applies. It does
   // no I/O unless the size has changed by other means than write(2) on this mount.
   Task<Status> synchronize_size(Node node, uint64_t size, DiscardPolicy policy);

@@ -35,6 +35,7 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
                          const char* new_name, unsigned flags);
 
 // file_operations.cc
+std::unique_ptr<OpenFile> unregister_file(MountState& mount, const Node& node, uint64_t handle_id);
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info);
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
                                       fuse_file_info info);

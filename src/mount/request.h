@@ -41,8 +41,9 @@ struct Request {
     return *mount.files.get_object(info.fh).handle;
   }
 
-  PendingResize start_resize(const Node& file) const {
-    return {mount.runtime, mount.open_inodes.find_inode(file), context.pid};
+  void start_resize(const Node& file) {
+    resized_file = file.inode;
+    resize.emplace(mount.runtime, mount.open_inodes.find_inode(file), context.pid);
   }
 
   // From now on any signal interrupts the request at once.
@@ -61,6 +62,10 @@ struct Request {
   bool waits_for_lock = false;
   Notifier state_changed;
   std::shared_ptr<WriteFlag> is_reply_written;  // Set if CachedEntries tracks the reply.
+  std::optional<InodeId> resized_file;          // Also set by fallocate and copy_file_range.
+  std::optional<PendingResize> resize;
+  bool waits_for_open_files = true;      // See OpenFileValidator.
+  absl::AnyInvocable<void()> undo_open;  // Called if that wait fails.
 };
 
 }  // namespace quorumfs::mount

@@ -1,6 +1,9 @@
 #include "mount/request_runner.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "base/log.h"
 
@@ -33,7 +36,32 @@ Task<> wait_for_outcome(Request& request) {
   }
 }
 
+// Unlike InodeRefresher::is_probe_thread, it also knows a probe before its last lookup.
+bool is_daemon_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
+
 }  // namespace
+
+// A close shows no transaction, and an update waits for the daemon's probes.
+bool RequestRunner::must_update_open_files(const Request& request) {
+  if (!request.waits_for_open_files || request.mount.validator.are_all_current()) return false;
+  const uint32_t opcode = request.get_header().opcode;
+  return opcode != FUSE_FLUSH && opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR &&
+         !is_daemon_thread(request.context.pid);
+}
+
+Task<Status> RequestRunner::update_open_files(Request& request) {
+  OpenFileValidator& validator = request.mount.validator;
+  Task<Status> update = request.resized_file
+                            ? validator.update_files_for_resize(*request.resized_file)
+                            : validator.update_files();
+  const Status status = co_await update;
+  if (!status && request.undo_open) request.undo_open();
+  co_return status;
+}
+
+bool RequestRunner::is_cluster_failure(const Error& error) {
+  return to_errno(error.code) == EIO || error.code == ErrorCode::no_quorum;
+}
 
 Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, OperationKind kind,
                                         Task<> task) {
@@ -51,7 +79,7 @@ Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, Operat
 
 void RequestRunner::send_error(Request& request, const Error& error) {
   // The errno alone does not tell the user what happened.
-  if (to_errno(error.code) == EIO || error.code == ErrorCode::no_quorum) {
+  if (is_cluster_failure(error)) {
     QFS_LOG(warning, "request failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
             error);
   }

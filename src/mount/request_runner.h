@@ -31,6 +31,10 @@ class RequestRunner {
       co_await buffers.flush_buffer(request.node.inode);
     }
     Result<T> result = co_await operation;
+    if (must_update_open_files(request) && (result || !is_cluster_failure(result.error()))) {
+      if (const Status status = co_await update_open_files(request); !status)
+        result = status.error();
+    }
     CachedEntries& entries = request.mount.cached_entries;
     if (!request.is_reply_written && !entries.are_all_leased()) {
       co_await entries.wait_until_leased();
@@ -47,6 +51,10 @@ class RequestRunner {
       send_reply(request, 0, {Buffer::copy_from(get_reply_bytes(*result))});
     }
   }
+
+  static bool must_update_open_files(const Request& request);
+  static Task<Status> update_open_files(Request& request);
+  static bool is_cluster_failure(const Error& error);
 
   Task<> supervise_request(std::unique_ptr<Request> request, OperationKind kind, Task<> task);
   void send_error(Request& request, const Error& error);

@@ -1,0 +1,196 @@
+"""A lagging mount updates the kernel's cache of its open files before it shows a later change."""
+
+import contextlib
+import os
+import random
+import resource
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from mount_support import open_descriptor, run_during_calls
+from test_mount_kernel_cache import MAX_FILE_SIZE, read_asynchronously, read_with_sendfile
+
+MAX_CHECKED_INODE_COUNT = 1024
+
+
+def mount_strict_and_lagging(cluster: Cluster, *options: str) -> tuple[Path, Path]:
+    return cluster.mount_node("master-1").path, cluster.mount_node("cache-1", *options).path
+
+
+def wait_for_new_marker(strict: Path, lagging: Path) -> None:
+    name = f"marker-{os.urandom(8).hex()}"
+    (strict / name).touch()
+    wait_until((lagging / name).exists, "the marker is visible")
+
+
+@contextlib.contextmanager
+def open_writer_and_reader(
+    strict: Path, lagging: Path, name: str = "file", reader_flags: int = os.O_RDONLY
+) -> Iterator[tuple[int, int]]:
+    with open_descriptor(strict / name, os.O_WRONLY | os.O_CREAT) as writer:
+        wait_until((lagging / name).exists, "the file is visible")
+        with open_descriptor(lagging / name, reader_flags) as reader:
+            yield writer, reader
+
+
+def replace_contents(descriptor: int, size: int) -> bytes:
+    data = os.urandom(size)
+    os.pwrite(descriptor, data, 0)
+    os.ftruncate(descriptor, size)
+    os.utime(descriptor, (0, 0))
+    return data
+
+
+@pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
+def test_sendfile_after_a_marker_sees_earlier_writes(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    roots = mount_strict_and_lagging(cluster, *options)
+    with open_writer_and_reader(*roots) as (writer, reader):
+        for size in (3, 3, 6, 0, 2, 300_000, 300_000, 4096, 700_000, 1):
+            data = replace_contents(writer, size)
+            wait_for_new_marker(*roots)
+            assert read_with_sendfile(reader) == data
+
+
+def test_copy_after_a_marker_sees_earlier_appends(cluster: Cluster) -> None:
+    strict, lagging = mount_strict_and_lagging(cluster, "--writable")
+    with (
+        open_writer_and_reader(strict, lagging) as (writer, source),
+        open_descriptor(lagging / "copy") as destination,
+    ):
+        for _ in range(10):
+            os.write(writer, b"x")
+            wait_for_new_marker(strict, lagging)
+            assert os.copy_file_range(source, destination, MAX_FILE_SIZE) == 1
+
+
+def test_asynchronous_read_after_a_marker_sees_earlier_appends(cluster: Cluster) -> None:
+    roots = mount_strict_and_lagging(cluster)
+    for index in range(3):
+        with open_writer_and_reader(*roots, f"file-{index}", os.O_DIRECT) as (writer, reader):
+            os.write(writer, b"data")
+            wait_for_new_marker(*roots)
+            assert read_asynchronously(reader) == b"data"
+
+
+def test_sendfile_after_an_own_mutation_sees_earlier_writes(cluster: Cluster) -> None:
+    strict, lagging = mount_strict_and_lagging(cluster, "--writable")
+    with (
+        open_writer_and_reader(strict, lagging) as (writer, reader),
+        open_descriptor(lagging / "own") as own,
+    ):
+        for mutate in (
+            (lagging / "directory").mkdir,
+            lambda: os.write(own, b"own"),
+            lambda: os.ftruncate(own, 1),
+            (lagging / "own").unlink,
+        ):
+            read_with_sendfile(reader)
+            data = replace_contents(writer, 100)
+            mutate()
+            assert read_with_sendfile(reader) == data
+
+
+def test_own_resizes_succeed_after_remote_ones(cluster: Cluster) -> None:
+    strict, lagging = mount_strict_and_lagging(cluster, "--writable")
+    with (
+        open_writer_and_reader(strict, lagging, reader_flags=os.O_RDWR) as (writer, own),
+        open_descriptor(lagging / "source") as source,
+    ):
+        os.write(source, b"x")
+        for size, resize in (
+            (100, lambda: os.posix_fallocate(own, 0, 50)),
+            (200, lambda: os.copy_file_range(source, own, 1, 0, 150)),
+            (300, lambda: os.fchmod(own, 0o600)),
+        ):
+            os.ftruncate(writer, size)
+            resize()
+            wait_for_new_marker(strict, lagging)
+            assert len(read_with_sendfile(own)) == size
+
+
+def test_marker_that_is_read_with_sendfile_orders_other_files(cluster: Cluster) -> None:
+    roots = mount_strict_and_lagging(cluster)
+    with (
+        open_writer_and_reader(*roots) as (writer, reader),
+        open_writer_and_reader(*roots, "state") as (state_writer, state_reader),
+    ):
+        for _ in range(3):
+            os.pwrite(state_writer, b"busy", 0)
+            wait_for_new_marker(*roots)
+            data = replace_contents(writer, 100)
+            os.pwrite(state_writer, b"done", 0)
+            cluster.wait_for_equal_digests()
+            wait_until(lambda: read_with_sendfile(state_reader) == b"done", "the state is visible")
+            assert read_with_sendfile(reader) == data
+
+
+def test_sendfile_is_current_during_other_sendfile_calls(cluster: Cluster) -> None:
+    roots = mount_strict_and_lagging(cluster)
+    with (
+        open_writer_and_reader(*roots, "first") as first,
+        open_writer_and_reader(*roots, "second") as second,
+    ):
+
+        def write_and_read() -> None:
+            for _ in range(30):
+                expected = [replace_contents(writer, 600_000) for writer, _ in (first, second)]
+                wait_for_new_marker(*roots)
+                assert [read_with_sendfile(reader) for _, reader in (first, second)] == expected
+
+        run_during_calls(
+            write_and_read,
+            lambda: read_with_sendfile(first[1]),
+            lambda: read_with_sendfile(second[1]),
+        )
+
+
+def test_sendfile_of_a_file_that_keeps_changing_fails_no_other_call(cluster: Cluster) -> None:
+    strict, lagging = mount_strict_and_lagging(cluster)
+    with open_writer_and_reader(strict, lagging) as (writer, reader):
+
+        def read_repeatedly() -> None:
+            for _ in range(300):
+                (lagging / "file").stat()
+                assert not any(read_with_sendfile(reader))
+
+        run_during_calls(
+            read_repeatedly,
+            lambda: os.ftruncate(writer, random.randrange(100_000)),
+            lambda: os.listdir(lagging),
+        )
+
+
+def test_open_file_stays_current_across_failovers(cluster: Cluster) -> None:
+    roots = mount_strict_and_lagging(cluster)
+    with open_writer_and_reader(*roots) as (writer, reader):
+        for node_name in ("cache-1", "slave-1"):
+            cluster.kill_nodes(node_name)
+            data = replace_contents(writer, 100)
+            wait_for_new_marker(*roots)
+            assert read_with_sendfile(reader) == data
+
+
+def test_more_open_files_than_one_query_checks_stay_current(cluster: Cluster) -> None:
+    strict, lagging = mount_strict_and_lagging(cluster)
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    names = [str(index) for index in range(MAX_CHECKED_INODE_COUNT + 10)]
+    for name in names:
+        os.mknod(strict / name)
+    wait_for_new_marker(strict, lagging)
+    with contextlib.ExitStack() as stack:
+        readers = [
+            stack.enter_context(open_descriptor(lagging / name, os.O_RDONLY)) for name in names
+        ]
+        for index in (0, -1):
+            (strict / names[index]).write_bytes(b"data")
+            wait_for_new_marker(strict, lagging)
+            assert read_with_sendfile(readers[index]) == b"data"
+        # These calls cause no upcall, so only the periodic check can end the wait.
+        (strict / names[-2]).write_bytes(b"data")
+        wait_until(lambda: read_with_sendfile(readers[-2]) == b"data", "the idle mount is current")
