@@ -1,5 +1,7 @@
 # sendfile and splice
 
+[open-file-leases.md](open-file-leases.md) has replaced this design.
+
 **Problem.** Since Linux commit 2cb1e08985e3, these calls read a `FOPEN_DIRECT_IO` file through
 `filemap_splice_read`. That returns at `i_size`, and uses cached pages, without any request. Commit
 10bd6b329652 fixes this. The source of 6.12.124 has the fix, and the 7.3.0 used here behaves as without it.

@@ -14,6 +14,8 @@ Seeds run in parallel from 1; the table has the first that failed. Seeds change 
 | No cycle check | Seed 5: a client gets `corruption` | Crossing renames make both directories unreachable |
 | A stale disk that votes | Seed 5: a stale listing | An acknowledged file gives `ENOENT` |
 
+A seventh, a write that does not wait for the file's readers, came with [open-file-leases.md](open-file-leases.md).
+
 The broken diff shows as lack of progress, because a resync verifies its digest.
 
 Two first attempts with real processes caught nothing:
