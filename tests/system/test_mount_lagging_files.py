@@ -1,16 +1,17 @@
 """A lagging mount updates the kernel's cache of its open files before it shows a later change."""
 
 import contextlib
+import functools
 import os
 import random
 import resource
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster, wait_until
-from mount_support import open_descriptor, run_during_calls
+from mount_support import mount_two_masters, open_descriptor, run_during_calls
 from test_mount_kernel_cache import MAX_FILE_SIZE, read_asynchronously, read_with_sendfile
 
 MAX_CHECKED_INODE_COUNT = 1024
@@ -83,12 +84,13 @@ def test_sendfile_after_an_own_mutation_sees_earlier_writes(cluster: Cluster) ->
         open_writer_and_reader(strict, lagging) as (writer, reader),
         open_descriptor(lagging / "own") as own,
     ):
-        for mutate in (
+        mutations: list[Callable[[], object]] = [
             (lagging / "directory").mkdir,
             lambda: os.write(own, b"own"),
             lambda: os.ftruncate(own, 1),
             (lagging / "own").unlink,
-        ):
+        ]
+        for mutate in mutations:
             read_with_sendfile(reader)
             data = replace_contents(writer, 100)
             mutate()
@@ -102,11 +104,12 @@ def test_own_resizes_succeed_after_remote_ones(cluster: Cluster) -> None:
         open_descriptor(lagging / "source") as source,
     ):
         os.write(source, b"x")
-        for size, resize in (
+        resizes: list[tuple[int, Callable[[], object]]] = [
             (100, lambda: os.posix_fallocate(own, 0, 50)),
             (200, lambda: os.copy_file_range(source, own, 1, 0, 150)),
             (300, lambda: os.fchmod(own, 0o600)),
-        ):
+        ]
+        for size, resize in resizes:
             os.ftruncate(writer, size)
             resize()
             wait_for_new_marker(strict, lagging)
@@ -151,17 +154,24 @@ def test_sendfile_is_current_during_other_sendfile_calls(cluster: Cluster) -> No
 
 def test_sendfile_of_a_file_that_keeps_changing_fails_no_other_call(cluster: Cluster) -> None:
     strict, lagging = mount_strict_and_lagging(cluster)
-    with open_writer_and_reader(strict, lagging) as (writer, reader):
+
+    def truncate_file(root: Path) -> None:
+        os.truncate(root / "file", random.randrange(100_000))
+
+    with open_writer_and_reader(strict, lagging) as (_, reader):
 
         def read_repeatedly() -> None:
-            for _ in range(300):
+            for _ in range(1000):
                 (lagging / "file").stat()
                 assert not any(read_with_sendfile(reader))
 
         run_during_calls(
             read_repeatedly,
-            lambda: os.ftruncate(writer, random.randrange(100_000)),
             lambda: os.listdir(lagging),
+            *(
+                functools.partial(truncate_file, root)
+                for root in (strict, *mount_two_masters(cluster))
+            ),
         )
 
 
