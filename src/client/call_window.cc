@@ -26,21 +26,30 @@ CallWindow::Slot::~Slot() {
 
 Duration CallWindow::Slot::get_stalled_duration() const {
   if (!window_.stall_start_time_) return {};
-  return start_time_ - std::clamp(*window_.stall_start_time_, arrival_time_, start_time_);
+  return start_time_ - std::clamp(*window_.stall_start_time_, queue_time_, start_time_);
+}
+
+void CallWindow::Slot::requeue_call() {
+  queue_time_ = window_.runtime_.get_time();
+  window_.lower_limit(1, queue_time_);
+  --window_.running_count_;
+  waiter_.coroutine = {};
+  window_.waiting_slots_.push_front(*this);
+  window_.start_waiting_calls(queue_time_);
 }
 
 void CallWindow::Slot::record_response(bool is_congested) {
   const MonotonicTime now = window_.runtime_.get_time();
   window_.response_time_ = now;
   window_.stall_start_time_.reset();
-  double limit = kMaxLimit;
   if (is_congested) {
     window_.congestion_time_ = now;
-    limit = std::min<double>(window_.limit_, window_.running_count_) - kLimitStep;
-  } else if (now < window_.congestion_time_ + kCongestionLifetime) {
-    limit = window_.limit_ + kLimitStep;
+    window_.lower_limit(kLimitStep, now);
+  } else if (now < window_.limit_reset_time_) {
+    window_.limit_ = std::min<double>(window_.limit_ + kLimitStep, kMaxLimit);
+  } else {
+    window_.limit_ = kMaxLimit;
   }
-  window_.limit_ = std::clamp<double>(limit, kMinLimit, kMaxLimit);
 }
 
 void CallWindow::Slot::record_error(const Error& error) {
@@ -48,8 +57,13 @@ void CallWindow::Slot::record_error(const Error& error) {
     window_.response_time_ = window_.runtime_.get_time();
     window_.stall_start_time_.reset();
   } else if (!window_.stall_start_time_) {
-    window_.stall_start_time_ = std::max(start_time_, window_.response_time_);
+    window_.stall_start_time_ = std::max(arrival_time_, window_.response_time_);
   }
+}
+
+void CallWindow::lower_limit(double step, MonotonicTime now) {
+  limit_ = std::max<double>(std::min<double>(limit_, running_count_) - step, kMinLimit);
+  limit_reset_time_ = now + kCongestionLifetime;
 }
 
 void CallWindow::start_waiting_calls(MonotonicTime now) {

@@ -32,6 +32,11 @@ class CallWindow {
     // Returns when a congested node last answered any call of the window.
     MonotonicTime get_congestion_time() const { return window_.congestion_time_; }
 
+    // After a node has refused the call as overloaded, lowers the limit and makes the call wait
+    // again, ahead of all others. At kMinLimit it therefore keeps its slot and can time out. Await
+    // the slot afterwards.
+    void requeue_call();
+
     template <typename Response>
     void record_result(const Result<Response>& result) {
       result ? record_response(result->is_congested) : record_error(result.error());
@@ -45,6 +50,7 @@ class CallWindow {
 
     CallWindow& window_;
     const MonotonicTime arrival_time_;
+    MonotonicTime queue_time_ = arrival_time_;
     MonotonicTime start_time_;
     Waiter waiter_;
   };
@@ -52,12 +58,14 @@ class CallWindow {
   explicit CallWindow(Runtime& runtime) : runtime_(runtime) {}
 
  private:
+  void lower_limit(double step, MonotonicTime now);
   void start_waiting_calls(MonotonicTime now);
 
   Runtime& runtime_;
   double limit_ = kMaxLimit;
   size_t running_count_ = 0;
   AutoUnlinkList<Slot> waiting_slots_;
+  MonotonicTime limit_reset_time_;
   MonotonicTime congestion_time_;
   MonotonicTime response_time_;
   std::optional<MonotonicTime> stall_start_time_;

@@ -56,7 +56,6 @@ RoutedCall::RoutedCall(Router& router, Route route)
       route_(route),
       timer_(router.get_runtime()),
       max_elapsed_(router.get_timeout()) {
-  if (route.slot != nullptr) max_elapsed_ -= route.slot->get_stalled_duration();
   router.add_observer(observer_);
 }
 
@@ -67,6 +66,7 @@ NodeLink* RoutedCall::plan_copy() {
   wake_time_ =
       now + std::max(router_.get_hedge_policy().get_delay(route_.request_class), elapsed / 2);
   if (restarts_timeout) max_elapsed_ = elapsed + router_.get_timeout();
+  if (has_awaited_slot_) max_elapsed_ -= route_.slot->get_stalled_duration();
   if (route_.has_timeout && elapsed >= max_elapsed_) {
     if (elapsed >= max_elapsed_ + kTimeoutGrace ||
         std::ranges::none_of(copies_, &Copy::is_in_flight)) {
@@ -80,6 +80,13 @@ NodeLink* RoutedCall::plan_copy() {
   if (link != nullptr) copies_.push_back({link, now, link->get_demotion_count()});
   if (next_send_time_ > now) wake_time_ = std::min(wake_time_, next_send_time_);
   return link;
+}
+
+bool RoutedCall::requeue_if_refused() {
+  has_awaited_slot_ = std::exchange(has_overload_refusal_, false) && route_.slot != nullptr &&
+                      !is_finished_ && std::ranges::none_of(copies_, &Copy::is_viable);
+  if (has_awaited_slot_) route_.slot->requeue_call();
+  return has_awaited_slot_;
 }
 
 // True if a congested node has answered another call since the last plan_copy, and no node has
@@ -174,7 +181,7 @@ NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
 bool RoutedCall::admit_to_masters(MonotonicTime now) {
   // The first two mean that a node had no good copy of a chunk.
   return rejection_count_ > 0 || route_.first_rank > 0 ||
-         timer_.get_elapsed() >= router_.get_timeout() / 2 ||
+         max_elapsed_ - timer_.get_elapsed() <= router_.get_timeout() / 2 ||
          router_.admit_to_masters(route_.destination, now);
 }
 
@@ -266,7 +273,8 @@ void RoutedCall::record_failure(NodeLink& link, Error error) {
     prefers_masters_ = true;  // The other read nodes may follow the same stalled master.
   }
   if (kind == FailureKind::back_off) {
-    delay_next_copy(now, error.code == ErrorCode::overloaded ? kMinOverloadDelay : kMinRetryDelay);
+    has_overload_refusal_ = error.code == ErrorCode::overloaded;
+    delay_next_copy(now, has_overload_refusal_ ? kMinOverloadDelay : kMinRetryDelay);
     if (timer_.get_elapsed() < kMaxSameNodeRetryTime) copies_.erase(copy);
   }
   if (kind == FailureKind::rejection || rejection_count_ == 0) {

@@ -16,7 +16,7 @@ struct Route {
   bool has_timeout = true;   // If false, the call continues until its outcome is known.
   bool is_balanced = false;  // Another master may take it if this client keeps the first one busy.
   Duration minimum_hedge_delay{};
-  const CallWindow::Slot* slot = nullptr;  // If set, it shifts the start of the timeout.
+  CallWindow::Slot* slot = nullptr;  // Null if the call is exempt from back-pressure.
 };
 
 // Decides when and where the copies of one request go. A new copy is sent:
@@ -36,6 +36,9 @@ class RoutedCall {
 
   // Waits until plan_copy has something new to consider.
   TimedAwaiter wait_for_event() { return timer_.wait_until(observer_.notifier, wake_time_); }
+
+  // Returns true if the call was refused as overloaded, and must await its slot again.
+  bool requeue_if_refused();
 
   // Selects the channel for the copy that plan_copy has just returned.
   NodeLink::ChannelUse begin_copy(NodeLink& link);
@@ -90,6 +93,8 @@ class RoutedCall {
   size_t rejection_count_ = 0;
   bool has_transient_failure_ = false;
   bool prefers_masters_ = false;
+  bool has_overload_refusal_ = false;
+  bool has_awaited_slot_ = route_.slot != nullptr;  // Since the last plan_copy.
 
   bool is_finished_ = false;
   bool may_have_run_ = false;
@@ -120,6 +125,7 @@ Task<Result<typename Request::Response>> call_cluster(Router& router, const Requ
       copies.spawn(send_copy(call, *link, call.begin_copy(*link), request, response));
     }
     if (!call.is_finished()) co_await call.wait_for_event();
+    if (call.requeue_if_refused()) co_await *route.slot;
   }
   if (!response) co_return call.take_error();
   co_return std::move(*response);

@@ -130,7 +130,7 @@ Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_tim
 }
 
 Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool has_timeout,
-                                                    const CallWindow::Slot* slot) {
+                                                    CallWindow::Slot* slot) {
   if (has_ended()) co_return make_expiry_error();
   PendingSequence pending{.sequence = next_sequence_++};
   pending_sequences_.push_back(pending);

@@ -39,7 +39,7 @@ class Session {
 
   // Like submit, without waiting for the limit on concurrent calls.
   Task<Result<MutationResult>> send_mutation(MutateRequest request, bool has_timeout,
-                                             const CallWindow::Slot* slot = nullptr);
+                                             CallWindow::Slot* slot = nullptr);
 
   OpenSet& get_open_set() { return open_set_; }
   FileLeaseTable& get_file_leases() { return file_leases_; }

@@ -20,16 +20,27 @@ class AdmissionLimit {
   size_t get_count() const { return static_cast<size_t>(count_); }
   bool is_reduced() const { return get_count() < kMaxCount; }
 
+  // `is_sequential` means that the request was the only one of its connection, as those of light
+  // clients are.
+  void record_request(bool is_sequential) {
+    sequential_fraction_ += ((is_sequential ? 1 : 0) - sequential_fraction_) / kMaxCount;
+  }
+
   void record_iteration(Duration duration) {
-    count_ *= duration > kTargetIterationDuration ? 1 / kStepFactor : kStepFactor;
+    const bool is_too_high =
+        duration > kTargetIterationDuration && sequential_fraction_ >= kMinSequentialFraction;
+    count_ *= is_too_high ? 1 / kStepFactor : kStepFactor;
     count_ = std::clamp<double>(count_, kMinCount, kMaxCount);
   }
 
  private:
   // Small, because large batches are the fastest way to drain the short backlog of a takeover.
   static constexpr double kStepFactor = 1.02;
+  // Small batches cost throughput, and shorten only the waits of light clients.
+  static constexpr double kMinSequentialFraction = 0.02;
 
   double count_ = kMaxCount;
+  double sequential_fraction_ = 0;  // A moving average.
 };
 
 }  // namespace quorumfs::node

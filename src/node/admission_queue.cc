@@ -10,11 +10,11 @@ AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, const PeerIdentity& peer, 
     connection_.virtual_time = std::clamp(
         connection_.virtual_time, queue_.virtual_time_ - kBurstCount, queue_.virtual_time_ + 1);
   }
-  ++connection_.request_count;
+  connection_.is_sequential = ++connection_.request_count == 1;
   ++queue_.request_count_;
   queue_.request_bytes_ += size_;
   connection_.waiting_tickets.push_back(*this);
-  if (connection_.request_count == 1) {
+  if (connection_.is_sequential) {
     queue_.admit_ticket(*this);
     return;
   }
@@ -25,10 +25,11 @@ AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, const PeerIdentity& peer, 
 
 AdmissionQueue::Ticket::~Ticket() {
   if (!is_linked()) --connection_.running_count;
+  queue_.limit_.record_request(connection_.is_sequential);
   if (holds_slot_) --queue_.used_slot_count_;
   unlink();
   if (connection_.waiting_tickets.empty()) {
-    connection_.SetHook::unlink();
+    queue_.remove_from_waiting(connection_);
   } else if (connection_.running_count == 0 && !queue_.limit_.is_reduced()) {
     // The node has CPU time to spare, so the slots may be held by requests that wait for long.
     queue_.admit_ticket(connection_.waiting_tickets.front());
@@ -46,10 +47,14 @@ void AdmissionQueue::Ticket::skip_queue() {
 
 Status AdmissionQueue::check_capacity(const PeerIdentity& peer, size_t size) const {
   const size_t total_bytes = request_bytes_ + size;
-  if (request_count_ < kMaxRequestCount / 2 && total_bytes < kMaxRequestBytes / 2) return {};
+  const bool is_half_full =
+      request_count_ >= kMaxRequestCount / 2 || total_bytes >= kMaxRequestBytes / 2;
+  const size_t share =
+      is_half_full ? 0 : kMaxRequestCount / 2 / std::max<size_t>(waiting_connections_.size(), 1);
+  if (request_count_ < share) return {};
   const auto entry = connections_.find(&peer);
-  const bool is_below_share =
-      entry == connections_.end() || entry->second.request_count < kFairRequestCount;
+  const bool is_below_share = entry == connections_.end() ||
+                              entry->second.request_count < std::max(share, kFairRequestCount);
   if (is_below_share && request_count_ < kMaxRequestCount && total_bytes <= kMaxRequestBytes) {
     return {};
   }
@@ -75,12 +80,17 @@ void AdmissionQueue::admit_ticket(Ticket& ticket) {
   ConnectionState& connection = ticket.connection_;
   ++connection.running_count;
   ticket.unlink();
-  connection.SetHook::unlink();
+  remove_from_waiting(connection);
   ++connection.virtual_time;
   if (!connection.waiting_tickets.empty()) waiting_connections_.insert(connection);
   ticket.is_congested_ =
       ticket.wait_start_time_ && runtime_.get_time() - *ticket.wait_start_time_ > kCongestionDelay;
   if (ticket.waiter_.coroutine) ticket.waiter_.wake();
+}
+
+void AdmissionQueue::remove_from_waiting(ConnectionState& connection) {
+  if (connection.SetHook::is_linked())
+    waiting_connections_.erase(waiting_connections_.iterator_to(connection));
 }
 
 void AdmissionQueue::erase_idle_connections() {

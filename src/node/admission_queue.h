@@ -18,7 +18,8 @@ class AdmissionQueue {
 
  public:
   // Limits of the running and waiting requests together. Above half of either, only connections
-  // with fewer than kFairRequestCount requests may add one.
+  // with fewer than kFairRequestCount requests may add one. Below that, each waiting connection may
+  // have an equal part of that half, which bounds the wait of its last request.
   static constexpr size_t kMaxRequestCount = 65536;
   static constexpr size_t kMaxRequestBytes = 512 * kMiB;
   static constexpr size_t kFairRequestCount = 8;
@@ -68,8 +69,7 @@ class AdmissionQueue {
   size_t get_limit() const { return limit_.get_count(); }
 
  private:
-  using SetHook =
-      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  using SetHook = boost::intrusive::set_base_hook<>;
 
   struct ConnectionState : AutoUnlinkHook, SetHook {
     bool operator<(const ConnectionState& other) const { return virtual_time < other.virtual_time; }
@@ -78,19 +78,20 @@ class AdmissionQueue {
     uint64_t virtual_time = 0;  // Rises with each admitted request. The lowest is served first.
     size_t request_count = 0;
     size_t running_count = 0;
+    bool is_sequential = false;  // Its request has not overlapped with another.
     AutoUnlinkList<Ticket> waiting_tickets;
   };
 
   void fill_free_slots();
   void admit_ticket(Ticket& ticket);
+  void remove_from_waiting(ConnectionState& connection);
   void erase_idle_connections();
   Task<> adjust_limit();
 
   Runtime& runtime_;
   AdmissionLimit limit_;
   absl::node_hash_map<const PeerIdentity*, ConnectionState> connections_;
-  boost::intrusive::multiset<ConnectionState, boost::intrusive::constant_time_size<false>>
-      waiting_connections_;
+  boost::intrusive::multiset<ConnectionState> waiting_connections_;
   AutoUnlinkList<ConnectionState> idle_connections_;  // Kept while their virtual time matters.
   uint64_t virtual_time_ = kBurstCount;  // The highest at which a connection got a slot.
   size_t request_count_ = 0;

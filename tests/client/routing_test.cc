@@ -144,6 +144,42 @@ TEST_F(RoutingTest, BacksOffWhileOverloaded) {
   EXPECT_LT(count_requests(), 40);
 }
 
+TEST_F(RoutingTest, RetriesOnlyAFewOfManyCallsThatWereRefusedAsOverloaded) {
+  start_client();
+  set_master_refusal(ErrorCode::overloaded);
+  std::deque<BackgroundCall<Result<MutationResult>>> calls;
+  for (int index = 0; index < 1000; ++index) calls.emplace_back(unlink_file());
+  simulation.run_for(1s);
+  EXPECT_LT(count_requests(), 1200);
+  set_master_refusal(std::nullopt);
+  simulation.run_for(500ms);
+  for (auto& call : calls) ASSERT_TRUE(call.get_result() && *call.get_result());
+}
+
+TEST_F(RoutingTest, FailsAllCallsAfterTheTimeoutIfEachIsRefusedAsOverloaded) {
+  start_client();
+  set_master_refusal(ErrorCode::overloaded);
+  std::deque<BackgroundCall<Result<MutationResult>>> calls;
+  for (int index = 0; index < 1000; ++index) calls.emplace_back(unlink_file());
+  simulation.run_for(options.timeout + 500ms);
+  for (auto& call : calls) {
+    ASSERT_TRUE(call.get_result() && call.get_result()->has_error(ErrorCode::no_quorum));
+  }
+}
+
+TEST_F(RoutingTest, DoesNotTimeOutWhileACongestedNodeAnswersOtherCalls) {
+  for (const bool is_congested : {false, true}) {
+    for (Node& node : nodes) node.is_congested = is_congested;
+    start_client();
+    query_delay = 2 * options.timeout;
+    BackgroundCall slow_call(stat_root());
+    simulation.run_for(options.timeout / 2);  // Its hedges are slow too.
+    query_delay = 10ms;
+    while (!slow_call.get_result()) ASSERT_TRUE(run_task(stat_root()));
+    EXPECT_EQ(slow_call.get_result()->has_value(), is_congested);
+  }
+}
+
 TEST_F(RoutingTest, OpensOneSessionWhenCommitsAreSlow) {
   for (Node& node : nodes) node.delay = 50ms;
   start_client();

@@ -138,6 +138,7 @@ Task<Result<QueryResponse>> ScriptedCluster::handle_query(Node& node, QueryReque
     co_return ErrorCode::txid_not_covered;
   }
   co_await node.machine->sleep_for(node.delay + query_delay);
+  response.is_congested = node.is_congested;
   co_return response;
 }
 

@@ -36,6 +36,7 @@ class ScriptedCluster : public testing::Test {
     std::unique_ptr<RpcServer> server;
     Duration delay{};                  // Before each response, except to probes.
     std::optional<ErrorCode> refusal;  // Of mutations and queries.
+    bool is_congested = false;         // Reported with each answer to a query.
     std::optional<Txid> frozen_txid;
     bool corrupts_chunks = false;
     Duration chunk_transfer_time{};  // The node sends one chunk at a time.

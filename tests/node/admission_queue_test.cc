@@ -100,7 +100,7 @@ TEST_F(AdmissionQueueTest, ReportsCongestionOnlyAfterALongWait) {
   EXPECT_TRUE(first.tickets.back().is_congested());
 }
 
-TEST_F(AdmissionQueueTest, RunsFewerRequestsOnlyWhileTheEventLoopIsSaturated) {
+TEST_F(AdmissionQueueTest, RunsFewerRequestsOnlyWhileASaturatedLoopDelaysLightConnections) {
   first.add_requests(4 * kMaxRunningCount);
   simulation.run_for(3s);
   first.finish_requests(kMaxRunningCount);
@@ -108,6 +108,13 @@ TEST_F(AdmissionQueueTest, RunsFewerRequestsOnlyWhileTheEventLoopIsSaturated) {
 
   TaskScope load;
   load.spawn(prolong_iterations());
+  simulation.run_for(3s);
+  EXPECT_EQ(queue.get_limit(), kMaxRunningCount);
+
+  for (int index = 0; index < 50; ++index) {
+    second.add_requests(1);
+    second.finish_requests(1);
+  }
   simulation.run_for(3s);
   first.finish_requests(kMaxRunningCount);
   EXPECT_EQ(first.count_running_requests(), AdmissionLimit::kMinCount);
@@ -133,6 +140,15 @@ TEST_F(AdmissionQueueTest, SkipsCancelledRequests) {
   first.tickets.pop_front();
   EXPECT_TRUE(first.tickets.back().await_ready());
   EXPECT_EQ(queue.get_request_count(), kMaxRunningCount);
+}
+
+TEST_F(AdmissionQueueTest, RefusesABacklogThatWouldTakeTooManyRounds) {
+  first.add_requests(2 * kMaxRunningCount);
+  EXPECT_TRUE(queue.check_capacity(first.peer));
+  std::list<TestConnection> others;
+  while (others.size() < 100) others.emplace_back(queue).add_requests(20);
+  EXPECT_TRUE(queue.check_capacity(first.peer).has_error(ErrorCode::overloaded));
+  EXPECT_TRUE(queue.check_capacity(others.back().peer));
 }
 
 TEST_F(AdmissionQueueTest, RefusesTheBusiestConnectionFirst) {
