@@ -45,6 +45,7 @@ struct DiffBatch {
 struct DiffStatistics {
   uint64_t page_count = 0;  // Pages that the producer visited, cached or not.
   uint64_t record_count = 0;
+  uint64_t record_byte_count = 0;  // Of their keys and values.
   uint64_t surviving_key_count = 0;
   uint64_t byte_count = 0;  // Approximate encoded size.
 };

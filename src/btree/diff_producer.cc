@@ -121,7 +121,9 @@ class BatchBuilder {
       const RecordView record = decode_record({.payload = leaf.get_payload(index)});
       if (is_after_base(record.txid)) {
         diff.records.push_back({leaf.copy_key(index), std::string(record.value), record.txid});
-        batch_size_ += kRecordOverhead + diff.records.back().key.size() + record.value.size();
+        const size_t record_size = diff.records.back().key.size() + record.value.size();
+        statistics_.record_byte_count += record_size;
+        batch_size_ += kRecordOverhead + record_size;
       } else if (diff.lists_all_keys) {
         survivors.append_key(leaf.read_key(index, key_buffer));
         ++statistics_.surviving_key_count;

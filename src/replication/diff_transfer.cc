@@ -100,6 +100,7 @@ Task<Status> DiffTransfer::transfer_batch(RpcChannel& channel, Txid base_txid,
 void DiffTransfer::record_batch(const DiffResponse& response, const PendingRange& range) {
   progress_.totals.page_count += response.statistics.page_count;
   progress_.totals.record_count += response.statistics.record_count;
+  progress_.totals.record_byte_count += response.statistics.record_byte_count;
   progress_.totals.surviving_key_count += response.statistics.surviving_key_count;
   progress_.totals.byte_count += response.statistics.byte_count;
 

@@ -30,6 +30,7 @@ void Resync::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("resyncs_total", switch_count_);
   metrics.emplace_back("resync_pages_total", progress_.totals.page_count);
   metrics.emplace_back("resync_records_total", progress_.totals.record_count);
+  metrics.emplace_back("resync_record_bytes_total", progress_.totals.record_byte_count);
   metrics.emplace_back("resync_bytes_total", progress_.totals.byte_count);
   if (!receiver_) return;
   const double ratio = progress_.finished_ratio;

@@ -24,15 +24,23 @@ def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def open_temporary_cluster(scratch_directory: Path) -> Iterator[Cluster]:
+def open_cluster(directory: Path) -> Iterator[Cluster]:
     """Yields a cluster that is not started yet. At the end, its logs go to stderr."""
-    with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
-        cluster = Cluster(Path(directory) / "cluster")
-        try:
-            yield cluster
-        finally:
-            with contextlib.redirect_stdout(sys.stderr):
-                cluster.close()
+    cluster = Cluster(directory)
+    try:
+        yield cluster
+    finally:
+        with contextlib.redirect_stdout(sys.stderr):
+            cluster.close()
+
+
+@contextlib.contextmanager
+def open_temporary_cluster(scratch_directory: Path) -> Iterator[Cluster]:
+    with (
+        tempfile.TemporaryDirectory(dir=scratch_directory) as directory,
+        open_cluster(Path(directory) / "cluster") as cluster,
+    ):
+        yield cluster
 
 
 @contextlib.contextmanager

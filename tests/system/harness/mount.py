@@ -34,7 +34,7 @@ class Mount:
     ) -> None:
         self.path = path
         self.log_path = path.with_suffix(".log")
-        path.mkdir()
+        path.mkdir(exist_ok=True)
         with self.log_path.open("ab") as log:
             self.daemon = subprocess.Popen(
                 [

@@ -29,10 +29,11 @@ class ResyncCost:
 class NumberedTree:
     """The tree of change_generator.cc: directories of 100 files of 32 bytes."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, file_count: int = 0) -> None:
         self.cluster = cluster
-        self.file_count = 0
+        self.file_count = file_count
         self.snapshot_count = 0
+        self.snapshot_name: str | None = None
 
     def grow_to(self, file_count: int) -> None:
         self._run_steps(range(self.file_count, file_count), 1, only_creates=True)
@@ -43,11 +44,17 @@ class NumberedTree:
         """Changes adjacent or evenly spread files. Halfway, a new snapshot replaces the last."""
         stride = {"clustered": 1, "spread": self.file_count / change_count}[distribution]
         self._run_steps(range(change_count // 2), stride)
-        self.cluster.run_client_command("snapshot", "create", f"tree-{self.snapshot_count}")
-        if self.snapshot_count > 0:
-            self.cluster.run_client_command("snapshot", "delete", f"tree-{self.snapshot_count - 1}")
+        snapshot_name = f"tree-{self.snapshot_count}"
+        self.cluster.run_client_command("snapshot", "create", snapshot_name)
+        self.delete_snapshot()
+        self.snapshot_name = snapshot_name
         self.snapshot_count += 1
         self._run_steps(range(change_count // 2, change_count), stride)
+
+    def delete_snapshot(self) -> None:
+        if self.snapshot_name:
+            self.cluster.run_client_command("snapshot", "delete", self.snapshot_name)
+        self.snapshot_name = None
 
     def _run_steps(self, steps: range, stride: float, only_creates: bool = False) -> None:
         def run_part(index: int) -> None:
@@ -84,13 +91,18 @@ def stop_converged_node(cluster: Cluster, name: str = ABSENT_MASTER) -> None:
     cluster.kill_nodes(name)
 
 
-def overwrite_log(cluster: Cluster, log_size: int) -> None:
-    """Pushes all earlier entries out of the masters' logs, and leaves no record behind."""
+def append_filler_entries(cluster: Cluster, size: int) -> None:
+    """Appends about `size` bytes to the log, and leaves no record behind."""
     mount = cluster.mount_node("master-1")
-    for _ in range(2 * log_size // FILLER_SIZE):
+    for _ in range(size // FILLER_SIZE):
         os.setxattr(mount.path, "user.filler", bytes(FILLER_SIZE))
     os.removexattr(mount.path, "user.filler")
     mount.unmount()
+
+
+def overwrite_log(cluster: Cluster, log_size: int) -> None:
+    """Pushes all earlier entries out of the masters' logs, in memory and on disk."""
+    append_filler_entries(cluster, 2 * log_size)
 
 
 def measure_return(cluster: Cluster, name: str = ABSENT_MASTER, timeout: float = 120) -> ResyncCost:
