@@ -6,15 +6,17 @@
 
 namespace quorumfs {
 
-Result<std::unique_ptr<IoRing>> IoRing::create(EventLoop& loop) {
+Result<std::unique_ptr<IoRing>> IoRing::create(EventLoop& loop, size_t max_running_size) {
   auto ring = std::make_unique<io_uring>();
   const int result = io_uring_queue_init(kQueueDepth, ring.get(), 0);
   if (result < 0) return make_system_error(-result, "io_uring_setup failed");
-  return std::unique_ptr<IoRing>(new IoRing(loop, std::move(ring)));
+  return std::unique_ptr<IoRing>(new IoRing(loop, std::move(ring), max_running_size));
 }
 
-IoRing::IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring)
-    : ring_(std::move(ring)), submission_(loop, [this] { submit_requests(); }) {
+IoRing::IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring, size_t max_running_size)
+    : ring_(std::move(ring)),
+      max_running_size_(max_running_size),
+      submission_(loop, [this] { submit_requests(); }) {
   watch_.emplace(loop, ring_->ring_fd, EPOLLIN, [this](uint32_t) { handle_completions(); });
 }
 
@@ -34,9 +36,12 @@ void IoRing::start_request(Request request) {
 }
 
 void IoRing::submit_requests() {
-  for (; running_count_ < kQueueDepth && !waiting_requests_.empty(); ++running_count_) {
+  while (running_count_ < kQueueDepth && running_size_ < max_running_size_ &&
+         !waiting_requests_.empty()) {
     Request* request = waiting_requests_.front().release();
     waiting_requests_.pop_front();
+    ++running_count_;
+    running_size_ += request->bytes.size();
     io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
     io_uring_prep_rw(request->kind == Kind::read ? IORING_OP_READ : IORING_OP_WRITE, entry,
                      request->descriptor, request->bytes.data(), request->bytes.size(),
@@ -59,6 +64,7 @@ void IoRing::handle_completions() {
     const int result = completion->res;
     io_uring_cqe_seen(ring_.get(), completion);
     --running_count_;
+    running_size_ -= request->bytes.size();
     request->on_completion(result);
   }
   if (!waiting_requests_.empty()) submission_.schedule();

@@ -28,8 +28,10 @@ class IoRing {
     absl::AnyInvocable<void(int result)> on_completion;
   };
 
-  // Fails if the kernel does not allow io_uring.
-  static Result<std::unique_ptr<IoRing>> create(EventLoop& loop);
+  // Fails if the kernel does not allow io_uring. Requests wait, in order, while those that the
+  // kernel holds have `max_running_size` bytes or more.
+  static Result<std::unique_ptr<IoRing>> create(EventLoop& loop,
+                                                size_t max_running_size = SIZE_MAX);
   ~IoRing();
 
   void start_request(Request request);
@@ -37,14 +39,16 @@ class IoRing {
  private:
   static constexpr unsigned kQueueDepth = 256;
 
-  IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring);
+  IoRing(EventLoop& loop, std::unique_ptr<io_uring> ring, size_t max_running_size);
 
   void submit_requests();
   void handle_completions();
 
   std::unique_ptr<io_uring> ring_;
+  const size_t max_running_size_;
   std::deque<std::unique_ptr<Request>> waiting_requests_;
   size_t running_count_ = 0;
+  size_t running_size_ = 0;
   DeferredCall submission_;
   std::optional<DescriptorWatch> watch_;
 };

@@ -6,6 +6,9 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxFallbackThreadCount = 32;
+// A log write and its flush each wait for what is in the device's queue, so the backlog stays here.
+// This much still keeps a disk with a latency of 1 ms at 250 MB/s. See journal/resync-latency.md.
+constexpr size_t kMaxRunningSize = 256 * kKiB;
 
 }  // namespace
 
@@ -41,7 +44,7 @@ void TransferThread::submit_transfers() {
 void TransferThread::start_thread() {
   auto loop = EventLoop::create();
   if (!loop) return;
-  auto ring = IoRing::create(**loop);
+  auto ring = IoRing::create(**loop, kMaxRunningSize);
   if (!ring) return;
   thread_loop_ = loop.take_value();
   thread_loop_->disable_polling();
