@@ -52,6 +52,9 @@ EntryTransfer EntryReplicator::make_transfer(Txid previous_txid) const {
 void EntryReplicator::send_append(Peer& peer, Txid previous_txid) {
   PeerProgress& progress = peer.progress;
   Append append{.stream_id = progress.stream_id, .transfer = make_transfer(previous_txid)};
+  if (std::exchange(progress.skips_entries, false)) {
+    append.transfer.commit_history = state_.log.get_commit_history();
+  }
   for (const auto& [id, other] : state_.peers) {
     if (other.progress.proposed_txid > previous_txid) append.proposers.push_back(id);
   }
@@ -84,8 +87,14 @@ void EntryReplicator::handle_append(Peer& peer, const Append& append) {
 
 void EntryReplicator::handle_rejection(Peer& peer, const AppendRejection& rejection) {
   if (!state_.is_sequencer() || rejection.stream_id != peer.progress.stream_id) return;
-  ++peer.progress.stream_id;
-  peer.progress.sent_txid = state_.log.find_common_txid(rejection.log);
+  PeerProgress& progress = peer.progress;
+  ++progress.stream_id;
+  // A peer that is behind this log gets the applied entries by resync. Its stream starts as if
+  // all evictable entries had been evicted.
+  const Txid peer_last_txid = rejection.log.commit_txid + rejection.log.uncommitted.size();
+  progress.skips_entries = peer_last_txid < state_.log.get_base().txid;
+  progress.sent_txid = progress.skips_entries ? state_.get_evictable_txid()
+                                              : state_.log.find_common_txid(rejection.log);
 }
 
 void EntryReplicator::handle_fetch_request(Peer& peer, const FetchRequest& request) {

@@ -53,7 +53,7 @@ struct ProposalRejection {};
 
 struct EntryTransfer {
   EntryBatch batch;
-  // Set if the sender has no earlier entries, so that a receiver that lacks them must resync.
+  // Set if the sender offers no earlier entries, so that a receiver that lacks them must resync.
   std::optional<CommitHistory> commit_history;
 };
 

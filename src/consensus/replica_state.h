@@ -19,6 +19,7 @@ struct PeerProgress {
 
   // Used by the sequencer only.
   std::optional<Txid> sent_txid;  // Unset until the first Append.
+  bool skips_entries = false;     // The next Append starts after a gap in the peer's log.
   uint64_t stream_id = 0;
   uint64_t command_number = 0;  // Of the peer's last command in an entry.
   MonotonicTime append_time;

@@ -116,6 +116,18 @@ TEST_F(RecoveryTest, ReplaysAShortGapAndResyncsALongOne) {
   }
 }
 
+TEST_F(RecoveryTest, SendsNoAppliedEntriesToAMasterThatNeedsAResync) {
+  constexpr size_t kCommandSize = 100 * kKiB;
+  followers[0]->kill_process();
+  ASSERT_LT(commit_commands(*sequencer, 30, kCommandSize), 1s);
+  const uint64_t initial_size = sequencer->machine.get_network().get_sent_bytes();
+  followers[0]->start_process();
+  ASSERT_TRUE(wait_until_serving());
+  EXPECT_EQ(followers[0]->process->get_resync_bases().size(), 1);
+  // The first Append, which is rejected, holds the newest entry.
+  EXPECT_LT(sequencer->machine.get_network().get_sent_bytes() - initial_size, 2 * kCommandSize);
+}
+
 TEST_F(RecoveryTest, AppliesEveryAcknowledgedEntryBeforeAResync) {
   TestMaster& holder = *followers[0];
   followers[1]->kill_process();
