@@ -44,13 +44,22 @@ void KeyListReader::advance_key() {
   const std::string_view previous_key(key_.data(), std::exchange(key_size_, 0));
   std::string_view bytes = remainder_;
   const auto [prefix_size, suffix_size] = take_header(bytes);
-  const std::string_view suffix = bytes.substr(0, suffix_size);
-  if (suffix.size() < suffix_size || prefix_size > previous_key.size() ||
-      prefix_size + suffix.size() > kMaxKeySize ||
-      compare_keys(suffix, previous_key.substr(prefix_size)) <= 0) {
+  if (suffix_size == 0 || suffix_size > bytes.size() || prefix_size > previous_key.size() ||
+      size_t{prefix_size} + suffix_size > kMaxKeySize) {
     return;
   }
-  key_size_ = prefix_size + suffix.copy(key_.data() + prefix_size, suffix_size);
+  // The prefix is the longest common one, so the next byte decides the order.
+  if (prefix_size < previous_key.size() &&
+      static_cast<uint8_t>(bytes.front()) <= static_cast<uint8_t>(previous_key[prefix_size])) {
+    return;
+  }
+  char* const suffix = key_.data() + prefix_size;
+  if (suffix_size <= kBlockSize && bytes.size() >= kBlockSize) {
+    std::memcpy(suffix, bytes.data(), kBlockSize);
+  } else {
+    bytes.copy(suffix, suffix_size);
+  }
+  key_size_ = prefix_size + suffix_size;
   remainder_ = bytes.substr(suffix_size);
 }
 

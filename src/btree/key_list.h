@@ -39,9 +39,12 @@ class KeyListReader {
   bool is_malformed() const { return !has_key() && !remainder_.empty(); }
 
  private:
+  // A short suffix is copied as a block of this size, which needs no call of memcpy.
+  static constexpr size_t kBlockSize = 16;
+
   std::string_view remainder_;
   size_t key_size_ = 0;
-  KeyBuffer key_;
+  std::array<char, kMaxKeySize + kBlockSize> key_;
 };
 
 }  // namespace quorumfs::btree

@@ -170,6 +170,8 @@ TEST_F(DiffTest, ReceiverRejectsMalformedBatches) {
       [](DiffBatch& batch) { batch.ranges[0].lists_all_keys = false; },
       [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\1d\1c"}; },
       [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\2d"}; },
+      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\1d\1d"}; },
+      [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\1d\20"}; },
       [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {"\1d\41e"}; },
       [](DiffBatch& batch) { batch.ranges[0].surviving_keys = {std::string(2, '\0')}; },
       [](DiffBatch& batch) { batch.ranges[0].records[0].key = ""; },
