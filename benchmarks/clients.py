@@ -70,14 +70,17 @@ def summarize_service(report: Any, duration: int) -> dict[str, Any]:
 def measure_load(cluster: Cluster, scenario: str, options: list[str], duration: int) -> float:
     """Returns the operations per second."""
     memory_mib = []
+    client_memory_mib = []
     with start_bench_run(cluster, options, duration) as run:
         for index in range(INTERVAL_COUNT):
-            run.wait_until_fraction((index + 1) / INTERVAL_COUNT)
+            run.wait_until_fraction((index + 0.5) / INTERVAL_COUNT)
+            client_memory_mib.append(get_resident_bytes(run.report["pid"]) // 2**20)
             memory_mib.append(get_master_memory_mib(cluster))
     print_result(
         scenario,
         run.report,
         **summarize_service(run.report, duration),
+        client_memory_mib=client_memory_mib,
         master_memory_mib=memory_mib,
     )
     return float(run.report["ops_per_second"])

@@ -3,7 +3,10 @@
 namespace quorumfs::consensus {
 namespace {
 
-constexpr Txid kMaxApplyLag = 10'000;
+// A busy cluster commits about 1,000 transactions per second, and a request waits for all earlier
+// ones. A master stops serving above the first lag, and starts to serve below the second.
+constexpr Txid kMaxApplyLag = 1000;
+constexpr Txid kMaxInitialApplyLag = 100;
 constexpr Duration kPartitionTimeout = 500ms;
 
 }  // namespace
@@ -86,8 +89,9 @@ std::optional<std::string_view> AvailabilityTracker::find_local_problem() const 
   }
   if (is_partitioned_from_sequencer()) return "it cannot reach the sequencer";
   if (!initial_target_txid_) return "it has not seen a commit since it started";
+  const Txid max_lag = can_read() ? kMaxApplyLag : kMaxInitialApplyLag;
   if (state_.applied.txid < *initial_target_txid_ ||
-      state_.applied.txid + kMaxApplyLag < get_known_commit_txid()) {
+      state_.applied.txid + max_lag < get_known_commit_txid()) {
     return "it is applying the transactions that it missed";
   }
   if (state_.is_backlog_high()) return "its disk or its tree is too far behind the log";

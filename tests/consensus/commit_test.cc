@@ -84,6 +84,16 @@ TEST_F(CommitTest, LongDiskStallBoundsTheBacklog) {
   EXPECT_LT(commit_command(stalled), 1s);
 }
 
+TEST_F(CommitTest, MasterThatAppliesLateRefusesUntilItIsCloseAgain) {
+  TestMaster& slow = *followers[0];
+  slow.process->set_apply_duration(10ms);
+  commit_commands(*sequencer, 2000);
+  EXPECT_TRUE(slow.has_availability(Availability::catching_up));
+  slow.process->set_apply_duration(1ms);
+  ASSERT_TRUE(simulation.run_until([&] { return slow.is_serving(); }));
+  EXPECT_LT(commit_command(slow), 120ms);
+}
+
 TEST_F(CommitTest, MinorityRefusesAndMajorityContinues) {
   simulation.isolate_machines({&sequencer->machine, &followers[0]->machine});
   EXPECT_EQ(commit_command(*sequencer, 100, 1s), Duration::max());

@@ -47,6 +47,7 @@ Task<> TestProcess::write_checkpoint(AppliedState state) {
 
 Task<Status> TestProcess::apply_entry(const LogEntry& entry) {
   if (machine_.get_random().draw_bool(0.01)) co_await machine_.sleep_for(100us);
+  if (apply_duration_ > 0s) co_await machine_.sleep_for(apply_duration_);
   if (is_damaged_) co_return ErrorCode::corruption;
   EXPECT_EQ(entry.position.txid, applied_.position.txid + 1);
   cluster_.record_applied_entry(entry);

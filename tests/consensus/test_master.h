@@ -24,6 +24,7 @@ class TestProcess final : public StateMachine {
 
   // Makes apply_entry fail until the next resync.
   void damage_state() { is_damaged_ = true; }
+  void set_apply_duration(Duration duration) { apply_duration_ = duration; }
   // wait_for_data does not return while data is missing.
   void set_data_missing(bool is_missing);
 
@@ -47,6 +48,7 @@ class TestProcess final : public StateMachine {
   Semaphore checkpoint_mutex_{1};
   Txid checkpoint_txid_ = 0;
   std::vector<Txid> resync_bases_;
+  Duration apply_duration_{};
   bool is_damaged_ = false;
   bool is_data_missing_ = false;
   Notifier data_arrived_;

@@ -53,7 +53,7 @@ def run_background_bench(
         command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as bench:
         assert bench.stderr is not None
-        report: dict[str, Any] = {}
+        report: dict[str, Any] = {"pid": bench.pid}
         try:
             line = ""
             for line in bench.stderr:

@@ -12,7 +12,7 @@ from harness.cluster import Cluster
 
 class BenchRun:
     def __init__(self, report: dict[str, Any], duration: int) -> None:
-        self.report = report  # Empty until the run has ended.
+        self.report = report  # Holds only "pid" until the run has ended.
         self._start_time = time.monotonic()
         self._duration = duration
 
