@@ -101,6 +101,7 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
   const Txid txid = response ? response->txid : 0;
   auto answer = take_answer<Attributes>(std::move(response));
   if (answer && is_lagging()) {
+    components_->queries.enable_summaries();
     components_->recent_lookups.add_file(*answer, txid, components_->runtime.get_time());
   }
   if (!session->has_ended()) leases->record_remote_lookup(caller, location, answer, version, txid);

@@ -93,9 +93,11 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(std::shared_ptr<Sess
   if (create != nullptr && S_ISDIR(create->mode) && leases && owner == session) {
     create->lease_scope = leases->prepare_new_directory(create->location);
   }
+  request.summary_after_txid = queries.get_summary_after_txid();
   auto result = co_await owner->submit(std::move(request));
   if (result) {
     queries.observe_txid(result->txid);
+    queries.record_summary(result->change_summary);
     if (result->needs_confirmations) QFS_CO_TRY(co_await wait_for_confirmations(*owner, *result));
   } else if (router.is_lagging() && reveals_file_state(result.error().code)) {
     // An error carries no txid. After EEXIST, for example, the caller must be able to see the file.

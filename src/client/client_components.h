@@ -38,7 +38,7 @@ struct ClientComponents {
   FileReader reader;
   Semaphore write_memory;
   LockManager locks;
-  RecentLookups recent_lookups;
+  RecentLookups recent_lookups{queries.get_recent_changes()};
   ContentsCache* contents_cache = nullptr;  // Null unless open files are leased.
   std::shared_ptr<Session> session;
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.

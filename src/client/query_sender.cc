@@ -8,6 +8,7 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
   CallWindow::Slot slot(destination == Destination::master ? master_window_ : reader_window_);
   co_await slot;
   request.minimum_txid = std::max({request.minimum_txid, request.view_txid, observed_txid_});
+  request.summary_after_txid = get_summary_after_txid();
   if (request.view_txid == 0 && request.change_check.inodes.empty() &&
       watched_files_.get_file_count() <= kMaxCheckedInodeCount) {
     std::vector<ChangeCheck> checks = watched_files_.make_checks();
@@ -20,9 +21,16 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
   slot.record_result(response);
   if (response) {
     observe_txid(response->txid);
+    record_summary(response->change_summary);
     watched_files_.record_response(request.change_check, *response);
   }
   co_return response;
+}
+
+void QuerySender::record_summary(const std::optional<ChangeSummary>& summary) {
+  if (!summary) return;
+  recent_changes_.add_summary(*summary);
+  watched_files_.advance_unchanged_files();
 }
 
 Task<Status> QuerySender::check_watched_files() {

@@ -18,6 +18,12 @@ class QuerySender {
   void observe_txid(Txid txid) { observed_txid_ = std::max(observed_txid_, txid); }
   Txid get_observed_txid() const { return observed_txid_; }
 
+  // From now on, requests ask for the changes after the observed txid.
+  void enable_summaries() { requests_summaries_ = true; }
+  Txid get_summary_after_txid() const { return requests_summaries_ ? observed_txid_ : 0; }
+  void record_summary(const std::optional<ChangeSummary>& summary);
+  const RecentChanges& get_recent_changes() const { return recent_changes_; }
+
   // Each query of the newest tree checks these files, if there are at most kMaxCheckedInodeCount.
   WatchedFiles& get_watched_files() { return watched_files_; }
 
@@ -32,7 +38,9 @@ class QuerySender {
   CallWindow master_window_{router_.get_runtime()};
   CallWindow reader_window_{router_.get_runtime()};
   Txid observed_txid_ = 0;
-  WatchedFiles watched_files_;
+  bool requests_summaries_ = false;
+  RecentChanges recent_changes_;
+  WatchedFiles watched_files_{recent_changes_};
   bool is_checking_ = false;
   Status check_status_;  // Of the last send_all_checks.
   Notifier check_finished_;

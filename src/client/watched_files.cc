@@ -3,6 +3,7 @@
 namespace quorumfs::client {
 
 void WatchedFiles::add_reference(InodeId inode, Txid txid) {
+  txid = recent_changes_.get_last_unchanged_txid(inode, txid);
   File& file = files_[inode];
   ++file.reference_count;
   file.checked_txid = std::min(file.checked_txid, txid);
@@ -41,6 +42,15 @@ void WatchedFiles::record_response(const ChangeCheck& check, const QueryResponse
     if (file.checked_txid >= check.after_txid && std::ranges::binary_search(check.inodes, inode)) {
       file.checked_txid = std::max(file.checked_txid, response.txid);
     }
+    checked_txid_ = std::min(checked_txid_, file.checked_txid);
+  }
+}
+
+void WatchedFiles::advance_unchanged_files() {
+  if (are_all_checked(recent_changes_.get_last_txid())) return;
+  checked_txid_ = UINT64_MAX;
+  for (auto& [inode, file] : files_) {
+    file.checked_txid = recent_changes_.get_last_unchanged_txid(inode, file.checked_txid);
     checked_txid_ = std::min(checked_txid_, file.checked_txid);
   }
 }

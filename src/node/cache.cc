@@ -52,7 +52,7 @@ Task<Status> Cache::open_and_serve() {
   chunks_ = QFS_CO_TRY(co_await replication::open_cache_chunks(
       get_chunk_environment(), get_chunk_options(),
       get_options().cache_size - 2 * get_record_capacity(get_options())));
-  queries_.emplace(get_environment().runtime, get_server(), executor_, *chunks_,
+  queries_.emplace(get_environment().runtime, get_server(), executor_, *chunks_, get_feed(),
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   tasks_.spawn(save_ranges_periodically());
   co_return start_serving();

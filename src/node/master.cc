@@ -116,8 +116,8 @@ Task<Status> Master::open_and_serve() {
   QFS_CO_TRY(co_await open_full_copy());
   QFS_CO_TRY(co_await open_log());
 
-  mutations_.emplace(runtime_, server_, *log_, *chunks_);
-  queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_,
+  mutations_.emplace(runtime_, server_, *log_, *chunks_, feed_);
+  queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   capacity_.emplace(environment_, server_, peers_, *log_, full_copy_->get_executor(),
                     options_.capacity);

@@ -5,6 +5,7 @@
 #include "chunk/chunk_codec.h"
 #include "chunk/chunk_source.h"
 #include "fs/mutation_checks.h"
+#include "node/change_summary.h"
 #include "node/root_squash.h"
 
 namespace quorumfs::node {
@@ -26,8 +27,13 @@ bool is_urgent(const Operation& operation) {
 }  // namespace
 
 MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                                 replication::MasterChunkReplica& chunks)
-    : runtime_(runtime), log_(log), chunks_(chunks), next_tag_(runtime.get_random()()) {
+                                 replication::MasterChunkReplica& chunks,
+                                 const replication::ChangeFeed& feed)
+    : runtime_(runtime),
+      log_(log),
+      chunks_(chunks),
+      feed_(feed),
+      next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
       kAllRoles, std::bind_front(&MutationService::handle_request, this));
   tasks_.spawn(forward_loss_notifications());
@@ -63,7 +69,10 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
   if (is_urgent(request.operation)) ticket.skip_queue();
   co_await ticket;
   Result<MutationResult> result = co_await commit_request(peer, request);
-  if (result) result->is_congested = ticket.is_congested();
+  if (result) {
+    result->is_congested = ticket.is_congested();
+    result->change_summary = summarize_changes(feed_, request.summary_after_txid, result->txid);
+  }
   ++mutation_count_;
   written_bytes_ += data_size;
   total_latency_ += runtime_.get_time() - start_time;

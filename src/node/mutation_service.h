@@ -4,6 +4,7 @@
 
 #include "consensus/replicated_log.h"
 #include "node/admission_queue.h"
+#include "replication/change_feed.h"
 #include "replication/chunk_service.h"
 
 namespace quorumfs::node {
@@ -13,7 +14,7 @@ namespace quorumfs::node {
 class MutationService {
  public:
   MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                  replication::MasterChunkReplica& chunks);
+                  replication::MasterChunkReplica& chunks, const replication::ChangeFeed& feed);
 
   // Completes the requests that this master took. Moves their results out of `results`.
   void deliver_results(std::vector<fs::CommandResult>& results);
@@ -36,6 +37,7 @@ class MutationService {
   Runtime& runtime_;
   consensus::ReplicatedLog& log_;
   replication::MasterChunkReplica& chunks_;
+  const replication::ChangeFeed& feed_;
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;

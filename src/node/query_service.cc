@@ -1,5 +1,6 @@
 #include "node/query_service.h"
 
+#include "node/change_summary.h"
 #include "node/root_squash.h"
 
 namespace quorumfs::node {
@@ -25,10 +26,12 @@ Status check_inode_count(const ChangeCheck& check) {
 }  // namespace
 
 QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
-                           replication::ChunkService& chunks, WaitUntilReadable wait_until_readable)
+                           replication::ChunkService& chunks, const replication::ChangeFeed& feed,
+                           WaitUntilReadable wait_until_readable)
     : runtime_(runtime),
       executor_(executor),
       chunks_(chunks),
+      feed_(feed),
       wait_until_readable_(std::move(wait_until_readable)) {
   server.add_request_handler<QueryRequest>(kAllRoles,
                                            [this](const PeerIdentity& peer, QueryRequest request) {
@@ -61,7 +64,10 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
     auto* contents = std::get_if<FileContents>(&*response->answer);
     if (contents != nullptr) co_await attach_slices(*read, *contents);
   }
-  if (response) response->is_congested = ticket.is_congested();
+  if (response) {
+    response->is_congested = ticket.is_congested();
+    response->change_summary = summarize_changes(feed_, request.summary_after_txid, response->txid);
+  }
   ++query_count_;
   total_latency_ += runtime_.get_time() - start_time;
   co_return response;

@@ -4,6 +4,7 @@
 
 #include "node/admission_queue.h"
 #include "node/query_executor.h"
+#include "replication/change_feed.h"
 #include "replication/chunk_service.h"
 
 namespace quorumfs::node {
@@ -15,7 +16,8 @@ class QueryService {
   using WaitUntilReadable = std::function<Task<Status>(const QueryRequest&)>;
 
   QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
-               replication::ChunkService& chunks, WaitUntilReadable wait_until_readable);
+               replication::ChunkService& chunks, const replication::ChangeFeed& feed,
+               WaitUntilReadable wait_until_readable);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 
@@ -27,6 +29,7 @@ class QueryService {
   Runtime& runtime_;
   QueryExecutor& executor_;
   replication::ChunkService& chunks_;
+  const replication::ChangeFeed& feed_;
   const WaitUntilReadable wait_until_readable_;
   AdmissionQueue admission_{runtime_};
   uint64_t query_count_ = 0;

@@ -42,7 +42,7 @@ Task<Status> Slave::open_and_serve() {
   full_copy_.emplace(get_environment(), FullCopy::Parts{get_server(), *tree_, *chunks_, get_feed()},
                      get_options().checkpoint_interval,
                      FullCopy::Callbacks{.request_resync = [this] { request_repair(); }});
-  queries_.emplace(runtime, get_server(), full_copy_->get_executor(), *chunks_,
+  queries_.emplace(runtime, get_server(), full_copy_->get_executor(), *chunks_, get_feed(),
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   scrubs_.emplace(runtime, get_server(), std::bind_front(&FullCopy::run_scrub, &*full_copy_));
   co_return start_serving();

@@ -28,7 +28,8 @@ struct MutateRequest {
   RequestId id;
   Caller caller;
   Operation operation;
-  Buffer encoded_chunk;  // The data of a Write or Create, from chunk::encode_chunk.
+  Buffer encoded_chunk;         // The data of a Write or Create, from chunk::encode_chunk.
+  Txid summary_after_txid = 0;  // See QueryRequest.
 };
 
 struct QueryResponse {
@@ -37,6 +38,7 @@ struct QueryResponse {
   std::vector<InodeChange> changes;  // The result of `change_check` at `txid`.
   // The request waited long for admission, so the client must keep fewer in flight.
   bool is_congested = false;
+  std::optional<ChangeSummary> change_summary;  // It ends at `txid`. The node may omit it.
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot
@@ -57,6 +59,7 @@ struct QueryRequest {
   // applied that transaction needs no read barrier.
   bool is_leased = false;
   ChangeCheck change_check;
+  Txid summary_after_txid = 0;  // Unless zero, it requests a ChangeSummary with this after_txid.
 };
 
 // Any node answers, from its peers if it has no good copy. Use a bulk connection.

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/change_summary.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::operation {
@@ -222,6 +223,7 @@ struct MutationResult {
   uint64_t membership_epoch = 0;
   bool needs_confirmations = false;  // The change is acknowledged after CheckConfirmations.
   bool is_congested = false;         // Set by the master that replies. See QueryResponse.
+  std::optional<ChangeSummary> change_summary;  // Likewise.
 };
 
 }  // namespace quorumfs

@@ -29,7 +29,7 @@ class ScriptedMaster final : public Node {
         {environment_.runtime, environment_.network, server_, environment_.data_disk},
         {options.self.id, [] { return std::vector<NodeDescriptor>(); }}, *tree_));
     queries_.emplace(
-        environment_.runtime, server_, executor_, *chunks_,
+        environment_.runtime, server_, executor_, *chunks_, feed_,
         [this](const QueryRequest& request) { return feed_.wait_for_txid(request.minimum_txid); });
     tasks_.spawn(apply_entries());
     co_return server_.listen(options.listen_address);
