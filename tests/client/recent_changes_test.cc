@@ -66,7 +66,18 @@ TEST(RecentLookups, AnswersAtALaterTxidOnlyForAnUnchangedFile) {
   EXPECT_TRUE(lookups.find_file(kFile, 15, now));
   EXPECT_FALSE(lookups.find_file(kOtherFile, 15, now));
   EXPECT_FALSE(lookups.find_file(kFile, 16, now));
-  EXPECT_FALSE(lookups.find_file(kFile, 15, now + 1s));
+}
+
+TEST(RecentLookups, ExpiresUnlessAnyLookupIsRecent) {
+  const RecentChanges changes;
+  RecentLookups lookups(changes);
+  const MonotonicTime now;
+  EXPECT_FALSE(lookups.find_file(kFile, 10, now));
+  lookups.add_file({.inode = kFile}, 10, now);
+  EXPECT_FALSE(lookups.find_file(kFile, 10, now + 2ms));
+  lookups.add_file({.inode = kOtherFile}, 10, now + 2ms);
+  EXPECT_TRUE(lookups.find_file(kFile, 10, now + 3ms));
+  EXPECT_FALSE(lookups.find_file(kFile, 10, now + 4ms));
 }
 
 }  // namespace
