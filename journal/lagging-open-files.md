@@ -19,7 +19,8 @@ was built.
 | Each query carries the open inodes, and the node compares their records' txids | Chosen. Any node can answer, and none reads a record unless its txid has advanced |
 
 Each file has its own checked txid. The fallback covers whatever a query has not: an own mutation, a file that
-was opened during the query, and more than 1,024 open files.
+was opened during the query, and more than 1,024 open files. On a busy mount, [summaries](change-summaries.md) now
+avoid most of these queries.
 
 ## Holding the reply
 

@@ -56,8 +56,38 @@ Still the busiest loop. At 40,000 ops/s it runs for 80% of the time, which is 65
 waits for a core for 15%. Its profile is flat: sending to nodes 12%, reading requests 12%, waking reply
 threads 10%. Of the 5.4 upcalls, about 3.2 are the operations themselves.
 
-The median read takes 1.7 ms even at 20,000 ops/s. The likely cause is that a mount that writes all the time is
+The median read takes 1.7 ms even at 20,000 ops/s. The first guess was that a mount that writes all the time is
 always ahead of its read node, so each query waits for the feed, which is polled every 0.5 ms on each hop.
+
+## What makes the p99
+
+At 20,000 ops/s without faults, `4a92072` had a p99 of 14.6 to 17.9 ms in two runs and 33 ms in a third, on a slower host
+than above. No one kind of operation stands out: the p99 follows the number of sequential upcalls and round trips, from
+10 ms for `chmod` to 18 to 20 ms for a read or a listing. In the first seconds, lookups of directories that have no lease
+yet are half of the queries (counted on a later build), and one path may need several in turn.
+
+Each step waits for a core. The busiest loop ran for 70% of the time and was runnable for another 22%, with 1,700
+preemptions per second, although 14 of the 32 vCPUs were idle. The likely cause is the guest kernel's option
+`sched_vcpu_pack`, which was not varied. The host matters more than any variant below: while it withheld 5 to 7 vCPUs,
+the same load completed only 12,600 ops/s.
+
+Wrong guess: the feed is not the main delay. Its wait included, a query spent 0.1 ms on the slave and 0.3 ms on a
+warm cache. On a cold cache it spent 1 to 2 ms.
+
+These variants ran once each, for 3 to 5 s, while unchanged runs had a p99 of 16 ms or far more. So they rule out only
+a large gain.
+
+| Variant | p99 of reads, ms |
+| --- | --- |
+| Nice -19 for the loops and reply threads | 16. The callers' wait for a core doubled |
+| A time slice of 100 µs for them | 22 |
+| `SCHED_RR` for them | 67 |
+| No polling in mounts; in nodes neither | 42; 36. The CPU time stayed the same |
+| Polling without `sched_yield` | 17 |
+| All replies on other threads | 18, and 1.2 more cores |
+| TLS of a busy mount on another thread | 18 |
+| Batches of 8 upcalls, not 64 | 160 |
+| Pinning the busiest loops and the nodes' | No gain in a saturated run |
 
 ## Strict mounts
 

@@ -48,6 +48,19 @@ least 20 if a directory's lease is given up without leasing its open files, and 
 With real mounts, three processes ran 167,434 `sendfile` calls during 500 remote appends. None lacked an acknowledged
 byte or returned a zero that was never written.
 
+## Cost
+
+Four strict mounts, in alternating runs on a disk that other work used too. "Scattered" opens and reads 400 files from
+another mount than their writer's, each in a directory of its own, so that no directory lease covers them.
+
+| Load | `e09f130`, ops/s | With leases | Commits + queries per file, before | With leases |
+| --- | --- | --- | --- | --- |
+| Scattered, 1 thread | 1,186, 1,370, 1,654 | 465, 539, 574 | 0 + 4 | 1.05 + 3 |
+| fsload `read`, 64 threads | 14,946, 9,532, 19,310 | 19,193, 14,418, 18,785 | 0.03-0.13 + 1.1-2.5 | 0.07-0.09 + 1.1 |
+
+Such an open now depends on the masters' disks. In an earlier set, with the disk saturated, the scattered rate was
+991, 1,262 and 276 before, and 66, 81 and 99 with leases.
+
 ## What cannot be fixed in the daemon
 
 With the reader's daemon stopped, a remote append returned after 1.02 s, and `sendfile` then returned the old size at

@@ -70,6 +70,19 @@ itself. On another machine than the table above, with the single writer after th
 That is about 10% when the CPU is the limit, and nothing certain on the disk. The first run before the change
 also paid for touching the virtual machine's memory.
 
+## fsload
+
+fsload's rate at 64 threads seemed to fall from 418-454 MB/s at `fe2cdd9` to 376-405. That did not reproduce, but the
+disk was shared with other work, and the noise exceeded the difference. In MiB/s, alternating:
+
+| Build | One thread | 64 threads |
+| --- | --- | --- |
+| `fe2cdd9` | 32, 41, 34 | 209, 168, 148 |
+| With [change summaries](change-summaries.md) | 39, 28, 27 | 200, 220, 162 |
+
+Both builds make more than two mutations for each `write` of 1 MiB. The likely cause is that fsload's buffer is not
+aligned to a page. It spans 257 pages and `fs.fuse.max_pages_limit` is 256, so the kernel sends two WRITEs in turn.
+
 ## The headline with full-size files
 
 **The run was too short.** Two takeovers of about 50 ms delay 0.7% of the mutations of a 12 s run by more than
