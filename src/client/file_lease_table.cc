@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/query_answer.h"
-#include "client/session.h"
 
 namespace quorumfs::client {
 namespace {
@@ -20,7 +19,7 @@ std::shared_ptr<FileLease> FileLeaseTable::get_lease(InodeId file) {
 }
 
 bool FileLeaseTable::is_held(const FileLease& lease) const {
-  return lease.epoch != 0 && lease.epoch == session_.get_leases()->get_epoch();
+  return lease.epoch != 0 && lease.epoch == directories_->get_epoch();
 }
 
 void FileLeaseTable::set_epoch(FileLease& lease, uint64_t epoch) {
@@ -36,14 +35,13 @@ void FileLeaseTable::set_epoch(FileLease& lease, uint64_t epoch) {
 
 void FileLeaseTable::cover_lease(FileLease& lease) {
   if (is_held(lease)) return;
-  const LeaseCache& directories = *session_.get_leases();
-  set_epoch(lease, directories.get_epoch());
-  const Location& entry = lease.covering_entry.emplace(directories.get_file_entry(lease.file));
+  set_epoch(lease, directories_->get_epoch());
+  const Location& entry = lease.covering_entry.emplace(directories_->get_file_entry(lease.file));
   covered_files_[{entry.base, entry.path}] = lease.file;
 }
 
 Task<Result<Attributes>> FileLeaseTable::acquire_lease(FileLease& lease, Caller caller,
-                                                       uint32_t access_mask) {
+                                                       uint32_t access_mask, bool is_nested) {
   const MutateRequest request{
       .caller = std::move(caller),
       .operation = operation::AcquireLease{{lease.file}, LeaseScope::contents, access_mask}};
@@ -56,7 +54,9 @@ Task<Result<Attributes>> FileLeaseTable::acquire_lease(FileLease& lease, Caller 
                              lease.file);
       }
     }
-    const auto result = co_await session_.send_mutation(request, /*has_timeout=*/true);
+    auto exchange = is_nested ? session_.submit_nested(request)
+                              : session_.submit(request, /*has_timeout=*/true);
+    const auto result = co_await exchange;
     if (!result || record_grant(lease, *result)) co_return get_result_attributes(result);
   }
 }
@@ -112,7 +112,7 @@ Task<Status> FileLeaseTable::prepare_change(const Operation& change) {
 }
 
 Task<Status> FileLeaseTable::replace_coverage(std::shared_ptr<FileLease> lease) {
-  const auto file = co_await acquire_lease(*lease, {}, 0);
+  const auto file = co_await acquire_lease(*lease, {}, 0, /*is_nested=*/true);
   if (file) co_return {};
   co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", file.error());
 }
@@ -153,7 +153,7 @@ Task<> FileLeaseTable::synchronize_cache(ContentsCache& cache, std::shared_ptr<F
 }
 
 bool FileLeaseTable::is_term_valid() const {
-  return session_.get_leases()->is_term_valid(router_.get_runtime().get_time());
+  return directories_->is_term_valid(router_.get_runtime().get_time());
 }
 
 Task<> FileLeaseTable::maintain_leases(ContentsCache& cache) {
@@ -173,7 +173,7 @@ Task<> FileLeaseTable::maintain_leases(ContentsCache& cache) {
     }
     const MonotonicTime now = runtime.get_time();
     co_await runtime.sleep_until(
-        is_valid ? std::min(now + kMaintenanceInterval, session_.get_leases()->get_term_end_time())
+        is_valid ? std::min(now + kMaintenanceInterval, directories_->get_term_end_time())
                  : now + (leases_.empty() ? kMaintenanceInterval : kLapsedMaintenanceInterval));
   }
 }

@@ -6,12 +6,11 @@
 #include "base/semaphore.h"
 #include "base/task_scope.h"
 #include "client/contents_cache.h"
+#include "client/lease_cache.h"
 #include "client/router.h"
 #include "protocol/client_messages.h"
 
 namespace quorumfs::client {
-
-class Session;
 
 // The contents lease of one file. It is in use while anything but its table refers to it.
 struct FileLease {
@@ -36,7 +35,17 @@ struct FileLease {
 // must locate each file by its inode, or by its parent and name.
 class FileLeaseTable {
  public:
-  FileLeaseTable(Router& router, Session& session) : router_(router), session_(session) {}
+  // The calls of Session that send the table's requests.
+  class Sender {
+   public:
+    virtual ~Sender() = default;
+    virtual Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) = 0;
+    virtual Task<Result<MutationResult>> submit_nested(MutateRequest request) = 0;
+  };
+
+  // `directories` is null if the table stays empty.
+  FileLeaseTable(Router& router, Sender& session, const LeaseCache* directories)
+      : router_(router), session_(session), directories_(directories) {}
 
   bool is_empty() const { return leases_.empty(); }
   bool has_covered_files() const { return !covered_files_.empty(); }
@@ -50,7 +59,8 @@ class FileLeaseTable {
   void cover_lease(FileLease& lease);
 
   // Checks `access_mask` and requests `lease`. After a refusal, maintain_leases requests it again.
-  Task<Result<Attributes>> acquire_lease(FileLease& lease, Caller caller, uint32_t access_mask);
+  Task<Result<Attributes>> acquire_lease(FileLease& lease, Caller caller, uint32_t access_mask,
+                                         bool is_nested = false);
 
   // Records the lease in `result`. Returns false if a release may have followed the grant.
   bool record_grant(FileLease& lease, const MutationResult& result);
@@ -75,7 +85,8 @@ class FileLeaseTable {
   Task<> release_leases(Leases leases);
 
   Router& router_;
-  Session& session_;
+  Sender& session_;
+  const LeaseCache* const directories_;
   absl::flat_hash_map<InodeId, std::shared_ptr<FileLease>> leases_;
   absl::btree_map<std::pair<InodeId, std::string>, InodeId> covered_files_;  // By their entry.
   Txid last_release_txid_ = 0;

@@ -10,7 +10,7 @@ namespace quorumfs::client {
 
 // One session, from the request that opens it until it is closed or expires. It numbers the
 // mutations and sends the heartbeats. File handles share it, and may be destroyed after the router.
-class Session {
+class Session final : public FileLeaseTable::Sender {
  public:
   Session(Router& router, const ClientOptions& options);
 
@@ -35,11 +35,15 @@ class Session {
   Task<Status> report_open_set();
 
   // Gives `request` its ID and runs it at most once. See Route for `has_timeout`.
-  Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout = true);
+  Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) override;
+  Task<Result<MutationResult>> submit(MutateRequest request) {
+    return submit(std::move(request), /*has_timeout=*/true);
+  }
 
-  // Like submit, without waiting for the limit on concurrent calls.
-  Task<Result<MutationResult>> send_mutation(MutateRequest request, bool has_timeout,
-                                             CallWindow::Slot* slot = nullptr);
+  // Like submit, for a request that another waits for while it holds a slot of the window.
+  Task<Result<MutationResult>> submit_nested(MutateRequest request) override {
+    return send_mutation(std::move(request), /*has_timeout=*/true);
+  }
 
   OpenSet& get_open_set() { return open_set_; }
   FileLeaseTable& get_file_leases() { return file_leases_; }
@@ -57,6 +61,8 @@ class Session {
     uint64_t sequence = 0;
   };
 
+  Task<Result<MutationResult>> send_mutation(MutateRequest request, bool has_timeout,
+                                             CallWindow::Slot* slot = nullptr);
   Task<> open();
   Task<> send_heartbeat();
   void record_renewal(const MutationResult& result, MonotonicTime send_time);
@@ -88,7 +94,7 @@ class Session {
 
   OpenSet open_set_;
   std::unique_ptr<LeaseCache> leases_;
-  FileLeaseTable file_leases_{router_, *this};
+  FileLeaseTable file_leases_{router_, *this, leases_.get()};
 };
 
 }  // namespace quorumfs::client

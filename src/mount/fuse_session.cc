@@ -57,9 +57,10 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
                                            *fuse_req_ctx(handle),
                                            std::move(session.current_message_), handle, node_id);
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
-  session.state_.open_inodes.record_request(request->node, request->context.pid,
+  const bool is_blocking = blocks_caller(request->get_header().opcode);
+  session.state_.open_inodes.record_request(request->node, request->context.pid, is_blocking,
                                             session.loop_.get_time());
-  if (blocks_caller(request->get_header().opcode)) {
+  if (is_blocking) {
     session.state_.cached_entries.confirm_reply(request->context.pid);
   }
   auto operation = kOperation(*request, retain_argument(arguments)...);

@@ -22,8 +22,9 @@ OpenInode& OpenInodeTable::add_handle(const Node& node, uint64_t node_id, const 
   std::shared_ptr<OpenInode>& inode = inodes_[node];
   if (!inode) {
     inode = std::make_shared<OpenInode>(node_id, file);
-    if (const ClosedInode& closed = get_closed_inode(node); closed.node == node)
+    if (const ClosedInode& closed = get_closed_inode(node); closed.node == node) {
       inode->size = closed.size;
+    }
   }
   if (is_readable) ++inode->reader_count;
   ++inode->handle_count;
@@ -53,12 +54,19 @@ absl::InlinedVector<Node, 1> OpenInodeTable::list_readable_nodes(InodeId file) c
   return nodes;
 }
 
-void OpenInodeTable::record_request(const Node& node, pid_t thread_id, MonotonicTime now) {
-  const auto entry = inodes_.find(node);
-  if (entry == inodes_.end() || thread_id == kAnonymousThreadId) return;
-  OpenInode& inode = *entry->second;
-  if (inode.resizing_thread_id == thread_id)
-    inode.resize_end_time = std::min(inode.resize_end_time, now);
+std::shared_ptr<OpenInode> OpenInodeTable::record_resize(const Node& node, pid_t thread_id) {
+  resized_nodes_[thread_id % resized_nodes_.size()] = node;
+  return find_inode(node);
+}
+
+void OpenInodeTable::record_request(const Node& node, pid_t thread_id, bool blocks_caller,
+                                    MonotonicTime now) {
+  if (thread_id == kAnonymousThreadId) return;
+  const auto inode =
+      find_inode(blocks_caller ? resized_nodes_[thread_id % resized_nodes_.size()] : node);
+  if (inode && inode->resizing_thread_id == thread_id) {
+    inode->resize_end_time = std::min(inode->resize_end_time, now);
+  }
 }
 
 void OpenInodeTable::record_reply(const Node& node, uint64_t size) {

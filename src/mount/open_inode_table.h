@@ -42,8 +42,8 @@ struct OpenInode {
 };
 
 // A request whose reply sets the kernel's size however old it is, or during which the kernel
-// accepts no other size. The reply counts as applied at the caller's next request for the file, or
-// after kApplyTimeout.
+// accepts no other size. The reply counts as applied at the caller's next request, or after
+// kApplyTimeout.
 class PendingResize {
  public:
   static constexpr Duration kApplyTimeout = 50ms;
@@ -77,12 +77,16 @@ class OpenInodeTable {
 
   // Returns null if `node` is not open.
   std::shared_ptr<OpenInode> find_inode(const Node& node) const;
-  const Inodes& get_inodes() const { return inodes_; }
 
   // Returns the kernel inodes of `file` that are open for reading.
   absl::InlinedVector<Node, 1> list_readable_nodes(InodeId file) const;
 
-  void record_request(const Node& node, pid_t thread_id, MonotonicTime now);
+  // Returns the inode for a PendingResize of `node`.
+  std::shared_ptr<OpenInode> record_resize(const Node& node, pid_t thread_id);
+
+  // Ends the thread's last resize. The kernel may queue a request unless it `blocks_caller`.
+  void record_request(const Node& node, pid_t thread_id, bool blocks_caller, MonotonicTime now);
+
   void record_reply(const Node& node, uint64_t size);
 
   // After a write(2) the kernel raises its size to `end_offset` and discards earlier replies.
@@ -114,6 +118,7 @@ class OpenInodeTable {
   InodeRefresher& refresher_;
   fuse_session* const& session_;
   Inodes inodes_;
+  std::array<Node, 256> resized_nodes_;  // The last of each thread, by its ID. A collision evicts.
   std::vector<ClosedInode> closed_inodes_{4093};  // A collision evicts.
 };
 

@@ -43,7 +43,7 @@ struct Request {
 
   void start_resize(const Node& file) {
     resized_file = file.inode;
-    resize.emplace(mount.runtime, mount.open_inodes.find_inode(file), context.pid);
+    resize.emplace(mount.runtime, mount.open_inodes.record_resize(file, context.pid), context.pid);
   }
 
   // From now on any signal interrupts the request at once.
