@@ -80,8 +80,9 @@ disk was shared with other work, and the noise exceeded the difference. In MiB/s
 | `fe2cdd9` | 32, 41, 34 | 209, 168, 148 |
 | With [change summaries](change-summaries.md) | 39, 28, 27 | 200, 220, 162 |
 
-Both builds make more than two mutations for each `write` of 1 MiB. The likely cause is that fsload's buffer is not
-aligned to a page. It spans 257 pages and `fs.fuse.max_pages_limit` is 256, so the kernel sends two WRITEs in turn.
+Both builds make more than two mutations for each `write` of 1 MiB. fsload's buffer is not aligned to a page, so it
+spans 257 pages. `fs.fuse.max_pages_limit` is 256, and the kernel sends two WRITEs in turn. Alternating on one mount,
+an aligned buffer took 1.0 mutations and gave 37, 58 and 57 MB/s; an offset of 16 bytes took 2.0 and gave 39, 43 and 49.
 
 ## The headline with full-size files
 
