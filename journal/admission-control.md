@@ -59,6 +59,8 @@ whose callers had given up, and refused others until their timeout. With the def
 | The limit falls only if 2% of the requests are sequential | Restores `bench create`, see below |
 | Refusal beyond a connection's part of the queue; a refused call waits in the window again | 1,000 refused calls send under 1,200 requests in 1 s instead of 25,079 (simulator only) |
 
+With all of them, the failing run gave 75,000 ops/s and no failure. Light p50 and p99 fell from 713 ms and 6.8 s to 13 and 46 ms.
+
 The mark is explicit, because latency alone does not tell a queue from a cache miss, a large write or a distant site.
 For the same reason, the node's limit follows its loop and not the latency of requests.
 
@@ -84,7 +86,8 @@ Three alternating runs on an idle machine, before the last two changes:
 | Headline at 80,000 ops/s for 24 s: mutation p99; slowest operation, ms | 6.7, 5.6, 5.1; 108, 83, 83 | 8.3, 6.3, 6.4; 147, 75, 75 |
 | `bench create`, thousands per second | 131, 136, 140 | 117, 109, 132 |
 
-`bench create` has no light client, so its small batches gained nothing. Its limit now stays at 512.
+`bench create` has no light client, so its small batches gained nothing. Its limit now stays at 512. In alternating runs
+of 4 s on the shared machine, `83df41b` then gave 91, 103 and 103 thousand per second, and `53f99c4` gave 98, 107 and 106.
 
 ### A master that returns
 
@@ -98,4 +101,5 @@ since it answered their pings. The allowed lag was 10,000. It is now 1,000, and 
 - Admitting 4 or 8 requests of a connection in a row, to save system calls, gained nothing measurable.
 - TLS session resumption was not built. With 5,000 sessions and two masters killed, the slowest operation took
   179 ms at 50,000 ops/s. With 200,000 offered, goodput was 49,000 for one second and then 63,000 to 69,000, with no failure.
+  That machine has 32 cores. On 8-core masters, handshakes may still compete with the event loop ([scale.md](scale.md)).
 - The window has no slow start. If all 1,800 clients started 1,024 calls at once, the nodes would first have to refuse most of them.

@@ -60,5 +60,6 @@ probes per second, more than its requests. Now the interval doubles up to 1 s, a
 Handshakes took two cores of a surviving master in the last run. With 90,000 ops/s offered, the queues still
 outgrow the timeout: 241,121 operations failed and 859,402 succeeded.
 
-Not tried: a client limit on requests in flight that follows the latency, TLS session resumption, and evicting
-ranges that are written but not read. A light client's median still doubles beside a greedy one.
+[admission-control.md](admission-control.md) has the cause and the fix of those timeouts.
+
+Not tried: TLS session resumption, and evicting ranges that are written but not read. A light client's median still doubles beside a greedy one.
