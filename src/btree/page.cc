@@ -22,25 +22,8 @@ void prefetch_bytes(const char* begin, const char* end) {
   for (; begin < end; begin += kCacheLineSize) __builtin_prefetch(begin);
 }
 
-uint64_t load_big_endian_32(std::string_view bytes, size_t offset) {
-  uint32_t value = 0;
-  std::memcpy(&value, bytes.data() + offset, sizeof value);
-  return __builtin_bswap32(value);
-}
-
 // Returns the slot of `suffix` with a cell offset of zero.
-uint64_t extract_head(std::string_view suffix) {
-  const size_t size = std::min(suffix.size(), kHeadSize);
-  if (size >= 4) {  // The two loads overlap.
-    return load_big_endian_32(suffix, 0) << 32 | load_big_endian_32(suffix, size - 4)
-                                                     << (64 - 8 * size);
-  }
-  uint64_t head = 0;
-  for (size_t index = 0; index < size; ++index) {
-    head |= uint64_t{static_cast<uint8_t>(suffix[index])} << (56 - 8 * index);
-  }
-  return head;
-}
+uint64_t extract_head(std::string_view suffix) { return load_leading_bytes<kHeadSize>(suffix); }
 
 // Returns the number of the sorted `slots` below `bound`. An 8-ary search: unlike those of a binary
 // search, the loads of one round miss the CPU cache in parallel, and no branch depends on them.

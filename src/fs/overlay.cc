@@ -1,6 +1,7 @@
 #include "fs/overlay.h"
 
 #include "base/units.h"
+#include "btree/key_range.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -12,16 +13,23 @@ constexpr size_t kMaxArenaBlockSize = 64 * kKiB;
 }  // namespace
 
 Overlay::IndexEntry::IndexEntry(btree::RecordChange& indexed_change) : change(&indexed_change) {
-  uint64_t words[2] = {};
-  change->key.copy(reinterpret_cast<char*>(words), sizeof words);
-  prefix = static_cast<unsigned __int128>(__builtin_bswap64(words[0])) << 64 |
-           __builtin_bswap64(words[1]);
+  const std::string_view key = change->key;
+  prefix = static_cast<unsigned __int128>(btree::load_leading_bytes<8>(key)) << 64;
+  if (key.size() > 8) prefix |= btree::load_leading_bytes<8>(key.substr(8));
+}
+
+size_t Overlay::IndexEntry::get_filter_index() const {
+  constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
+  const uint64_t folded = __builtin_bswap64(static_cast<uint64_t>(prefix ^ prefix >> 64));
+  return folded * kFibonacciMultiplier >> (64 - kFilterIndexBits);
 }
 
 std::optional<btree::RecordView> Overlay::find_record(std::string_view key) {
   ++access_count_;
   btree::RecordChange probe{key};
-  if (const auto write = index_.find(IndexEntry(probe)); write != index_.end()) {
+  const IndexEntry entry(probe);
+  const auto write = key_filter_[entry.get_filter_index()] ? index_.find(entry) : index_.end();
+  if (write != index_.end()) {
     if (!write->change->value) return std::nullopt;
     return btree::RecordView{key, *write->change->value, txid_};
   }
@@ -37,7 +45,7 @@ void Overlay::scan_records(std::string_view begin, std::string_view end, Visitor
   bool is_active = true;
   const auto visit_writes_before = [&](std::string_view bound) {
     for (; is_active && write != index_.end(); ++write) {
-      if (!bound.empty() && write->change->key >= bound) return;
+      if (!btree::is_before_end(write->change->key, bound)) return;
       if (write->change->value) {
         is_active = visitor({write->change->key, *write->change->value, txid_});
       }
@@ -60,6 +68,7 @@ void Overlay::write_record(std::string_view key, std::optional<std::string_view>
   const auto [write, was_inserted] = index_.insert(IndexEntry(changes_.back()));
   if (was_inserted) {
     changes_.back().key = copy_to_arena(key);
+    key_filter_[write->get_filter_index()] = true;
   } else {
     changes_.pop_back();
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <bitset>
 #include <deque>
 
 #include "btree/record_source.h"
@@ -34,9 +35,16 @@ class Overlay final : public btree::RecordSource {
   btree::OwnedChangeSet take_changes();
 
  private:
+  static constexpr int kFilterIndexBits = 13;
+
   // Nearly all keys differ within their first 16 bytes, which compare as one integer.
   struct [[gnu::packed]] IndexEntry {
+    using absl_btree_prefer_linear_node_search =
+        std::true_type;  // NOLINT: Abseil defines the name.
+
     explicit IndexEntry(btree::RecordChange& indexed_change);
+
+    size_t get_filter_index() const;
 
     bool operator<(const IndexEntry& other) const {
       return prefix != other.prefix ? prefix < other.prefix : change->key < other.change->key;
@@ -58,6 +66,7 @@ class Overlay final : public btree::RecordSource {
   Txid txid_;
   std::deque<btree::RecordChange> changes_;  // In the order of their first write.
   absl::btree_set<IndexEntry> index_;
+  std::bitset<1 << kFilterIndexBits> key_filter_;  // A Bloom filter of `index_`, with one hash.
   std::vector<UndoEntry> undo_log_;
   size_t access_count_ = 0;
   BufferChain arena_;
