@@ -24,10 +24,15 @@ std::optional<std::string> Reader::find_blob(const Key& key) {
 }
 
 Result<Inode> Reader::get_inode(InodeId id) {
-  auto inode = find_value<Inode>(make_key(id, InodePart::attributes));
-  if (!inode) return ErrorCode::stale_inode;
-  inode->id = id;
-  return *inode;
+  const Key key = make_key(id, InodePart::attributes);
+  const auto record = source_.find_record(key);
+  Result<Inode> inode(tl::in_place);  // Decoded in place, because an Inode is large.
+  if (record && decode_into(record->value, *inode)) {
+    inode->id = id;
+  } else {
+    inode = Result<Inode>(ErrorCode::stale_inode);
+  }
+  return inode;
 }
 
 EntryBucket Reader::read_bucket(InodeId directory, uint64_t name_hash) {

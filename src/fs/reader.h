@@ -38,12 +38,7 @@ class Reader {
   template <typename T>
   std::optional<T> decode_value(std::string_view bytes) {
     std::optional<T> value(std::in_place);
-    Decoder decoder(bytes);
-    decode_record(decoder, *value);
-    if (decoder.has_failed() || decoder.get_remaining_size() != 0) {
-      report_error(make_error(ErrorCode::corruption, "malformed record: size={}", bytes.size()));
-      value.reset();
-    }
+    if (!decode_into(bytes, *value)) value.reset();
     return value;
   }
 
@@ -108,6 +103,16 @@ class Reader {
   virtual std::optional<Session> find_session(SessionId id);
 
  private:
+  // Returns false, and reports an error, if `bytes` are malformed.
+  template <typename T>
+  bool decode_into(std::string_view bytes, T& value) {
+    Decoder decoder(bytes);
+    decode_record(decoder, value);
+    if (!decoder.has_failed() && decoder.get_remaining_size() == 0) return true;
+    report_error(make_error(ErrorCode::corruption, "malformed record: size={}", bytes.size()));
+    return false;
+  }
+
   btree::RecordSource& source_;
   PathCache* path_cache_ = nullptr;
   Txid committed_txid_ = 0;

@@ -32,11 +32,14 @@ class RecordCache {
   // `value` is what the tree holds.
   void add_clean_value(Id id, const Value& value) { slots_.try_emplace(id, Slot{value, false}); }
 
-  void write_value(Id id, const std::optional<Value>& value) {
+  // `value` is a Value, or nullopt to erase the record.
+  void write_value(Id id, const auto& value) {
     const auto [iterator, was_inserted] = slots_.try_emplace(id);
     Slot& slot = iterator->second;
     if (!slot.is_dirty) dirty_ids_.push_back(id);
-    undo_log_.push_back({id, was_inserted, std::exchange(slot, {value, true})});
+    undo_log_.emplace_back(id, was_inserted, std::move(slot));
+    slot.value = value;
+    slot.is_dirty = true;
   }
 
   void set_savepoint() { undo_log_.clear(); }
