@@ -190,13 +190,16 @@ void Page::prefetch_change(std::string_view key) const {
   prefetch_bytes(data_ + offset, data_ + std::min(offset + 2 * kCacheLineSize, size_));
 }
 
-std::string_view Page::read_key(size_t index, KeyBuffer& buffer) const {
+PageEntry Page::read_entry(size_t index, std::span<char, sizeof(KeyBuffer)> buffer) const {
   const Slot slot = get_slots()[index];
   Cell& cell = get_cell(slot);
+  const size_t suffix_size = cell.suffix_size;
+  const std::string_view tail = cell.get_tail();
+  const std::string_view payload(tail.data() + tail.size(), cell.payload_size);
   char* const suffix = append_bytes(buffer.data(), get_prefix());
   append_integer(suffix, __builtin_bswap64(slot));
-  append_bytes(suffix + kHeadSize, cell.get_tail());
-  return {buffer.data(), suffix + cell.suffix_size};
+  append_bytes(suffix + kHeadSize, tail);
+  return {{buffer.data(), suffix + suffix_size}, payload};
 }
 
 std::string Page::copy_key(size_t index) const {

@@ -75,12 +75,15 @@ class Page {
     return result.is_match ? result.index : result.index - 1;
   }
 
-  std::string_view read_key(size_t index, KeyBuffer& buffer) const;
+  PageEntry read_entry(size_t index, std::span<char, sizeof(KeyBuffer)> buffer) const;
+  std::string_view read_key(size_t index, KeyBuffer& buffer) const {
+    return read_entry(index, buffer).key;
+  }
   std::string copy_key(size_t index) const;
   std::string_view get_payload(size_t index) const;
   PagePointer get_child(size_t index) const { return decode_pointer(get_payload(index)); }
   RecordView read_record(size_t index, KeyBuffer& buffer) const {
-    return decode_record({read_key(index, buffer), get_payload(index)});
+    return decode_record(read_entry(index, buffer));
   }
 
   // Formats the page. The entries must be sorted, fit, and lie outside this page.
