@@ -1,5 +1,6 @@
 #include "fs/path_cache.h"
 
+#include "btree/key_order.h"
 #include "fs/entry_bucket.h"
 
 namespace quorumfs::fs {
@@ -38,8 +39,9 @@ void PathCache::prefetch_binding(InodeId directory) {
 
 std::optional<Binding> PathCache::find_binding(Txid txid, InodeId parent, std::string_view name) {
   NameSlot& slot = get_name_slot(parent, hash_exact_name(name));
+  // Not memcmp, whose vector load reaches the slot's second cache line even for a short name.
   const bool is_match =
-      slot.binding.parent == parent && std::string_view(slot.name, slot.name_size) == name;
+      slot.binding.parent == parent && btree::compare_keys({slot.name, slot.name_size}, name) == 0;
   return is_match ? read_slot(slot, txid) : restore_victim(txid, slot, parent, name);
 }
 
