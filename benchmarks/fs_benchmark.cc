@@ -42,7 +42,11 @@ class BenchmarkVolume {
   }
 
   void add_mutation(Operation operation, Buffer data = {}) {
-    const size_t index = draw_skewed_index(random_, kSessionCount);
+    add_session_mutation(draw_skewed_index(random_, kSessionCount), std::move(operation),
+                         std::move(data));
+  }
+
+  void add_session_mutation(size_t index, Operation operation, Buffer data) {
     const RequestId id{SessionId{index + 1}, ++sequences_[index], floors_[index]};
     add_command(ClientMutation{id, {1000, 1000}, 0, std::move(operation), std::move(data)});
   }
@@ -164,6 +168,35 @@ void measure_unlink(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_unlink)->Iterations(1);
+
+// A strict mount acquires a contents lease to read a file, and each write searches for such leases.
+void measure_contents_leases(benchmark::State& state) {
+  BenchmarkVolume volume(/*batch_size=*/32);
+  volume.create_files(kFileSize);
+  std::vector<InodeId> files(kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const query::GetAttributes query{volume.get_file_location(index)};
+    files[index] = std::get<Attributes>(volume.answer_query(query)).inode;
+  }
+  volume.reset_costs();
+  const auto run_phase = [&](const std::string& phase, auto make_operation, const Buffer& data) {
+    for (size_t index = 0; index < kFileCount; ++index) {
+      volume.add_session_mutation(index % kSessionCount, make_operation(files[index]), data);
+    }
+    volume.report_costs(state, phase);
+  };
+  const auto make_acquire = [](InodeId file) {
+    return operation::AcquireLease{.location = {file}, .scope = LeaseScope::contents};
+  };
+  const auto make_write = [](InodeId file) { return operation::Write{{file}}; };
+  const auto make_release = [](InodeId file) { return operation::ReleaseLeases{{file}}; };
+  while (state.KeepRunning()) {
+    run_phase("acquire", make_acquire, {});
+    run_phase("write", make_write, chunk::encode_chunk(std::string(kFileSize, 'x')));
+    run_phase("release", make_release, {});
+  }
+}
+BENCHMARK(measure_contents_leases)->Iterations(1);
 
 // Returns the mutations that publish one build below `root` and delete it again, last one first.
 std::vector<Operation> plan_build(const std::string& root, Random& random) {
