@@ -50,6 +50,7 @@ void count_lease(Transaction& transaction, const Lease& lease, int change, bool 
     if (is_recalled && !holder->is_revoking_leases()) holder->overdue_renewal_count = 0;
     transaction.put_session(lease.session, *holder);
   }
+  if (lease.scope == LeaseScope::contents) return;  // A file's inode does not count its leases.
   Result<Inode> inode = transaction.get_inode(lease.inode);
   if (!inode || !inode->is_directory()) return;
   if (lease.scope == LeaseScope::binding) {
