@@ -110,3 +110,50 @@ masters. Each late one decoded spilled results, which may be why smaller result 
 **Next bottleneck.** Under `studio`, `fs` and `btree` have less than half of the loop, so they cannot double
 its throughput: commands 17%, queries 9.5%, `Tree::apply` 8.5%, totals 4.5%, encoding changes and results
 2.7%. `send` alone has 11%. Under `create`: commands 22%, `Tree::apply` 19% (splits 5%), `send` 12%.
+
+## Third round
+
+**Problem.** Apply is 47% of a saturated master ([busy-master.md](busy-master.md)). This round tried only changes
+that leave every change set as it was. They save about 6% of apply, so about 3% of the loop, which is less than the
+headline varies between runs. The headline was not measured again.
+
+**Method.** `fs_benchmark --benchmark_filter=builds/build_count:512 --benchmark_repetitions=3`, at a load average
+of 30 to 45. All builds ran at the same time **on one core**, so they had the same neighbours. On separate
+cores, builds that differ by 2% differed by up to 28%. Figures are µs of thread CPU time per mutation in `fs` and
+`btree`, and each row includes those above it.
+
+| Change | Repetition 1 | 2 | 3 | Mean gain |
+| --- | --- | --- | --- | --- |
+| Before | 12.57 | 10.82 | 11.64 | |
+| A reader searches its last leaf before it descends (**dropped**) | 12.45 | 10.75 | 11.61 | 0.6% |
+| Overlay: a Bloom filter, linear search in nodes, prefixes loaded without a copy | 12.08 | 10.54 | 11.16 | 2.9% |
+| Inodes are decoded in place, and copied less often into the undo log | 11.96 | 10.49 | 11.02 | 0.9% |
+| Splits read each key directly into their arena | 11.85 | 10.39 | 10.73 | 1.5% |
+| The path cache compares names without `memcmp` | 11.81 | 10.30 | 10.66 | 0.6% |
+
+**Contents leases**, from `measure_contents_leases` with 262,144 leases, by the same method. An acquisition
+or a release changes four records.
+
+| µs of `fs` | Before | Without a read of the inode to count the lease | µs of `btree`, after |
+| --- | --- | --- | --- |
+| Acquire | 4.7, 3.7, 4.8 | 4.3, 3.7, 4.2 | 2.7, 2.5, 2.6 |
+| Release | 4.8, 3.2, 3.3 | 3.2, 1.8, 2.2 | 2.0, 1.5, 1.6 |
+
+A lease that is acquired and released thus still costs about as much as one mutation of a build. A write's search
+for leases is one descent; it was neither changed nor timed by itself.
+
+**What failed.**
+
+- The last leaf. An inode's records are adjacent, so I expected 3% to 4%. The interior pages that it skips are
+  probably in the CPU cache anyway. It needs a version counter in the page cache to stay valid across transactions,
+  evictions and resyncs, which is too much risk for its gain.
+- Converting varints a word at a time: 11.84, 10.33, 10.42 µs before, and 11.86, 10.37, 10.44 after. A first
+  comparison on separate cores had shown a gain of 4% to 12%, which was noise.
+- Finishing the search of slots without a branch: 11.76, 10.27, 10.30 µs before, and 11.72, 10.26, 10.29 after.
+
+**Wrong guess.** I took the 49,000 instructions per mutation for the cost, although the first round had found
+that cache misses decide. In `Page::search_key`, 35% of the samples are on the one load of the cell.
+
+**Next bottleneck.** On one of five masters that were offered 50,000 `studio` ops/s on the overloaded machine,
+before these changes: commands 24%, `Tree::apply` 14%, system calls 11%, settling totals 8%, queries 6%.
+Twice the rate still needs apply on several cores or far fewer records; neither was tried.
