@@ -37,7 +37,7 @@ class RecordCache {
     const auto [iterator, was_inserted] = slots_.try_emplace(id);
     Slot& slot = iterator->second;
     if (!slot.is_dirty) dirty_ids_.push_back(id);
-    undo_log_.emplace_back(id, was_inserted, std::move(slot));
+    undo_log_.emplace_back(id, was_inserted, slot.is_dirty, std::move(slot.value));
     slot.value = value;
     slot.is_dirty = true;
   }
@@ -46,12 +46,12 @@ class RecordCache {
 
   void roll_back() {
     for (; !undo_log_.empty(); undo_log_.pop_back()) {
-      auto& [id, was_inserted, previous] = undo_log_.back();
-      if (!previous.is_dirty) dirty_ids_.pop_back();
+      auto& [id, was_inserted, was_dirty, previous_value] = undo_log_.back();
+      if (!was_dirty) dirty_ids_.pop_back();
       if (was_inserted) {
         slots_.erase(id);
       } else {
-        slots_[id] = std::move(previous);
+        slots_[id] = {std::move(previous_value), was_dirty};
       }
     }
   }
@@ -85,7 +85,8 @@ class RecordCache {
   struct UndoEntry {
     Id id;
     bool was_inserted;
-    Slot previous;
+    bool was_dirty;
+    std::optional<Value> previous_value;
   };
 
   absl::flat_hash_map<Id, Slot> slots_;
