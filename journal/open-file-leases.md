@@ -40,6 +40,19 @@ also removed the old loop that held READs back while it dropped pages: after the
 - The simulator failed 2 of 480 seeds. The fix that cleared them was for a lease that lapses while its open is in
   progress: it was marked as suspended before the cache knew the file. An open now returns only with a valid lease.
 
+## Cost
+
+The design without these leases is `e09f130`. Ranges of runs on a busy machine, one thread reading small files:
+
+| Directory | Without | With |
+| --- | --- | --- |
+| Not leased: requests per file | 4 queries | 1.05 commits and 3 queries |
+| Not leased: files/s | 1,186 to 1,654 | 465 to 574 |
+| The same while the masters' disk is saturated | 276 to 1,262 | 66 to 99 |
+
+A build that is fetched in a burst leases its directories, and fsload's `read` did not change beyond the noise. Lagging mounts
+take no such lease. The cost falls on scattered reads through strict mounts, and was accepted because it keeps a promise.
+
 ## Checks
 
 The simulator's clients cache the size of an open file. Of 60 seeds, at least 20 fail if the writer does not wait, at
