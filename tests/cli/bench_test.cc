@@ -38,9 +38,10 @@ TEST(LatencyHistogramTest, QuantilesAreCloseUpperBounds) {
 
 TEST(MeasurementsTest, AFailureCountsForLatencyButNotForThroughput) {
   Measurements shard;
-  shard.add_outcome({OperationType::stat, 0, ErrorCode::timeout}, -1ms, 1ms);
-  shard.add_outcome({OperationType::create, 0, ErrorCode::timeout}, 50ms, 350ms);
-  shard.add_outcome({OperationType::read, kMaxSmallSize + 1}, 150ms, 250ms);
+  shard.add_outcome({OperationType::stat, 0, ErrorCode::timeout}, ClientClass::heavy, -1ms, 1ms);
+  shard.add_outcome({OperationType::create, 0, ErrorCode::timeout}, ClientClass::light, 50ms,
+                    350ms);
+  shard.add_outcome({OperationType::read, kMaxSmallSize + 1}, ClientClass::light, 150ms, 250ms);
   Measurements total;
   total.add_measurements(shard);
   EXPECT_EQ(total.error_count, 2);
@@ -49,6 +50,9 @@ TEST(MeasurementsTest, AFailureCountsForLatencyButNotForThroughput) {
   EXPECT_EQ(total.large_reads.get_maximum(), 100ms);
   EXPECT_EQ(total.timeline.at(0).latencies.get_maximum(), 300ms);
   EXPECT_EQ(total.timeline.at(2).completed_count, 1);
+  const ClientClassEntry& light_clients = total.client_classes[to_underlying(ClientClass::light)];
+  EXPECT_EQ(light_clients.error_count, 1);
+  EXPECT_EQ(light_clients.latencies.get_count(), 1);
 }
 
 TEST(StudioDatasetTest, HasTheSpecifiedSizesDepthsAndSkew) {
