@@ -13,6 +13,16 @@ constexpr int kMaxFailedPassCount = 4;
 // The feed or the log covers the transactions of a pass that takes at most this long.
 constexpr Duration kFinalPassDuration = 250ms;
 
+// No other request names the target while the stages of its snapshots run.
+Task<> renew_pin(Runtime& runtime, RpcChannel& channel, Txid txid) {
+  constexpr Duration kInterval = kPinTerm / 3;
+  const DiffRequest empty_diff{.root_txid = txid, .base_txid = txid};
+  while (true) {
+    co_await runtime.sleep_for(kInterval);
+    std::ignore = co_await channel.call(empty_diff, kInterval);
+  }
+}
+
 }  // namespace
 
 Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid) {
@@ -71,6 +81,10 @@ Task<Status> Resync::run_passes(ResyncSources& sources) {
 
 Task<Status> Resync::run_pass(const ResyncTarget& target) {
   QFS_CO_TRY(co_await prepare_receiver(target.tree));
+  TaskScope renewals;
+  for (RpcChannel* channel : target.channels) {
+    renewals.spawn(renew_pin(runtime_, *channel, target.tree.root.txid));
+  }
   for (const RootSummary& snapshot : target.tree.snapshots) {
     if (snapshot.txid <= receiver_->get_txid()) continue;
     QFS_CO_TRY(co_await run_stage(target, snapshot));

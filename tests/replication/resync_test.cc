@@ -172,6 +172,21 @@ TEST_F(ResyncTest, PassesThroughNewSnapshotsAndDropsDeletedOnes) {
   EXPECT_EQ(receiver.get_metric("resync_records_total"), 1000);
 }
 
+TEST_F(ResyncTest, KeepsTheTargetPinnedDuringALongSnapshotStage) {
+  create_records(sources, 500'000);
+  apply_changes(sources, {.creates_snapshot = true});
+  change_sources({}, 'b');
+  run_half_of_resync();
+  simulation.set_network_latency({400ms, 400ms});
+  simulation.run_for(kPinTerm + 5s);
+  ASSERT_LT(receiver.get_metric("resync_records_total"), 500'000);
+
+  RpcChannel channel(receiver.machine, receiver.machine.get_network(), first.node,
+                     TrafficClass::bulk);
+  EXPECT_TRUE(simulation.run_task(channel.call(SplitRangeRequest{first.tree->get_txid()}, 5s)));
+  finish_resync(first);
+}
+
 TEST_F(ResyncTest, ContinuesWithoutRepeatingWorkWhenOneSourceFreezes) {
   create_records(sources, 100'000);
   run_half_of_resync();
