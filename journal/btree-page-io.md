@@ -82,3 +82,24 @@ The curve of tree sizes in docs/sizing.md is from `a797fe2` too. 25 million file
 read of an asset, against the model's 0.34. The probable cause is that the model starts with every binding cached,
 while a run of 24 s visits most directories for the first time. Not tried: caching the binding of a new directory,
 and smaller pages on this disk.
+
+## The limit at 25 million files
+
+Successive closed-loop runs of 10 or 12 s on one populated cluster, at `e09f130`. Other jobs ran beside the first four.
+
+| Earlier load | ops/s | Page reads per operation | Page reads/s of all masters |
+| --- | --- | --- | --- |
+| None | 59,500 | 0.49 | 29,300 |
+| 12 s | 74,900 | 0.39 | 29,200 |
+| 36 s | 79,900 | 0.33 | 26,600 |
+| 48 s | 89,200 | 0.32 | 28,600 |
+| About 2 minutes | 102,800 | 0.29 | 29,700 |
+| The same, with 2,048 operations in flight instead of 512 | 103,000 | 0.29 | 29,600 |
+
+250,000 files gave 171,700 ops/s, and 146,300 with 2,048 in flight. So a warm cluster reaches 60% of the better figure.
+The rate of page reads is the same in every row while the throughput nearly doubles: the disk that five masters share
+is the limit. Warming the bindings removes 40% of the reads, but the result is 0.46 per read of an asset, not the
+model's 0.34. The profile of the event loop has no hot spot: of 25 µs more per operation, queries take 6 and waking the
+reading thread 1, and the rest is spread over apply, system calls and polling. Nothing was changed for throughput. The
+next steps would be the record cache above, or sending the reads of a directory to one master, which would add up
+the five caches.

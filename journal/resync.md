@@ -97,14 +97,22 @@ of earlier changes; a master that stops right after a burst of creates also rece
 | Spread: bytes, time | 233 MB, 7.03 s | 154 MB, 6.23 s |
 | Spread: foreground p99 before, during | 5.4, 12.9 ms | 2.2, 9.9 ms |
 
-So only the traffic clearly improved, and **the clustered run became worse**. The cause was not found. One candidate
-is that the receiver's unpaced writes now share the one disk with the other masters' logs for the whole transfer,
-which separate machines would not see. Another is the log replay that follows the diff: a pure replay raised p99 to 37 ms.
+So only the traffic clearly improved, and **the clustered run became worse**. A pure log replay raised p99 to 37 ms.
+[resync-latency.md](resync-latency.md) has the causes.
 
 Spread changes stay slow because their cost is per leaf. With a million files, 314,000 records made the receiver read
 12,000 pages and write 19,500. Comparing surviving keys has about a fifth of its event loop, and the rest is flat.
 On a freshly started cluster, first touches of memory had over 40% of all samples. Deletion stamps between adjacent
 records would remove the key lists, but change the page format and the inheritance of stamps; they were not built.
+
+## The largest tree
+
+With 25 million files, the stage of the missed snapshot took 21 s. No request named the target meanwhile, so its
+pin expired after 15 s and the pass failed. The next pass kept the stage, but four such passes would have discarded
+all work. The receiver now renews the pin during a pass.
+
+Spread changes send 2.5 times the bytes of their records' keys and values, and clustered ones 1.4 times. A full walk
+sends 1.2 times, so the rest is surviving keys and range bounds. Only deletion stamps between records would remove it.
 
 ## Known costs
 
