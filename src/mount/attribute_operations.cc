@@ -57,6 +57,9 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                       ? request.mount.client.mutate_file(request.get_file_handle(info), update)
                       : request.run_mutation(update);
   const Attributes attributes = QFS_CO_TRY(client::get_result_attributes(co_await mutation));
+  if (const auto inode = request.mount.open_inodes.find_inode(request.node)) {
+    inode->size_limit.allow_size(attributes.size);  // The kernel cannot discard this reply.
+  }
   if (update.size) QFS_CO_TRY(co_await request.mount.updater.update_aliases(request.node));
   co_return make_attribute_reply(request, request.node, attributes);
 }

@@ -48,8 +48,11 @@ Task<Status> finish_live_open(Request& request, client::FileHandle& handle, int 
     QFS_CO_TRY(co_await mount.updater.update_file(request.node.inode));
   } else if (is_readable(open_flags) && (inode.reader_count == 1 || inode.refresh_count > 0)) {
     // The kernel's size comes from a lookup, which is older than the open.
-    std::ignore = co_await mount.open_inodes.synchronize_size(
+    inode.distrust_written_size();
+    const Status status = co_await mount.open_inodes.synchronize_size(
         request.node, handle.get_attributes_at_open().size, DiscardPolicy::fail);
+    // An update delays the writes that have made the kernel discard the size.
+    if (!status) QFS_CO_TRY(co_await mount.updater.update_file(request.node.inode));
   }
   if ((open_flags & O_TRUNC) != 0) {
     request.start_resize(request.node);
@@ -79,11 +82,15 @@ Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t off
   for (size_t read_count = 1;; ++read_count) {
     BufferChain bytes = QFS_CO_TRY(co_await mount.client.read_file(*file.handle, offset, size));
     const uint64_t end = offset + get_total_size(bytes);
-    if (end == offset + size || read_count == kMaxPageReadCount ||
-        (inode->size.value_or(UINT64_MAX) <= end && inode->refresh_count == 0) ||
-        !co_await mount.open_inodes.synchronize_size(request.node, end, DiscardPolicy::fail)) {
+    if (end == offset + size) co_return bytes;
+    const bool is_inflated = inode->may_be_inflated();
+    if (!is_inflated && (read_count >= kMaxPageReadCount || !inode->may_have_larger_size(end))) {
       co_return bytes;
     }
+    const Status status = co_await mount.open_inodes.synchronize_size(
+        request.node, end, is_inflated ? DiscardPolicy::retry : DiscardPolicy::fail,
+        /*holds_pages=*/true);
+    if (is_inflated && !status) co_return status.error();
   }
 }
 
@@ -173,7 +180,7 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   const bool appends = (info.flags & O_APPEND) != 0 && !info.writepage;
   const auto inode = request.mount.open_inodes.find_inode(request.node);
   inode->is_appended |= appends;
-  if (inode->was_inflated && offset >= OpenInodeTable::kSizeInflation) {
+  if (inode->inflation_count > 0 && offset >= kSizeInflation) {
     // An append by RWF_APPEND, or the first after F_SETFL.
     co_return make_error(ErrorCode::no_quorum, "an append began while the file's lease had lapsed");
   }
@@ -182,7 +189,7 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
     request.waits_for_open_files = false;  // A drop waits for this request.
   } else {
     while (inode->update_count > 0) co_await inode->update_finished.wait();
-    request.mount.open_inodes.record_write(request.node, offset + size);
+    request.mount.open_inodes.expect_write(request.node, offset + size);
   }
   if (request.mount.buffers_writes) {
     QFS_CO_TRY(Status(file.write_status));
@@ -191,20 +198,27 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
       co_await buffers.flush_buffer(request.node.inode);
     } else if (co_await buffers.buffer_write(file, appends ? std::nullopt : std::optional(offset),
                                              bytes.view())) {
+      request.mount.open_inodes.record_write(request.node, offset + size);
       request.waits_for_open_files = false;  // An update would flush the buffer.
       co_return fuse_write_out{size};
     }
   }
+  std::optional<Semaphore::Permit> permit;
+  uint64_t written_offset = offset;
   if (appends) {
-    const Semaphore::Permit permit = co_await file.append_mutex.acquire();
-    // After another mount's append, the kernel would derive too small a size from this one.
-    if (QFS_CO_TRY(co_await client.append_file(*file.handle, std::move(bytes))) != offset) {
-      QFS_CO_TRY(co_await request.mount.updater.update_file(request.node.inode));
-    }
+    permit.emplace(co_await file.append_mutex.acquire());
+    written_offset = QFS_CO_TRY(co_await client.append_file(*file.handle, std::move(bytes)));
   } else {
     QFS_CO_TRY(co_await client.write_file(*file.handle, offset, std::move(bytes)));
   }
-  if (!info.writepage) QFS_CO_TRY(co_await request.mount.updater.update_aliases(request.node));
+  // After another mount's append, the kernel would derive too small a size from this one.
+  if (written_offset != offset || inode->exceeds_size_limit(offset + size)) {
+    QFS_CO_TRY(co_await request.mount.updater.update_file(request.node.inode));
+  }
+  if (!info.writepage) {
+    request.mount.open_inodes.record_write(request.node, offset + size);
+    QFS_CO_TRY(co_await request.mount.updater.update_aliases(request.node));
+  }
   co_return fuse_write_out{size};
 }
 

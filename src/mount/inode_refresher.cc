@@ -99,7 +99,7 @@ Task<> InodeRefresher::observe_size(Probe probe, std::shared_ptr<Refresh> refres
   const bool is_repeated = probe.refresh && refresh->was_probe_discarded;
   const Result<uint64_t> size = co_await run_probe(probe, read_cached_size);
   if (!size) co_return refresh->outcome.set_value(size.error());
-  refresh->observed_sizes.insert(*size);
+  if (*size < kSizeInflation) refresh->observed_sizes.insert(*size);
   if (refresh->replied_sizes.contains(*size) || refresh->observed_sizes.size() > 1) {
     refresh->outcome.set_value({});
   } else if (is_repeated && refresh->policy == DiscardPolicy::fail) {
@@ -111,8 +111,14 @@ Task<> InodeRefresher::observe_size(Probe probe, std::shared_ptr<Refresh> refres
 }
 
 Task<Status> InodeRefresher::drop_pages(Node node, AttributeSource get_attributes) {
+  const Future<Status> outcome;
+  tasks_.spawn(run_drop({node, nullptr, std::move(get_attributes)}, outcome));
+  co_return co_await outcome;
+}
+
+Task<> InodeRefresher::run_drop(Probe probe, Future<Status> outcome) {
   const Semaphore::Permit permit = co_await drop_slots_.acquire();
-  co_return co_await run_probe({node, nullptr, std::move(get_attributes)}, open_and_close);
+  outcome.set_value(co_await run_probe(std::move(probe), open_and_close));
 }
 
 Task<Status> InodeRefresher::report_attributes(Node node, AttributeSource get_attributes) {

@@ -9,6 +9,10 @@
 
 namespace quorumfs::mount {
 
+// Added to the size of a file whose lease has lapsed. No file is this large in practice. As a
+// multiple of 2^32, it leaves FIONREAD unchanged.
+inline constexpr uint64_t kSizeInflation = uint64_t{1} << 62;
+
 // Each write that completes during a refresh makes the kernel discard it. Unless the caller
 // excludes writes, as lseek does, retrying can take until the timeout.
 enum class DiscardPolicy : uint8_t { retry, fail };
@@ -30,7 +34,7 @@ class InodeRefresher {
 
   // These need no quorum, because `get_attributes` answers their lookup. The first drops the pages
   // of `node`, after waiting for those that are being read. The second only makes the lookup.
-  // Cancel them only when the session has ended.
+  // Cancel the second only when the session has ended.
   Task<Status> drop_pages(Node node, AttributeSource get_attributes);
   Task<Status> report_attributes(Node node, AttributeSource get_attributes);
 
@@ -67,6 +71,7 @@ class InodeRefresher {
 
   template <typename T>
   Task<Result<T>> run_probe(Probe probe, Result<T> (*function)(const std::string& path));
+  Task<> run_drop(Probe probe, Future<Status> outcome);
   Task<> observe_size(Probe probe, std::shared_ptr<Refresh> refresh);
 
   EventLoop& loop_;

@@ -83,6 +83,7 @@ Task<Status> KernelCacheUpdater::update_size(Node node, OpenInode& inode, uint64
            (runtime_.get_time() >= deadline &&
             (inode.resize_count > 0 || write_buffers_.has_buffer(node.inode)));
   };
+  inode.distrust_written_size();
   co_return co_await wait_for_probe(inodes_.synchronize_size(node, size, DiscardPolicy::retry),
                                     may_wait_for_writer);
 }
@@ -124,8 +125,10 @@ Task<> KernelCacheUpdater::inflate_size(Node node, std::shared_ptr<OpenInode> in
     Attributes attributes = inode->attributes;
     if (inode->is_suspended && inode->page_read_count == page_read_count &&
         !inode->has_written_pages && !inode->is_appended) {
-      inode->was_inflated = true;
-      attributes.size |= OpenInodeTable::kSizeInflation;
+      ++inode->inflation_count;
+      inode->size_limit.allow_size(
+          UINT64_MAX);  // Any probe may be the one that ends the inflation.
+      attributes.size |= kSizeInflation;
     } else {
       inodes_.discard_replies(*inode);
     }

@@ -60,9 +60,27 @@ EntryTask look_up_file(Request& request, const char* name) {
   const Node node = co_await choose_node(request, name, attributes, is_second_name);
   const Duration timeout =
       node.is_live() && S_ISDIR(attributes.mode) ? choose_entry_timeout(request, name, node) : 0ms;
+  OpenInodeTable& inodes = request.mount.open_inodes;
+  if (const auto inode = inodes.find_inode(node);
+      inode && inode->exceeds_size_limit(attributes.size)) {
+    inodes.discard_replies(*inode);  // The KernelCacheUpdater sets the size after a drop.
+  }
   fuse_entry_out reply = make_entry_reply(request, node, attributes);
   reply.entry_valid_nsec = timeout.count();
   co_return reply;
+}
+
+Task<Result<Attributes>> query_probed_file(MountState& mount, Node file) {
+  const auto inode = mount.open_inodes.find_inode(file);
+  std::optional<SizeLimit::Query> size_query;
+  if (inode) size_query.emplace(inode->size_limit);
+  co_await mount.write_buffers.flush_buffer(file.inode);
+  Attributes attributes = QFS_CO_TRY(co_await mount.client.get_attributes({}, file.inode));
+  if (size_query) {
+    const uint64_t allowed_size = size_query->clamp_size(attributes.size);
+    if (inode->has_size_limit()) attributes.size = allowed_size;
+  }
+  co_return attributes;
 }
 
 // Answers the probes of the InodeRefresher. Their directory is an alias of the root. The kernel
@@ -79,10 +97,7 @@ EntryTask look_up_private_name(Request& request, const char* name) {
     co_return reply;
   }
   std::optional<Attributes> attributes = mount.refresher.find_attributes(name);
-  if (!attributes) {
-    co_await mount.write_buffers.flush_buffer(file->inode);
-    attributes = QFS_CO_TRY(co_await mount.client.get_attributes({}, file->inode));
-  }
+  if (!attributes) attributes = QFS_CO_TRY(co_await query_probed_file(mount, *file));
   mount.refresher.finish_lookup(name, attributes->size);
   co_return make_entry_reply(request, *file, *attributes);
 }

@@ -79,11 +79,20 @@ void OpenInodeTable::record_reply(const Node& node, uint64_t size) {
   }
   if (inode->second->size != size) inode->second->size.reset();
   inode->second->attributes.size = size & ~kSizeInflation;
+  if (!inode->second->has_size_limit()) inode->second->size_limit.allow_size(size);
 }
 
 void OpenInodeTable::record_write(const Node& node, uint64_t end_offset) {
+  expect_write(node, end_offset);  // Again, because an update may have set another size.
+  inodes_.at(node)->size_limit.allow_size(end_offset);
+}
+
+void OpenInodeTable::expect_write(const Node& node, uint64_t end_offset) {
   OpenInode& inode = *inodes_.at(node);
-  if (inode.size) inode.size = std::max(*inode.size, end_offset);
+  if (inode.size && *inode.size < end_offset) {
+    inode.size = end_offset;
+    inode.is_size_from_write = true;
+  }
   inode.attributes.size = std::max(inode.attributes.size, end_offset);
 }
 
@@ -105,9 +114,20 @@ bool OpenInodeTable::may_have_smaller_size(const Node& node, uint64_t size) cons
          (inode->second->size.value_or(0) < size || inode->second->refresh_count > 0);
 }
 
-Task<Status> OpenInodeTable::synchronize_size(Node node, uint64_t size, DiscardPolicy policy) {
+Task<Status> OpenInodeTable::synchronize_size(Node node, uint64_t size, DiscardPolicy policy,
+                                              bool holds_pages) {
   const std::shared_ptr<OpenInode> inode = find_inode(node);
-  if (!inode || (inode->size == size && inode->refresh_count == 0)) co_return {};
+  if (!inode) co_return {};
+  if (!holds_pages) {
+    if (inode->exceeds_size_limit(size)) {
+      // If the mount point cannot be reached, the refresh reports that.
+      std::ignore = co_await refresher_.drop_pages(node, make_discarded_answer(inode));
+    }
+    inode->size_limit.allow_size(size);
+  }
+  if (inode->size == size && inode->refresh_count == 0 && !inode->may_be_inflated()) co_return {};
+  const uint64_t inflation_count = inode->inflation_count;
+  const uint64_t reduction_count = inode->size_limit.get_reduction_count();
   inode->size = size;
   ++inode->refresh_count;
   bool is_refreshed = false;
@@ -117,6 +137,8 @@ Task<Status> OpenInodeTable::synchronize_size(Node node, uint64_t size, DiscardP
   };
   QFS_CO_TRY(co_await refresher_.refresh_size(node, policy, make_discarded_answer(inode)));
   is_refreshed = true;
+  inode->size_limit.apply_reductions(reduction_count);
+  inode->ended_inflation_count = std::max(inode->ended_inflation_count, inflation_count);
   co_return {};
 }
 

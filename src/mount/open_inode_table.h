@@ -6,6 +6,7 @@
 #include "mount/calling_thread.h"
 #include "mount/inode_refresher.h"
 #include "mount/libfuse.h"
+#include "mount/size_limit.h"
 
 namespace quorumfs::mount {
 
@@ -13,6 +14,23 @@ namespace quorumfs::mount {
 struct OpenInode {
   // Returns true if the reply to a resize may be applied at or after `time`.
   bool is_resizing(MonotonicTime time) const { return resize_count > 0 || time < resize_end_time; }
+
+  bool may_be_inflated() const { return ended_inflation_count < inflation_count; }
+  bool has_size_limit() const {
+    return page_read_count > 0 && reader_count > 0 && !has_written_pages;
+  }
+  bool exceeds_size_limit(uint64_t new_size) const {
+    return has_size_limit() && !size_limit.is_allowed(new_size);
+  }
+  bool may_have_larger_size(uint64_t end_offset) const {
+    if (has_size_limit()) return !size_limit.is_bounded_by(end_offset);
+    return size.value_or(UINT64_MAX) > end_offset || refresh_count > 0;
+  }
+
+  // Makes the next synchronize_size probe the kernel, unless `size` is independent of own writes.
+  void distrust_written_size() {
+    if (std::exchange(is_size_from_write, false)) size.reset();
+  }
 
   uint64_t node_id = 0;
   Attributes attributes;  // Of the first open, with the size that was last reported to the kernel.
@@ -22,6 +40,9 @@ struct OpenInode {
   // The size in every reply that the kernel may still apply, or nullopt if they differ.
   std::optional<uint64_t> size;
   size_t refresh_count = 0;  // `size` holds only while no refresh is in progress.
+  // The kernel's size is smaller until that write returns, and stays so if it fails.
+  bool is_size_from_write = false;
+  SizeLimit size_limit;
 
   // See PendingResize.
   size_t resize_count = 0;
@@ -31,10 +52,11 @@ struct OpenInode {
   // The state of KernelCacheUpdater.
   uint64_t page_read_count = 0;
   uint64_t suspension_number = 0;
+  uint64_t inflation_count = 0;
+  uint64_t ended_inflation_count = 0;  // Of those before the start of a successful refresh.
   size_t update_count = 0;  // Of those that are refreshing the size, which writes would disturb.
   Notifier update_finished;
   bool is_suspended = false;
-  bool was_inflated = false;
   bool is_appended = false;
   bool is_spliced = false;
   bool has_written_pages = false;  // Of a shared mapping, which each drop would write back.
@@ -65,9 +87,6 @@ class OpenInodeTable {
  public:
   using Inodes = absl::btree_map<Node, std::shared_ptr<OpenInode>>;
 
-  // No file is this large in practice. As a multiple of 2^32, it leaves FIONREAD unchanged.
-  static constexpr uint64_t kSizeInflation = uint64_t{1} << 62;
-
   OpenInodeTable(InodeRefresher& refresher, fuse_session* const& session)
       : refresher_(refresher), session_(session) {}
 
@@ -90,6 +109,8 @@ class OpenInodeTable {
   void record_reply(const Node& node, uint64_t size);
 
   // After a write(2) the kernel raises its size to `end_offset` and discards earlier replies.
+  // Call the first before the write runs, and the second before its reply.
+  void expect_write(const Node& node, uint64_t end_offset);
   void record_write(const Node& node, uint64_t end_offset);
 
   bool may_have_smaller_size(const Node& node, uint64_t size) const;
@@ -101,8 +122,10 @@ class OpenInodeTable {
   InodeRefresher::AttributeSource make_discarded_answer(std::shared_ptr<OpenInode> inode) const;
 
   // Leaves the kernel with the current `size` or a newer one, whichever replies it applies. It does
-  // no I/O unless the size has changed by other means than write(2) on this mount.
-  Task<Status> synchronize_size(Node node, uint64_t size, DiscardPolicy policy);
+  // no I/O unless the size has changed by other means than write(2) on this mount. A READ that
+  // `holds_pages` cannot wait for a drop, so the kernel may keep a smaller size: see SizeLimit.
+  Task<Status> synchronize_size(Node node, uint64_t size, DiscardPolicy policy,
+                                bool holds_pages = false);
 
  private:
   // OpenInode::size of a file that is not open.

@@ -6,6 +6,7 @@ import errno
 import fcntl
 import os
 import random
+import resource
 import signal
 import struct
 import termios
@@ -59,6 +60,15 @@ def read_asynchronously(descriptor: int) -> bytes:
             data += buffer.raw[:size]
     finally:
         syscall(SYS_IO_DESTROY, context)
+
+
+def get_unread_byte_count(descriptor: int) -> int:
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), "little")
+
+
+def get_context_switch_count() -> int:
+    usage = resource.getrusage(resource.RUSAGE_THREAD)
+    return usage.ru_nvcsw + usage.ru_nivcsw
 
 
 def check_each_write_is_seen(writer: int, reader: int, read: Reader) -> None:
@@ -167,7 +177,7 @@ def test_calls_at_the_cached_size_see_each_remote_append(cluster: Cluster, flags
     ):
         check_each_append_is_copied(writer, source, destination)
         os.write(writer, b"yz")
-        assert struct.unpack("i", fcntl.ioctl(source, termios.FIONREAD, bytes(4))) == (2,)
+        assert get_unread_byte_count(source) == 2
         assert os.sendfile(destination, source, None, MAX_FILE_SIZE) == 2
 
 
@@ -226,6 +236,70 @@ def test_mounts_that_read_and_append_to_one_file_see_all_appends(cluster: Cluste
                 append_and_read(first)
 
         run_during_calls(append_repeatedly, lambda: append_and_read(second))
+
+
+def test_remote_append_is_seen_during_an_own_append_of_equal_size(cluster: Cluster) -> None:
+    paths = [root / "log" for root in mount_two_masters(cluster)]
+    paths[0].touch()
+    with (
+        open_descriptor(paths[0], os.O_RDWR | os.O_APPEND) as first,
+        open_descriptor(paths[1], os.O_RDWR | os.O_APPEND) as second,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+        open(os.memfd_create("output"), "wb") as output,
+    ):
+
+        def append_and_send(writer: int, reader: int, offset: int) -> int:
+            os.write(writer, b"x")
+            return os.sendfile(output.fileno(), reader, offset, 1)
+
+        for size in range(0, 600, 2):
+            counts = executor.map(append_and_send, (first, second), (second, first), (size, size))
+            assert list(counts) == [1, 1]
+
+
+def test_open_during_own_overwrites_sees_remote_appends(cluster: Cluster) -> None:
+    first, second = mount_two_masters(cluster)
+    (first / "log").write_bytes(b"x")
+    with (
+        open_descriptor(first / "log", os.O_WRONLY | os.O_APPEND) as appender,
+        open_descriptor(second / "log", os.O_WRONLY) as overwriter,
+    ):
+
+        def append_and_open() -> None:
+            for size in range(2, 200):
+                os.write(appender, b"x")
+                with open_descriptor(second / "log", os.O_RDONLY) as reader:
+                    assert get_unread_byte_count(reader) == size
+
+        run_during_calls(append_and_open, *[lambda: os.pwrite(overwriter, b"x", 0)] * 16)
+
+
+@pytest.mark.parametrize("node_name", ["master-2", "cache-1"])
+def test_stat_of_a_growing_file_exposes_no_padding(cluster: Cluster, node_name: str) -> None:
+    path = cluster.mount_node("master-1").path / "log"
+    path.write_bytes(b"x")
+    reader_path = cluster.mount_node(node_name).path / "log"
+    wait_until(reader_path.exists, "the file is visible")
+    with (
+        open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer,
+        open_descriptor(reader_path, os.O_RDONLY) as reader,
+    ):
+
+        def append_repeatedly() -> None:
+            for _ in range(200):
+                os.write(writer, b"x")
+
+        def send_during_appends() -> None:
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                appends = executor.submit(append_repeatedly)
+                while not appends.done():
+                    switch_count = get_context_switch_count()
+                    data = read_with_sendfile(reader)
+                    # A descheduled caller may combine a dropped page with the next size.
+                    assert 0 not in data or get_context_switch_count() > switch_count
+                appends.result()
+
+        run_during_calls(send_during_appends, reader_path.stat, lambda: os.fstat(reader))
 
 
 def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:
