@@ -40,8 +40,7 @@ void CallWindow::Slot::requeue_call() {
 
 void CallWindow::Slot::record_response(bool is_congested) {
   const MonotonicTime now = window_.runtime_.get_time();
-  window_.response_time_ = now;
-  window_.stall_start_time_.reset();
+  window_.record_progress(now);
   if (is_congested) {
     window_.congestion_time_ = now;
     window_.lower_limit(kLimitStep, now);
@@ -54,11 +53,15 @@ void CallWindow::Slot::record_response(bool is_congested) {
 
 void CallWindow::Slot::record_error(const Error& error) {
   if (error.code != ErrorCode::timeout && error.code != ErrorCode::no_quorum) {
-    window_.response_time_ = window_.runtime_.get_time();
-    window_.stall_start_time_.reset();
+    window_.record_progress(window_.runtime_.get_time());
   } else if (!window_.stall_start_time_) {
     window_.stall_start_time_ = std::max(arrival_time_, window_.response_time_);
   }
+}
+
+void CallWindow::record_progress(MonotonicTime now) {
+  response_time_ = now;
+  stall_start_time_.reset();
 }
 
 void CallWindow::lower_limit(double step, MonotonicTime now) {

@@ -58,6 +58,7 @@ class CallWindow {
   explicit CallWindow(Runtime& runtime) : runtime_(runtime) {}
 
  private:
+  void record_progress(MonotonicTime now);
   void lower_limit(double step, MonotonicTime now);
   void start_waiting_calls(MonotonicTime now);
 

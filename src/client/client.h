@@ -172,7 +172,7 @@ class Client {
   Task<Result<std::unique_ptr<FileHandle>>> open_with_lease(const Caller& caller, InodeId inode,
                                                             uint32_t access_mask);
   Task<Status> attach_lease(FileHandle& file, std::shared_ptr<FileLease> lease,
-                            std::optional<uint64_t> update_count);
+                            std::optional<uint64_t> version);
   bool needs_file_lease(uint32_t access_mask) const;
   Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
                                                            query::GetAttributes check);

@@ -61,7 +61,7 @@ Task<Result<Attributes>> FileLeaseTable::acquire_lease(FileLease& lease, Caller 
   }
 }
 
-// The file of a Create is unknown until its result, so its lease may have been taken for unused.
+// The file of a Create is unknown until its result, so its lease may have been released as unused.
 bool FileLeaseTable::record_grant(FileLease& lease, const MutationResult& result) {
   if (lease.is_releasing || (lease.request_count == 0 && result.txid <= last_release_txid_)) {
     return false;
@@ -147,7 +147,9 @@ Task<> FileLeaseTable::synchronize_cache(ContentsCache& cache, std::shared_ptr<F
       break;
     }
     const MutateRequest confirmation{.operation = operation::ConfirmContents{lease->file, txid}};
-    if (txid > lease->confirmed_txid && !co_await session_.submit(confirmation, false)) break;
+    if (txid > lease->confirmed_txid &&
+        !co_await session_.submit(confirmation, /*has_timeout=*/false))
+      break;
     lease->confirmed_txid = txid;
   }
 }
@@ -196,7 +198,8 @@ Task<> FileLeaseTable::release_leases(Leases leases) {
   operation::ReleaseLeases release;
   for (const auto& lease : leases) release.inodes.push_back(lease->file);
   // Without a timeout, it fails only if the session has ended.
-  const auto result = co_await session_.submit({.operation = std::move(release)}, false);
+  const auto result =
+      co_await session_.submit({.operation = std::move(release)}, /*has_timeout=*/false);
   if (result) last_release_txid_ = std::max(last_release_txid_, result->txid);
   for (const auto& lease : leases) lease->is_releasing = false;
   release_finished_.notify_all();

@@ -8,8 +8,8 @@
 
 namespace quorumfs::client {
 
-constexpr size_t kMaxReleaseCount =
-    32;  // Of the leases in one command, which delays all behind it.
+// The number of leases in one ReleaseLeases, which delays all commands behind it.
+constexpr size_t kMaxReleaseCount = 32;
 
 // Returns true if `path` is one ordinary name, so that its parent is known without resolving it.
 bool is_plain_name(std::string_view path);

@@ -38,13 +38,13 @@ NodeLink* select_healthy_master(const Router& router, size_t rank, MonotonicTime
 }  // namespace
 
 LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session,
-                           ContentsCache* contents)
+                           ContentsCache* contents_cache)
     : router_(router),
       runtime_(router.get_runtime()),
       queries_(queries),
       session_(session),
       cache_(*session.get_leases()),
-      contents_(contents) {}
+      contents_cache_(contents_cache) {}
 
 std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, InodeId parent,
                                                        std::string_view name) {
@@ -205,13 +205,14 @@ void LeaseManager::start_maintenance() {
 Task<> LeaseManager::maintain_leases() {
   TaskScope tasks;
   for (size_t rank = 0; rank < kPolledMasterCount; ++rank) tasks.spawn(poll_recalls(rank));
-  if (contents_ != nullptr) tasks.spawn(session_.get_file_leases().maintain_leases(*contents_));
+  if (contents_cache_ != nullptr)
+    tasks.spawn(session_.get_file_leases().maintain_leases(*contents_cache_));
   while (!session_.has_ended() &&
          (cache_.get_lease_count() > 0 ||
           runtime_.get_time() < last_request_time_ + router_.get_timeout())) {
     co_await runtime_.sleep_for(kAgingInterval);
-    if (!session_.get_file_leases().is_empty())
-      start_maintenance();  // Keeps the renewals frequent.
+    // Open files need frequent renewals even if no call uses their leases.
+    if (!session_.get_file_leases().is_empty()) start_maintenance();
     co_await release_leases(cache_.age_leases(kMaxLeaseAge, kMaxLeaseCount * 7 / 8));
   }
   is_maintaining_ = false;
@@ -230,9 +231,11 @@ Task<> LeaseManager::poll_recalls(size_t rank) {
     }
     if (recalls->txid <= recall_txid_) continue;
     recall_txid_ = recalls->txid;
-    for (const InodeId file : recalls->files) {
-      if (contents_ == nullptr) break;
-      tasks_.spawn(session_.get_file_leases().answer_recall(*contents_, file, recall_txid_));
+    if (contents_cache_ != nullptr) {
+      for (const InodeId file : recalls->files) {
+        tasks_.spawn(
+            session_.get_file_leases().answer_recall(*contents_cache_, file, recall_txid_));
+      }
     }
     for (const InodeId directory : recalls->directories) record_recall(directory);
     tasks_.spawn(release_leases(std::move(recalls->directories)));
@@ -249,7 +252,7 @@ Task<> LeaseManager::release_leases(std::vector<InodeId> directories) {
       while (cache_.is_held(directory)) co_await cache_.wait_for_hold_end();
     }
     // After a failure the cluster revokes the leases by expiry.
-    suspension.record_result(co_await session_.submit(release, false));
+    suspension.record_result(co_await session_.submit(release, /*has_timeout=*/false));
   }
 }
 

@@ -11,7 +11,8 @@ namespace quorumfs::client {
 // looked up repeatedly, lists those directories, and releases those that are recalled or unused.
 class LeaseManager {
  public:
-  LeaseManager(Router& router, QuerySender& queries, Session& session, ContentsCache* contents);
+  LeaseManager(Router& router, QuerySender& queries, Session& session,
+               ContentsCache* contents_cache);
 
   // Returns the answer if valid leases determine it.
   std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
@@ -74,7 +75,7 @@ class LeaseManager {
   QuerySender& queries_;
   Session& session_;
   LeaseCache& cache_;
-  ContentsCache* const contents_;           // Null if the session leases no files.
+  ContentsCache* const contents_cache_;     // Null if the session leases no files.
   std::array<Candidate, 4096> candidates_;  // Indexed by a hash; a collision evicts.
   size_t pending_request_count_ = 0;
   absl::flat_hash_set<InodeId> listed_directories_;  // Those with a page in flight.

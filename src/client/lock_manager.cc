@@ -46,7 +46,8 @@ std::vector<FileLock> plan_rollback(const std::vector<FileLock>& locks, FileLock
 
 struct LockManager::Change {
   Task<Result<MutationResult>> submit_step(const FileLock& step) const {
-    return session->submit({.caller = caller, .operation = operation::SetLock{inode, step}}, false);
+    return session->submit({.caller = caller, .operation = operation::SetLock{inode, step}},
+                           /*has_timeout=*/false);
   }
 
   std::shared_ptr<Session> session;

@@ -308,10 +308,10 @@ void RoutedCall::finish_without_result(bool is_rejected) {
     error_ = error_link_->is_silent() ? error_link_->get_silence_reason()
                                       : Error{ErrorCode::timeout, "no response"};
   }
+  const Duration elapsed =
+      is_rejected ? timer_.get_elapsed() : std::max(timer_.get_elapsed(), router_.get_timeout());
   const std::string details =
-      fmt::format("waited={:.1f}s node={} error=\"{}\"",
-                  to_seconds(is_rejected ? timer_.get_elapsed()
-                                         : std::max(timer_.get_elapsed(), router_.get_timeout())),
+      fmt::format("waited={:.1f}s node={} error=\"{}\"", to_seconds(elapsed),
                   error_link_->get_node().name, error_);
   if (!is_mutation()) {
     error_ = make_error(ErrorCode::timeout, "no node can serve the read: {}", details);

@@ -19,6 +19,12 @@ constexpr Duration kOpenHedgeDelay = 500ms;
 
 }  // namespace
 
+Status convert_session_error_for_read(Error error) {
+  if (error.code == ErrorCode::read_only) return {};
+  if (error.code == ErrorCode::no_quorum) error.code = ErrorCode::timeout;
+  return error;
+}
+
 Session::Session(Router& router, const ClientOptions& options)
     : router_(router),
       runtime_(router.get_runtime()),
@@ -70,7 +76,7 @@ Task<> Session::send_heartbeat() {
   const operation::RenewSession heartbeat = open_set_.take_heartbeat();
   while (!has_ended()) {
     const MonotonicTime send_time = runtime_.get_time();
-    const auto result = co_await submit({.operation = heartbeat}, false);
+    const auto result = co_await submit({.operation = heartbeat}, /*has_timeout=*/false);
     if (result) {
       finished_heartbeat_count_ = started_heartbeat_count_;
       co_return record_renewal(*result, send_time);
@@ -121,10 +127,10 @@ Task<Status> Session::wait_for_heartbeat(uint64_t heartbeat_number) {
 }
 
 Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_timeout) {
-  if (!has_timeout) co_return co_await send_mutation(std::move(request), false);
+  if (!has_timeout) co_return co_await send_mutation(std::move(request), has_timeout);
   CallWindow::Slot slot(window_);
   co_await slot;
-  auto result = co_await send_mutation(std::move(request), true, &slot);
+  auto result = co_await send_mutation(std::move(request), has_timeout, &slot);
   slot.record_result(result);
   co_return result;
 }

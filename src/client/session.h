@@ -8,6 +8,9 @@
 
 namespace quorumfs::client {
 
+// A read is never refused with EROFS, and needs no session if the credential cannot have one.
+Status convert_session_error_for_read(Error error);
+
 // One session, from the request that opens it until it is closed or expires. It numbers the
 // mutations and sends the heartbeats. File handles share it, and may be destroyed after the router.
 class Session final : public FileLeaseTable::Sender {

@@ -1,5 +1,4 @@
-// The calls of Client that open files, and read, write and lock them.
-#include <absl/cleanup/cleanup.h>
+// The calls of Client that open and create files.
 #include <unistd.h>
 
 #include "client/client.h"
@@ -8,22 +7,8 @@
 namespace quorumfs::client {
 namespace {
 
-constexpr size_t kMaxConcurrentPieceCount = 16;
 constexpr size_t kMaxLeaseAttemptCount = 64;  // Outlasts a revocation of the session's leases.
 constexpr Duration kLeaseRetryInterval = 50ms;
-constexpr Duration kMinLockPollInterval = 1ms;
-constexpr Duration kMaxLockPollInterval = 100ms;
-
-Buffer get_piece(const Buffer& data, uint64_t offset) {
-  return data.slice(offset, std::min(kMaxChunkSize, data.size() - offset));
-}
-
-// A read is never refused with EROFS, and needs no session if the credential cannot have one.
-Status convert_session_error_for_read(Error error) {
-  if (error.code == ErrorCode::read_only) return {};
-  if (error.code == ErrorCode::no_quorum) error.code = ErrorCode::timeout;
-  return error;
-}
 
 }  // namespace
 
@@ -166,142 +151,6 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
                          status.error());
   }
   co_return file;
-}
-
-Task<Result<BufferChain>> Client::read_file(FileHandle& file, uint64_t offset, uint64_t size) {
-  const auto leased_file = find_leased_file(file.caller_, file.get_location(), 0, file.view_txid_);
-  if (leased_file && offset >= leased_file->size && !file.session_->has_ended()) {
-    co_return BufferChain();
-  }
-  auto bytes = co_await components_->reader.read_file(
-      file.caller_,
-      {.location = file.get_location(), .offset = offset, .size = size, .is_open = true},
-      file.view_txid_, &file.read_pattern_, leased_file.has_value());
-  // The check comes last: it proves that the session's locks were still held during the read.
-  if (file.requires_session_ && !file.session_->is_confirmed() &&
-      !bytes.has_error(ErrorCode::timeout)) {
-    const Status status = co_await file.session_->wait_until_confirmed();
-    if (!status) QFS_CO_TRY(convert_session_error_for_read(status.error()));
-  }
-  co_return bytes;
-}
-
-Task<Result<BufferChain>> Client::read_file(Caller caller, Location location, uint64_t offset,
-                                            uint64_t size, Txid view_txid) {
-  return components_->reader.read_file(
-      std::move(caller), {.location = std::move(location), .offset = offset, .size = size},
-      view_txid, nullptr);
-}
-
-Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation operation,
-                                                 Buffer data) {
-  if (!file.session_) co_return ErrorCode::read_only;
-  co_return co_await components_->run_mutation(
-      file.session_, {.caller = file.caller_, .operation = std::move(operation)}, std::move(data));
-}
-
-Task<Status> Client::write_file(FileHandle& file, uint64_t offset, Buffer data) {
-  if (offset > kMaxFileSize - data.size()) co_return ErrorCode::file_too_large;
-  uint64_t started_size = 0;
-  const size_t piece_count = align_up(data.size(), kMaxChunkSize) / kMaxChunkSize;
-  if (piece_count <= 1) co_return co_await write_pieces(file, offset, data, started_size);
-  std::vector<Task<Status>> writers;
-  while (writers.size() < std::min(piece_count, kMaxConcurrentPieceCount)) {
-    writers.push_back(write_pieces(file, offset, data, started_size));
-  }
-  co_return co_await run_concurrently(std::move(writers));
-}
-
-Task<Status> Client::write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
-                                  uint64_t& started_size) {
-  while (started_size < data.size()) {
-    Buffer piece = get_piece(data, started_size);
-    operation::Write write{
-        .location = file.get_location(), .offset = offset + started_size, .is_open = true};
-    started_size += piece.size();
-    const auto result = co_await mutate_file(file, std::move(write), std::move(piece));
-    if (!result) {
-      started_size = data.size();  // Stops the other writers.
-      co_return result.error();
-    }
-  }
-  co_return {};
-}
-
-Task<Result<uint64_t>> Client::append_file(FileHandle& file, Buffer data) {
-  const operation::Write append{.location = file.get_location(), .appends = true, .is_open = true};
-  const MutationResult first = QFS_CO_TRY(co_await mutate_file(file, append, get_piece(data, 0)));
-  for (uint64_t offset = kMaxChunkSize; offset < data.size(); offset += kMaxChunkSize) {
-    QFS_CO_TRY(co_await mutate_file(file, append, get_piece(data, offset)));
-  }
-  co_return first.offset;
-}
-
-Task<Status> Client::set_lock(FileHandle& file, FileLock lock, bool waits) {
-  // Nothing can change a snapshot, so a lock on it has nothing to exclude.
-  if (!file.session_) co_return {};
-  LockManager& locks = components_->locks;
-  if (lock.type == LockType::unlocked) {
-    if (!locks.has_locks(*file.session_, file.get_inode(), lock)) co_return {};
-    co_return co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
-  }
-
-  Status status = co_await file.session_->wait_until_confirmed();
-  if (status.has_error(ErrorCode::read_only)) status.error().code = ErrorCode::no_locks;
-  QFS_CO_TRY(status);
-  file.requires_session_ = true;
-  if (waits) co_return co_await acquire_queued_lock(file, lock);
-  co_return co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
-}
-
-Task<Status> Client::acquire_queued_lock(FileHandle& file, FileLock lock) {
-  LockManager& locks = components_->locks;
-  lock.wait_id = locks.allocate_wait_id();
-  absl::Cleanup cancel_wait = [&] {
-    locks.cancel_wait(file.session_, file.caller_, file.get_inode(), lock);
-  };
-  while (true) {
-    const Status status =
-        co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
-    if (status) break;
-    if (!status.has_error(ErrorCode::would_block)) co_return status;
-    // As in flock(2), a conversion gives up the old lock, or two upgrades would deadlock.
-    if (lock.family == LockFamily::flock) {
-      QFS_CO_TRY(co_await release_locks(file, lock.family, lock.owner));
-    }
-    QFS_CO_TRY(co_await wait_until_lockable(file, lock));
-  }
-  std::move(cancel_wait).Cancel();
-  co_return {};
-}
-
-// Polls with queries, so that waiting costs no transactions.
-Task<Status> Client::wait_until_lockable(FileHandle& file, const FileLock& lock) {
-  Runtime& runtime = components_->runtime;
-  uint64_t queue_index = 0;
-  for (Duration interval = kMinLockPollInterval; !file.session_->has_ended();
-       interval = std::min(interval * 5 / 4, kMaxLockPollInterval)) {
-    co_await runtime.sleep_for(runtime.get_random().draw_duration(interval / 2, interval));
-    const FileLock conflict = QFS_CO_TRY(co_await test_lock(file, lock));
-    if (conflict.type == LockType::unlocked) break;
-    // A free lock is idle until the first waiter polls, so the head of a moving queue polls often.
-    if (std::exchange(queue_index, conflict.queue_index) != conflict.queue_index) {
-      interval = kMinLockPollInterval * static_cast<int>(queue_index + 1);
-    }
-  }
-  co_return {};
-}
-
-Task<Result<FileLock>> Client::test_lock(FileHandle& file, FileLock lock) {
-  if (!file.session_) co_return FileLock{.family = lock.family};
-  co_return take_answer<FileLock>(co_await components_->queries.send_query(
-      {.caller = file.caller_,
-       .query = query::TestLock{file.get_inode(), file.session_->get_id(), lock}},
-      Destination::master));
-}
-
-Task<Status> Client::release_locks(FileHandle& file, LockFamily family, uint64_t owner) {
-  return set_lock(file, {.family = family, .owner = owner}, false);
 }
 
 }  // namespace quorumfs::client
