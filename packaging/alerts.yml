@@ -32,6 +32,10 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Log writes on {{ $labels.node }} take over 100 ms."}
+      - alert: QuorumFSOverloaded
+        expr: quorumfs_query_congestion_seconds > 300 or quorumfs_mutation_congestion_seconds > 300
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} has been overloaded for over 5 minutes."}
       - alert: QuorumFSDiskNearlyFull
         expr: quorumfs_disk_available_bytes / quorumfs_disk_total_bytes < 0.1
         for: 5m

@@ -62,6 +62,11 @@ Status AdmissionQueue::check_capacity(const PeerIdentity& peer, size_t size) con
                     request_count_, request_bytes_);
 }
 
+Duration AdmissionQueue::get_congestion_duration() const {
+  if (runtime_.get_time() - last_congestion_time_ > kMaxCongestionGap) return {};
+  return last_congestion_time_ - congestion_start_time_;
+}
+
 void AdmissionQueue::fill_free_slots() {
   while (used_slot_count_ < limit_.get_count() && !waiting_connections_.empty()) {
     ConnectionState& connection = *waiting_connections_.begin();
@@ -85,7 +90,14 @@ void AdmissionQueue::admit_ticket(Ticket& ticket) {
   if (!connection.waiting_tickets.empty()) waiting_connections_.insert(connection);
   ticket.is_congested_ =
       ticket.wait_start_time_ && runtime_.get_time() - *ticket.wait_start_time_ > kCongestionDelay;
+  if (ticket.is_congested_) record_congestion();
   if (ticket.waiter_.coroutine) ticket.waiter_.wake();
+}
+
+void AdmissionQueue::record_congestion() {
+  const MonotonicTime now = runtime_.get_time();
+  if (now - last_congestion_time_ > kMaxCongestionGap) congestion_start_time_ = now;
+  last_congestion_time_ = now;
 }
 
 void AdmissionQueue::remove_from_waiting(ConnectionState& connection) {

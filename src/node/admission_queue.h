@@ -30,6 +30,9 @@ class AdmissionQueue {
   // A longer wait is reported to the client, which then keeps more of its backlog to itself.
   static constexpr Duration kCongestionDelay = 20ms;
 
+  // A period of congestion ends after this long without a congested request.
+  static constexpr Duration kMaxCongestionGap = 1s;
+
   // One request, from its arrival until it is destroyed. Await it before running the request. The
   // address of `peer` identifies the connection.
   class Ticket : public AutoUnlinkHook {
@@ -68,6 +71,9 @@ class AdmissionQueue {
   size_t get_request_count() const { return request_count_; }
   size_t get_limit() const { return limit_.get_count(); }
 
+  // The length of the current period of congestion, or zero if there is none.
+  Duration get_congestion_duration() const;
+
  private:
   using SetHook = boost::intrusive::set_base_hook<>;
 
@@ -84,6 +90,7 @@ class AdmissionQueue {
 
   void fill_free_slots();
   void admit_ticket(Ticket& ticket);
+  void record_congestion();
   void remove_from_waiting(ConnectionState& connection);
   void erase_idle_connections();
   Task<> adjust_limit();
@@ -97,6 +104,8 @@ class AdmissionQueue {
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   size_t used_slot_count_ = 0;
+  MonotonicTime congestion_start_time_;
+  MonotonicTime last_congestion_time_;
   bool is_adjusting_limit_ = false;
   TaskScope tasks_;
 };

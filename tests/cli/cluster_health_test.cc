@@ -56,5 +56,14 @@ TEST(ClusterHealthTest, NamesWhatIsSlowBehindOrFull) {
                           "cache-1 is 49000 transactions behind", "the volume is 95% full"));
 }
 
+TEST(ClusterHealthTest, ReportsOverloadButNotABurst) {
+  ClusterStatus cluster = make_cluster({"a", "b", "c"});
+  cluster.nodes[0].metrics = {{"query_congestion_seconds", 1}, {"mutation_congestion_seconds", 1}};
+  cluster.nodes[1].metrics = {{"mutation_congestion_seconds", 20}};
+  cluster.nodes[3].metrics = {{"query_congestion_seconds", 5}};
+  EXPECT_THAT(assess_health(cluster).problems, ElementsAre("master-2 has been overloaded for 20 s",
+                                                           "cache-1 has been overloaded for 5 s"));
+}
+
 }  // namespace
 }  // namespace quorumfs::cli

@@ -100,6 +100,19 @@ TEST_F(AdmissionQueueTest, ReportsCongestionOnlyAfterALongWait) {
   EXPECT_TRUE(first.tickets.back().is_congested());
 }
 
+TEST_F(AdmissionQueueTest, MeasuresOnlyTheCurrentPeriodOfCongestion) {
+  first.add_requests(2 * kMaxRunningCount);
+  for (int period_index = 0; period_index < 2; ++period_index) {
+    simulation.run_for(2 * AdmissionQueue::kMaxCongestionGap);
+    EXPECT_EQ(queue.get_congestion_duration(), 0s);
+    for (int step_index = 0; step_index < 5; ++step_index) {
+      first.finish_requests(2);
+      simulation.run_for(500ms);
+    }
+    EXPECT_EQ(queue.get_congestion_duration(), 2s);
+  }
+}
+
 TEST_F(AdmissionQueueTest, RunsFewerRequestsOnlyWhileASaturatedLoopDelaysLightConnections) {
   first.add_requests(4 * kMaxRunningCount);
   simulation.run_for(3s);

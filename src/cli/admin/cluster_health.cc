@@ -11,6 +11,7 @@ namespace {
 // The statuses are sampled at slightly different times, so a small lag means nothing.
 constexpr Txid kMaxNormalLag = 10'000;
 constexpr double kMaxNormalLogWriteSeconds = 0.1;
+constexpr double kMaxNormalCongestionSeconds = 3;  // A burst or a failover causes less.
 constexpr double kMaxNormalFillRatio = 0.9;
 
 bool is_serving_master(const NodeStatus& status) {
@@ -42,6 +43,11 @@ std::vector<std::string> find_node_problems(const NodeStatus& status, Txid lag) 
   }
   if (const double seconds = get_metric("log_write_seconds"); seconds > kMaxNormalLogWriteSeconds) {
     problems.push_back("has a slow disk: a log write takes " + format_seconds(seconds));
+  }
+  if (const double seconds = std::max(get_metric("query_congestion_seconds"),
+                                      get_metric("mutation_congestion_seconds"));
+      seconds > kMaxNormalCongestionSeconds) {
+    problems.push_back("has been overloaded for " + format_seconds(seconds));
   }
   if (const double available_bytes = get_metric("disk_available_bytes");
       available_bytes < get_metric("disk_total_bytes") * (1 - kMaxNormalFillRatio)) {
