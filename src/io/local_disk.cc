@@ -235,7 +235,9 @@ class LocalDisk final : public Disk {
     return loop_.offload_to(read_pool_, [this]() -> Result<DiskSpace> {
       struct statvfs status{};
       QFS_TRY(check_system_call(fstatvfs(lock_.get(), &status), "statvfs", root_.native()));
-      return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+      // Like the percentage of df, the total excludes the free blocks that are reserved for root.
+      const uint64_t block_count = status.f_blocks - status.f_bfree + status.f_bavail;
+      return DiskSpace{block_count * status.f_frsize, status.f_bavail * status.f_frsize};
     });
   }
 

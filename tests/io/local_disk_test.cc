@@ -134,7 +134,15 @@ TEST_P(LocalDiskTest, ManagesNames) {
     EXPECT_TRUE(co_await disk.rename_file("log/d", "log/a"));
     EXPECT_TRUE(co_await disk.remove_file("log/b"));
     EXPECT_THAT((co_await disk.list_directory("log")).value(), ElementsAre("a", "c"));
-    EXPECT_GT((co_await disk.get_space()).value().total_bytes, 0);
+  });
+}
+
+TEST_P(LocalDiskTest, ExcludesReservedBlocksFromTheTotalSize) {
+  const auto space = std::filesystem::space(directory.get_path());
+  const uint64_t expected_bytes = space.capacity - space.free + space.available;
+  run_with_disk([&](Disk& disk) -> Task<> {
+    EXPECT_NEAR((co_await disk.get_space()).value().total_bytes, expected_bytes,
+                0.02 * space.capacity);
   });
 }
 
