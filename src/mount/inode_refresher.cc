@@ -48,6 +48,15 @@ Result<T> call_without_descriptors(Result<T> (*function)(const std::string&),
 
 }  // namespace
 
+// A change between two probes comes from a newer reply, or else from an inflation or an own write.
+// If that write hides a later append, it ends below every replied size.
+bool ProbedSizes::record_observation(uint64_t size) {
+  if (replied_sizes_.contains(size)) return true;
+  if (size >= kSizeInflation) return false;
+  observed_sizes_.insert(size);
+  return observed_sizes_.size() > 1 && !replied_sizes_.empty() && size > *replied_sizes_.begin();
+}
+
 InodeRefresher::InodeRefresher(EventLoop& loop, std::string mount_point)
     : loop_(loop),
       mount_point_(std::move(mount_point)),
@@ -99,8 +108,7 @@ Task<> InodeRefresher::observe_size(Probe probe, std::shared_ptr<Refresh> refres
   const bool is_repeated = probe.refresh && refresh->was_probe_discarded;
   const Result<uint64_t> size = co_await run_probe(probe, read_cached_size);
   if (!size) co_return refresh->outcome.set_value(size.error());
-  if (*size < kSizeInflation) refresh->observed_sizes.insert(*size);
-  if (refresh->replied_sizes.contains(*size) || refresh->observed_sizes.size() > 1) {
+  if (refresh->sizes.record_observation(*size)) {
     refresh->outcome.set_value({});
   } else if (is_repeated && refresh->policy == DiscardPolicy::fail) {
     refresh->outcome.set_value(ErrorCode::retry);
@@ -150,7 +158,7 @@ std::optional<Attributes> InodeRefresher::find_attributes(std::string_view name)
 void InodeRefresher::finish_lookup(std::string_view name, uint64_t size) {
   const auto probe = probes_.find(name);
   if (probe == probes_.end() || !probe->second.refresh) return;
-  probe->second.refresh->replied_sizes.insert(size);
+  probe->second.refresh->sizes.record_reply(size);
   probe->second.refresh->is_probe_blocked = true;
 }
 

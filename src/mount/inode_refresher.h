@@ -17,6 +17,19 @@ inline constexpr uint64_t kSizeInflation = uint64_t{1} << 62;
 // excludes writes, as lseek does, retrying can take until the timeout.
 enum class DiscardPolicy : uint8_t { retry, fail };
 
+// The sizes that the probes of one refresh were given, and those that they found in the kernel.
+class ProbedSizes {
+ public:
+  void record_reply(uint64_t size) { replied_sizes_.insert(size); }
+
+  // Returns true if the kernel's `size` hides no write from before the refresh.
+  bool record_observation(uint64_t size);
+
+ private:
+  std::set<uint64_t> replied_sizes_;
+  std::set<uint64_t> observed_sizes_;
+};
+
 // Updates the size and pages that the kernel caches for a live file. No FUSE notification can lower
 // a size, and one that waits for a page would make a killed daemon hang. So a worker thread makes a
 // probe: a system call on a private path of the mount, whose lookup returns the file. See
@@ -55,8 +68,7 @@ class InodeRefresher {
  private:
   struct Refresh {
     DiscardPolicy policy = DiscardPolicy::retry;
-    std::set<uint64_t> replied_sizes;
-    std::set<uint64_t> observed_sizes;
+    ProbedSizes sizes;
     bool is_probe_blocked = false;  // The last probe was answered and has not returned.
     bool was_probe_discarded = false;
     Future<Status> outcome;
