@@ -73,7 +73,7 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   if (update.mode && S_ISLNK(previous.mode)) return ErrorCode::not_supported;
   QFS_TRY(check_ownership_change(caller, previous, update));
   QFS_TRY(check_time_change(caller, previous, update));
-  QFS_TRY(recall_file_leases(context, previous));
+  QFS_TRY(recall_parent_leases(context, previous));
 
   Inode inode = previous;
   if (changes_binding(caller, update, inode)) {

@@ -82,7 +82,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   Transaction& transaction = context.transaction;
   const Inode previous =
       QFS_TRY(resolve_file(transaction, context.caller, write.location, W_OK, write.is_open));
-  QFS_TRY(recall_file_leases(context, previous));
+  QFS_TRY(recall_parent_leases(context, previous));
   Inode file = previous;
   const uint64_t offset = write.appends ? file.size : write.offset;
   const uint64_t size = QFS_TRY(write_data(transaction, file, offset, context.data));
@@ -98,7 +98,7 @@ OperationResult run_operation(const OperationContext& context,
   const Inode previous =
       QFS_TRY(resolve_file(transaction, context.caller, allocate.location, W_OK, allocate.is_open));
   QFS_TRY(check_file_range(allocate.offset, allocate.size));
-  QFS_TRY(recall_file_leases(context, previous));
+  QFS_TRY(recall_parent_leases(context, previous));
 
   Inode file = previous;
   const uint64_t end = allocate.offset + allocate.size;
@@ -124,7 +124,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (has_overlap(clone, source, previous)) return ErrorCode::invalid_argument;
   QFS_TRY(check_file_range(offset, size));
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
-  QFS_TRY(recall_file_leases(context, previous));
+  QFS_TRY(recall_parent_leases(context, previous));
 
   Inode file = previous;
   const uint64_t cloned_size = QFS_TRY(clone_extents(transaction, file, clone, source.map));

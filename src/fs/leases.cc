@@ -176,7 +176,7 @@ Status recall_leases(const OperationContext& context,
   return {};
 }
 
-Status recall_file_leases(const OperationContext& context, const Inode& file) {
+Status recall_parent_leases(const OperationContext& context, const Inode& file) {
   if (file.is_directory() || file.link_count != 1) return {};
   Inode parent = QFS_TRY(context.transaction.get_inode(file.get_parent()));
   return recall_leases(context, {{parent, DirectoryChange::entries}});
@@ -254,9 +254,8 @@ OperationResult run_operation(const OperationContext& context,
 
 OperationResult run_operation(const OperationContext& context,
                               const operation::CheckConfirmations& check) {
-  if (!recall_scope(context, check.file, LeaseScope::contents,
-                    std::min(check.txid, context.transaction.get_txid())))
-    return MutationResult();
+  const Txid txid = std::min(check.txid, context.transaction.get_txid());
+  if (!recall_scope(context, check.file, LeaseScope::contents, txid)) return MutationResult();
   return context.transaction.fail_with_changes(ErrorCode::retry);
 }
 

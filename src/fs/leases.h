@@ -18,7 +18,7 @@ struct PlannedChange {
 Status recall_leases(const OperationContext& context, std::initializer_list<PlannedChange> changes);
 
 // The same for a change of the attributes or data of `file`, which its parent's leases cover.
-Status recall_file_leases(const OperationContext& context, const Inode& file);
+Status recall_parent_leases(const OperationContext& context, const Inode& file);
 
 // Recalls the contents leases of `file` after a change of its size or data. Returns `result` with
 // the file's attributes, and whether the caller has to wait for the holders.

@@ -32,7 +32,7 @@ OperationResult open_existing_file(const OperationContext& context, const operat
   if (!create.truncates) return grant_lease(context, existing, create.lease_scope);
 
   Inode file = existing;
-  QFS_TRY(recall_file_leases(context, existing));
+  QFS_TRY(recall_parent_leases(context, existing));
   QFS_TRY(resize_file(context.transaction, file, 0));
   QFS_TRY(write_data(context.transaction, file, 0, context.data));
   mark_modified(context, file);
@@ -90,7 +90,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (inode.is_orphan()) return ErrorCode::not_found;
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
   QFS_TRY(recall_leases(context, {{name.parent, DirectoryChange::entries}}));
-  QFS_TRY(recall_file_leases(context, inode));
+  QFS_TRY(recall_parent_leases(context, inode));
   QFS_TRY(add_link(transaction, name, inode));
   return MutationResult{.attributes = inode.get_attributes()};
 }

@@ -39,8 +39,7 @@ class Overlay final : public btree::RecordSource {
 
   // Nearly all keys differ within their first 16 bytes, which compare as one integer.
   struct [[gnu::packed]] IndexEntry {
-    using absl_btree_prefer_linear_node_search =
-        std::true_type;  // NOLINT: Abseil defines the name.
+    using absl_btree_prefer_linear_node_search = std::true_type;  // Read by Abseil.
 
     explicit IndexEntry(btree::RecordChange& indexed_change);
 

@@ -122,8 +122,7 @@ struct Inode {
   uint64_t punch_generation = 0;
   bool has_pending_punches = false;
   std::optional<DirectoryState> directory;
-  uint64_t content_version = 0;           // Counts the changes of a regular file's bytes.
-  std::optional<WallTime> reserved_time;  // Never read, but stored records may have it.
+  uint64_t content_version = 0;  // Counts the changes of a regular file's bytes.
 
   bool is_directory() const { return directory.has_value(); }
   bool is_regular() const { return S_ISREG(mode); }

@@ -82,7 +82,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   Transaction& transaction = context.transaction;
   const Inode previous = QFS_TRY(resolve_location(transaction, context.caller, update.location));
   QFS_TRY(check_xattr_access(context.caller, previous, update.name, W_OK));
-  QFS_TRY(recall_file_leases(context, previous));
+  QFS_TRY(recall_parent_leases(context, previous));
   Inode inode = previous;
   const bool existed = erase_xattr(transaction, inode, update.name);
   if (existed && update.mode == operation::XattrMode::create) return ErrorCode::already_exists;
@@ -103,7 +103,7 @@ OperationResult run_operation(const OperationContext& context,
   Transaction& transaction = context.transaction;
   const Inode previous = QFS_TRY(resolve_location(transaction, context.caller, removal.location));
   QFS_TRY(check_xattr_access(context.caller, previous, removal.name, W_OK));
-  QFS_TRY(recall_file_leases(context, previous));
+  QFS_TRY(recall_parent_leases(context, previous));
   Inode inode = previous;
   if (!erase_xattr(transaction, inode, removal.name)) return ErrorCode::no_attribute;
   QFS_TRY(update_inode(transaction, previous, inode));

@@ -32,13 +32,18 @@ class RequestRunner {
     }
     Result<T> result = co_await operation;
     if (must_update_open_files(request) && (result || !is_cluster_failure(result.error()))) {
-      if (const Status status = co_await update_open_files(request); !status)
-        result = status.error();
+      const Status status = co_await update_open_files(request);
+      if (!status) result = status.error();
     }
     CachedEntries& entries = request.mount.cached_entries;
     if (!request.is_reply_written && !entries.are_all_leased()) {
       co_await entries.wait_until_leased();
     }
+    send_result(request, result);
+  }
+
+  template <typename T>
+  void send_result(Request& request, Result<T>& result) {
     if (!result) {
       send_error(request, result.error());
     } else if constexpr (std::is_void_v<T>) {

@@ -101,8 +101,8 @@ void AdmissionQueue::record_congestion() {
 }
 
 void AdmissionQueue::remove_from_waiting(ConnectionState& connection) {
-  if (connection.SetHook::is_linked())
-    waiting_connections_.erase(waiting_connections_.iterator_to(connection));
+  if (!connection.SetHook::is_linked()) return;
+  waiting_connections_.erase(waiting_connections_.iterator_to(connection));
 }
 
 void AdmissionQueue::erase_idle_connections() {

@@ -165,14 +165,14 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
     if (!batch.position.route.is_live) co_return {};
     co_return report_digest_mismatch(*batch.base_digest);
   }
-  size_t size = 0;
+  size_t batch_size = 0;
   for (replication::FeedTransaction& transaction : batch.transactions) {
-    size += transaction.encoded_changes.size();
+    batch_size += transaction.encoded_changes.size();
     replication::FeedEntry entry =
         QFS_CO_TRY(replication::decode_transaction(std::move(transaction), feed_.get_txid() + 1));
     QFS_CO_TRY(co_await apply_entry(std::move(entry)));
   }
-  has_feed_backlog_ = size >= kMinBacklogSize;
+  has_feed_backlog_ = batch_size >= kMinBacklogSize;
   co_return {};
 }
 

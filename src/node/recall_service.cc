@@ -37,8 +37,8 @@ Task<Result<LeaseRecalls>> RecallService::handle_request(WaitForRecallsRequest r
   };
 
   LeaseRecalls recalls = QFS_CO_TRY(co_await read_recalls(request.session));
-  if ((!recalls.directories.empty() || !recalls.files.empty()) && recalls.txid > request.after_txid)
-    co_return recalls;
+  const bool has_recalls = !recalls.directories.empty() || !recalls.files.empty();
+  if (has_recalls && recalls.txid > request.after_txid) co_return recalls;
   if (waiters.last_recall_txid <= recalls.txid) {
     co_await runtime_.wait_for(waiters.lease_recalled, std::clamp(request.timeout, {}, kMaxWait));
   }

@@ -37,8 +37,6 @@ class ArrivalSchedule {
     clients_.push_back({client_index, rate_});
   }
 
-  double get_rate() const { return rate_; }
-
   Arrival take_arrival() {
     const std::lock_guard lock(mutex_);
     const double gap = -std::log(1 - random_.draw_fraction()) / rate_;
