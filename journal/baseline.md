@@ -1,7 +1,7 @@
 # The baseline
 
-Later versions are measured against `fe2cdd99d457`, tagged `baseline`: the first commit that was shown
-to run the main job end to end.
+Later versions are measured against `fe2cdd99d457`, the first commit that was shown to run the main job
+end to end.
 
 ## What it did
 

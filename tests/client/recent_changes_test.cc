@@ -11,7 +11,7 @@ namespace {
 constexpr InodeId kFile{100};
 constexpr InodeId kOtherFile{101};
 
-TEST(RecentChanges, JoinsOverlappingSummaries) {
+TEST(RecentChangesTest, JoinsOverlappingSummaries) {
   RecentChanges changes;
   changes.add_summary({10, 15, {kOtherFile}});
   changes.add_summary({12, 20, {}});
@@ -22,7 +22,7 @@ TEST(RecentChanges, JoinsOverlappingSummaries) {
   EXPECT_EQ(changes.get_last_unchanged_txid(kOtherFile, 15), 20);
 }
 
-TEST(RecentChanges, ProvesNothingAcrossAGap) {
+TEST(RecentChangesTest, ProvesNothingAcrossAGap) {
   RecentChanges changes;
   changes.add_summary({10, 15, {}});
   changes.add_summary({16, 20, {}});
@@ -30,7 +30,7 @@ TEST(RecentChanges, ProvesNothingAcrossAGap) {
   EXPECT_EQ(changes.get_last_unchanged_txid(kFile, 16), 20);
 }
 
-TEST(RecentChanges, NeverHidesAChangeAfterReorderingLossOrEviction) {
+TEST(RecentChangesTest, NeverHidesAChangeAfterReorderingLossOrEviction) {
   constexpr size_t kInodeCount = 3 * RecentChanges::kMaxInodeCount;
   Random random(1);
   std::vector<InodeId> inodes_by_txid(100'000);
@@ -55,7 +55,7 @@ TEST(RecentChanges, NeverHidesAChangeAfterReorderingLossOrEviction) {
   EXPECT_GT(proof_count, 1000);
 }
 
-TEST(RecentLookups, AnswersAtALaterTxidOnlyForAnUnchangedFile) {
+TEST(RecentLookupsTest, AnswersAtALaterTxidOnlyForAnUnchangedFile) {
   RecentChanges changes;
   RecentLookups lookups(changes);
   const MonotonicTime now;
@@ -68,7 +68,7 @@ TEST(RecentLookups, AnswersAtALaterTxidOnlyForAnUnchangedFile) {
   EXPECT_FALSE(lookups.find_file(kFile, 16, now));
 }
 
-TEST(RecentLookups, ExpiresUnlessAnyLookupIsRecent) {
+TEST(RecentLookupsTest, ExpiresUnlessAnyLookupIsRecent) {
   const RecentChanges changes;
   RecentLookups lookups(changes);
   const MonotonicTime now;

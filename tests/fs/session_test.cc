@@ -21,7 +21,7 @@ class SessionTest : public VolumeTest {
     return run_mutation(holder, operation::AcquireLease{{directory}, scope}).value().lease_scope;
   }
 
-  std::vector<InodeId> get_recalls() { return read_recalls().directories; }
+  std::vector<InodeId> get_recalled_directories() { return read_recalls().directories; }
 
   LeaseRecalls read_recalls() {
     return *read_records([&](auto& source) { return read_lease_recalls(source, client.session); });
@@ -156,15 +156,15 @@ TEST_F(SessionTest, TwoFlockUpgradesDoNotDeadlock) {
 TEST_F(SessionTest, BindingLeaseIsRecalledOnlyByAChangeOfTheBinding) {
   EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::binding);
   create_file("directory/file");
-  EXPECT_THAT(get_recalls(), IsEmpty());
+  EXPECT_THAT(get_recalled_directories(), IsEmpty());
 
   const ClientMutation mutation = root.make_mutation(rename);
   EXPECT_THAT(apply_commands({mutation}).recalled_sessions, ElementsAre(client.session));
-  EXPECT_THAT(get_recalls(), ElementsAre(directory));
+  EXPECT_THAT(get_recalled_directories(), ElementsAre(directory));
   EXPECT_OUTCOME(retry, apply_command(mutation));
   EXPECT_OUTCOME(retry, run_mutation(operation::SetAttributes{{directory}, 0700}));
   EXPECT_OUTCOME(success, run_mutation(client, operation::ReleaseLeases{{directory, file}}));
-  EXPECT_THAT(get_recalls(), IsEmpty());
+  EXPECT_THAT(get_recalled_directories(), IsEmpty());
   EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::none);
   EXPECT_OUTCOME(success, apply_command(mutation));
   timestamp += 5s;

@@ -114,6 +114,7 @@ TEST_F(UpstreamTest, ReturnsTransactionsInOrderAndChunksOnRequest) {
 
 TEST_F(UpstreamTest, FeedWithoutChunksSharesNoThreadWithChunkTransfers) {
   start_following();
+  ASSERT_FALSE(network.traffic_classes.empty());
   EXPECT_THAT(network.traffic_classes, testing::Each(TrafficClass::control));
 }
 

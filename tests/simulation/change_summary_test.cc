@@ -10,7 +10,7 @@ namespace quorumfs {
 namespace {
 
 // The parameter is the read node of the lagging client.
-class ChangeSummaries : public testing::TestWithParam<std::string> {
+class ChangeSummaryTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(cluster.wait_for_convergence());
@@ -48,12 +48,12 @@ class ChangeSummaries : public testing::TestWithParam<std::string> {
   InodeId other_file{};
 };
 
-TEST_P(ChangeSummaries, OwnMutationChecksTheWatchedFiles) {
+TEST_P(ChangeSummaryTest, OwnMutationChecksTheWatchedFiles) {
   change_mode(*reader, other_file);
   EXPECT_TRUE(are_all_checked());
 }
 
-TEST_P(ChangeSummaries, FileThatIsAddedLateNeedsACheckOnlyIfItChanged) {
+TEST_P(ChangeSummaryTest, FileThatIsAddedLateNeedsACheckOnlyIfItChanged) {
   const Txid txid = reader->get_observed_txid();
   watched_files.remove_reference(file);
   change_mode(*writer, other_file);
@@ -66,13 +66,13 @@ TEST_P(ChangeSummaries, FileThatIsAddedLateNeedsACheckOnlyIfItChanged) {
   EXPECT_FALSE(are_all_checked());
 }
 
-TEST_P(ChangeSummaries, ChangeBeforeAnOwnMutationIsReported) {
+TEST_P(ChangeSummaryTest, ChangeBeforeAnOwnMutationIsReported) {
   change_mode(*writer, file);
   change_mode(*reader, other_file);
   expect_reported_change();
 }
 
-TEST_P(ChangeSummaries, ChangeInARangeWithoutASummaryIsReported) {
+TEST_P(ChangeSummaryTest, ChangeInARangeWithoutASummaryIsReported) {
   change_mode(*writer, file);
   for (size_t index = 0; index < node::kMaxSummaryCost; ++index) change_mode(*writer, other_file);
   const operation::SetAttributes change{.location = {other_file}, .mode = 0600};
@@ -81,7 +81,7 @@ TEST_P(ChangeSummaries, ChangeInARangeWithoutASummaryIsReported) {
   expect_reported_change();
 }
 
-INSTANTIATE_TEST_SUITE_P(, ChangeSummaries, testing::Values("slave-1", "cache-1"));
+INSTANTIATE_TEST_SUITE_P(, ChangeSummaryTest, testing::Values("slave-1", "cache-1"));
 
 }  // namespace
 }  // namespace quorumfs
