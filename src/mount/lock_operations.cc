@@ -1,5 +1,3 @@
-// Locks, and the closing of files, which has nothing to do but release them.
-#include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 
 #include "mount/operations.h"
@@ -63,34 +61,6 @@ Task<Status> set_file_lock(Request& request, fuse_file_info info, int operation)
   if ((operation & LOCK_SH) != 0) lock.type = LockType::shared;
   if ((operation & LOCK_EX) != 0) lock.type = LockType::exclusive;
   return set_lock(request, info, lock, /*waits=*/(operation & LOCK_NB) == 0);
-}
-
-// Sent by each close(2), which releases the process's fcntl locks, whichever descriptor took them.
-Task<Status> flush_file(Request& request, fuse_file_info info) {
-  if (info.fh == kProbeHandle) co_return {};
-  OpenFile& file = request.mount.files.get_object(info.fh);
-  file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
-  QFS_CO_TRY(co_await request.mount.client.release_locks(*file.handle, LockFamily::fcntl,
-                                                         info.lock_owner));
-  co_return file.write_status;
-}
-
-// The remaining owners are those of flock and open file description locks.
-Task<Status> release_file(Request& request, fuse_file_info info) {
-  if (info.fh == kProbeHandle) co_return {};
-  MountState& mount = request.mount;
-  const std::unique_ptr<OpenFile> file = unregister_file(mount, request.node, info.fh);
-  if (file->lock_owners.empty()) co_return {};
-  const auto registration = mount.unlocking_inodes.insert(request.node.inode);
-  const absl::Cleanup finish_unlock = [&] {
-    mount.unlocking_inodes.erase(registration);
-    mount.unlock_finished.notify_all();
-  };
-  for (const auto& [family, owner] : file->lock_owners) {
-    // After a timeout the client goes on releasing in the background.
-    std::ignore = co_await mount.client.release_locks(*file->handle, family, owner);
-  }
-  co_return {};
 }
 
 }  // namespace quorumfs::mount

@@ -34,11 +34,14 @@ Task<Status> remove_directory(Request& request, const char* name);
 Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
                          const char* new_name, unsigned flags);
 
-// file_operations.cc
-std::unique_ptr<OpenFile> unregister_file(MountState& mount, const Node& node, uint64_t handle_id);
+// handle_operations.cc
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info);
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
                                       fuse_file_info info);
+Task<Status> flush_file(Request& request, fuse_file_info info);
+Task<Status> release_file(Request& request, fuse_file_info info);
+
+// data_operations.cc
 Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offset,
                                     fuse_file_info info);
 Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint32_t size,
@@ -58,8 +61,6 @@ Task<Result<fuse_lk_out>> test_range_lock(Request& request, fuse_file_info info,
                                           struct flock range);
 Task<Status> set_range_lock(Request& request, fuse_file_info info, struct flock range, bool waits);
 Task<Status> set_file_lock(Request& request, fuse_file_info info, int operation);
-Task<Status> flush_file(Request& request, fuse_file_info info);
-Task<Status> release_file(Request& request, fuse_file_info info);
 
 // directory_operations.cc
 Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info info);
