@@ -148,8 +148,9 @@ Task<> FileLeaseTable::synchronize_cache(ContentsCache& cache, std::shared_ptr<F
     }
     const MutateRequest confirmation{.operation = operation::ConfirmContents{lease->file, txid}};
     if (txid > lease->confirmed_txid &&
-        !co_await session_.submit(confirmation, /*has_timeout=*/false))
+        !co_await session_.submit(confirmation, /*has_timeout=*/false)) {
       break;
+    }
     lease->confirmed_txid = txid;
   }
 }

@@ -205,8 +205,9 @@ void LeaseManager::start_maintenance() {
 Task<> LeaseManager::maintain_leases() {
   TaskScope tasks;
   for (size_t rank = 0; rank < kPolledMasterCount; ++rank) tasks.spawn(poll_recalls(rank));
-  if (contents_cache_ != nullptr)
+  if (contents_cache_ != nullptr) {
     tasks.spawn(session_.get_file_leases().maintain_leases(*contents_cache_));
+  }
   while (!session_.has_ended() &&
          (cache_.get_lease_count() > 0 ||
           runtime_.get_time() < last_request_time_ + router_.get_timeout())) {

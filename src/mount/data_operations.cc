@@ -39,7 +39,7 @@ Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t off
 Task<Status> synchronize_source_size(Request& request) {
   MountState& mount = request.mount;
   const auto source = mount.open_inodes.find_inode(request.node);
-  if (!source || source->resize_count > 0) co_return {};
+  if (!source || source->resizes.has_requests()) co_return {};
   const Attributes file = QFS_CO_TRY(co_await mount.client.get_attributes({}, request.node.inode));
   co_return co_await mount.open_inodes.synchronize_size(request.node, file.size,
                                                         DiscardPolicy::fail);
@@ -157,8 +157,9 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
                                     .size = std::min(size, kMaxCloneSize),
                                     .is_open = true};
   const auto result = QFS_CO_TRY(co_await request.mount.client.mutate_file(destination, clone));
-  if (result.size > 0)
+  if (result.size > 0) {
     request.mount.open_inodes.record_write(node, destination_offset + result.size);
+  }
   QFS_CO_TRY(co_await request.mount.updater.update_aliases(node));
   std::ignore = co_await synchronize_source_size(request);  // The clone has taken effect.
   co_return fuse_write_out{static_cast<uint32_t>(result.size)};

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = 1ms;
 // An own resize may wait for an update on another mount, so an update must not wait for it longer.
-constexpr Duration kResizeTimeout = 2 * PendingResize::kApplyTimeout;
+constexpr Duration kResizeTimeout = 2 * ResizeTracker::kApplyTimeout;
 
 Task<> forward_status(Task<Status> task, Future<Status> outcome) {
   outcome.set_value(co_await task);
@@ -41,7 +41,7 @@ Task<Status> KernelCacheUpdater::update_node(Node node) {
   if (!inode) co_return {};
   const uint64_t suspension_number = inode->suspension_number;
   const MonotonicTime deadline = runtime_.get_time() + kResizeTimeout;
-  while (inode->is_resizing(runtime_.get_time()) && runtime_.get_time() < deadline) {
+  while (inode->resizes.is_pending(runtime_.get_time()) && runtime_.get_time() < deadline) {
     co_await runtime_.sleep_for(kPollInterval);
   }
   const MonotonicTime start_time = runtime_.get_time();
@@ -57,7 +57,7 @@ Task<Status> KernelCacheUpdater::update_node(Node node) {
     // A detached mount must not block the writer.
     QFS_LOG(warning, "cannot update the kernel's cache: inode={}: {}", node.inode, status.error());
   }
-  if (inode->is_resizing(start_time) && !std::exchange(inode->has_queued_update, true)) {
+  if (inode->resizes.is_pending(start_time) && !std::exchange(inode->has_queued_update, true)) {
     tasks_.spawn(repeat_update(node, inode));
   }
   co_return {};
@@ -81,7 +81,7 @@ Task<Status> KernelCacheUpdater::update_size(Node node, OpenInode& inode, uint64
   const auto may_wait_for_writer = [&] {
     return inode.has_written_pages ||
            (runtime_.get_time() >= deadline &&
-            (inode.resize_count > 0 || write_buffers_.has_buffer(node.inode)));
+            (inode.resizes.has_requests() || write_buffers_.has_buffer(node.inode)));
   };
   inode.distrust_written_size();
   co_return co_await wait_for_probe(inodes_.synchronize_size(node, size, DiscardPolicy::retry),
@@ -119,8 +119,9 @@ void KernelCacheUpdater::suspend_file(InodeId file) {
 // an append from its size.
 Task<> KernelCacheUpdater::inflate_size(Node node, std::shared_ptr<OpenInode> inode) {
   const uint64_t page_read_count = inode->page_read_count;
-  if (page_read_count > 0 && (!inode->is_spliced || !co_await drop_clean_pages(node, inode)))
+  if (page_read_count > 0 && (!inode->is_spliced || !co_await drop_clean_pages(node, inode))) {
     co_return;
+  }
   const auto choose_size = [this, inode, page_read_count] {
     Attributes attributes = inode->attributes;
     if (inode->is_suspended && inode->page_read_count == page_read_count &&

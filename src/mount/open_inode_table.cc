@@ -4,19 +4,6 @@
 
 namespace quorumfs::mount {
 
-PendingResize::PendingResize(Runtime& runtime, std::shared_ptr<OpenInode> inode, pid_t thread_id)
-    : runtime_(runtime), inode_(std::move(inode)), thread_id_(thread_id) {
-  if (inode_) ++inode_->resize_count;
-}
-
-PendingResize::~PendingResize() {
-  if (!inode_) return;
-  const MonotonicTime now = runtime_.get_time();
-  --inode_->resize_count;
-  inode_->resizing_thread_id = now < inode_->resize_end_time ? kAnonymousThreadId : thread_id_;
-  inode_->resize_end_time = now + kApplyTimeout;
-}
-
 OpenInode& OpenInodeTable::add_handle(const Node& node, uint64_t node_id, const Attributes& file,
                                       bool is_readable) {
   std::shared_ptr<OpenInode>& inode = inodes_[node];
@@ -64,9 +51,7 @@ void OpenInodeTable::record_request(const Node& node, pid_t thread_id, bool bloc
   if (thread_id == kAnonymousThreadId) return;
   const auto inode =
       find_inode(blocks_caller ? resized_nodes_[thread_id % resized_nodes_.size()] : node);
-  if (inode && inode->resizing_thread_id == thread_id) {
-    inode->resize_end_time = std::min(inode->resize_end_time, now);
-  }
+  if (inode) inode->resizes.confirm_reply(thread_id, now);
 }
 
 void OpenInodeTable::record_reply(const Node& node, uint64_t size) {

@@ -42,8 +42,8 @@ struct Request {
   }
 
   void start_resize(const Node& file) {
-    resized_file = file.inode;
-    resize.emplace(mount.runtime, mount.open_inodes.record_resize(file, context.pid), context.pid);
+    resize.emplace(mount.runtime, file.inode, mount.open_inodes.record_resize(file, context.pid),
+                   context.pid);
   }
 
   // From now on any signal interrupts the request at once.
@@ -62,10 +62,9 @@ struct Request {
   bool waits_for_lock = false;
   Notifier state_changed;
   std::shared_ptr<WriteFlag> is_reply_written;  // Set if CachedEntries tracks the reply.
-  std::optional<InodeId> resized_file;          // Also set by fallocate and copy_file_range.
-  std::optional<PendingResize> resize;
-  bool waits_for_open_files = true;      // See OpenFileValidator.
-  absl::AnyInvocable<void()> undo_open;  // Called if that wait fails.
+  std::optional<PendingResize> resize;          // Also set by fallocate and copy_file_range.
+  bool waits_for_open_files = true;             // See OpenFileValidator.
+  absl::AnyInvocable<void()> undo_open;         // Called if that wait fails.
 };
 
 }  // namespace quorumfs::mount

@@ -51,8 +51,8 @@ bool RequestRunner::must_update_open_files(const Request& request) {
 
 Task<Status> RequestRunner::update_open_files(Request& request) {
   OpenFileValidator& validator = request.mount.validator;
-  Task<Status> update = request.resized_file
-                            ? validator.update_files_for_resize(*request.resized_file)
+  Task<Status> update = request.resize
+                            ? validator.update_files_for_resize(request.resize->get_file())
                             : validator.update_files();
   const Status status = co_await update;
   if (!status && request.undo_open) request.undo_open();
