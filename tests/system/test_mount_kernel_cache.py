@@ -1,15 +1,11 @@
 """Calls that the kernel answers from its cached size and pages, such as lseek and sendfile."""
 
 import concurrent.futures
-import ctypes
 import errno
-import fcntl
 import os
 import random
 import resource
 import signal
-import struct
-import termios
 import threading
 from collections.abc import Callable
 
@@ -17,53 +13,19 @@ import pytest
 
 from harness import Cluster, run_command, wait_until
 from harness.network import RoutedCluster
+from kernel_cache_support import (
+    MAX_FILE_SIZE,
+    REPLACEMENT_SIZES,
+    get_unread_byte_count,
+    read_asynchronously,
+    read_with_sendfile,
+    read_with_splice,
+    replace_contents,
+)
 from mount_support import expect_errno, mount_two_masters, open_descriptor, run_during_calls
 
-MAX_FILE_SIZE = 1 << 20
-SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 
 Reader = Callable[[int], bytes]
-
-
-def read_with_sendfile(descriptor: int) -> bytes:
-    with open(os.memfd_create("output"), "rb") as output:
-        os.sendfile(output.fileno(), descriptor, 0, MAX_FILE_SIZE)
-        return os.pread(output.fileno(), MAX_FILE_SIZE, 0)
-
-
-def read_with_splice(descriptor: int) -> bytes:
-    splice = os.splice  # type: ignore[attr-defined]
-    data = b""
-    read_end, write_end = os.pipe()
-    with open(read_end, "rb", buffering=0) as pipe, open(write_end, "wb"):
-        while size := splice(descriptor, write_end, MAX_FILE_SIZE, offset_src=len(data)):
-            data += pipe.read(size)
-    return data
-
-
-def read_asynchronously(descriptor: int) -> bytes:
-    syscall = ctypes.CDLL(None).syscall
-    context, one, event = ctypes.c_ulong(), ctypes.c_long(1), (ctypes.c_int64 * 4)()
-    buffer = ctypes.create_string_buffer(4096)
-    data = b""
-    assert syscall(SYS_IO_SETUP, one, ctypes.byref(context)) == 0
-    try:
-        while True:
-            # A struct iocb for IOCB_CMD_PREAD.
-            fields = (descriptor, ctypes.addressof(buffer), len(buffer), len(data))
-            request = ctypes.create_string_buffer(struct.pack("20xI3Q16x", *fields))
-            assert syscall(SYS_IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
-            assert syscall(SYS_IO_GETEVENTS, context, one, one, event, None) == 1
-            size = event[2]
-            if size <= 0:
-                return data
-            data += buffer.raw[:size]
-    finally:
-        syscall(SYS_IO_DESTROY, context)
-
-
-def get_unread_byte_count(descriptor: int) -> int:
-    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), "little")
 
 
 def get_context_switch_count() -> int:
@@ -72,11 +34,8 @@ def get_context_switch_count() -> int:
 
 
 def check_each_write_is_seen(writer: int, reader: int, read: Reader) -> None:
-    for size in (3, 3, 6, 0, 2, 300_000, 300_000, 4096, 700_000, 1):
-        data = os.urandom(size)
-        os.pwrite(writer, data, 0)
-        os.ftruncate(writer, size)
-        os.utime(writer, (0, 0))
+    for size in REPLACEMENT_SIZES:
+        data = replace_contents(writer, size)
         assert read(reader) == data
 
 

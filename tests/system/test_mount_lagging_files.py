@@ -11,8 +11,14 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from kernel_cache_support import (
+    MAX_FILE_SIZE,
+    REPLACEMENT_SIZES,
+    read_asynchronously,
+    read_with_sendfile,
+    replace_contents,
+)
 from mount_support import mount_two_masters, open_descriptor, run_during_calls
-from test_mount_kernel_cache import MAX_FILE_SIZE, read_asynchronously, read_with_sendfile
 
 MAX_CHECKED_INODE_COUNT = 1024
 
@@ -37,21 +43,13 @@ def open_writer_and_reader(
             yield writer, reader
 
 
-def replace_contents(descriptor: int, size: int) -> bytes:
-    data = os.urandom(size)
-    os.pwrite(descriptor, data, 0)
-    os.ftruncate(descriptor, size)
-    os.utime(descriptor, (0, 0))
-    return data
-
-
 @pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
 def test_sendfile_after_a_marker_sees_earlier_writes(
     cluster: Cluster, options: tuple[str, ...]
 ) -> None:
     roots = mount_strict_and_lagging(cluster, *options)
     with open_writer_and_reader(*roots) as (writer, reader):
-        for size in (3, 3, 6, 0, 2, 300_000, 300_000, 4096, 700_000, 1):
+        for size in REPLACEMENT_SIZES:
             data = replace_contents(writer, size)
             wait_for_new_marker(*roots)
             assert read_with_sendfile(reader) == data
