@@ -29,8 +29,6 @@ struct TaskResultStorage<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  using ValueType = T;
-
   struct promise_type : TaskResultStorage<T> {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {

@@ -123,6 +123,8 @@ struct Inode {
   bool has_pending_punches = false;
   std::optional<DirectoryState> directory;
   uint64_t content_version = 0;  // Counts the changes of a regular file's bytes.
+  // Never read. Records of tree format 2 have this field, and would not decode without it.
+  std::optional<WallTime> reserved_time;
 
   bool is_directory() const { return directory.has_value(); }
   bool is_regular() const { return S_ISREG(mode); }
