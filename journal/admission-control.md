@@ -74,7 +74,7 @@ removes only half a call. A cold cache still held 33,000 queries after 15 s.
 | Goodput of 5,000 sessions, switching every 2 s within one run | 79,500 | 85,800 | 86,700 |
 | Light p50, separate runs | 9 ms | 18 ms | 43 to 76 ms |
 
-32 was chosen: an overload is caused by build machines and noticed by people. With default concurrency for 30 s,
+32 was chosen at first: an overload is caused by build machines and noticed by people. With default concurrency for 30 s,
 `83df41b` gave 94,000 ops/s, as much as its closed loop, and a light p50 and p99 of 57 and 227 ms. The new code gave
 78,000, or 90%, with 14 and 50 ms. The rest of the gap to the closed loop is probably the larger number of builds in
 progress ([busy-master.md](busy-master.md)): a concurrency of 1,800 gave 101,000 ops/s and one of 800,000 gave 85,000.
@@ -88,6 +88,14 @@ Three alternating runs on an idle machine, before the last two changes:
 
 `bench create` has no light client, so its small batches gained nothing. Its limit now stays at 512. In alternating runs
 of 4 s on the shared machine, `83df41b` then gave 91, 103 and 103 thousand per second, and `53f99c4` gave 98, 107 and 106.
+
+### Reverted: the adaptive limit
+
+It was tuned on loopback, where a strict query holds its slot for 1 ms. On 146 machines at a normal 50,000 ops/s, one
+master lost CPU time to its host, and its limit fell to 40 or 50 while each query waited 20 to 40 ms for its barrier.
+That master's busy sessions queued for up to 13 s, with a read p99 of 6.9 s against 14 to 26 ms on the other masters.
+A long iteration does not show that fewer requests would help. The limit is a fixed 512 again, which also returns the 8% of
+goodput and gives up the lower latency of light sessions in an overload. `9c217b4` is the last commit with the adaptive one.
 
 ### A master that returns
 

@@ -10,11 +10,11 @@ AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, const PeerIdentity& peer, 
     connection_.virtual_time = std::clamp(
         connection_.virtual_time, queue_.virtual_time_ - kBurstCount, queue_.virtual_time_ + 1);
   }
-  connection_.is_sequential = ++connection_.request_count == 1;
+  ++connection_.request_count;
   ++queue_.request_count_;
   queue_.request_bytes_ += size_;
   connection_.waiting_tickets.push_back(*this);
-  if (connection_.is_sequential) {
+  if (connection_.request_count == 1) {
     queue_.admit_ticket(*this);
     return;
   }
@@ -25,13 +25,12 @@ AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, const PeerIdentity& peer, 
 
 AdmissionQueue::Ticket::~Ticket() {
   if (!is_linked()) --connection_.running_count;
-  queue_.limit_.record_request(connection_.is_sequential);
   if (holds_slot_) --queue_.used_slot_count_;
   unlink();
   if (connection_.waiting_tickets.empty()) {
     queue_.remove_from_waiting(connection_);
-  } else if (connection_.running_count == 0 && !queue_.limit_.is_reduced()) {
-    // The node has CPU time to spare, so the slots may be held by requests that wait for long.
+  } else if (connection_.running_count == 0) {
+    // All slots may be held by requests that wait for long.
     queue_.admit_ticket(connection_.waiting_tickets.front());
   }
   queue_.fill_free_slots();
@@ -68,16 +67,13 @@ Duration AdmissionQueue::get_congestion_duration() const {
 }
 
 void AdmissionQueue::fill_free_slots() {
-  while (used_slot_count_ < limit_.get_count() && !waiting_connections_.empty()) {
+  while (used_slot_count_ < kSlotCount && !waiting_connections_.empty()) {
     ConnectionState& connection = *waiting_connections_.begin();
     virtual_time_ = std::max(virtual_time_, connection.virtual_time);
     Ticket& ticket = connection.waiting_tickets.front();
     ticket.holds_slot_ = true;
     ++used_slot_count_;
     admit_ticket(ticket);
-  }
-  if (used_slot_count_ > AdmissionLimit::kMinCount && !std::exchange(is_adjusting_limit_, true)) {
-    tasks_.spawn(adjust_limit());
   }
 }
 
@@ -111,18 +107,6 @@ void AdmissionQueue::erase_idle_connections() {
           idle_connections_.front().virtual_time + kBurstCount <= virtual_time_)) {
     connections_.erase(connections_.find(idle_connections_.front().peer));
   }
-}
-
-Task<> AdmissionQueue::adjust_limit() {
-  while (used_slot_count_ > AdmissionLimit::kMinCount || limit_.is_reduced()) {
-    co_await runtime_.sleep_for(AdmissionLimit::kSampleInterval);
-    co_await runtime_.yield();
-    const MonotonicTime start_time = runtime_.get_time();
-    co_await runtime_.yield();
-    limit_.record_iteration(runtime_.get_time() - start_time);
-    fill_free_slots();
-  }
-  is_adjusting_limit_ = false;
 }
 
 }  // namespace quorumfs::node

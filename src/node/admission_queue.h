@@ -2,10 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "base/task_scope.h"
 #include "io/network.h"
 #include "io/runtime.h"
-#include "node/admission_limit.h"
 
 namespace quorumfs::node {
 
@@ -17,6 +15,9 @@ class AdmissionQueue {
   struct ConnectionState;
 
  public:
+  // Bounds the throughput to about this many requests per request latency.
+  static constexpr size_t kSlotCount = 512;
+
   // Limits of the running and waiting requests together. Above half of either, only connections
   // with fewer than kFairRequestCount requests may add one. Below that, each waiting connection may
   // have an equal part of that half, which bounds the wait of its last request.
@@ -69,7 +70,6 @@ class AdmissionQueue {
   Status check_capacity(const PeerIdentity& peer, size_t size = 0) const;
 
   size_t get_request_count() const { return request_count_; }
-  size_t get_limit() const { return limit_.get_count(); }
 
   // The length of the current period of congestion, or zero if there is none.
   Duration get_congestion_duration() const;
@@ -84,7 +84,6 @@ class AdmissionQueue {
     uint64_t virtual_time = 0;  // Rises with each admitted request. The lowest is served first.
     size_t request_count = 0;
     size_t running_count = 0;
-    bool is_sequential = false;  // Its request has not overlapped with another.
     AutoUnlinkList<Ticket> waiting_tickets;
   };
 
@@ -93,10 +92,8 @@ class AdmissionQueue {
   void record_congestion();
   void remove_from_waiting(ConnectionState& connection);
   void erase_idle_connections();
-  Task<> adjust_limit();
 
   Runtime& runtime_;
-  AdmissionLimit limit_;
   absl::node_hash_map<const PeerIdentity*, ConnectionState> connections_;
   boost::intrusive::multiset<ConnectionState> waiting_connections_;
   AutoUnlinkList<ConnectionState> idle_connections_;  // Kept while their virtual time matters.
@@ -106,8 +103,6 @@ class AdmissionQueue {
   size_t used_slot_count_ = 0;
   MonotonicTime congestion_start_time_;
   MonotonicTime last_congestion_time_;
-  bool is_adjusting_limit_ = false;
-  TaskScope tasks_;
 };
 
 }  // namespace quorumfs::node

@@ -53,7 +53,6 @@ void MutationService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("mutation_seconds_total", to_seconds(total_latency_));
   metrics.emplace_back("written_bytes_total", written_bytes_);
   metrics.emplace_back("pending_mutations", admission_.get_request_count());
-  metrics.emplace_back("mutation_limit", admission_.get_limit());
   metrics.emplace_back("mutation_congestion_seconds",
                        to_seconds(admission_.get_congestion_duration()));
 }

@@ -43,7 +43,6 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("queries_total", query_count_);
   metrics.emplace_back("query_seconds_total", to_seconds(total_latency_));
   metrics.emplace_back("pending_queries", admission_.get_request_count());
-  metrics.emplace_back("query_limit", admission_.get_limit());
   metrics.emplace_back("query_congestion_seconds",
                        to_seconds(admission_.get_congestion_duration()));
 }

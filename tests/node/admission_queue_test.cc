@@ -9,7 +9,7 @@
 namespace quorumfs::node {
 namespace {
 
-constexpr size_t kMaxRunningCount = AdmissionLimit::kMaxCount;
+constexpr size_t kMaxRunningCount = AdmissionQueue::kSlotCount;
 
 struct TestConnection {
   void add_requests(size_t count, size_t size = 0) {
@@ -31,15 +31,6 @@ struct TestConnection {
 
 class AdmissionQueueTest : public testing::Test {
  public:
-  Task<> prolong_iterations() {
-    while (true) {
-      co_await machine.yield();
-      machine.set_paused(true);
-      simulation.schedule_event(2 * AdmissionLimit::kTargetIterationDuration,
-                                [this] { machine.set_paused(false); });
-    }
-  }
-
   Simulation simulation;
   SimulatedMachine& machine = simulation.add_machine();
   AdmissionQueue queue{machine};
@@ -111,30 +102,6 @@ TEST_F(AdmissionQueueTest, MeasuresOnlyTheCurrentPeriodOfCongestion) {
     }
     EXPECT_EQ(queue.get_congestion_duration(), 2s);
   }
-}
-
-TEST_F(AdmissionQueueTest, RunsFewerRequestsOnlyWhileASaturatedLoopDelaysLightConnections) {
-  first.add_requests(4 * kMaxRunningCount);
-  simulation.run_for(3s);
-  first.finish_requests(kMaxRunningCount);
-  EXPECT_EQ(first.count_running_requests(), kMaxRunningCount);
-
-  TaskScope load;
-  load.spawn(prolong_iterations());
-  simulation.run_for(3s);
-  EXPECT_EQ(queue.get_limit(), kMaxRunningCount);
-
-  for (int index = 0; index < 50; ++index) {
-    second.add_requests(1);
-    second.finish_requests(1);
-  }
-  simulation.run_for(3s);
-  first.finish_requests(kMaxRunningCount);
-  EXPECT_EQ(first.count_running_requests(), AdmissionLimit::kMinCount);
-
-  load.cancel_all();
-  simulation.run_for(3s);
-  EXPECT_EQ(first.count_running_requests(), kMaxRunningCount);
 }
 
 TEST_F(AdmissionQueueTest, SequentialConnectionsDoNotStarveABusyOne) {

@@ -2,7 +2,7 @@
 // time, so the admission limit and a slow network bound the throughput.
 #include <gtest/gtest.h>
 
-#include "node/admission_limit.h"
+#include "node/admission_queue.h"
 #include "simulation/simulated_cluster.h"
 
 namespace quorumfs {
@@ -72,7 +72,7 @@ TEST_P(OverloadTest, TheBacklogWaitsInTheHeavyClientsAndNoCallFails) {
   EXPECT_LT(simulation.get_time() - start_time, 110ms);
   simulation.run_for(start_time + 500ms - simulation.get_time());
 
-  constexpr size_t kSlotCount = kMasterCount * node::AdmissionLimit::kMaxCount;
+  constexpr size_t kSlotCount = kMasterCount * node::AdmissionQueue::kSlotCount;
   EXPECT_EQ(errors.size(), 0);
   EXPECT_LT(count_pending_requests(), 3 * kSlotCount);
   // A request holds its slot for at most two round trips.
