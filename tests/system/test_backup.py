@@ -43,6 +43,7 @@ def send_new_snapshot(cluster: Cluster, name: str, base_name: str = "") -> Path:
 
 
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.needs_root
 def test_streams_reproduce_random_trees(source: Cluster, destination: Cluster, seed: int) -> None:
     generator = random.Random(seed)
     root, copy = source.mount_node().path, destination.mount_node().path
@@ -70,6 +71,7 @@ def list_record_offsets(contents: bytes) -> list[int]:
 
 
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.needs_root
 def test_receive_resumes_after_truncated_pipes_and_failed_writes(
     source: Cluster, destination: Cluster, seed: int
 ) -> None:
@@ -99,6 +101,7 @@ def test_receive_resumes_after_truncated_pipes_and_failed_writes(
         assert ".receive" not in destination.run_client_command("snapshot", "list", "--all").stdout
 
 
+@pytest.mark.needs_root
 def test_receive_resumes_after_it_is_killed(source: Cluster, destination: Cluster) -> None:
     generator = random.Random(0)
     root, copy = source.mount_node().path, destination.mount_node().path
@@ -154,7 +157,7 @@ def test_incremental_stream_holds_only_the_change(source: Cluster, destination: 
     assert describe_tree(destination.mount_node().path / "copy") == describe_tree(root)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="devices and these xattrs need root")
+@pytest.mark.needs_root
 def test_devices_privileged_xattrs_and_long_paths(source: Cluster, destination: Cluster) -> None:
     root, copy = source.mount_node().path, destination.mount_node().path
 

@@ -36,6 +36,7 @@ def test_client_without_a_valid_certificate_gets_nothing(start_cluster: ClusterF
                 receive_byte(node["address"], credential)
 
 
+@pytest.mark.needs_root
 def test_read_only_credential_cannot_write(cluster: Cluster) -> None:
     root = cluster.mount_node().path
     (root / "file").write_text("old")

@@ -69,6 +69,7 @@ def check_changes(
 
 
 @pytest.mark.parametrize("seed", range(2))
+@pytest.mark.needs_root
 def test_diff_equals_a_walk_of_both_snapshots(cluster: Cluster, seed: int) -> None:
     generator = random.Random(seed)
     root = cluster.mount_node().path

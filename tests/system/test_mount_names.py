@@ -128,6 +128,7 @@ def test_rewound_directory_shows_new_entries(cluster: Cluster) -> None:
         assert os.listdir(descriptor) == ["file"]
 
 
+@pytest.mark.needs_root
 def test_extended_attributes(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     value = os.urandom(60_000)

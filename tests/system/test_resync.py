@@ -108,6 +108,7 @@ def test_node_that_missed_nothing_compares_one_root(cluster: Cluster) -> None:
     cluster.wait_for_equal_digests()
 
 
+@pytest.mark.needs_root
 def test_returning_master_learns_truncations_and_deleted_ranges(cluster: Cluster) -> None:
     root = cluster.mount_node("master-1").path
     first_block, last_block = os.urandom(BLOCK_SIZE), os.urandom(BLOCK_SIZE)

@@ -15,7 +15,7 @@ import pytest
 from harness import REPOSITORY_ROOT, Cluster, Mount, run_command, wait_until
 from harness.process import read_process_counter
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="smbd needs root to switch users")
+pytestmark = pytest.mark.needs_root  # smbd switches users.
 
 # The kernel limits the name of an extended attribute to 255 bytes.
 MAX_NAME_SIZE = 255 - len("glusterfs.get_real_filename:")

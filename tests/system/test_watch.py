@@ -10,6 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from harness import BINARY, Cluster, wait_until
 from snapshot_support import change_tree
 
@@ -60,6 +62,7 @@ def discard_recent_history(cluster: Cluster, root: Path) -> None:
     cluster.start_all_nodes()
 
 
+@pytest.mark.needs_root
 def test_recent_txid_gives_the_diff_of_a_snapshot_at_that_txid(cluster: Cluster) -> None:
     generator = random.Random(0)
     root = cluster.mount_node().path
@@ -184,6 +187,7 @@ def test_expired_cursor_is_refused_unless_approximation_is_allowed(cluster: Clus
     assert changes == {("added", "/"), ("added", "/old"), ("added", "/new")}
 
 
+@pytest.mark.needs_root
 def test_resumed_watch_skips_no_change_and_releases_old_cursors(cluster: Cluster) -> None:
     def list_cursor_names() -> list[str]:
         report = json.loads(
