@@ -51,3 +51,36 @@ When 200 to 400 clients fetched a new file through 4 slaves and 36 caches, the m
 - The route alone does not reveal an upstream that answers but whose disk has stalled. A candidate
   must also have reached the highest txid that any node reported a second earlier, so that case
   takes 1 to 2 s to leave.
+
+## Lag on a busy cache
+
+On 146 machines, lag p99 was 0.6 to 1.8 s in some runs. Sampling every node's txid locally, with measured clock
+offsets, showed that the slaves stayed within 40 ms and that the lag arose on single-core caches. Two causes
+were reproduced with one slave and two such caches:
+
+- **Queries.** The feed yielded after 512 changes, so at the peak it needed about 150 loop iterations per second.
+  A saturated loop has fewer, and the lag then grew for as long as the load lasted.
+- **Chunk transfers.** The feed used a bulk connection, and one core has one bulk thread. Each poll and each response
+  waited for a turn of 50 other connections, at 256 KiB each.
+
+The query test is 15,000 mutations/s and 16,000 ops/s on the two caches for 10 s, about six times their share of the peak.
+Two busy loops leave the "starved" cache a sixth of its core. In the fetch, 50 sessions per cache read 16 MiB each.
+Each figure is the lag p99 of one run, in ms, and each row adds to the one above.
+
+| Change | Queries: cache | Queries: starved cache (its queries/s) | Fetch |
+| --- | --- | --- | --- |
+| None | 2,254; 1,527 | 3,699; 5,595 (1,888; 1,651) | 521; 409; 430; 477 |
+| Apply a batch without yielding | 180 | 652 (3,681) | 426; 444 |
+| A cache's feed uses a control connection | 712; 363 | 1,696; 2,287 (2,986; 2,884) | 122; 69 |
+| Rejected: 8 queries per iteration after a batch of 128 KiB | 97; 83 | 251; 319 (718; 1,075), and 9 timeouts | 67; 67 |
+| Instead: 32 queries | 179; 130 | 472; 555 (2,102; 1,638) | 45; 66 |
+
+- The control connection made the query case worse, because the loop reads 256 KiB of a connection per iteration. That
+  is a quota again, so the iterations have to be short. The limit costs an idle loop nothing, unlike waiting
+  for the backlog, which would stall a cache behind a slow link.
+- A slave's feed carries file data and stays on a bulk connection.
+- At the normal share of the peak, lag p99 was 19 to 30 ms with every variant.
+- Wrong guesses: empty caches and the saves of ranges. 120 empty caches have a lag p99 of 58 ms, and 54 ms when warm.
+
+Not fixed: a node leaves a slow upstream only when that is a second behind. In one run the hypervisor took 1.8 cores from a
+master. The master stayed within 52 ms, but its slave and that slave's nine caches reached 340 to 410 ms.
