@@ -19,6 +19,10 @@ constexpr int kTimeoutDecayDivisor = 16;
 constexpr Duration kProbeInterval = 1s;
 // How long a node without an upstream waits for a better candidate than one that has answered.
 constexpr Duration kFailoverProbeTime = 20ms;
+// The lag is up to two polls. At twice this latency, full batches no longer carry the peak rate.
+constexpr Duration kSlowPollLatency = 60ms;
+constexpr int kMaxSlowPollCount = 3;
+constexpr Duration kDemotionDuration = 30s;
 
 }  // namespace
 
@@ -71,7 +75,9 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool is_urgent) {
 
   if (batch) {
     record_position(batch->position);
-    adapt_response_timeout(runtime_.get_time() - start_time);
+    const Duration latency = runtime_.get_time() - start_time;
+    adapt_response_timeout(latency);
+    demote_if_slow(*candidate, latency);
     if (batch->position.txid > after_txid + batch->transactions.size()) next_poll_time_ = {};
     heartbeat_interval_ = batch->transactions.empty()
                               ? std::min(2 * heartbeat_interval_, kMaxHeartbeatInterval)
@@ -101,6 +107,20 @@ void Upstream::adapt_response_timeout(Duration poll_latency) {
   response_timeout_ = std::clamp(
       std::max(required_timeout, response_timeout_ - poll_latency / kTimeoutDecayDivisor),
       kMinResponseTimeout, kMaxResponseTimeout);
+}
+
+// A master can be up to date and still deliver too slowly. Read nodes are never demoted, because
+// that would move their load to the masters.
+void Upstream::demote_if_slow(Candidate& candidate, Duration poll_latency) {
+  const MonotonicTime now = runtime_.get_time();
+  if (poll_latency < heartbeat_interval_ + kSlowPollLatency || now < candidate.demotion_end_time ||
+      candidate.feed_channel.get_node().role != NodeRole::master) {
+    slow_poll_count_ = 0;
+  } else if (++slow_poll_count_ == kMaxSlowPollCount) {
+    slow_poll_count_ = 0;
+    candidate.demotion_end_time = now + kDemotionDuration;
+    request_selection();
+  }
 }
 
 const NodeDescriptor* Upstream::get_node() const {
@@ -200,12 +220,16 @@ Task<> Upstream::probe_candidate(std::shared_ptr<Candidate> candidate) {
 std::shared_ptr<Upstream::Candidate> Upstream::find_best_candidate() const {
   // Without a healthy candidate, the most advanced one can still fill misses.
   std::shared_ptr<Candidate> best;
+  std::shared_ptr<Candidate> first_demoted;
   for (const auto& candidate : candidates_) {
     if (!candidate->position || !is_acyclic(*candidate->position)) continue;
-    if (is_healthy(*candidate->position)) return candidate;
+    if (is_healthy(*candidate->position)) {
+      if (runtime_.get_time() >= candidate->demotion_end_time) return candidate;
+      if (first_demoted == nullptr) first_demoted = candidate;
+    }
     if (best == nullptr || candidate->position->txid > best->position->txid) best = candidate;
   }
-  return best;
+  return first_demoted != nullptr ? first_demoted : best;
 }
 
 void Upstream::select_candidate(std::shared_ptr<Candidate> candidate) {

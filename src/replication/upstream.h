@@ -8,7 +8,8 @@ namespace quorumfs::replication {
 
 // A read node's connection to the node that it follows. It selects the best candidate that answers,
 // has a live route, keeps up with the others and does not follow this node. It selects again when a
-// poll fails, and periodically, so that it returns to a better candidate.
+// poll fails or a master's polls are slow, and periodically, so that it returns to a better
+// candidate.
 class Upstream {
  public:
   // `includes_chunks` requests the file data that is embedded in the transactions.
@@ -71,11 +72,13 @@ class Upstream {
     RpcChannel feed_channel;
     std::optional<RpcChannel> request_channel;  // Set while it is selected.
     bool is_probing = false;
+    MonotonicTime demotion_end_time;
     std::optional<FeedPosition> position;  // Set if it answered the latest probe or poll.
   };
 
   static bool is_transient(const Error& error);
   void adapt_response_timeout(Duration poll_latency);
+  void demote_if_slow(Candidate& candidate, Duration poll_latency);
   bool is_acyclic(const FeedPosition& position) const;
   bool is_healthy(const FeedPosition& position) const;
   Task<> run_selection();
@@ -100,6 +103,7 @@ class Upstream {
   Duration heartbeat_interval_;
   Duration response_timeout_ = kMinResponseTimeout;
   MonotonicTime next_poll_time_;
+  int slow_poll_count_ = 0;  // Consecutive ones.
   uint64_t change_count_ = 0;
   Notifier state_changed_;
   Notifier selection_finished_;

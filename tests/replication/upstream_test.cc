@@ -179,6 +179,29 @@ TEST_F(UpstreamTest, LeavesNodeThatStopsApplying) {
   EXPECT_TRUE(simulation.run_until([&] { return txid == 3; }, 3s));
 }
 
+TEST_F(UpstreamTest, LeavesMasterThatAnswersSlowlyAndReturnsLater) {
+  start_following();
+  // The delay rises slowly enough for the response timeout to follow it.
+  for (Duration delay = 10ms; delay < 120ms; delay += 5ms) {
+    first.machine.set_paused(true);
+    simulation.run_for(delay);
+    first.machine.set_paused(false);
+    for (FeedServer* server : {&first, &second}) server->publish_transactions(1);
+    simulation.run_for(1ms);
+  }
+  EXPECT_TRUE(wait_for_upstream(second, 1ms));
+  EXPECT_FALSE(wait_for_upstream(first, 20s));
+  EXPECT_TRUE(wait_for_upstream(first, 12s));
+}
+
+TEST_F(UpstreamTest, ReturnsToBestMasterIfAllAnswerSlowly) {
+  start_following();
+  simulation.set_network_latency({40ms, 41ms});
+  simulation.run_for(10s);
+  EXPECT_TRUE(wait_for_upstream(first, 1ms));
+  EXPECT_FALSE(wait_for_upstream(second, 15s));
+}
+
 TEST_F(UpstreamTest, NeverFollowsItsOwnDescendant) {
   start_following();
   first.route.path = {kFollowerId, first.node.id};
