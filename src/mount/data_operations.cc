@@ -109,7 +109,7 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   }
   // After another mount's append, the kernel would derive too small a size from this one.
   if (written_offset != offset || inode->exceeds_size_limit(offset + size)) {
-    QFS_CO_TRY(co_await request.mount.updater.update_file(request.node.inode));
+    QFS_CO_TRY(co_await request.mount.updater.update_for_caller(request.node.inode));
   }
   if (!info.writepage) {
     request.mount.open_inodes.record_write(request.node, offset + size);

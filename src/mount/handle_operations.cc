@@ -51,14 +51,14 @@ Task<Status> finish_live_open(Request& request, client::FileHandle& handle, int 
   };
   if (inode.handle_count == 1) mount.open_inodes.discard_replies(inode);  // Some may be untracked.
   if (inode.is_suspended) {
-    QFS_CO_TRY(co_await mount.updater.update_file(request.node.inode));
+    QFS_CO_TRY(co_await mount.updater.update_for_caller(request.node.inode));
   } else if (is_readable(open_flags) && (inode.reader_count == 1 || inode.refresh_count > 0)) {
     // The kernel's size comes from a lookup, which is older than the open.
     inode.distrust_written_size();
     const Status status = co_await mount.open_inodes.synchronize_size(
         request.node, handle.get_attributes_at_open().size, DiscardPolicy::fail);
     // An update delays the writes that have made the kernel discard the size.
-    if (!status) QFS_CO_TRY(co_await mount.updater.update_file(request.node.inode));
+    if (!status) QFS_CO_TRY(co_await mount.updater.update_for_caller(request.node.inode));
   }
   if ((open_flags & O_TRUNC) != 0) {
     request.start_resize(request.node);

@@ -29,6 +29,14 @@ KernelCacheUpdater::KernelCacheUpdater(client::Client& client, InodeRefresher& r
 
 KernelCacheUpdater::~KernelCacheUpdater() { client_.set_contents_cache(nullptr); }
 
+Task<Status> KernelCacheUpdater::update_for_caller(InodeId file,
+                                                   std::optional<Node> excluded_node) {
+  while (true) {
+    const Status status = co_await update_nodes(file, excluded_node);
+    if (!status.has_error(ErrorCode::retry)) co_return status;
+  }
+}
+
 Task<Status> KernelCacheUpdater::update_nodes(InodeId file, std::optional<Node> excluded_node) {
   for (const Node& node : inodes_.list_readable_nodes(file)) {
     if (node != excluded_node) QFS_CO_TRY(co_await update_node(node));
@@ -47,7 +55,7 @@ Task<Status> KernelCacheUpdater::update_node(Node node) {
   const MonotonicTime start_time = runtime_.get_time();
   const Attributes file =
       QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{{node.inode}}));
-  if (inode->suspension_number != suspension_number) co_return ErrorCode::timeout;
+  if (inode->suspension_number != suspension_number) co_return ErrorCode::retry;
   inode->is_suspended = false;
 
   // The pages go first, or the last one would show zeros beyond the old size.

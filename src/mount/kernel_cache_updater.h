@@ -23,8 +23,11 @@ class KernelCacheUpdater final : public client::ContentsCache {
   // Inflates the kernel's size, so that every such call reaches the daemon.
   void suspend_file(InodeId file) override;
 
+  // Like update_file, which fails with retry if the file is suspended meanwhile. This starts again.
+  Task<Status> update_for_caller(InodeId file, std::optional<Node> excluded_node = std::nullopt);
+
   // Shows an own change of `node` in the file's other kernel inodes.
-  Task<Status> update_aliases(Node node) { return update_nodes(node.inode, node); }
+  Task<Status> update_aliases(Node node) { return update_for_caller(node.inode, node); }
 
  private:
   Task<Status> update_nodes(InodeId file, std::optional<Node> excluded_node);

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import errno
+import functools
 import os
 import random
 import resource
@@ -326,6 +327,37 @@ def test_sendfile_recovers_after_its_lease_has_expired(cluster: Cluster) -> None
         finally:
             mount.daemon.send_signal(signal.SIGCONT)
         wait_until(lambda: read_with_sendfile(reader) == b"new", "sendfile returns the new data")
+
+
+@pytest.mark.slow
+def test_appends_succeed_while_their_leases_lapse(cluster: Cluster) -> None:
+    remote_root = cluster.mount_node("master-1").path
+    mount = cluster.mount_node("master-2")
+
+    def append_in_turn(name: str) -> None:
+        with (
+            open_descriptor(remote_root / name, os.O_WRONLY | os.O_APPEND | os.O_CREAT) as remote,
+            open_descriptor(mount.path / name, os.O_RDWR | os.O_APPEND) as local,
+            concurrent.futures.ThreadPoolExecutor() as executor,
+        ):
+            os.write(remote, b"x")
+            read_with_sendfile(local)  # So the append needs an update.
+            executor.submit(os.utime, local).result()  # The update waits for this reply.
+            assert os.write(local, b"x") == 1
+
+    def let_leases_expire() -> None:
+        with open_descriptor(remote_root / "file") as writer, open_descriptor(mount.path / "file"):
+            for _ in range(5):
+                append_in_turn("file")
+                os.kill(mount.daemon.pid, signal.SIGSTOP)
+                try:
+                    os.write(writer, b"x")
+                finally:
+                    os.kill(mount.daemon.pid, signal.SIGCONT)
+
+    run_during_calls(
+        let_leases_expire, *(functools.partial(append_in_turn, str(index)) for index in range(16))
+    )
 
 
 @pytest.mark.slow
