@@ -82,5 +82,19 @@ Each figure is the lag p99 of one run, in ms, and each row adds to the one above
 - At the normal share of the peak, lag p99 was 19 to 30 ms with every variant.
 - Wrong guesses: empty caches and the saves of ranges. 120 empty caches have a lag p99 of 58 ms, and 54 ms when warm.
 
-Not fixed: a node leaves a slow upstream only when that is a second behind. In one run the hypervisor took 1.8 cores from a
-master. The master stayed within 52 ms, but its slave and that slave's nine caches reached 340 to 410 ms.
+## A slow master
+
+With those changes, 146 machines still had runs with a lag p99 of 311, 365 and 1,006 ms, and of 1.8 s in a closed loop. In the first three,
+the late nodes were one slave and its nine caches, and the hypervisor took 0.8 to 1.8 cores from that slave's master.
+The master stayed within 112 ms and the slave was three quarters idle, so the transfer was slow. The slave never left,
+because it judged its upstream only by the txid that this reported.
+
+Now three consecutive polls of over 60 ms demote a master for 30 s. At 50,000 ops/s, in single runs unless stated:
+
+| Lag p99 | Before | After |
+| --- | --- | --- |
+| One master's packets are delayed by 30 and then 80 ms | 484 ms | 113 ms |
+| 1,800 strict sessions, no fault; the skew differs between the columns | 1,006 ms | 71 to 227 ms in 11 runs |
+
+A slow slave is not demoted: that was not observed, and a saturated cache would take every slave for slow. Not tried:
+several polls in flight, or larger batches.

@@ -24,7 +24,7 @@ time and not requests, because a busy client with a frozen cache needs thousands
 
 ## On 146 machines
 
-The method is in [docs/sizing.md](../docs/sizing.md). Single runs. Each letter is another set of machines, so
+The load is that of [docs/sizing.md](../docs/sizing.md), but one machine polled the others for the lag. Single runs. Each letter is another set of machines, so
 compare only within it. The old client is `4a32a48`; on set A it was slow at 50,000 ops/s, but did not time out.
 
 | Set | Change | 50,000 ops/s: queries on masters in 10 s; mutation p50; lag p99 | Fetch: errors; master reads per chunk |
@@ -41,8 +41,8 @@ compare only within it. The old client is `4a32a48`; on set A it was slow at 50,
 - Smaller ranges lowered a cache's median CPU use only from 60% to 58%.
 - With 75,000 ops/s offered, the third row had 13,488 errors and a mutation p99 of 10 s. The fourth had 34 and
   125 ms, but it also has other work on the masters.
-- The lag on set C was not explained. Its median was 24 ms and it was 1.2 s at p99 with no reads on the caches,
-  which suggests a few slow machines that could not apply the feed on one core.
+- The lag on set C had a median of 24 ms, and a p99 of 1.2 s even with no reads on the caches.
+  [change-feed.md](change-feed.md#lag-on-a-busy-cache) has the three causes that were found later.
 - The cost: the slowest operation during the faults rose from 173 to 296 ms, when a site was cut off.
 - Pings carry no topology, so clients learned of replaced masters too late. `b856561` fixed that.
 

@@ -1,7 +1,7 @@
 # What bends at scale
 
 [docs/sizing.md](../docs/sizing.md) has the figures. The tree sizes and the log replay were measured before
-the second round of [apply-speed.md](apply-speed.md), the sessions at `1db52d2`, and the rest at `315c390`.
+the second round of [apply-speed.md](apply-speed.md), and the next two sections at `315c390`. The later sections name their commits.
 
 ## What held
 
@@ -38,6 +38,8 @@ about fourfold, against twofold. Five masters and the load shared eight cores.
 
 ## 1,000 machines
 
+### The first attempt
+
 The tree was that of about `ef18fec`. Nothing needed configuration, and takeovers came 38 and 39 ms after the
 last message. Both attempts to start all machines at one time failed through mistakes in the schedule:
 
@@ -52,7 +54,45 @@ The history check reported **29 violations** with the clock uncertainty of 50 ms
 and none with 70 ms. The clocks had not been measured, and a looser limit proves nothing. But the same few machines
 were always early or late, so one constant offset per machine was fitted to the stored order of the 1,470 appends
 alone. Such offsets exist, from -64 to +45 ms. With them the whole history passes at an uncertainty of 10 ms,
-including the registers and directories, which had no part in the fit. Measure the clocks next time.
+including the registers and directories, which had no part in the fit.
+
+### The second attempt
+
+At `0028777`, after rehearsals of the same schedule on 13 and 146 machines. Every machine got one start time a minute ahead, confirmed it, and
+would have stopped at any step that was a second late. A rehearsal with 10 s of notice did stop. The recorders' clocks were
+up to 76 ms apart and drifted by up to 2 ms per minute. With measured offsets, the history passed at an uncertainty of 4.1 ms.
+
+**The loss of the sequencer's site cost 4.6 s.** The takeover came after 87 ms. Then each surviving master used 2.5 to 3 cores
+outside its event loop for up to 2 s, presumably for handshakes. The new sequencer lost contact with its quorum and resigned, and there
+was none for 0.7 s. The same happened in three of four runs with 5,000 strict sessions on 146 machines. With the handshake threads
+at the lowest priority, one run had no resignation, but its slowest operation took 4.2 s instead of 3.4, so that was not adopted.
+Not tried: TLS session resumption.
+
+## 146 machines, with measured clocks
+
+One set of machines ran `c31478c` and another `33b90d2`, which gave most figures. The slaves then got the
+[demotion of slow masters](change-feed.md#a-slow-master).
+
+- On the first set, a restarted master served while it was still behind, and mutations took 3.1 s.
+  With [that fixed](admission-control.md), the slowest mutation through the same faults took 189 ms.
+- Commit latency drifts between 8 and 14 ms over tens of seconds, with or without read nodes. Pairs of 15 s runs differed by
+  +17%, +28%, +7%, -16% and +21%, and all but the third began with freshly restarted read nodes. A sixth pair (-1%) started late.
+  One continuous load with read nodes paused every other 6 s gave +1% on average, leaving out the first 1.5 s of each phase.
+  It was designed after those pairs, and it has no reads.
+
+### The admission limit
+
+`33b90d2` lowered a node's admission limit when its loop iterations were long. Only one constant on the masters differs between
+these rows. The masters restarted for each row, and the last two runs of the first row came after the second row.
+
+| Limit | 1,800 strict sessions at 50,000 ops/s for 30 s: read p99 | 5,000 and a rack loss: timeouts | Goodput at 135,000 ops/s |
+| --- | --- | --- | --- |
+| 32 to 512 | 6,947; 5,046; 2,196; 201; 8,585 ms | 192 | 49,000 to 62,000 |
+| 256 to 512 | 93; 173; 72 ms | 20 | |
+| 512, [now the rule](admission-control.md) | 89; 82; 130 ms | 30 | 56,000 to 66,000 |
+
+In each slow run, the query limit of a master fell below 80, and its sessions did not move to another master. Runs of 12 s had
+not shown it: read p99 was 57 ms with 1,800 sessions and 69 ms with 5,000. Why the busiest sessions get less than the others in overload was not examined.
 
 ## Wrong guess: the allocator
 
