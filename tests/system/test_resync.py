@@ -58,6 +58,7 @@ def return_by_diff(cluster: Cluster, description: str) -> ResyncCost:
 
 @pytest.mark.slow
 @pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+@pytest.mark.needs_root
 def test_return_scenario(cluster: Cluster, distribution: str) -> None:
     """A master misses 40,000 changes to 250,000 files: without load, with load, and its disk."""
     tree = NumberedTree(cluster)
@@ -80,6 +81,7 @@ def test_return_scenario(cluster: Cluster, distribution: str) -> None:
 
 @pytest.mark.slow
 @pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+@pytest.mark.needs_root
 def test_tenfold_tree_at_most_doubles_the_cost(
     cluster: Cluster, distribution: str, is_full_size: bool
 ) -> None:
