@@ -1,8 +1,8 @@
 # Independent audit of the promises
 
-The last full check ran on e43e2cd. One local run repeated it on eec1220, which fixes finding 10. The recorder,
-checker and models share no code with the product or with `tests/system/harness/history`, and are not in
-the repository.
+The [third audit](#third-audit) is the latest, and ended on f5590b5. The sections before it describe the first two.
+The recorders, checkers and models share no code with the product or with `tests/system/harness/history`, and are
+not in the repository.
 
 ## Method
 
@@ -149,3 +149,89 @@ The second audit found these:
     `bench` had no error. The probable cause is that recovery waits for the slowest replay. Nothing was changed.
 
 Findings 6 to 9 have tests that fail without their fix. The recorded histories showed none of 6 to 10.
+
+## Third audit
+
+It used a new recorder and checker, aimed at the [leases on open files](open-file-leases.md) and their
+[counterpart on lagging mounts](lagging-open-files.md).
+
+### Workload and checker
+
+Seven mounts record on one machine: four strict, a writable slave, and a writable and a read-only cache. On separate
+machines, three strict mounts and two of a cache do. They create, unlink, rename, `stat` and list eight groups of names,
+move two directories into each other, and contend for a lock. They append to, overwrite, truncate and punch 14 files
+that stay open, and read them with `pread`, `lseek`, `fstat`, `sendfile`, `splice`, `copy_file_range` and `io_submit`.
+The last four are the "kernel reads" below. Snapshots are taken throughout, and read at once and at the end.
+
+The checker searches for one order of each object's calls. A strict kernel read need follow only the acknowledged
+changes. A lagging read must follow its mount's earlier calls, and the start of each write that the mount has seen.
+The checker caught all 13 violations that were planted in a recorded history, among them a stale `sendfile`,
+a lost write, a refused write that appears, a lagging view that goes back, and a changed snapshot. Porcupine rechecked
+the strict namespace histories, and rejected the planted double create.
+
+| Promise | Checked by |
+| --- | --- |
+| P1; success runs once, `EIO` at most once, `EROFS` never | Histories, which end with a read of everything after all nodes have crashed |
+| P2 | Histories, Porcupine, a walk of the two directories, `scrub` |
+| P3 and P4, and the scope of their exceptions in `docs/posix.md` | Histories, and directed races of each kernel read with own and remote changes |
+| P5 and P7 | No change or strict read succeeded on a minority side, or on an old disk with two masters that had missed writes |
+| P6 | Both reads of a snapshot are equal, and fit one point during its creation |
+| Exclusive locks; descriptors fail after session expiry | Histories |
+| No error from the loss of a minority | `bench`, and the recorded errors |
+| No size or offset above 2^62 reaches `fstat` or `lseek` | Histories; directed runs with 10 daemon pauses and with 8 partitions |
+| POSIX behavior | All 8,798 checks of pjdfstest, and 382,000 operations of fsx on a strict and a lagging mount, on e8b2516 and 9595f02 |
+
+The other rows of the [earlier table](#promises) were not repeated, and what it left unchecked still is, except `splice`.
+The handling of overload was only read; no recorded run offered more than 50,000 ops/s.
+
+### Runs
+
+The 22 local faults are killed and stopped masters, read nodes and mount daemons, a lost rack, all nodes killed, empty and
+old disks, and split, one-way and partial partitions, one of them for 19 s. The source of 9595f02 and f5590b5 is the same.
+
+| Commit | Run | Other load, ops/s | Calls checked | Changes | Kernel reads | Calls in an exception | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| e8b2516 | No fault | 2,000 | 116,873 | 3,313 | 75,912 | 506 | Findings 13, 15 and 19 |
+| b11d554 | 22 faults | 50,000 | 451,290 | 11,317 | 285,040 | 2,882 | Finding 17 |
+| 9206822 | 22 faults | 50,000 | 327,469 | 7,073 | 206,677 | 1,393 | Findings 18, 20 and 21 |
+| 9595f02 | 22 faults | 50,000 | 326,389 | 6,801 | 201,713 | 1,523 | Zeros during two truncations; see finding 15 |
+| 9595f02 | 13 machines; power loss of 2 masters twice, of all masters, and of all nodes; a split, a one-way partition, a stopped sequencer | 50,000 | 145,823 | 4,683 | 95,283 | 531 | No violation |
+| f5590b5 | 13 machines; power loss of 2 masters and of all nodes; a split, a paused cache | 50,000 | 99,413 | 2,723 | 64,924 | 318 | No violation |
+| f5590b5 | 22 faults | 50,000 | 352,311 | 6,894 | 216,138 | 1,386 | No violation |
+
+Porcupine accepted all eight histories of each run. **Calls in a documented exception are not checked, and the audit
+added exceptions**: see findings 15 and 19 to 21. If its kernel reads are all checked, the last run fails.
+
+The machines' clocks were up to 105 ms apart. Each offset was measured every second, to an interval of at most 2.9 ms.
+`bench` had errors only after two of the three power losses of all masters: 15,618 and 50 timeouts. The masters had
+caught up 7.1 s and 4.3 s after their start, so with the downtime and the backlog some calls exceeded 10 s.
+A scrub there took 13 s on the full copies. One that included the cache, which had 1.5 million records, was stopped after 2 minutes.
+
+### Findings of the third audit
+
+13. **A kernel read returned 0 for acknowledged data while an own write extended the file**, against P3 and P4, about
+    12 times in 20 s. The daemon counted that write's size before the kernel had it, and so skipped the probe (b11d554).
+14. **Own overwrites made the kernel discard the size at `open`**, in 1 of 47 opens. The open now delays them (b11d554).
+15. **`sendfile` of a growing file returned zeros that were never written**: 54 times during 104 remote appends, if a
+    process called `stat`. The kernel raises its size before it drops the padded last page. Dropping before each refresh was
+    not enough, since a probe then fetches a newer size. `SizeLimit` now withholds a size until a drop has followed it
+    (b11d554). At first that delayed `stat` by up to 3 s: each short READ kept probing, and 90 probes queued for one page lock.
+    A READ within the limit now makes none. The same test then returned zeros once, to a caller that was descheduled
+    inside the call. That case, truncations and files written through a mapping remain, and are documented.
+16. A test of an isolated mount once returned zeros after healing, probably from a short READ at the inflated size.
+    Such a READ now waits for the true size, or fails (b11d554).
+17. **A refresh took an own write's size for a newer reply**, and so confirmed a remote append that the kernel did not
+    show (9206822). It happened once. The cause was inferred from the history; a directed race did not reproduce it.
+18. A committed append failed with `EIO` if its lease lapsed during its update, as after a pause of the daemon (9595f02).
+19. Kernel reads are not linearizable: they can miss a write that `read` has shown, until that write returns. An own
+    `fallocate` also hid 9 of 10 remote appends, although the documented case needed two resizes. Both are now documented.
+20. Kernel reads stay stale without a quorum if a READ of the file's pages was pending, because the drop waits for it.
+    After session expiry, they can return 0 instead of `EIO`. Both are now documented.
+21. While an own truncation runs, `stat` returns the old size. A trace showed the new size in the daemon's reply, so this
+    is only documented.
+
+Findings 13 to 15 and 18 have system tests that fail without their fix. Findings 16 and 17 have only unit tests of the
+rule that ends a refresh.
+
+Not changed: continuous `fallocate` calls on a reader's mount delayed a remote append and `stat` by 2.1 s.
+From the source only, an `lseek` could return the inflated size if a lease lapses between its reply and its return.
