@@ -59,7 +59,8 @@ The simulator's clients cache the size of an open file. Of 60 seeds, at least 20
 least 20 if a directory's lease is given up without leasing its open files, and 9 if a lapse suspends nothing.
 
 With real mounts, three processes ran 167,434 `sendfile` calls during 500 remote appends. None lacked an acknowledged
-byte or returned a zero that was never written.
+byte or returned a zero that was never written. That run had no concurrent `stat`, own write or truncation. With those,
+the [third audit](promise-audit.md#findings-of-the-third-audit) found both, and not all of its cases could be fixed.
 
 ## Cost
 
