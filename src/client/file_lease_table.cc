@@ -113,6 +113,8 @@ Task<Status> FileLeaseTable::prepare_change(const Operation& change) {
 
 Task<Status> FileLeaseTable::replace_coverage(std::shared_ptr<FileLease> lease) {
   const auto file = co_await acquire_lease(*lease, {}, 0, /*is_nested=*/true);
+  // After a refusal, the coverage must last until maintain_leases has suspended the file.
+  if (file && !is_held(*lease)) co_await router_.get_runtime().sleep_for(2 * kMaintenanceInterval);
   if (file) co_return {};
   co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", file.error());
 }

@@ -23,5 +23,8 @@ TEST(RandomRun, ReplaysExactly) {
   EXPECT_EQ(run_random_simulation(7).trace_hash, trace_hash);
 }
 
+// A mount releases a directory's lease after the lease of an open file in it was refused.
+INSTANTIATE_TEST_SUITE_P(RefusedFileLease, RandomFaults, testing::Values(uint64_t{206847}));
+
 }  // namespace
 }  // namespace quorumfs
