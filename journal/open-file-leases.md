@@ -39,19 +39,8 @@ also removed the old loop that held READs back while it dropped pages: after the
 - The first isolated mount went on answering from its cache: the lookup of the probes' directory needed a quorum.
 - The simulator failed 2 of 480 seeds. The fix that cleared them was for a lease that lapses while its open is in
   progress: it was marked as suspended before the cache knew the file. An open now returns only with a valid lease.
-
-## Cost
-
-The design without these leases is `e09f130`. Ranges of runs on a busy machine, one thread reading small files:
-
-| Directory | Without | With |
-| --- | --- | --- |
-| Not leased: requests per file | 4 queries | 1.05 commits and 3 queries |
-| Not leased: files/s | 1,186 to 1,654 | 465 to 574 |
-| The same while the masters' disk is saturated | 276 to 1,262 | 66 to 99 |
-
-A build that is fetched in a burst leases its directories, and fsload's `read` did not change beyond the noise. Lagging mounts
-take no such lease. The cost falls on scattered reads through strict mounts, and was accepted because it keeps a promise.
+- One of 14,260 later seeds failed. A session whose leases were being revoked was refused a file's lease, and still released the
+  directory's, so a write returned 122 ms before the suspension. The release now waits for two maintenance intervals after a refusal.
 
 ## Checks
 
@@ -73,7 +62,8 @@ another mount than their writer's, each in a directory of its own, so that no di
 | fsload `read`, 64 threads | 14,946, 9,532, 19,310 | 19,193, 14,418, 18,785 | 0.03-0.13 + 1.1-2.5 | 0.07-0.09 + 1.1 |
 
 Such an open now depends on the masters' disks. In an earlier set, with the disk saturated, the scattered rate was
-991, 1,262 and 276 before, and 66, 81 and 99 with leases.
+991, 1,262 and 276 before, and 66, 81 and 99 with leases. Lagging mounts take no such lease. The cost was accepted
+because it keeps a promise.
 
 ## What cannot be fixed in the daemon
 
