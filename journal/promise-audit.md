@@ -1,6 +1,6 @@
 # Independent audit of the promises
 
-The [third audit](#third-audit) is the latest, and ended on f5590b5. The sections before it describe the first two.
+The [third audit](#third-audit) is the latest, and ended on 533d7ee. The sections before it describe the first two.
 The recorders, checkers and models share no code with the product or with `tests/system/harness/history`, and are
 not in the repository.
 
@@ -198,6 +198,7 @@ old disks, and split, one-way and partial partitions, one of them for 19 s. The 
 | 9595f02 | 13 machines; power loss of 2 masters twice, of all masters, and of all nodes; a split, a one-way partition, a stopped sequencer | 50,000 | 145,823 | 4,683 | 95,283 | 531 | No violation |
 | f5590b5 | 13 machines; power loss of 2 masters and of all nodes; a split, a paused cache | 50,000 | 99,413 | 2,723 | 64,924 | 318 | No violation |
 | f5590b5 | 22 faults | 50,000 | 352,311 | 6,894 | 216,138 | 1,386 | No violation |
+| 533d7ee | 22 faults, after one more fix in the client | 50,000 | 328,831 | 7,067 | 204,500 | 1,432 | No violation |
 
 Porcupine accepted all eight histories of each run. **Calls in a documented exception are not checked, and the audit
 added exceptions**: see findings 15 and 19 to 21. If its kernel reads are all checked, the last run fails.
