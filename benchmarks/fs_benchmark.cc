@@ -5,8 +5,8 @@
 #include "base/codec.h"
 #include "btree/tree_reader.h"
 #include "chunk/chunk_codec.h"
-#include "fs/applier.h"
-#include "fs/query.h"
+#include "fs/apply/applier.h"
+#include "fs/queries/query.h"
 #include "support/simulation.h"
 
 namespace quorumfs::fs {

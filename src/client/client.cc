@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 
 #include "client/client_components.h"
-#include "client/routed_call.h"
+#include "client/routing/routed_call.h"
 
 namespace quorumfs::client {
 namespace {

@@ -3,11 +3,11 @@
 
 #include <memory>
 
-#include "client/client_options.h"
-#include "client/contents_cache.h"
-#include "client/file_handle.h"
-#include "client/lease_hold.h"
-#include "client/query_answer.h"
+#include "client/config/client_options.h"
+#include "client/leases/contents_cache.h"
+#include "client/routing/query_answer.h"
+#include "client/session/file_handle.h"
+#include "client/session/lease_hold.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/client_messages.h"

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "chunk/chunk_codec.h"
-#include "client/query_answer.h"
+#include "client/routing/query_answer.h"
 
 namespace quorumfs::client {
 namespace {

@@ -1,10 +1,10 @@
 // The private state of Client, shared by the files that implement it.
 #pragma once
 
-#include "client/file_reader.h"
-#include "client/lease_manager.h"
-#include "client/lock_manager.h"
-#include "client/recent_lookups.h"
+#include "client/data/file_reader.h"
+#include "client/session/lease_manager.h"
+#include "client/session/lock_manager.h"
+#include "client/view/recent_lookups.h"
 
 namespace quorumfs::client {
 

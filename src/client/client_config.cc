@@ -2,7 +2,7 @@
 
 #include <sys/utsname.h>
 
-#include "client/node_list.h"
+#include "client/config/node_list.h"
 
 namespace quorumfs::client {
 namespace {

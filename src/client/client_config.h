@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "client/client_options.h"
+#include "client/config/client_options.h"
 
 namespace quorumfs::client {
 

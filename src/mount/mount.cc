@@ -7,8 +7,8 @@
 #include <filesystem>
 
 #include "io/termination_signal.h"
-#include "mount/fuse_session.h"
-#include "mount/snapshot_list.h"
+#include "mount/fuse/fuse_session.h"
+#include "mount/operations/snapshot_list.h"
 
 namespace quorumfs::mount {
 namespace {

@@ -5,7 +5,7 @@
 #include "node/query_service.h"
 #include "node/read_node.h"
 #include "node/scrub_service.h"
-#include "replication/range_file.h"
+#include "replication/cache/range_file.h"
 
 namespace quorumfs::node {
 namespace {

@@ -1,6 +1,6 @@
 #include "node/cache_query_executor.h"
 
-#include "replication/cache_reader.h"
+#include "replication/cache/cache_reader.h"
 
 namespace quorumfs::node {
 

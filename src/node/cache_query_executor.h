@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/query_executor.h"
-#include "replication/range_filler.h"
+#include "replication/cache/range_filler.h"
 
 namespace quorumfs::node {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "fs/command.h"
+#include "fs/schema/command.h"
 
 namespace quorumfs::node {
 namespace {

@@ -1,6 +1,6 @@
 #include "node/change_summary.h"
 
-#include "fs/key.h"
+#include "fs/schema/key.h"
 
 namespace quorumfs::node {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/change_summary.h"
-#include "replication/change_feed.h"
+#include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "btree/tree.h"
-#include "replication/chunk_service.h"
+#include "replication/chunks/chunk_service.h"
 
 namespace quorumfs::node {
 

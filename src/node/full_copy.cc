@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "btree/tree_reader.h"
 #include "btree/verify.h"
-#include "fs/invariant_checker.h"
+#include "fs/maintenance/invariant_checker.h"
 
 namespace quorumfs::node {
 

@@ -3,7 +3,7 @@
 #include "node/checkpointer.h"
 #include "node/node.h"
 #include "node/tree_query_executor.h"
-#include "replication/resync.h"
+#include "replication/resync/resync.h"
 
 namespace quorumfs::node {
 

@@ -1,8 +1,8 @@
 #include "node/master.h"
 
 #include "base/log.h"
-#include "fs/maintenance.h"
-#include "fs/prefetcher.h"
+#include "fs/apply/prefetcher.h"
+#include "fs/maintenance/maintenance.h"
 #include "node/capacity_monitor.h"
 #include "node/digest_monitor.h"
 #include "node/full_copy.h"
@@ -12,7 +12,7 @@
 #include "node/query_service.h"
 #include "node/recall_service.h"
 #include "node/scrub_service.h"
-#include "replication/chunk_compactor.h"
+#include "replication/chunks/chunk_compactor.h"
 
 namespace quorumfs::node {
 namespace {

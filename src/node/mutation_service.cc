@@ -4,7 +4,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "chunk/chunk_source.h"
-#include "fs/mutation_checks.h"
+#include "fs/operations/mutation_checks.h"
 #include "node/change_summary.h"
 #include "node/root_squash.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fs/query.h"
+#include "fs/queries/query.h"
 #include "protocol/client_messages.h"
 
 namespace quorumfs::node {

@@ -4,8 +4,8 @@
 
 #include "node/admission_queue.h"
 #include "node/query_executor.h"
-#include "replication/change_feed.h"
-#include "replication/chunk_service.h"
+#include "replication/chunks/chunk_service.h"
+#include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "replication/upstream_ranking.h"
+#include "replication/feed/upstream_ranking.h"
 
 namespace quorumfs::node {
 namespace {

@@ -3,9 +3,9 @@
 #include "base/semaphore.h"
 #include "node/node.h"
 #include "protocol/client_messages.h"
-#include "replication/change_feed.h"
-#include "replication/chunk_service.h"
-#include "replication/upstream.h"
+#include "replication/chunks/chunk_service.h"
+#include "replication/feed/change_feed.h"
+#include "replication/feed/upstream.h"
 
 namespace quorumfs::node {
 

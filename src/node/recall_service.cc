@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "btree/tree_reader.h"
-#include "fs/query.h"
+#include "fs/queries/query.h"
 
 namespace quorumfs::node {
 namespace {

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/semaphore.h"
-#include "fs/past_root.h"
-#include "replication/change_feed.h"
+#include "fs/queries/past_root.h"
+#include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
 

@@ -1,7 +1,7 @@
 #include "node/tree_query_executor.h"
 
 #include "btree/tree_reader.h"
-#include "fs/snapshot_diff.h"
+#include "fs/queries/snapshot_diff.h"
 
 namespace quorumfs::node {
 namespace {

@@ -3,8 +3,8 @@
 #include "btree/tree.h"
 #include "node/query_executor.h"
 #include "node/recent_history.h"
-#include "replication/root_leases.h"
-#include "replication/tree_service.h"
+#include "replication/resync/root_leases.h"
+#include "replication/resync/tree_service.h"
 
 namespace quorumfs::node {
 

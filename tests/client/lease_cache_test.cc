@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "client/pending_change.h"
+#include "client/leases/pending_change.h"
 
 namespace quorumfs::client {
 namespace {

@@ -1,5 +1,5 @@
 // Many clients, whose nodes are saturated or have failed.
-#include "client/query_answer.h"
+#include "client/routing/query_answer.h"
 #include "client/scripted_cluster.h"
 #include "support/random_bytes.h"
 

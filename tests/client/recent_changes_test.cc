@@ -1,9 +1,9 @@
-#include "client/recent_changes.h"
+#include "client/view/recent_changes.h"
 
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "client/recent_lookups.h"
+#include "client/view/recent_lookups.h"
 
 namespace quorumfs::client {
 namespace {

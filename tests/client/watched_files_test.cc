@@ -1,4 +1,4 @@
-#include "client/watched_files.h"
+#include "client/view/watched_files.h"
 
 #include "client/scripted_cluster.h"
 

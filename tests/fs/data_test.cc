@@ -1,6 +1,6 @@
 #include "chunk/chunk_codec.h"
-#include "fs/chunk_table.h"
-#include "fs/reader.h"
+#include "fs/schema/chunk_table.h"
+#include "fs/schema/reader.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {

@@ -1,5 +1,5 @@
-#include "fs/chunk_table.h"
-#include "fs/directory_entries.h"
+#include "fs/operations/directory_entries.h"
+#include "fs/schema/chunk_table.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {

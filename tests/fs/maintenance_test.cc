@@ -1,4 +1,4 @@
-#include "fs/maintenance.h"
+#include "fs/maintenance/maintenance.h"
 
 #include "test_volume.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "fs/source_opener.h"
+#include "fs/schema/source_opener.h"
 
 namespace quorumfs::fs {
 

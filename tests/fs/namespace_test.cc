@@ -1,7 +1,7 @@
 #include <set>
 
-#include "fs/directory_entries.h"
-#include "fs/inode_paths.h"
+#include "fs/operations/directory_entries.h"
+#include "fs/queries/inode_paths.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {

@@ -1,4 +1,4 @@
-#include "fs/entry_bucket.h"
+#include "fs/schema/entry_bucket.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {

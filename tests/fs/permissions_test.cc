@@ -1,4 +1,4 @@
-#include "fs/mutation_checks.h"
+#include "fs/operations/mutation_checks.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {

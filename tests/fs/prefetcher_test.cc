@@ -1,4 +1,4 @@
-#include "fs/prefetcher.h"
+#include "fs/apply/prefetcher.h"
 
 #include "btree/tree.h"
 #include "test_volume.h"

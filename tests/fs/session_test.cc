@@ -1,5 +1,5 @@
 #include "base/codec.h"
-#include "fs/mutation_checks.h"
+#include "fs/operations/mutation_checks.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {

@@ -2,10 +2,10 @@
 
 #include "base/codec.h"
 #include "chunk/chunk_codec.h"
-#include "fs/chunk_compaction.h"
-#include "fs/chunk_table.h"
-#include "fs/invariant_checker.h"
-#include "fs/mutation_checks.h"
+#include "fs/maintenance/invariant_checker.h"
+#include "fs/operations/chunk_compaction.h"
+#include "fs/operations/mutation_checks.h"
+#include "fs/schema/chunk_table.h"
 
 namespace quorumfs::fs {
 

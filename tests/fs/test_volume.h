@@ -4,9 +4,9 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "fs/applier.h"
-#include "fs/key.h"
-#include "fs/query.h"
+#include "fs/apply/applier.h"
+#include "fs/queries/query.h"
+#include "fs/schema/key.h"
 #include "memory_tree.h"
 #include "support/random_bytes.h"
 #include "support/simulation.h"

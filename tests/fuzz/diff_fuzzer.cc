@@ -2,7 +2,7 @@
 #include "btree/diff_producer.h"
 #include "btree/diff_receiver.h"
 #include "fuzz/fuzz_target.h"
-#include "replication/change_feed.h"
+#include "replication/feed/change_feed.h"
 #include "support/simulation.h"
 
 namespace quorumfs {

@@ -1,6 +1,6 @@
 // Decodes every type of request and response, and the commands of the log.
 #include "consensus/messages.h"
-#include "fs/command.h"
+#include "fs/schema/command.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/requests.h"
 

@@ -1,6 +1,6 @@
 // Loads the saved ranges of a cache from blocks with valid checksums, and then uses them.
 #include "fuzz/fuzz_target.h"
-#include "replication/range_file.h"
+#include "replication/cache/range_file.h"
 #include "support/simulation.h"
 
 namespace quorumfs {

@@ -5,10 +5,10 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
-#include "replication/chunk_messages.h"
-#include "replication/diff_messages.h"
-#include "replication/feed_messages.h"
-#include "replication/fill_messages.h"
+#include "replication/cache/fill_messages.h"
+#include "replication/chunks/chunk_messages.h"
+#include "replication/feed/feed_messages.h"
+#include "replication/resync/diff_messages.h"
 
 namespace quorumfs {
 

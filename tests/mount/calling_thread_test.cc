@@ -1,4 +1,4 @@
-#include "mount/calling_thread.h"
+#include "mount/kernel/calling_thread.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "mount/directory_table.h"
+#include "mount/coherence/directory_table.h"
 
 #include <gtest/gtest.h>
 

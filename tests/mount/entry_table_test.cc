@@ -1,4 +1,4 @@
-#include "mount/entry_table.h"
+#include "mount/coherence/entry_table.h"
 
 #include <gmock/gmock.h>
 

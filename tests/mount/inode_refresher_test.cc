@@ -1,4 +1,4 @@
-#include "mount/inode_refresher.h"
+#include "mount/coherence/inode_refresher.h"
 
 #include <gtest/gtest.h>
 

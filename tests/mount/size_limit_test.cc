@@ -1,4 +1,4 @@
-#include "mount/size_limit.h"
+#include "mount/coherence/size_limit.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 
 #include "chunk/chunk_codec.h"
-#include "fs/query.h"
+#include "fs/queries/query.h"
 #include "node/cache.h"
 #include "node/slave.h"
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "fs/applier.h"
+#include "fs/apply/applier.h"
 #include "node/node.h"
 #include "protocol/rpc_channel.h"
 #include "record_history.h"

@@ -5,8 +5,8 @@
 #include <deque>
 #include <map>
 
-#include "fs/chunk_table.h"
-#include "replication/chunk_service.h"
+#include "fs/schema/chunk_table.h"
+#include "replication/chunks/chunk_service.h"
 #include "support/random_chunks.h"
 #include "support/simulation.h"
 

@@ -1,7 +1,7 @@
 #include "btree/tree.h"
 #include "chunk/segment_files.h"
 #include "replication/chunk_cluster.h"
-#include "replication/chunk_table_reader.h"
+#include "replication/chunks/chunk_table_reader.h"
 #include "support/seeds.h"
 
 namespace quorumfs::replication {

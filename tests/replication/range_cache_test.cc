@@ -1,8 +1,8 @@
-#include "replication/range_cache.h"
+#include "replication/cache/range_cache.h"
 
 #include <gtest/gtest.h>
 
-#include "replication/range_file.h"
+#include "replication/cache/range_file.h"
 #include "support/simulation.h"
 
 namespace quorumfs::replication {

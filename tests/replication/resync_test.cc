@@ -1,8 +1,8 @@
-#include "replication/resync.h"
+#include "replication/resync/resync.h"
 
 #include <gmock/gmock.h>
 
-#include "replication/tree_service.h"
+#include "replication/resync/tree_service.h"
 #include "support/simulation.h"
 
 namespace quorumfs::replication {

@@ -1,11 +1,11 @@
-#include "replication/upstream.h"
+#include "replication/feed/upstream.h"
 
 #include <gmock/gmock.h>
 
 #include <map>
 
-#include "replication/change_feed.h"
-#include "replication/upstream_ranking.h"
+#include "replication/feed/change_feed.h"
+#include "replication/feed/upstream_ranking.h"
 #include "support/simulation.h"
 
 namespace quorumfs::replication {

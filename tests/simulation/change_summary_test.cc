@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "client/watched_files.h"
+#include "client/view/watched_files.h"
 #include "simulation/simulated_cluster.h"
 
 namespace quorumfs {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "client/query_answer.h"
+#include "client/routing/query_answer.h"
 
 namespace quorumfs::cli {
 namespace {

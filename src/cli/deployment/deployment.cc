@@ -5,7 +5,7 @@
 #include "base/text.h"
 #include "cli/deployment/bootstrap_token.h"
 #include "cli/deployment/text_file.h"
-#include "client/node_list.h"
+#include "client/config/node_list.h"
 #include "protocol/enum_names.h"
 #include "protocol/rpc_server.h"
 

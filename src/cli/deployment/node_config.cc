@@ -5,7 +5,7 @@
 
 #include "base/text.h"
 #include "client/client_config.h"
-#include "client/node_list.h"
+#include "client/config/node_list.h"
 #include "protocol/enum_names.h"
 
 namespace quorumfs::cli {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "client/client_options.h"
+#include "client/config/client_options.h"
 #include "node/node.h"
 
 namespace quorumfs::cli {

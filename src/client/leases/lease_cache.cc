@@ -1,0 +1,186 @@
+#include "client/leases/lease_cache.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <queue>
+
+namespace quorumfs::client {
+namespace {
+
+// `root_id` is what the cluster maps the ID zero to.
+uint32_t get_granted_mask(const Caller& caller, const Attributes& file, uint32_t root_id) {
+  const auto map_id = [&](uint32_t id) { return id == 0 ? root_id : id; };
+  if (map_id(caller.uid) == 0) return R_OK | W_OK | (S_ISDIR(file.mode) ? X_OK : 0);
+  if (map_id(caller.uid) == file.uid) return (file.mode & S_IRWXU) >> 6;
+  const bool is_member =
+      map_id(caller.gid) == file.gid || std::ranges::count(caller.groups, file.gid, map_id) > 0;
+  if (is_member) return (file.mode & S_IRWXG) >> 3;
+  return (file.mode >> 6) & (file.mode >> 3) & file.mode & S_IRWXO;  // What every user has.
+}
+
+}  // namespace
+
+bool is_plain_name(std::string_view path) {
+  return !path.empty() && path.size() <= kMaxNameSize && path != "." && path != ".." &&
+         path != kSnapshotDirectoryName && path.find('/') == std::string_view::npos;
+}
+
+bool is_access_certain(const Caller& caller, const Attributes& file, uint32_t access_mask,
+                       bool is_root_allowed) {
+  const uint32_t granted_mask = get_granted_mask(caller, file, 0) &
+                                get_granted_mask(caller, file, is_root_allowed ? 0 : kNobodyId);
+  return (access_mask & ~granted_mask) == 0;
+}
+
+std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, InodeId parent,
+                                                     std::string_view name, Txid minimum_txid) {
+  Lease* directory = find_trusted_lease(parent);
+  if (directory == nullptr || directory->txid > minimum_txid || !is_plain_name(name) ||
+      !is_access_certain(caller, directory->attributes, X_OK, is_root_allowed_)) {
+    return std::nullopt;
+  }
+  directory->age = 0;
+  if (Lease* child = find_child(parent, name); child != nullptr && child->txid <= minimum_txid) {
+    child->age = 0;
+    return child->attributes;
+  }
+  if (get_slot(parent, name).pending_count > 0) return std::nullopt;
+  if (const EntryCache::File* file = entries_.find_file(parent, name)) {
+    if (get_slot(file->attributes.inode).pending_count == 0) return file->attributes;
+  } else if (entries_.is_absent(parent, name)) {
+    return Result<Attributes>(ErrorCode::not_found);
+  }
+  return std::nullopt;
+}
+
+std::optional<Attributes> LeaseCache::find_file(const Caller& caller, InodeId inode,
+                                                uint32_t access_mask, Txid minimum_txid) {
+  const EntryCache::File* file = entries_.find_file(inode);
+  if (file == nullptr) return std::nullopt;
+  Lease* directory = find_trusted_lease(file->location.base);
+  if (directory == nullptr || directory->txid > minimum_txid ||
+      !is_unchanged_since(file->location, inode, version_) ||
+      !is_access_certain(caller, file->attributes, access_mask, is_root_allowed_)) {
+    return std::nullopt;
+  }
+  directory->age = 0;
+  return file->attributes;
+}
+
+bool LeaseCache::grants_directory_access(const Caller& caller, InodeId directory,
+                                         uint32_t access_mask, Txid minimum_txid) {
+  const Lease* lease = find_trusted_lease(directory);
+  // An own rmdir ends the trust only in a lease whose name is known.
+  return lease != nullptr && !lease->binding.path.empty() && lease->txid <= minimum_txid &&
+         is_access_certain(caller, lease->attributes, access_mask, is_root_allowed_);
+}
+
+void LeaseCache::record_file(const Location& location, const Attributes& file, uint64_t version,
+                             Txid txid) {
+  if (covers_response(location.base, version, txid) &&
+      is_unchanged_since(location, file.inode, version)) {
+    entries_.set_file(location, file);
+  }
+}
+
+void LeaseCache::record_page(const DirectoryPage& page, uint64_t version, Txid txid) {
+  if (!covers_response(page.directory, version, txid)) return;
+  for (const DirectoryEntry& entry : page.entries) {
+    const Location location{page.directory, entry.name};
+    if (entry.attributes && is_unchanged_since(location, entry.inode, version)) {
+      entries_.set_file(location, *entry.attributes);
+    } else {
+      entries_.set_unknown(location);
+    }
+  }
+  if (page.is_last) {
+    entries_.advance_listing(page.directory, std::nullopt);
+  } else if (!page.entries.empty()) {
+    entries_.advance_listing(page.directory, page.entries.back().offset);
+  }
+}
+
+std::optional<uint64_t> LeaseCache::get_listing_offset(InodeId directory) {
+  return has_entries(directory) ? entries_.get_listing_offset(directory) : std::nullopt;
+}
+
+void LeaseCache::extend_term(uint64_t epoch, MonotonicTime send_time) {
+  if (adopt_epoch(epoch)) term_end_time_ = send_time + kLeaseTerm;
+}
+
+bool LeaseCache::has_binding(InodeId directory) {
+  const Lease* lease = find_trusted_lease(directory);
+  return lease != nullptr && !lease->binding.path.empty();
+}
+
+void LeaseCache::remove_hold(InodeId directory) {
+  if (--hold_counts_.at(directory) > 0) return;
+  hold_counts_.erase(directory);
+  hold_ended_.notify_all();
+}
+
+std::vector<InodeId> LeaseCache::age_leases(uint32_t max_age, size_t max_count) {
+  std::vector<std::pair<uint32_t, InodeId>> unused;
+  for (auto& [directory, lease] : leases_) {
+    if (++lease.age > 1) unused.emplace_back(lease.age, directory);
+  }
+  std::priority_queue oldest(std::less<>(), std::move(unused));
+  std::vector<InodeId> directories;
+  while (!oldest.empty() &&
+         (oldest.top().first > max_age || leases_.size() - directories.size() > max_count)) {
+    directories.push_back(oldest.top().second);
+    oldest.pop();
+  }
+  return directories;
+}
+
+LeaseCache::Lease* LeaseCache::find_trusted_lease(InodeId directory) {
+  const auto entry = leases_.find(directory);
+  if (entry == leases_.end()) return nullptr;
+  Lease& lease = entry->second;
+  return lease.is_trusted && unresolved_slot_.is_unchanged_since(lease.version) ? &lease : nullptr;
+}
+
+LeaseCache::Lease* LeaseCache::find_child(InodeId parent, std::string_view name) {
+  const auto child = children_.find(std::pair(parent, std::string(name)));
+  return child == children_.end() ? nullptr : find_trusted_lease(child->second);
+}
+
+// Returns true if the entries of `directory` have been leased ever since both the request at
+// `version` and the transaction that its response shows.
+bool LeaseCache::covers_response(InodeId directory, uint64_t version, Txid txid) {
+  const Lease* lease = find_trusted_lease(directory);
+  return lease != nullptr && lease->txid <= txid && entries_.has_directory(directory, version);
+}
+
+bool LeaseCache::is_unchanged_since(const Location& location, InodeId inode, uint64_t version) {
+  return get_slot(location.base, location.path).is_unchanged_since(version) &&
+         get_slot(inode).is_unchanged_since(version);
+}
+
+void LeaseCache::distrust_lease(Lease& lease) {
+  entries_.remove_directory(lease.attributes.inode);
+  const auto child = children_.find(std::pair(lease.binding.base, lease.binding.path));
+  if (child != children_.end() && child->second == lease.attributes.inode) children_.erase(child);
+  lease = {};
+}
+
+// Returns false if `epoch` is obsolete.
+bool LeaseCache::adopt_epoch(uint64_t epoch) {
+  if (epoch > epoch_) {
+    epoch_ = epoch;
+    term_end_time_ = {};
+    leases_.clear();
+    children_.clear();
+    entries_ = {};
+  }
+  return epoch == epoch_;
+}
+
+LeaseCache::Slot& LeaseCache::get_slot(InodeId base, std::string_view name) {
+  return slots_[compute_checksum(name, to_underlying(base)) % slots_.size()];
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,136 @@
+#include "client/routing/node_link.h"
+
+#include <algorithm>
+
+namespace quorumfs::client {
+namespace {
+
+constexpr size_t kMaxBulkChannelCount = 4;
+constexpr size_t kBusyChannelCallCount = 2;
+// Only a transfer of this many calls for each channel repays another handshake.
+constexpr size_t kMinCallsPerChannel = 32;
+// Also the time that a node gets to catch up after it was silent.
+constexpr Duration kDemotionDuration = 1s;
+constexpr Duration kMinOutageDuration = 1s;
+constexpr Duration kMinTransferOutageDuration = 3s;
+constexpr Duration kTransferSuspensionDuration = 30s;
+constexpr Duration kMasterAllowanceStep = 30ms;
+constexpr Duration kReadNodeAllowanceStep = 400ms;
+constexpr Duration kMaxProbeAllowance = 2s;
+constexpr Duration kAllowanceLifetime = 10s;
+constexpr Duration kSilentProbeInterval = 50ms;
+constexpr size_t kMaxLostHedgeCount = 3;
+constexpr Duration kLostHedgeWindow = 1s;
+
+}  // namespace
+
+NodeLink::NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node)
+    : runtime_(runtime),
+      network_(network),
+      control_(runtime, network, node, TrafficClass::control) {}
+
+NodeLink::Channel& NodeLink::select_bulk_channel() {
+  const auto best = std::ranges::min_element(bulk_channels_, {}, &Channel::call_count);
+  const size_t max_channel_count =
+      std::min(1 + total_bulk_call_count_++ / kMinCallsPerChannel, kMaxBulkChannelCount);
+  if (best != bulk_channels_.end() &&
+      (best->call_count < kBusyChannelCallCount || bulk_channels_.size() == max_channel_count)) {
+    return *best;
+  }
+  return bulk_channels_.emplace_back(runtime_, network_, get_node(), TrafficClass::bulk);
+}
+
+size_t NodeLink::get_bulk_call_count() const {
+  size_t call_count = 0;
+  for (const Channel& channel : bulk_channels_) call_count += channel.call_count;
+  return call_count;
+}
+
+void NodeLink::reset_connections() {
+  control_.rpc.reset_connection();
+  for (Channel& channel : bulk_channels_) channel.rpc.reset_connection();
+}
+
+void NodeLink::record_response(MonotonicTime now) {
+  if (std::exchange(is_silent_, false)) demotion_end_time_ = now + kDemotionDuration;
+  is_handshake_overdue_ = false;
+  ++response_count_;
+}
+
+bool NodeLink::record_lost_hedge(MonotonicTime now) {
+  if (now >= lost_hedge_reset_time_) {
+    lost_hedge_count_ = 0;
+    lost_hedge_reset_time_ = now + kLostHedgeWindow;
+  }
+  return ++lost_hedge_count_ == kMaxLostHedgeCount;
+}
+
+void NodeLink::demote(MonotonicTime now) {
+  ++demotion_count_;
+  demotion_end_time_ = now + kDemotionDuration;
+}
+
+void NodeLink::mark_silent(MonotonicTime now, Error reason) {
+  if (!std::exchange(is_silent_, true)) silence_time_ = now;
+  is_handshake_overdue_ |= reason.code == ErrorCode::timeout && !is_connected();
+  silence_reason_ = std::move(reason);
+}
+
+Duration NodeLink::get_probe_allowance(MonotonicTime now) const {
+  const Duration age = std::min(now - probe_allowance_time_, kAllowanceLifetime);
+  return std::chrono::round<Duration>(probe_allowance_ *
+                                      (1 - to_seconds(age) / to_seconds(kAllowanceLifetime)));
+}
+
+// A request passes through the queues that delayed the probe several times.
+Duration NodeLink::get_congestion_delay(MonotonicTime now) const {
+  return 3 * std::max(get_probe_allowance(now) - kMasterAllowanceStep, Duration());
+}
+
+void NodeLink::record_probe_latency(MonotonicTime now, Duration latency) {
+  // One pause of a master must add little to the time in which its next one is detected.
+  const Duration allowance = get_probe_allowance(now);
+  const Duration limit =
+      4 * allowance + (is_master() ? kMasterAllowanceStep : kReadNodeAllowanceStep);
+  if (2 * latency <= allowance) return;
+  probe_allowance_ = std::min({2 * latency, limit, kMaxProbeAllowance});
+  probe_allowance_time_ = now;
+}
+
+bool NodeLink::is_down(MonotonicTime now, Duration minimum_silence) const {
+  return is_silent_ &&
+         (silence_reason_.code != ErrorCode::timeout || now - silence_time_ >= minimum_silence);
+}
+
+bool NodeLink::has_query_outage(MonotonicTime now) const {
+  return is_down(now, kMinOutageDuration) || now >= query_outage_time_;
+}
+
+bool NodeLink::has_transfer_outage(MonotonicTime now) const {
+  return is_down(now, kMinTransferOutageDuration) || now < transfer_resume_time_;
+}
+
+void NodeLink::suspend_transfers(MonotonicTime now) {
+  transfer_resume_time_ = now + kTransferSuspensionDuration;
+}
+
+void NodeLink::record_transfer(MonotonicTime now) {
+  transfer_time_ = now;
+  transfer_resume_time_ = now;
+}
+
+void NodeLink::record_refused_query(MonotonicTime now) {
+  query_outage_time_ = std::min(query_outage_time_, now + kMinOutageDuration);
+}
+
+bool NodeLink::begin_probe(MonotonicTime now) {
+  if (now < next_probe_time_) return false;
+  next_probe_time_ = MonotonicTime::max();
+  return true;
+}
+
+void NodeLink::end_probe(MonotonicTime now) {
+  next_probe_time_ = is_silent_ ? now + kSilentProbeInterval : now;
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,130 @@
+#include "client/session/lock_manager.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "client/routing/wait_timer.h"
+
+namespace quorumfs::client {
+namespace {
+
+FileLock clip_lock(FileLock lock, uint64_t begin, uint64_t end) {
+  lock.begin = std::max(lock.begin, begin);
+  lock.end = std::min(lock.end, end);
+  return lock;
+}
+
+void append_if_not_empty(std::vector<FileLock>& locks, const FileLock& lock) {
+  if (lock.begin < lock.end) locks.push_back(lock);
+}
+
+std::vector<FileLock> subtract_range(const std::vector<FileLock>& locks, const FileLock& range) {
+  std::vector<FileLock> remainder;
+  for (const FileLock& lock : locks) {
+    append_if_not_empty(remainder, clip_lock(lock, 0, range.begin));
+    append_if_not_empty(remainder, clip_lock(lock, range.end, UINT64_MAX));
+  }
+  return remainder;
+}
+
+void record_lock(std::vector<FileLock>& locks, const FileLock& lock) {
+  locks = subtract_range(locks, lock);
+  if (lock.type != LockType::unlocked) locks.push_back(lock);
+}
+
+// Returns the changes that undo `change`, if `locks` were held before it.
+std::vector<FileLock> plan_rollback(const std::vector<FileLock>& locks, FileLock change) {
+  change.type = LockType::unlocked;
+  std::vector<FileLock> steps{change};
+  for (const FileLock& lock : locks) {
+    steps = subtract_range(steps, lock);
+    append_if_not_empty(steps, clip_lock(lock, change.begin, change.end));
+  }
+  return steps;
+}
+
+}  // namespace
+
+struct LockManager::Change {
+  Task<Result<MutationResult>> submit_step(const FileLock& step) const {
+    return session->submit({.caller = caller, .operation = operation::SetLock{inode, step}},
+                           /*has_timeout=*/false);
+  }
+
+  std::shared_ptr<Session> session;
+  Caller caller;
+  InodeId inode{};
+  FileLock lock;
+
+  std::optional<Status> result;
+  bool is_awaited = true;
+  bool is_delivered = false;
+  Notifier state_changed;
+};
+
+std::shared_ptr<LockManager::Change> LockManager::start_change(std::shared_ptr<Session> session,
+                                                               Caller caller, InodeId inode,
+                                                               FileLock lock) {
+  ++owners_[{session->get_id(), inode, lock.family, lock.owner}].change_count;
+  auto change = std::make_shared<Change>(std::move(session), std::move(caller), inode, lock);
+  tasks_.spawn(run_change(change));
+  return change;
+}
+
+void LockManager::cancel_wait(std::shared_ptr<Session> session, Caller caller, InodeId inode,
+                              FileLock lock) {
+  lock.type = LockType::unlocked;
+  start_change(std::move(session), std::move(caller), inode, lock);
+}
+
+Task<Status> LockManager::set_lock(std::shared_ptr<Session> session, Caller caller, InodeId inode,
+                                   FileLock lock) {
+  const auto change = start_change(std::move(session), std::move(caller), inode, lock);
+  const absl::Cleanup stop_waiting = [&] {
+    change->is_awaited = false;
+    change->state_changed.notify_all();
+  };
+
+  WaitTimer timer(router_.get_runtime());
+  while (!change->result) {
+    if (timer.update_elapsed() >= router_.get_timeout()) {
+      co_return make_error(ErrorCode::timeout,
+                           "no master confirmed the lock: inode={} waited={:.1f}s", inode,
+                           to_seconds(timer.get_elapsed()));
+    }
+    co_await timer.wait_until(change->state_changed);
+  }
+  change->is_delivered = true;
+  co_return *change->result;
+}
+
+Task<> LockManager::run_change(std::shared_ptr<Change> change) {
+  const auto entry = owners_.find(
+      {change->session->get_id(), change->inode, change->lock.family, change->lock.owner});
+  Owner& owner = entry->second;
+  co_await apply_change(*change, owner);
+  if (change->session->has_ended()) owner.locks.clear();
+  if (--owner.change_count == 0 && owner.locks.empty()) owners_.erase(entry);
+}
+
+Task<> LockManager::apply_change(Change& change, Owner& owner) {
+  const Semaphore::Permit permit = co_await owner.mutex.acquire();
+  const bool acquires = change.lock.type != LockType::unlocked;
+  if (acquires && !change.is_awaited) co_return;
+
+  const auto result = co_await change.submit_step(change.lock);
+  change.result = result ? Status() : Status(result.error());
+  change.state_changed.notify_all();
+  const bool had_wait_id = std::exchange(change.lock.wait_id, 0) != 0;
+  if (!result || (had_wait_id && !acquires)) co_return;
+  queries_.observe_txid(result->txid);  // A lagging client must see the last holder's writes.
+
+  while (acquires && change.is_awaited) co_await change.state_changed.wait();
+  std::vector<FileLock> rollback;
+  if (acquires && !change.is_delivered) rollback = plan_rollback(owner.locks, change.lock);
+  record_lock(owner.locks, change.lock);
+  for (const FileLock& step : rollback) {
+    if (co_await change.submit_step(step)) record_lock(owner.locks, step);
+  }
+}
+
+}  // namespace quorumfs::client

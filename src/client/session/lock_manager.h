@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "base/semaphore.h"
+#include "client/session/session.h"
+#include "client/view/query_sender.h"
+
+namespace quorumfs::client {
+
+// Changes file locks, and mirrors those that the client holds. A change runs in a task of its own
+// until its outcome is known. If its caller was cancelled or timed out meanwhile, that task
+// restores the previous locks.
+class LockManager {
+ public:
+  LockManager(Router& router, QuerySender& queries) : router_(router), queries_(queries) {}
+
+  // Fails with would_block on a conflict.
+  Task<Status> set_lock(std::shared_ptr<Session> session, Caller caller, InodeId inode,
+                        FileLock lock);
+
+  uint64_t allocate_wait_id() { return ++last_wait_id_; }
+
+  // Removes the waiter `lock.wait_id` from the cluster's queue, in the background.
+  void cancel_wait(std::shared_ptr<Session> session, Caller caller, InodeId inode, FileLock lock);
+
+  // Returns true if the owner of `lock` holds or is acquiring any lock of that family on `inode`.
+  bool has_locks(const Session& session, InodeId inode, const FileLock& lock) const {
+    return owners_.contains({session.get_id(), inode, lock.family, lock.owner});
+  }
+
+ private:
+  using OwnerKey = std::tuple<SessionId, InodeId, LockFamily, uint64_t>;
+
+  struct Owner {
+    Semaphore mutex{1};
+    size_t change_count = 0;
+    std::vector<FileLock> locks;  // Disjoint.
+  };
+
+  struct Change;
+
+  std::shared_ptr<Change> start_change(std::shared_ptr<Session> session, Caller caller,
+                                       InodeId inode, FileLock lock);
+  Task<> run_change(std::shared_ptr<Change> change);
+  Task<> apply_change(Change& change, Owner& owner);
+
+  Router& router_;
+  QuerySender& queries_;
+  std::map<OwnerKey, Owner> owners_;
+  uint64_t last_wait_id_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::client

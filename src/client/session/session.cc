@@ -1,0 +1,191 @@
+#include "client/session/session.h"
+
+#include "base/log.h"
+#include "client/leases/pending_change.h"
+#include "client/routing/routed_call.h"
+
+namespace quorumfs::client {
+namespace {
+
+// A larger chunk would delay the requests behind it on the control connection.
+constexpr size_t kMaxControlChunkSize = 65 * kKiB;
+constexpr int kHeartbeatsPerTimeout = 5;
+constexpr Duration kLeaseRenewalInterval = kLeaseTerm / 3;
+constexpr Duration kLeaseUseDuration = 2s;
+constexpr Duration kRefusalRetryInterval = 30s;
+constexpr Duration kFailureRetryInterval = 100ms;
+// Each copy of OpenSession opens a session, and an unused one retains orphans until it expires.
+constexpr Duration kOpenHedgeDelay = 500ms;
+
+}  // namespace
+
+Status convert_session_error_for_read(Error error) {
+  if (error.code == ErrorCode::read_only) return {};
+  if (error.code == ErrorCode::no_quorum) error.code = ErrorCode::timeout;
+  return error;
+}
+
+Session::Session(Router& router, const ClientOptions& options)
+    : router_(router),
+      runtime_(router.get_runtime()),
+      client_name_(options.client_name),
+      leases_(options.uses_leases ? std::make_unique<LeaseCache>() : nullptr) {}
+
+Task<> Session::run_heartbeats() {
+  co_await open();
+  while (!has_ended()) {
+    const MonotonicTime heartbeat_time = get_next_heartbeat_time();
+    if (runtime_.get_time() < heartbeat_time) {
+      co_await runtime_.wait_until(schedule_changed_, heartbeat_time);
+    } else {
+      co_await send_heartbeat();
+    }
+  }
+}
+
+Task<> Session::open() {
+  const MutateRequest request{.operation = operation::OpenSession{client_name_}};
+  while (!has_ended()) {
+    const MonotonicTime send_time = runtime_.get_time();
+    const auto result = co_await call_cluster(router_, request,
+                                              {.request_class = RequestClass::mutation,
+                                               .has_timeout = false,
+                                               .minimum_hedge_delay = kOpenHedgeDelay});
+    if (result && result->session) id_ = result->session->session;
+    if (has_ended()) break;
+    if (result && result->session) {
+      timeout_ = result->session->timeout;
+      record_renewal(*result, send_time);
+      co_return set_state(State::open);
+    }
+    const bool is_refused =
+        result.has_error(ErrorCode::unauthorized) || result.has_error(ErrorCode::read_only);
+    if (is_refused) {
+      refusal_ = make_error(ErrorCode::read_only, "cannot open a session: {}", result.error());
+      set_state(State::refused);
+    }
+    co_await runtime_.sleep_for(is_refused ? kRefusalRetryInterval : kFailureRetryInterval);
+  }
+  open_finished_.notify_all();
+}
+
+Task<> Session::send_heartbeat() {
+  is_heartbeat_requested_ = open_set_.has_backlog();
+  const bool is_complete = !is_heartbeat_requested_;
+  if (is_complete) ++started_heartbeat_count_;
+  const operation::RenewSession heartbeat = open_set_.take_heartbeat();
+  while (!has_ended()) {
+    const MonotonicTime send_time = runtime_.get_time();
+    const auto result = co_await submit({.operation = heartbeat}, /*has_timeout=*/false);
+    if (result) {
+      finished_heartbeat_count_ = started_heartbeat_count_;
+      co_return record_renewal(*result, send_time);
+    }
+    co_await runtime_.sleep_for(kFailureRetryInterval);
+  }
+}
+
+void Session::record_renewal(const MutationResult& result, MonotonicTime send_time) {
+  renewal_time_ = send_time;
+  open_set_.set_committed_txid(result.txid);
+  if (leases_) leases_->extend_term(result.lease_epoch, send_time);
+  state_changed_.notify_all();
+}
+
+MonotonicTime Session::get_next_heartbeat_time() const {
+  if (is_heartbeat_requested_) return {};
+  Duration interval = timeout_ / kHeartbeatsPerTimeout;
+  if (renewal_time_ < lease_use_end_time_) interval = std::min(interval, kLeaseRenewalInterval);
+  return renewal_time_ + interval;
+}
+
+void Session::record_lease_use(MonotonicTime now) {
+  if (lease_use_end_time_ <= renewal_time_) schedule_changed_.notify_all();
+  lease_use_end_time_ = now + kLeaseUseDuration;
+}
+
+Task<Status> Session::report_open_set() {
+  is_heartbeat_requested_ = true;
+  schedule_changed_.notify_all();
+  co_return co_await wait_for_heartbeat(started_heartbeat_count_ + 1);
+}
+
+Task<Status> Session::wait_for_heartbeat(uint64_t heartbeat_number) {
+  WaitTimer timer(runtime_);
+  while (!is_confirmed() || finished_heartbeat_count_ < heartbeat_number) {
+    if (has_ended()) co_return make_expiry_error();
+    if (state_ == State::refused) co_return refusal_;
+    if (timer.update_elapsed() >= router_.get_timeout()) {
+      co_return make_error(
+          ErrorCode::no_quorum,
+          "no master with a quorum confirmed the session, so nothing was changed: waited={:.1f}s",
+          to_seconds(timer.get_elapsed()));
+    }
+    co_await timer.wait_until(state_changed_);
+  }
+  co_return {};
+}
+
+Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_timeout) {
+  if (!has_timeout) co_return co_await send_mutation(std::move(request), has_timeout);
+  CallWindow::Slot slot(window_);
+  co_await slot;
+  auto result = co_await send_mutation(std::move(request), has_timeout, &slot);
+  slot.record_result(result);
+  co_return result;
+}
+
+Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool has_timeout,
+                                                    CallWindow::Slot* slot) {
+  if (has_ended()) co_return make_expiry_error();
+  PendingSequence pending{.sequence = next_sequence_++};
+  pending_sequences_.push_back(pending);
+  request.id = {id_, pending.sequence, pending_sequences_.front().sequence};
+  std::optional<PendingChange> change;
+  if (leases_) change.emplace(*leases_, request);
+  if (file_leases_.has_covered_files()) {
+    QFS_CO_TRY(co_await file_leases_.prepare_change(request.operation));
+  }
+
+  const bool is_bulk = request.encoded_chunk.size() > kMaxControlChunkSize;
+  auto result = co_await call_cluster(
+      router_, request,
+      {.request_class = is_bulk ? RequestClass::bulk_write : RequestClass::mutation,
+       .has_timeout = has_timeout,
+       .is_balanced = true,
+       .slot = slot});
+  if (result.has_error(ErrorCode::session_expired)) {
+    if (!has_ended()) QFS_LOG(warning, "{}", make_expiry_error());
+    set_state(State::ended);
+    co_return make_expiry_error();
+  }
+  if (change) change->record_result(result);
+  if (result) router_.observe_membership_epoch(result->membership_epoch);
+  co_return result;
+}
+
+Task<> Session::close() {
+  const State previous_state = state_;
+  set_state(State::ended);  // First, because the cluster drops the leases before it replies.
+  // The request in flight will open a session, and only its reply has the ID to close.
+  if (previous_state == State::opening) co_await open_finished_.wait();
+  if (previous_state == State::ended || id_ == SessionId{}) co_return;
+  const MutateRequest request{.id = {id_, next_sequence_, next_sequence_},
+                              .operation = operation::CloseSession{}};
+  // After a failure the session expires.
+  std::ignore = co_await call_cluster(router_, request, {.request_class = RequestClass::mutation});
+}
+
+void Session::set_state(State state) {
+  state_ = state;
+  state_changed_.notify_all();
+  schedule_changed_.notify_all();
+}
+
+Error Session::make_expiry_error() const {
+  return make_error(ErrorCode::session_expired,
+                    "the session has ended, and its locks and open files are gone: session={}",
+                    id_);
+}
+
+}  // namespace quorumfs::client

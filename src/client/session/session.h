@@ -1,0 +1,103 @@
+#pragma once
+
+#include "client/leases/file_lease_table.h"
+#include "client/leases/lease_cache.h"
+#include "client/routing/call_window.h"
+#include "client/routing/router.h"
+#include "client/session/open_set.h"
+
+namespace quorumfs::client {
+
+// A read is never refused with EROFS, and needs no session if the credential cannot have one.
+Status convert_session_error_for_read(Error error);
+
+// One session, from the request that opens it until it is closed or expires. It numbers the
+// mutations and sends the heartbeats. File handles share it, and may be destroyed after the router.
+class Session final : public FileLeaseTable::Sender {
+ public:
+  Session(Router& router, const ClientOptions& options);
+
+  // Opens the session and renews it. Returns when it has ended.
+  Task<> run_heartbeats();
+
+  Task<> close();
+
+  SessionId get_id() const { return id_; }
+  bool has_ended() const { return state_ == State::ended; }
+
+  // Returns true if the session cannot have expired yet.
+  bool is_confirmed() const {
+    return state_ == State::open && runtime_.get_time() < renewal_time_ + timeout_ * 3 / 4;
+  }
+
+  // Waits until is_confirmed. Fails with session_expired, with read_only if the credential may not
+  // open a session, or with no_quorum after the client's timeout.
+  Task<Status> wait_until_confirmed() { return wait_for_heartbeat(0); }
+
+  // Reports the open set without delay, and waits until that is committed.
+  Task<Status> report_open_set();
+
+  // Gives `request` its ID and runs it at most once. See Route for `has_timeout`.
+  Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) override;
+  Task<Result<MutationResult>> submit(MutateRequest request) {
+    return submit(std::move(request), /*has_timeout=*/true);
+  }
+
+  // Like submit, for a request that another waits for while it holds a slot of the window.
+  Task<Result<MutationResult>> submit_nested(MutateRequest request) override {
+    return send_mutation(std::move(request), /*has_timeout=*/true);
+  }
+
+  OpenSet& get_open_set() { return open_set_; }
+  FileLeaseTable& get_file_leases() { return file_leases_; }
+
+  // Returns null if the client uses no leases.
+  LeaseCache* get_leases() { return leases_.get(); }
+
+  // Makes the heartbeats frequent enough to keep the leases valid, for a short while.
+  void record_lease_use(MonotonicTime now);
+
+ private:
+  enum class State : uint8_t { opening, refused, open, ended };
+
+  struct PendingSequence : AutoUnlinkHook {
+    uint64_t sequence = 0;
+  };
+
+  Task<Result<MutationResult>> send_mutation(MutateRequest request, bool has_timeout,
+                                             CallWindow::Slot* slot = nullptr);
+  Task<> open();
+  Task<> send_heartbeat();
+  void record_renewal(const MutationResult& result, MonotonicTime send_time);
+  MonotonicTime get_next_heartbeat_time() const;
+  Task<Status> wait_for_heartbeat(uint64_t heartbeat_number);
+  void set_state(State state);
+  Error make_expiry_error() const;
+
+  Router& router_;
+  Runtime& runtime_;
+  const std::string client_name_;
+  State state_ = State::opening;
+  Error refusal_;
+  SessionId id_{};
+  Duration timeout_{};
+  Notifier state_changed_;
+  Notifier open_finished_;
+
+  CallWindow window_{runtime_};
+  uint64_t next_sequence_ = 1;
+  AutoUnlinkList<PendingSequence> pending_sequences_;  // Ascending.
+
+  MonotonicTime renewal_time_;  // When the last successful heartbeat was first sent.
+  MonotonicTime lease_use_end_time_;
+  uint64_t started_heartbeat_count_ = 0;
+  uint64_t finished_heartbeat_count_ = 0;
+  bool is_heartbeat_requested_ = false;
+  Notifier schedule_changed_;
+
+  OpenSet open_set_;
+  std::unique_ptr<LeaseCache> leases_;
+  FileLeaseTable file_leases_{router_, *this, leases_.get()};
+};
+
+}  // namespace quorumfs::client

@@ -1,0 +1,193 @@
+#include "fs/apply/applier.h"
+
+#include "base/log.h"
+#include "btree/block_pool.h"
+#include "fs/apply/command_execution.h"
+#include "fs/operations/inodes.h"
+#include "fs/operations/totals.h"
+#include "fs/queries/query.h"
+#include "fs/schema/path_resolution.h"
+
+namespace quorumfs::fs {
+namespace {
+
+// Larger caches are dropped between two entries.
+constexpr size_t kMaxCachedDirectoryCount = 4096;
+constexpr size_t kMaxCachedSessionCount = 32'768;
+
+// After a miss, this many further commands run speculatively, so that their misses load with it.
+constexpr size_t kPrefetchCommandCount = 256;
+
+// The directories of this many commands load into the CPU cache together.
+constexpr size_t kPrefetchGroupSize = 16;
+
+// Record accesses between two yields; about half a millisecond.
+constexpr size_t kSliceAccessCount = 2048;
+
+std::vector<Command> decode_commands(const consensus::LogEntry& entry) {
+  std::vector<Command> commands;
+  commands.reserve(entry.commands.size());
+  for (const Buffer& encoded : entry.commands) {
+    Decoder decoder(encoded);
+    decoder.read(commands.emplace_back());
+    // New kinds of commands follow a raised semantics version, so no master can decode this one.
+    if (const Status status = decoder.check_complete(); !status) {
+      QFS_LOG(error, "skipping a malformed command: txid={} error={}", entry.position.txid,
+              status.error());
+      commands.pop_back();
+    }
+  }
+  return commands;
+}
+
+Result<Volume> read_supported_volume(btree::RecordSource& source) {
+  Reader reader(source);
+  const Volume volume = reader.read_volume();
+  QFS_TRY(reader.get_status());
+  if (volume.semantics_version <= kMaxSemanticsVersion) return volume;
+  return make_error(ErrorCode::version_mismatch,
+                    "the volume needs a newer build: semantics_version={} supported_version={}",
+                    volume.semantics_version, kMaxSemanticsVersion);
+}
+
+// Applies all of `entry` but its commands.
+Status begin_entry(Transaction& transaction, const consensus::LogEntry& entry) {
+  Volume& volume = transaction.get_volume();
+  volume.position = entry.position;
+  if (volume.inode_count == 0) {
+    volume.time = entry.timestamp;
+    QFS_TRY(create_root_directory(transaction));
+  }
+  if (entry.membership) {
+    const Key key(KeySpace::membership);
+    transaction.erase_blob(key, transaction.find_blob(key).value_or("").size());
+    transaction.put_blob(key, encode_to_string(*entry.membership));
+    volume.membership_epoch = entry.membership->epoch;
+  }
+  if (volume.journal.fresh_delta_count < kMaxFreshDeltaCount) return {};
+  return settle_next_shard(transaction);
+}
+
+void prefetch_commands(Transaction& transaction, std::span<const Command> commands) {
+  const size_t max_access_count = transaction.get_access_count() + kSliceAccessCount;
+  for (const Command& command : commands.first(std::min(commands.size(), kPrefetchCommandCount))) {
+    if (transaction.get_access_count() < max_access_count) {
+      collect_misses(transaction, command.body);
+    }
+  }
+}
+
+void prefetch_directories(PathCache& path_cache, const DecodedRecords& records,
+                          std::span<const Command> commands) {
+  absl::InlinedVector<PathCursor, kPrefetchGroupSize> cursors;
+  const auto add_cursor = [&](const auto& operation) {
+    if constexpr (requires { operation.location; }) {
+      cursors.push_back({operation.location.base, operation.location.path});
+    } else if constexpr (requires { operation.source; }) {
+      cursors.push_back({operation.source.base, operation.source.path});
+    }
+  };
+  for (const Command& command : commands.first(std::min(commands.size(), kPrefetchGroupSize))) {
+    const auto* mutation = std::get_if<ClientMutation>(&command.body);
+    if (mutation != nullptr) std::visit(add_cursor, mutation->operation);
+  }
+  prefetch_paths(path_cache, cursors);
+  for (const PathCursor& cursor : cursors) records.directories.prefetch_value(cursor.directory);
+  for (const PathCursor& cursor : cursors) {  // prefetch_value loads only the first cache line.
+    const auto* bytes =
+        reinterpret_cast<const char*>(records.directories.find_value(cursor.directory));
+    if (bytes == nullptr) continue;
+    for (ptrdiff_t offset = sizeof(Inode); offset > 0; offset -= btree::kCacheLineSize) {
+      __builtin_prefetch(bytes + offset);
+    }
+  }
+}
+
+Task<Result<std::vector<CommandResult>>> run_commands(Runtime& runtime, Transaction& transaction,
+                                                      PathCache& path_cache,
+                                                      const DecodedRecords& records,
+                                                      ResultTable& result_table, WallTime timestamp,
+                                                      std::span<const Command> commands) {
+  std::vector<CommandResult> results;
+  results.reserve(commands.size());
+  size_t slice_end = kSliceAccessCount;
+  while (!commands.empty()) {
+    if (results.size() % kPrefetchGroupSize == 0) {
+      prefetch_directories(path_cache, records, commands);
+    }
+    OperationResult result = run_command(transaction, result_table, timestamp, commands[0].body);
+    if (transaction.has_misses()) {
+      prefetch_commands(transaction, commands.subspan(1));
+      QFS_CO_TRY(co_await transaction.load_misses());
+      continue;
+    }
+    results.push_back({commands[0].tag, std::move(result)});
+    commands = commands.subspan(1);
+    if (transaction.get_access_count() >= slice_end) {
+      slice_end = transaction.get_access_count() + kSliceAccessCount;
+      co_await runtime.yield();
+    }
+  }
+  co_return results;
+}
+
+}  // namespace
+
+struct Applier::Caches {
+  Txid txid = 0;  // The transaction whose outcome they show.
+  DecodedRecords records;
+  ResultTable results;
+};
+
+Applier::Applier(Runtime& runtime, SourceOpener open_source)
+    : runtime_(runtime), open_source_(std::move(open_source)) {}
+
+Applier::~Applier() = default;
+
+Task<Result<consensus::AppliedState>> Applier::load_applied_state() {
+  caches_.reset();
+  const auto source = open_source_(kNewestRoot);
+  path_cache_.reset_txid(source->get_txid());
+  co_return co_await btree::run_read(*source, [&] { return read_applied_state(*source); });
+}
+
+Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry) {
+  const auto source = open_source_(kNewestRoot);
+  QFS_ASSERT(entry.position.txid == source->get_txid() + 1, "entry_txid={} tree_txid={}",
+             entry.position.txid, source->get_txid());
+  // The caches hold uncommitted writes until the end, so a failure must destroy them.
+  std::unique_ptr<Caches> caches = std::move(caches_);
+  if (!caches || caches->txid != source->get_txid()) caches = std::make_unique<Caches>();
+  if (path_cache_.get_txid() != source->get_txid()) path_cache_.reset_txid(source->get_txid());
+
+  const Volume volume =
+      QFS_CO_TRY(co_await btree::run_read(*source, [&] { return read_supported_volume(*source); }));
+  Overlay overlay(*source);
+  Transaction transaction(overlay, caches->records, path_cache_, volume, open_source_);
+  QFS_CO_TRY(co_await btree::run_read(overlay, [&] {
+    transaction.roll_back();
+    return begin_entry(transaction, entry);
+  }));
+  transaction.set_savepoint();
+
+  const std::vector<Command> commands = decode_commands(entry);
+  std::vector<CommandResult> results =
+      QFS_CO_TRY(co_await run_commands(runtime_, transaction, path_cache_, caches->records,
+                                       caches->results, entry.timestamp, commands));
+  QFS_CO_TRY(transaction.get_status());
+  caches->results.flush_results(transaction);
+  append_totals_journal(transaction);
+
+  AppliedEntry applied = transaction.take_effects();
+  applied.results = std::move(results);
+  applied.follow_up_count = std::ranges::count_if(commands, [](const Command& command) {
+    return std::holds_alternative<RunFollowUp>(command.body);
+  });
+  path_cache_.advance_txid();
+  caches->txid = entry.position.txid;
+  caches->records.directories.limit_size(kMaxCachedDirectoryCount);
+  if (caches->records.sessions.get_size() <= kMaxCachedSessionCount) caches_ = std::move(caches);
+  co_return applied;
+}
+
+}  // namespace quorumfs::fs

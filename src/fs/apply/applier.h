@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "consensus/log_entry.h"
+#include "fs/operations/applied_entry.h"
+#include "fs/schema/command.h"
+#include "fs/schema/path_cache.h"
+#include "fs/schema/source_opener.h"
+#include "io/runtime.h"
+
+namespace quorumfs::fs {
+
+// Computes the effect of committed log entries. The outcome depends only on the entry and on the
+// records of the tree, so it is equal on every master. At most one call may run at a time, and the
+// tree must not change meanwhile.
+class Applier {
+ public:
+  Applier(Runtime& runtime, SourceOpener open_source);
+  Applier(Runtime& runtime, btree::Tree& tree) : Applier(runtime, make_source_opener(tree)) {}
+  ~Applier();
+
+  // Returns the state that the last applied entry stored; all zero in an empty tree. Call it again
+  // after a resync, because it also drops the decoded records that this object caches.
+  Task<Result<consensus::AppliedState>> load_applied_state();
+
+  // Runs `entry`, whose txid follows the tree's, without changing the tree: the caller then applies
+  // the returned changes to it. An error means that the tree cannot be read, or `version_mismatch`
+  // that the volume needs a newer build.
+  Task<Result<AppliedEntry>> apply_entry(const consensus::LogEntry& entry);
+
+  // For queries of the same tree.
+  PathCache& get_path_cache() { return path_cache_; }
+
+ private:
+  struct Caches;
+
+  Runtime& runtime_;
+  SourceOpener open_source_;
+  std::unique_ptr<Caches> caches_;
+  PathCache path_cache_;
+};
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "base/task_scope.h"
+#include "fs/apply/applier.h"
+#include "fs/schema/records.h"
+
+namespace quorumfs::fs {
+
+// Proposes the commands that no client sends: expiry and follow-up work. A master owns one while it
+// is the sequencer, so all timers start again after a takeover. It must not outlive a resync.
+class Maintenance {
+ public:
+  // Need not succeed: a command that is not applied is proposed again.
+  using ProposeFunction = std::function<void(CommandBody)>;
+
+  Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunction propose);
+  Maintenance(Runtime& runtime, btree::Tree& tree, ProposeFunction propose)
+      : Maintenance(runtime, make_source_opener(tree), std::move(propose)) {}
+
+  // Call it for each entry, after the tree has applied its changes.
+  void observe_entry(const AppliedEntry& entry);
+
+ private:
+  struct TrackedSession {
+    Session session;
+    MonotonicTime lease_renewal_time;
+    MonotonicTime renewal_time;
+    Duration renewal_uptime{};
+  };
+
+  void track_session(SessionId id, std::optional<std::string_view> value);
+  Task<Status> load_sessions();
+  Task<> run_timers();
+
+  // Each proposes what is due, and returns when to check again.
+  MonotonicTime check_leases(MonotonicTime now);
+  MonotonicTime check_sessions(MonotonicTime now);
+
+  Task<> run_follow_ups();
+  Task<> pace_follow_ups();
+  Txid get_orphan_watermark() const;
+  Task<> run_snapshot_timer();
+
+  Runtime& runtime_;
+  SourceOpener open_source_;
+  ProposeFunction propose_;
+
+  Txid observed_txid_ = 0;
+  absl::btree_map<SessionId, TrackedSession> sessions_;
+  absl::btree_multiset<Txid> open_watermarks_;
+
+  // A clock that runs only while entries are applied, and thus while clients can renew.
+  Duration uptime_{};
+  MonotonicTime last_entry_time_;
+
+  bool may_have_work_ = true;
+  uint32_t pending_follow_up_count_ = 0;
+  uint64_t command_count_ = 0;
+  uint64_t orphan_count_ = 0;  // Of all that were ever queued.
+  Notifier timers_changed_;
+  Notifier work_changed_;
+  Notifier follow_up_applied_;
+  bool have_snapshots_changed_ = false;
+  Notifier snapshots_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::fs

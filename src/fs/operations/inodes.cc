@@ -1,0 +1,209 @@
+#include "fs/operations/inodes.h"
+
+#include <dirent.h>
+
+#include "fs/operations/directory_entries.h"
+#include "fs/operations/orphans.h"
+#include "fs/operations/quotas.h"
+#include "fs/operations/totals.h"
+
+namespace quorumfs::fs {
+namespace {
+
+constexpr uint32_t kMaxLinkCount = 65000;
+constexpr uint64_t kDirectorySize = 4096;
+
+// A directory reserves as many inode numbers at a time as it has entries, within these bounds.
+constexpr uint64_t kMinReservationSize = 64;
+constexpr uint64_t kMaxReservationSize = 4096;
+
+// The change of a file with more links than this counts as a change below every directory.
+constexpr uint32_t kMaxAttributedLinkCount = 64;
+
+InodeId take_inode_number(Volume& volume, DirectoryState& directory) {
+  if (directory.reserved_inode_count == 0) {
+    directory.reserved_inode_count =
+        std::clamp(directory.entry_count, kMinReservationSize, kMaxReservationSize);
+    directory.next_inode = volume.next_inode;
+    volume.next_inode += directory.reserved_inode_count;
+  }
+  --directory.reserved_inode_count;
+  return InodeId{directory.next_inode++};
+}
+
+// Sets the change time, stores `inode`, and notes the change in its own totals or in those above
+// its secondary links. The caller accounts for the primary link.
+void store_changed_inode(Transaction& transaction, Inode& inode) {
+  inode.change_time = transaction.get_time();
+  transaction.put_inode(inode);
+  if (inode.is_orphan()) return;
+  if (inode.is_directory()) return transaction.add_totals_delta(inode.id, {});
+  if (inode.link_count > kMaxAttributedLinkCount) {
+    transaction.get_volume().unattributed_change_txid = transaction.get_txid();
+    return;
+  }
+  for (const Link& link : list_secondary_links(transaction, inode, kMaxAttributedLinkCount)) {
+    transaction.add_totals_delta(link.directory, {});
+  }
+}
+
+Status charge_directory(Transaction& transaction, InodeId directory, const Totals& change) {
+  transaction.add_totals_delta(directory, change);
+  return charge_quotas(transaction, directory, change);
+}
+
+// Moves the totals and the quota usage of `inode` to the directory of `link`.
+Status change_primary_link(Transaction& transaction, Inode& inode, const Link& link) {
+  const InodeId old_parent = std::exchange(inode.primary_link, link).directory;
+  if (old_parent == link.directory) return {};
+  // Journaled deltas below a directory will reach its new ancestors by themselves.
+  Totals totals = get_own_totals(inode);
+  if (inode.is_directory()) totals += read_settled_totals(transaction, inode.id);
+  transaction.add_totals_delta(old_parent, -totals);
+  transaction.add_totals_delta(link.directory, totals);
+  return transfer_quotas(transaction, inode, old_parent, link.directory);
+}
+
+Key make_link_key(const Inode& inode, const Link& link) {
+  return make_key(inode.id, InodePart::link, link.directory, link.entry_offset);
+}
+
+// Accounts in its directory for the `entry` of `link`, which was added (+1) or removed (-1).
+Status count_entry(Transaction& transaction, const Link& link, const StoredEntry& entry,
+                   int change) {
+  Inode parent = QFS_TRY(transaction.get_inode(link.directory));
+  parent.directory->entry_count += change;
+  if (entry.file_type == DT_DIR) {
+    parent.link_count += change;
+    transaction.invalidate_binding(link, entry.inode);
+  }
+  parent.modify_time = parent.change_time = transaction.get_time();
+  transaction.put_inode(parent);
+  return {};
+}
+
+Result<Link> insert_entry(Transaction& transaction, const ResolvedName& name, const Inode& inode) {
+  const InodeId directory = name.parent.id;
+  const uint64_t name_hash = hash_name(name.name);
+  EntryBucket bucket = transaction.read_bucket(directory, name_hash);
+  StoredEntry entry{0, static_cast<uint8_t>(IFTODT(inode.mode)), inode.id, name.name};
+  while (entry.slot < bucket.size() && bucket[entry.slot].slot == entry.slot) ++entry.slot;
+  if (entry.slot >= kBucketSlotCount) return ErrorCode::no_space;
+  bucket.insert(bucket.begin() + entry.slot, entry);
+  transaction.put_value(make_key(directory, InodePart::entry, name_hash), bucket);
+  const Link link{directory, entry.get_offset(name_hash)};
+  QFS_TRY(count_entry(transaction, link, entry, +1));
+  return link;
+}
+
+void add_secondary_link(Transaction& transaction, const Inode& inode, const Link& link) {
+  transaction.put_key(make_link_key(inode, link));
+  transaction.add_totals_delta(inode.get_parent(), {});
+}
+
+// Removes the back-reference `link` of a file that has others.
+Status remove_one_of_links(Transaction& transaction, Inode& inode, const Link& link) {
+  if (link != inode.primary_link) {
+    transaction.erase_record(make_link_key(inode, link));
+    transaction.add_totals_delta(inode.get_parent(), {});
+    return {};
+  }
+  const std::vector<Link> successors = list_secondary_links(transaction, inode, 1);
+  if (successors.empty()) return ErrorCode::corruption;
+  transaction.erase_record(make_link_key(inode, successors.front()));
+  return change_primary_link(transaction, inode, successors.front());
+}
+
+}  // namespace
+
+Result<Inode> allocate_inode(Transaction& transaction, InodeId parent, uint32_t mode) {
+  const WallTime now = transaction.get_time();
+  Inode inode{.mode = mode, .access_time = now, .modify_time = now, .change_time = now};
+  Volume& volume = transaction.get_volume();
+  ++volume.inode_count;
+  if (S_ISDIR(mode)) {
+    // The first number of its own reservation puts its entries next to its first files.
+    inode.id = take_inode_number(volume, inode.directory.emplace());
+    inode.size = kDirectorySize;
+    return inode;
+  }
+  Inode parent_inode = QFS_TRY(transaction.get_inode(parent));
+  inode.id = take_inode_number(volume, *parent_inode.directory);
+  transaction.put_inode(parent_inode);
+  return inode;
+}
+
+Status create_root_directory(Transaction& transaction) {
+  Inode root = QFS_TRY(allocate_inode(transaction, InodeId{}, S_IFDIR | S_ISVTX | ACCESSPERMS));
+  root.link_count = 2;
+  transaction.put_inode(root);
+  return {};
+}
+
+Status add_link(Transaction& transaction, const ResolvedName& name, Inode& inode) {
+  if (inode.link_count >= kMaxLinkCount) return ErrorCode::too_many_links;
+  const Link link = QFS_TRY(insert_entry(transaction, name, inode));
+  if (inode.link_count == 0) {
+    inode.primary_link = link;
+    QFS_TRY(charge_directory(transaction, link.directory, get_own_totals(inode)));
+  } else {
+    add_secondary_link(transaction, inode, link);
+  }
+  inode.link_count += inode.is_directory() ? 2 : 1;
+  store_changed_inode(transaction, inode);
+  return {};
+}
+
+Status remove_link(Transaction& transaction, const ResolvedName& name, Inode& inode) {
+  const Link link = QFS_TRY(detach_link(transaction, name));
+  if (inode.is_directory() || inode.link_count == 1) {
+    QFS_TRY(charge_directory(transaction, link.directory, -get_own_totals(inode)));
+    inode.link_count = 0;
+    add_orphan(transaction, inode);
+  } else {
+    QFS_TRY(remove_one_of_links(transaction, inode, link));
+    --inode.link_count;
+  }
+  store_changed_inode(transaction, inode);
+  return {};
+}
+
+Result<Link> detach_link(Transaction& transaction, const ResolvedName& name) {
+  const InodeId directory = name.parent.id;
+  const uint64_t name_hash = hash_name(name.name);
+  EntryBucket bucket = transaction.read_bucket(directory, name_hash);
+  const auto* position = std::ranges::find(bucket, name.name, &StoredEntry::name);
+  if (position == bucket.end()) return ErrorCode::not_found;
+  const StoredEntry entry = *position;
+  bucket.erase(position);
+
+  const Key key = make_key(directory, InodePart::entry, name_hash);
+  bucket.empty() ? transaction.erase_record(key) : transaction.put_value(key, bucket);
+  const Link link{directory, entry.get_offset(name_hash)};
+  QFS_TRY(count_entry(transaction, link, entry, -1));
+  transaction.add_totals_delta(directory, {});
+  return link;
+}
+
+Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& inode,
+                   const Link& old_link) {
+  const Link link = QFS_TRY(insert_entry(transaction, name, inode));
+  if (old_link == inode.primary_link) {
+    QFS_TRY(change_primary_link(transaction, inode, link));
+  } else {
+    transaction.erase_record(make_link_key(inode, old_link));
+    add_secondary_link(transaction, inode, link);
+  }
+  store_changed_inode(transaction, inode);
+  return {};
+}
+
+Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
+  store_changed_inode(transaction, inode);
+  if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link, inode.id);
+  if (inode.is_orphan() || inode.is_directory()) return {};
+  return charge_directory(transaction, inode.get_parent(),
+                          {.byte_count = static_cast<int64_t>(inode.size - previous.size)});
+}
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,113 @@
+#include "fs/operations/file_contents.h"
+#include "fs/operations/inodes.h"
+#include "fs/operations/leases.h"
+#include "fs/schema/permissions.h"
+
+namespace quorumfs::fs {
+namespace {
+
+bool is_device(uint32_t mode) { return S_ISCHR(mode) || S_ISBLK(mode); }
+
+// Derives the ownership and the final mode of a new `inode`.
+void assign_owner(const Caller& caller, const Inode& parent, Inode& inode) {
+  inode.uid = caller.uid;
+  inode.gid = (parent.mode & S_ISGID) != 0 ? parent.gid : caller.gid;
+  if (S_ISLNK(inode.mode)) {
+    inode.mode = S_IFLNK | ACCESSPERMS;
+  } else if (inode.is_directory()) {
+    inode.mode = (inode.mode & ~(S_ISUID | S_ISGID)) | (parent.mode & S_ISGID);
+  } else if ((inode.mode & S_IXGRP) != 0 && !is_member_or_superuser(caller, inode.gid)) {
+    inode.mode &= ~S_ISGID;
+  }
+}
+
+OperationResult open_existing_file(const OperationContext& context, const operation::Create& create,
+                                   const Inode& existing) {
+  if (create.is_exclusive || !S_ISREG(create.mode)) return ErrorCode::already_exists;
+  if (existing.is_directory()) return ErrorCode::is_directory;
+  if (!existing.is_regular()) return ErrorCode::already_exists;
+  QFS_TRY(
+      check_access(context.caller, existing, create.access_mask | (create.truncates ? W_OK : 0)));
+
+  if (!create.truncates) return grant_lease(context, existing, create.lease_scope);
+
+  Inode file = existing;
+  QFS_TRY(recall_parent_leases(context, existing));
+  QFS_TRY(resize_file(context.transaction, file, 0));
+  QFS_TRY(write_data(context.transaction, file, 0, context.data));
+  mark_modified(context, file);
+  QFS_TRY(update_inode(context.transaction, existing, file));
+  return finish_contents_change(context, file, grant_lease(context, file, create.lease_scope));
+}
+
+OperationResult remove_name(const OperationContext& context, ResolvedName& name,
+                            bool expects_directory) {
+  if (!name.child) return ErrorCode::not_found;
+  Inode& inode = *name.child;
+  QFS_TRY(check_may_delete(context.caller, name.parent, inode, expects_directory));
+  if (inode.is_directory() && inode.directory->entry_count != 0) return ErrorCode::not_empty;
+  QFS_TRY(recall_leases(
+      context, {{name.parent, DirectoryChange::entries}, {inode, DirectoryChange::removal}}));
+  QFS_TRY(remove_link(context.transaction, name, inode));
+  return MutationResult{.attributes = inode.get_attributes()};
+}
+
+}  // namespace
+
+OperationResult run_operation(const OperationContext& context, const operation::Create& create) {
+  Transaction& transaction = context.transaction;
+  ResolvedName name = QFS_TRY(resolve_name(transaction, context.caller, create.location));
+  if (name.child) return open_existing_file(context, create, *name.child);
+  QFS_TRY(check_may_create(context.caller, name.parent, name.name));
+  if (is_device(create.mode) && !is_superuser(context.caller)) return ErrorCode::not_permitted;
+  QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
+  QFS_TRY(recall_leases(context, {{name.parent, DirectoryChange::entries}}));
+
+  Inode inode = QFS_TRY(allocate_inode(transaction, name.parent.id, create.mode));
+  assign_owner(context.caller, name.parent, inode);
+  if (inode.is_regular()) {
+    QFS_TRY(write_data(transaction, inode, 0, context.data));
+  } else if (S_ISLNK(inode.mode)) {
+    inode.size = create.symlink_target.size();
+    transaction.put_blob(make_key(inode.id, InodePart::symlink), create.symlink_target);
+  } else if (is_device(inode.mode)) {
+    inode.device = create.device;
+  }
+  QFS_TRY(add_link(transaction, name, inode));
+
+  MutationResult result = grant_lease(context, inode, create.lease_scope);
+  result.was_created = true;
+  return result;
+}
+
+OperationResult run_operation(const OperationContext& context, const operation::Link& link) {
+  Transaction& transaction = context.transaction;
+  Inode inode = QFS_TRY(resolve_location(transaction, context.caller, link.source));
+  ResolvedName name = QFS_TRY(resolve_name(transaction, context.caller, link.destination));
+  if (name.child) return ErrorCode::already_exists;
+  QFS_TRY(check_may_create(context.caller, name.parent, name.name));
+  if (inode.is_directory()) return ErrorCode::not_permitted;
+  if (inode.is_orphan()) return ErrorCode::not_found;
+  QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
+  QFS_TRY(recall_leases(context, {{name.parent, DirectoryChange::entries}}));
+  QFS_TRY(recall_parent_leases(context, inode));
+  QFS_TRY(add_link(transaction, name, inode));
+  return MutationResult{.attributes = inode.get_attributes()};
+}
+
+OperationResult run_operation(const OperationContext& context, const operation::Unlink& unlink) {
+  ResolvedName name = QFS_TRY(resolve_name(context.transaction, context.caller, unlink.location));
+  if (name.is_special()) return ErrorCode::is_directory;
+  return remove_name(context, name, /*expects_directory=*/false);
+}
+
+OperationResult run_operation(const OperationContext& context,
+                              const operation::RemoveDirectory& removal) {
+  ResolvedName name = QFS_TRY(resolve_name(context.transaction, context.caller, removal.location));
+  if (name.name.empty()) return ErrorCode::busy;
+  if (name.name == ".") return ErrorCode::invalid_argument;
+  if (name.name == "..") return ErrorCode::not_empty;
+  return remove_name(context, name, /*expects_directory=*/true);
+}
+
+}  // namespace quorumfs::fs

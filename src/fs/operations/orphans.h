@@ -1,0 +1,21 @@
+// A file that loses its last link stays as an orphan, because an open may still be in flight. It is
+// reclaimed once every session's watermark has passed it and no session has it open.
+#pragma once
+
+#include "fs/operations/transaction.h"
+
+namespace quorumfs::fs {
+
+void add_orphan(Transaction& transaction, const Inode& inode);
+
+// Both are idempotent and accept an inode that does not exist.
+void add_opener(Transaction& transaction, InodeId inode, SessionId session);
+void remove_opener(Transaction& transaction, InodeId inode, SessionId session);
+
+// Reclaims a bounded number of the orphans from transactions up to `watermark`.
+Status reclaim_orphans(Transaction& transaction, Txid watermark);
+
+// One step of JobKind::delete_records. Returns whether the job is finished.
+bool continue_deleting_records(Transaction& transaction, InodeId inode);
+
+}  // namespace quorumfs::fs

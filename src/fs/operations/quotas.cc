@@ -1,0 +1,108 @@
+#include "fs/operations/quotas.h"
+
+#include "fs/operations/operations.h"
+#include "fs/operations/totals.h"
+#include "fs/schema/path_resolution.h"
+
+namespace quorumfs::fs {
+namespace {
+
+using DirectoryList = absl::InlinedVector<InodeId, 4>;
+
+// Returns the directories with a quota at or above `directory`, the highest last.
+Result<DirectoryList> list_quotas(Transaction& transaction, InodeId directory) {
+  DirectoryList directories;
+  if (transaction.get_volume().quota_count == 0) return directories;
+  QFS_TRY(visit_ancestors(transaction, directory, [&](const Inode& ancestor) {
+    if (ancestor.directory->has_quota) directories.push_back(ancestor.id);
+    return true;
+  }));
+  return directories;
+}
+
+bool exceeds_limit(uint64_t old_usage, uint64_t new_usage, uint64_t limit) {
+  return limit != 0 && new_usage > std::max(old_usage, limit);
+}
+
+void add_usage(Transaction& transaction, const DirectoryList& directories, const Totals& change) {
+  for (const InodeId directory : directories) {
+    Quota quota = read_quota(transaction, directory);
+    quota.usage += change;
+    transaction.put_value(make_key(directory, InodePart::quota), quota);
+  }
+}
+
+Result<Totals> compute_usage(Transaction& transaction, const Inode& inode) {
+  if (!inode.is_directory()) return get_own_totals(inode);
+  const Totals totals =
+      QFS_TRY(compute_exact_totals(transaction, inode.id, transaction.get_totals_deltas()));
+  return Totals{totals.byte_count, totals.file_count};
+}
+
+}  // namespace
+
+Quota read_quota(Reader& reader, InodeId directory) {
+  return reader.find_value<Quota>(make_key(directory, InodePart::quota)).value_or(Quota());
+}
+
+Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change) {
+  const bool changes_usage = change.byte_count != 0 || change.file_count != 0;
+  if (transaction.get_volume().quota_count == 0 || !changes_usage) return {};
+  return enforce_quotas(transaction, {directory}, [&]() -> Status {
+    add_usage(transaction, QFS_TRY(list_quotas(transaction, directory)), change);
+    return {};
+  });
+}
+
+Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,
+                       InodeId new_parent) {
+  const DirectoryList old_quotas = QFS_TRY(list_quotas(transaction, old_parent));
+  const DirectoryList new_quotas = QFS_TRY(list_quotas(transaction, new_parent));
+  if (old_quotas == new_quotas) return {};
+  const Totals usage = QFS_TRY(compute_usage(transaction, inode));
+  add_usage(transaction, old_quotas, -usage);
+  add_usage(transaction, new_quotas, usage);
+  return {};
+}
+
+Status enforce_quotas(Transaction& transaction, std::initializer_list<InodeId> directories,
+                      absl::FunctionRef<Status()> change) {
+  absl::InlinedVector<std::pair<InodeId, Totals>, 4> old_usages;
+  for (const InodeId directory : directories) {
+    for (const InodeId limited : QFS_TRY(list_quotas(transaction, directory))) {
+      old_usages.emplace_back(limited, read_quota(transaction, limited).usage);
+    }
+  }
+  QFS_TRY(change());
+  for (const auto& [limited, old_usage] : old_usages) {
+    const Quota quota = read_quota(transaction, limited);
+    if (exceeds_limit(old_usage.byte_count, quota.usage.byte_count, quota.max_bytes) ||
+        exceeds_limit(old_usage.file_count, quota.usage.file_count, quota.max_file_count)) {
+      return ErrorCode::quota_exceeded;
+    }
+  }
+  return {};
+}
+
+OperationResult run_operation(const OperationContext& context, const operation::SetQuota& update) {
+  Transaction& transaction = context.transaction;
+  Inode inode = QFS_TRY(resolve_location(transaction, context.caller, update.location));
+  if (!inode.is_directory()) return ErrorCode::not_directory;
+  if (inode.is_orphan()) return ErrorCode::not_found;
+
+  const Key key = make_key(inode.id, InodePart::quota);
+  if (inode.directory->has_quota) {
+    transaction.erase_record(key);
+    --transaction.get_volume().quota_count;
+  }
+  inode.directory->has_quota = update.max_bytes != 0 || update.max_file_count != 0;
+  if (inode.directory->has_quota) {
+    const Totals usage = QFS_TRY(compute_usage(transaction, inode));
+    transaction.put_value(key, Quota{update.max_bytes, update.max_file_count, usage});
+    ++transaction.get_volume().quota_count;
+  }
+  transaction.put_inode(inode);
+  return MutationResult{.attributes = inode.get_attributes()};
+}
+
+}  // namespace quorumfs::fs

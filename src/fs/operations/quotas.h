@@ -1,0 +1,31 @@
+// Directory quotas. Unlike totals, their usage is updated at once, so that each check is exact.
+// A volume without quotas pays nothing.
+#pragma once
+
+#include "fs/operations/transaction.h"
+
+namespace quorumfs::fs {
+
+struct Quota {
+  uint64_t max_bytes = 0;
+  uint64_t max_file_count = 0;
+  Totals usage;  // Only byte_count and file_count are maintained.
+};
+
+// Returns no limits for a directory without a quota.
+Quota read_quota(Reader& reader, InodeId directory);
+
+// Adds `change` to each quota at or above `directory`. Fails with quota_exceeded if a count rises
+// and ends above its limit.
+Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change);
+
+// Moves the usage of `inode`, with all below it, from `old_parent` to `new_parent`. Checks no
+// limit.
+Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,
+                       InodeId new_parent);
+
+// Runs `change`, and fails like charge_quotas by its net effect on the quotas of `directories`.
+Status enforce_quotas(Transaction& transaction, std::initializer_list<InodeId> directories,
+                      absl::FunctionRef<Status()> change);
+
+}  // namespace quorumfs::fs

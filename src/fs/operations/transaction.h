@@ -1,0 +1,106 @@
+#pragma once
+
+#include <map>
+
+#include "fs/operations/applied_entry.h"
+#include "fs/operations/overlay.h"
+#include "fs/schema/reader.h"
+#include "fs/schema/record_cache.h"
+#include "fs/schema/source_opener.h"
+
+namespace quorumfs::fs {
+
+// What successive transactions share. It changes their speed, never their outcome.
+struct DecodedRecords {
+  RecordCache<InodeId, Inode> directories;
+  RecordCache<SessionId, Session> sessions;
+};
+
+// The state of the filesystem while the commands of one log entry run. Each command ends with
+// set_savepoint or roll_back, so an operation may fail after it has begun to write.
+class Transaction final : public Reader {
+ public:
+  Transaction(Overlay& overlay, DecodedRecords& decoded, PathCache& path_cache,
+              const Volume& volume, const SourceOpener& open_source);
+
+  Txid get_txid() const { return overlay_.get_txid(); }
+  WallTime get_time() const { return volume_.time; }
+  Volume& get_volume() { return volume_; }
+
+  Result<Inode> get_inode(InodeId id) override;
+  std::optional<Session> find_session(SessionId id) override;
+  std::optional<uint64_t> find_session_owner(SessionId id);
+
+  template <typename T>
+  void put_value(const Key& key, const T& value) {
+    encode_record(encoder_, value);
+    overlay_.write_record(key, encoder_.take_pending_bytes());
+  }
+  void put_key(const Key& key) { overlay_.write_record(key, ""); }
+  void erase_record(std::string_view key) { overlay_.write_record(key, std::nullopt); }
+
+  void put_blob(const Key& key, std::string_view blob);
+  void erase_blob(const Key& key, size_t blob_size);
+
+  void put_inode(const Inode& inode);
+  void erase_inode(const Inode& inode);
+  void put_session(SessionId id, const Session& session);
+  void erase_session(SessionId id);
+
+  // Returns the inode of a directory that this transaction has written, or nullptr. It may be
+  // changed in place only after the last command.
+  Inode* find_written_directory(InodeId id) { return decoded_.directories.find_dirty_value(id); }
+
+  // Must accompany each change of the link or the permissions of a directory.
+  void invalidate_binding(const Link& link, InodeId directory) {
+    path_cache_.invalidate_binding(link, directory);
+  }
+
+  void add_totals_delta(InodeId directory, Totals change);
+  std::vector<TotalsDelta>& get_totals_deltas() { return totals_deltas_; }
+
+  void add_embedded_chunk(EmbeddedChunk chunk) { embedded_chunks_.push_back(std::move(chunk)); }
+  void add_recalled_session(SessionId id) { recalled_sessions_.push_back(id); }
+
+  // Misses in the returned source count as misses of this transaction.
+  Result<btree::RecordSource*> open_snapshot(Txid txid);
+
+  bool has_misses() const;
+  Task<Status> load_misses();
+
+  // Returns `code`, and marks the command's changes so far as part of that failure's effect.
+  Error fail_with_changes(ErrorCode code);
+  bool keeps_changes() const { return keeps_changes_; }
+
+  size_t get_write_count() const { return overlay_.get_write_count(); }
+  size_t get_access_count() const { return overlay_.get_access_count(); }
+  void set_savepoint();
+  void roll_back();
+
+  // Ends the transaction. Returns all but the results of the commands.
+  AppliedEntry take_effects();
+
+ private:
+  struct Savepoint {
+    Volume volume;
+    size_t totals_delta_count = 0;
+    size_t embedded_chunk_count = 0;
+    size_t recalled_session_count = 0;
+  };
+
+  Overlay& overlay_;
+  DecodedRecords& decoded_;
+  PathCache& path_cache_;
+  const SourceOpener& open_source_;
+  std::map<Txid, std::unique_ptr<btree::RecordSource>> snapshots_;
+  Encoder encoder_;
+
+  Volume volume_;
+  std::vector<TotalsDelta> totals_deltas_;
+  std::vector<EmbeddedChunk> embedded_chunks_;
+  std::vector<SessionId> recalled_sessions_;
+  Savepoint savepoint_;
+  bool keeps_changes_ = false;
+};
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,226 @@
+#include "fs/queries/query.h"
+
+#include <dirent.h>
+
+#include "fs/operations/directory_entries.h"
+#include "fs/operations/locks.h"
+#include "fs/operations/quotas.h"
+#include "fs/operations/totals.h"
+#include "fs/operations/xattrs.h"
+#include "fs/schema/extents.h"
+#include "fs/schema/path_resolution.h"
+#include "fs/schema/permissions.h"
+
+namespace quorumfs::fs {
+namespace {
+
+constexpr size_t kMaxRecallCount = 4096;
+constexpr size_t kMaxPageNameBytes = 512 * kKiB;
+
+FileExtent to_file_extent(const Extent& extent) {
+  if (const ChunkRange* range = extent.get_chunk_range()) {
+    return {.file_offset = extent.get_begin(), .range = *range};
+  }
+  return {extent.get_begin(), Buffer::copy_from(*extent.get_inline_data())};
+}
+
+// A visitor of Query.
+class QueryRunner {
+ public:
+  QueryRunner(Reader& reader, const Caller& caller) : reader_(reader), caller_(caller) {}
+
+  Result<Attributes> operator()(const query::GetAttributes& query) {
+    const Inode inode = QFS_TRY(resolve_inode(query.location));
+    QFS_TRY(check_access(caller_, inode, query.access_mask));
+    return inode.get_attributes();
+  }
+
+  Result<DirectoryPage> operator()(const query::ListDirectory& query) {
+    const Inode inode = QFS_TRY(resolve_directory(query.location, query.is_open ? 0 : R_OK));
+    const size_t max_count = std::clamp<uint32_t>(query.max_entry_count, 1, kMaxDirectoryPageSize);
+    DirectoryPage page{.directory = inode.id,
+                       .parent = inode.id == kRootInode ? kRootInode : inode.get_parent(),
+                       .is_last = true,
+                       .change_time = inode.change_time};
+    page.entries.reserve(std::min(max_count, inode.directory->entry_count));
+    size_t name_bytes = 0;
+    scan_entries(
+        reader_, inode.id, query.after_offset, [&](uint64_t offset, const StoredEntry& entry) {
+          name_bytes += entry.name.size();
+          page.is_last = page.entries.size() < max_count && name_bytes <= kMaxPageNameBytes;
+          if (!page.is_last) return false;
+          const uint32_t file_type = DTTOIF(entry.file_type);
+          page.entries.push_back({std::string(entry.name), offset, entry.inode, file_type});
+          return true;
+        });
+    if (query.includes_attributes && check_access(caller_, inode, X_OK)) attach_attributes(page);
+    return page;
+  }
+
+  Result<FileContents> operator()(const query::ReadFile& query) {
+    const Inode file = QFS_TRY(resolve_inode(query.location));
+    QFS_TRY(check_data_access(caller_, file, R_OK, query.is_open));
+    const uint64_t begin = std::min(query.offset, file.size);
+    const uint64_t end = begin + std::min(query.size, file.size - begin);
+    const ExtentMap map = read_extent_map(reader_, file, begin, end, kMaxExtentCount);
+    FileContents contents{.attributes = file.get_attributes(), .end_offset = map.end};
+    contents.extents.reserve(map.extents.size());
+    for (const Extent& extent : map.extents) contents.extents.push_back(to_file_extent(extent));
+    return contents;
+  }
+
+  Result<std::string> operator()(const query::ReadSymlink& query) {
+    const Inode inode = QFS_TRY(resolve_inode(query.location));
+    if (!S_ISLNK(inode.mode)) return ErrorCode::invalid_argument;
+    return reader_.find_blob(make_key(inode.id, InodePart::symlink)).value_or("");
+  }
+
+  Result<uint64_t> operator()(const query::SeekExtent& query) {
+    const Inode file = QFS_TRY(resolve_inode(query.location));
+    QFS_TRY(check_data_access(caller_, file, R_OK, /*is_open=*/true));
+    return seek_extent(reader_, file, query.offset, query.seeks_hole);
+  }
+
+  Result<std::string> operator()(const query::GetXattr& query) {
+    return read_xattr(reader_, caller_, QFS_TRY(resolve_inode(query.location)), query.name);
+  }
+
+  Result<std::vector<std::string>> operator()(const query::ListXattrs& query) {
+    return list_xattrs(reader_, caller_, QFS_TRY(resolve_inode(query.location)));
+  }
+
+  Result<std::string> operator()(const query::FindRealName& query) {
+    const Inode directory = QFS_TRY(resolve_directory(query.directory, X_OK));
+    if (query.name.size() > kMaxNameSize) return ErrorCode::name_too_long;
+    return find_real_name(reader_, directory.id, query.name);
+  }
+
+  Result<FileLock> operator()(const query::TestLock& query) {
+    return find_conflicting_lock(reader_, query.inode, query.session, query.lock)
+        .value_or(FileLock{.family = query.lock.family});
+  }
+
+  Result<std::vector<SnapshotInfo>> operator()(const query::ListSnapshots& query) {
+    auto snapshots = reader_.list_values<SnapshotInfo>(KeySpace::snapshot);
+    std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
+      return snapshot.expiry_time && !query.includes_temporary;
+    });
+    return snapshots;
+  }
+
+  Result<std::vector<SnapshotSchedule>> operator()(const query::ListSnapshotSchedules&) {
+    return reader_.list_values<SnapshotSchedule>(KeySpace::snapshot_schedule);
+  }
+
+  // list_changes answers it for a snapshot.
+  Result<ChangePage> operator()(const query::ListChanges&) {
+    return make_error(ErrorCode::invalid_argument, "the target of a diff must be a snapshot");
+  }
+
+  Result<VolumeUsage> operator()(const query::GetVolumeUsage&) {
+    const Volume volume = reader_.read_volume();
+    // An estimate: the data of an orphan may be compressed, or shared with other files.
+    const uint64_t reclaimable_bytes =
+        std::min(volume.orphan_bytes, volume.live_chunk_bytes + volume.inline_bytes);
+    return VolumeUsage{
+        .capacity_bytes = volume.capacity_bytes,
+        .live_bytes = volume.get_used_bytes() - volume.dead_chunk_bytes - reclaimable_bytes,
+        .snapshot_bytes = volume.dead_chunk_bytes,
+        .reclaimable_bytes = reclaimable_bytes,
+        .inode_count = volume.inode_count};
+  }
+
+  Result<DirectoryTotals> operator()(const query::GetDirectoryTotals& query) {
+    const InodeId directory = QFS_TRY(resolve_directory(query.location, R_OK)).id;
+    const Totals totals = QFS_TRY(compute_exact_totals(reader_, directory));
+    const Quota quota = read_quota(reader_, directory);
+    return DirectoryTotals{
+        .byte_count = static_cast<uint64_t>(totals.byte_count),
+        .file_count = static_cast<uint64_t>(totals.file_count),
+        .directory_count = static_cast<uint64_t>(totals.directory_count),
+        .last_change_txid =
+            std::max(totals.last_change_txid, reader_.read_volume().unattributed_change_txid),
+        .max_bytes = quota.max_bytes,
+        .max_file_count = quota.max_file_count};
+  }
+
+ private:
+  Result<Inode> resolve_inode(const Location& location) {
+    return resolve_location(reader_, caller_, location);
+  }
+
+  Result<Inode> resolve_directory(const Location& location, uint32_t access_mask) {
+    const Inode inode = QFS_TRY(resolve_inode(location));
+    if (!inode.is_directory()) return ErrorCode::not_directory;
+    QFS_TRY(check_access(caller_, inode, access_mask));
+    return inode;
+  }
+
+  void attach_attributes(DirectoryPage& page) {
+    for (DirectoryEntry& entry : page.entries) {
+      if (const auto inode = reader_.get_inode(entry.inode)) {
+        entry.attributes = inode->get_attributes();
+      }
+    }
+  }
+
+  Reader& reader_;
+  const Caller& caller_;
+};
+
+}  // namespace
+
+Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
+                              PathCache* path_cache) {
+  if (caller.groups.size() > kMaxGroupCount) {
+    return make_error(ErrorCode::invalid_argument, "limit exceeded: group_count={} limit={}",
+                      caller.groups.size(), kMaxGroupCount);
+  }
+  Reader reader(source, path_cache, source.get_txid());
+  return std::visit(
+      [&]<typename T>(const T& alternative) -> Result<QueryAnswer> {
+        Result<typename T::Answer> answer = QueryRunner(reader, caller)(alternative);
+        QFS_TRY(reader.get_status());
+        if (!answer) return std::move(answer.error());
+        return QueryAnswer(std::move(*answer));
+      },
+      query);
+}
+
+std::vector<InodeChange> find_inode_changes(btree::RecordSource& source, const ChangeCheck& check) {
+  std::vector<InodeChange> changes;
+  if (source.get_txid() <= check.after_txid) return changes;
+  for (const InodeId inode : check.inodes) {
+    const Key key = make_key(inode, InodePart::attributes);
+    const auto record = source.find_record(key);
+    if (record && record->txid > check.after_txid) changes.push_back({inode, record->txid});
+  }
+  return changes;
+}
+
+Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source) {
+  Reader reader(source);
+  consensus::AppliedState state{reader.read_volume().position};
+  QFS_TRY(reader.get_status());
+  if (const auto blob = reader.find_blob(Key(KeySpace::membership))) {
+    state.membership = QFS_TRY(decode<consensus::Membership>(std::string_view(*blob)));
+  }
+  return state;
+}
+
+Result<LeaseRecalls> read_lease_recalls(btree::RecordSource& source, SessionId session) {
+  Reader reader(source);
+  const std::optional<Session> holder = reader.find_session(session);
+  QFS_TRY(reader.get_status());
+  LeaseRecalls recalls{.txid = source.get_txid()};
+  if (!holder || holder->recall_count == 0) return recalls;
+  const Key prefix = make_key(session, SessionPart::recall, holder->lease_epoch);
+  reader.scan_prefix(prefix, [&](KeyParser key, std::string_view value) {
+    const bool is_file = reader.decode_value<LeaseScope>(value) == LeaseScope::contents;
+    (is_file ? recalls.files : recalls.directories).push_back(key.read_integer<InodeId>());
+    return recalls.files.size() + recalls.directories.size() < kMaxRecallCount;
+  });
+  return recalls;
+}
+
+}  // namespace quorumfs::fs

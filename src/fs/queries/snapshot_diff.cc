@@ -1,0 +1,324 @@
+// Every change of a file or of one of its links rewrites or deletes its attribute record. The
+// tree's diff finds those records, and a comparison of each file's links in both snapshots gives
+// the paths.
+#include "fs/queries/snapshot_diff.h"
+
+#include <ranges>
+
+#include "btree/diff_producer.h"
+#include "fs/operations/directory_entries.h"
+#include "fs/operations/totals.h"
+#include "fs/queries/inode_paths.h"
+
+namespace quorumfs::fs {
+namespace {
+
+// The limits of one page. Links count whether or not they are reported.
+constexpr size_t kMaxLinkCount = 1024;
+constexpr size_t kMaxPathBytes = 512 * kKiB;
+constexpr size_t kMaxBaseRecordCount = 16'384;
+
+constexpr size_t kPrefetchFileCount = 32;
+
+// Links that are compared between two yields.
+constexpr size_t kSliceLinkCount = 16;
+
+struct FileVersion {
+  Attributes attributes;
+  std::vector<Link> links;  // Empty if the file has no name in this snapshot.
+  uint64_t content_version = 0;
+};
+
+struct ChangedFile {
+  InodeId inode{};
+  FileVersion base;
+  FileVersion target;
+};
+
+struct LinkPair {
+  std::optional<Link> base;
+  std::optional<Link> target;
+};
+
+std::optional<InodeId> decode_attribute_key(std::string_view key) {
+  const auto inode = parse_key(key).read_integer<InodeId>();
+  if (key != make_key(inode, InodePart::attributes)) return std::nullopt;
+  return inode;
+}
+
+// Pairs equal links, and then the remaining ones in order.
+std::vector<LinkPair> pair_links(const ChangedFile& file) {
+  // A lease rewrites the record of an inode but none of its attributes.
+  if (file.base.attributes == file.target.attributes) return {};
+  std::vector<Link> added_links;
+  std::ranges::set_difference(file.target.links, file.base.links, std::back_inserter(added_links));
+  auto added_link = added_links.begin();
+  std::vector<LinkPair> pairs;
+  for (const Link& link : file.base.links) {
+    LinkPair& pair = pairs.emplace_back(link);
+    if (std::ranges::binary_search(file.target.links, link)) {
+      pair.target = link;
+    } else if (added_link != added_links.end()) {
+      pair.target = *added_link++;
+    }
+  }
+  for (; added_link != added_links.end(); ++added_link) pairs.push_back({.target = *added_link});
+  return pairs;
+}
+
+bool is_at_or_below(std::string_view path, std::string_view directory) {
+  return !directory.empty() && path.starts_with(directory) &&
+         (directory == "/" || path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+bool affects_path(const PathChange& change, const query::ListChanges& query) {
+  const bool may_be_rename = change.kind == ChangeKind::renamed || query.is_approximate;
+  const auto is_selected = [&](std::string_view path) {
+    return is_at_or_below(path, query.path) || (may_be_rename && is_at_or_below(query.path, path));
+  };
+  return is_selected(change.path) ||
+         (change.kind != ChangeKind::added && is_selected(change.base_path));
+}
+
+template <typename Function, typename T = std::invoke_result_t<Function, Reader&>>
+Task<T> read_root(btree::Tree& tree, const PastRoot& root, Function function) {
+  PastRootReader source(tree, root);
+  co_return co_await btree::run_read(source, [&]() -> T {
+    Reader reader(source);
+    T result = function(reader);
+    QFS_TRY(reader.get_status());
+    return result;
+  });
+}
+
+// Returns a txid after which neither the entries that lead to `path` nor anything at or below it
+// has changed.
+Result<Txid> find_last_change(Reader& reader, std::string_view path) {
+  Txid txid = 0;
+  const auto add_record_txid = [&](const Key& key) {
+    if (const auto record = reader.get_source().find_record(key)) {
+      txid = std::max(txid, record->txid);
+    }
+  };
+  // If `path` does not exist, its removal would have changed its nearest existing ancestor.
+  Inode inode = QFS_TRY(reader.get_inode(kRootInode));
+  for (const auto component : std::views::split(path, '/')) {
+    const std::string_view name(component.begin(), component.end());
+    if (name.empty()) continue;
+    const Result<Inode> child = reader.get_child(inode.id, name);
+    if (!child) break;
+    add_record_txid(make_key(inode.id, InodePart::entry, hash_name(name)));
+    inode = *child;
+  }
+  if (!inode.is_directory()) {
+    add_record_txid(make_key(inode.id, InodePart::attributes));
+    return txid;
+  }
+  const Totals totals = QFS_TRY(compute_exact_totals(reader, inode.id));
+  return std::max({txid, totals.last_change_txid, reader.read_volume().unattributed_change_txid});
+}
+
+class PageBuilder {
+ public:
+  // A null `base` has no files.
+  PageBuilder(Runtime& runtime, btree::Tree& tree, const PastRoot* base, btree::PinnedRoot target,
+              const query::ListChanges& query)
+      : runtime_(runtime),
+        tree_(tree),
+        base_(base),
+        target_root_(std::move(target)),
+        target_(target_root_),
+        query_(query) {}
+
+  Task<Result<ChangePage>> build_page() {
+    btree::KeyRange range = make_key_range(KeySpace::inode, KeySpace::inode);
+    range.begin = std::max(range.begin, query_.cursor.key);
+    btree::DiffProducer producer(tree_, target_root_, {query_.base_txid, range});
+    const btree::DiffBatch batch = QFS_CO_TRY(co_await producer.produce_batch());
+    const InodeList changed = QFS_CO_TRY(co_await find_changed_inodes(batch));
+    for (std::span inodes(changed.inodes); !inodes.empty();) {
+      const std::span group = inodes.first(std::min(inodes.size(), kPrefetchFileCount));
+      inodes = inodes.subspan(group.size());
+      QFS_CO_TRY(co_await prefetch_paths(target_, group));
+      if (base_ != nullptr) QFS_CO_TRY(co_await prefetch_paths(*base_, group));
+      for (const InodeId inode : group) {
+        QFS_CO_TRY(co_await add_file(inode));
+        if (page_.next_cursor) co_return std::move(page_);
+      }
+    }
+    if (changed.stop_key) page_.next_cursor = {*changed.stop_key};
+    co_return std::move(page_);
+  }
+
+ private:
+  struct InodeList {
+    std::vector<InodeId> inodes;
+    size_t record_count = 0;
+    std::optional<std::string> stop_key;  // Set if more may follow, from this key on.
+  };
+
+  // One leaf of the target can cover any number of records of the base.
+  Result<InodeList> find_deleted_inodes(PastRootReader& base, const btree::DiffRange& diff) const {
+    InodeList deleted;
+    btree::KeyListReader survivors(diff.surviving_keys);
+    base.scan_keys(diff.range.begin, diff.range.end, [&](std::string_view key, const auto& record) {
+      if (base_record_count_ + ++deleted.record_count > kMaxBaseRecordCount) {
+        deleted.stop_key = key;
+        return false;
+      }
+      const std::optional<InodeId> inode = decode_attribute_key(key);
+      if (record && inode && !survivors.seek_key(key) &&
+          !std::ranges::binary_search(diff.records, key, {}, &btree::DiffRecord::key)) {
+        deleted.inodes.push_back(*inode);
+      }
+      return true;
+    });
+    return deleted;
+  }
+
+  Task<Result<InodeList>> find_changed_inodes(const btree::DiffBatch& batch) {
+    if (base_ != nullptr) QFS_CO_TRY(co_await prefetch_base_leaves(batch));
+    InodeList changed;
+    if (!batch.is_last) changed.stop_key = batch.covered_range.end;
+    for (const btree::DiffRange& diff : batch.ranges) {
+      InodeList deleted;
+      if (base_ != nullptr && diff.lists_all_keys) {
+        PastRootReader source(tree_, *base_);
+        deleted = QFS_CO_TRY(
+            co_await btree::run_read(source, [&] { return find_deleted_inodes(source, diff); }));
+        base_record_count_ += deleted.record_count;
+        std::ranges::copy(deleted.inodes, std::back_inserter(changed.inodes));
+      }
+      for (const btree::DiffRecord& record : diff.records) {
+        if (deleted.stop_key && record.key >= *deleted.stop_key) break;
+        if (const auto inode = decode_attribute_key(record.key)) changed.inodes.push_back(*inode);
+      }
+      if (deleted.stop_key) {
+        changed.stop_key = deleted.stop_key;
+        break;
+      }
+    }
+    std::ranges::sort(changed.inodes);
+    co_return changed;
+  }
+
+  // The misses of one read load concurrently, so these two save a disk round trip for each page.
+  Task<Status> prefetch_base_leaves(const btree::DiffBatch& batch) {
+    return read_root(tree_, *base_, [&batch](Reader& reader) {
+      for (const auto& diff : batch.ranges) reader.get_source().find_record(diff.range.begin);
+      return Status();
+    });
+  }
+
+  Task<Status> prefetch_paths(const PastRoot& root, std::span<const InodeId> inodes) {
+    return read_root(tree_, root, [inodes](Reader& reader) {
+      for (const InodeId id : inodes) {
+        const Result<Inode> inode = reader.get_inode(id);
+        if (inode && !inode->is_orphan()) std::ignore = read_link_path(reader, inode->primary_link);
+      }
+      return Status();
+    });
+  }
+
+  Task<Result<FileVersion>> read_version(const PastRoot& root, InodeId id) {
+    co_return co_await read_root(tree_, root, [id](Reader& reader) -> Result<FileVersion> {
+      const Result<Inode> inode = reader.get_inode(id);
+      if (!inode) return FileVersion();
+      return FileVersion{inode->get_attributes(), list_links(reader, *inode),
+                         inode->content_version};
+    });
+  }
+
+  Task<Status> add_file(InodeId inode) {
+    ChangedFile file{inode};
+    if (base_ != nullptr) file.base = QFS_CO_TRY(co_await read_version(*base_, inode));
+    file.target = QFS_CO_TRY(co_await read_version(target_, inode));
+    const std::vector<LinkPair> pairs = pair_links(file);
+    const std::string key(make_key(inode, InodePart::attributes));
+    if (pairs.empty()) co_await count_link();
+    for (size_t index = key == query_.cursor.key ? query_.cursor.link_index : 0;
+         index < pairs.size(); ++index) {
+      if (link_count_ >= kMaxLinkCount || path_bytes_ >= kMaxPathBytes) {
+        page_.next_cursor = {key, index};
+        break;
+      }
+      PathChange change = QFS_CO_TRY(co_await describe_change(file, pairs[index]));
+      path_bytes_ += change.path.size() + change.base_path.size();
+      if (affects_path(change, query_)) page_.changes.push_back(std::move(change));
+      co_await count_link();
+    }
+    co_return {};
+  }
+
+  Task<> count_link() {
+    if (++link_count_ % kSliceLinkCount == 0) co_await runtime_.yield();
+  }
+
+  Task<Result<std::string>> read_path(const PastRoot& root, Link link) {
+    return read_root(tree_, root, [link](Reader& reader) { return read_link_path(reader, link); });
+  }
+
+  Task<Result<PathChange>> describe_change(const ChangedFile& file, const LinkPair& links) {
+    PathChange change{.attributes = (links.target ? file.target : file.base).attributes};
+    if (!file.base.links.empty()) {
+      change.base_path =
+          QFS_CO_TRY(co_await read_path(*base_, links.base.value_or(file.base.links.front())));
+    }
+    if (links.target) {
+      change.path = QFS_CO_TRY(co_await read_path(target_, *links.target));
+      change.directory = links.target->directory;
+    }
+    if (!links.base || !links.target) {
+      change.kind = links.target ? ChangeKind::added : ChangeKind::removed;
+    } else if (links.base->directory == change.directory &&
+               get_file_name(change.base_path) == get_file_name(change.path)) {
+      change.kind = ChangeKind::modified;
+    } else {
+      change.kind = ChangeKind::renamed;
+      change.is_modified = QFS_CO_TRY(co_await is_modified(file));
+    }
+    co_return change;
+  }
+
+  // The attributes alone would miss an xattr, and a write whose modification time was set back.
+  Task<Result<bool>> is_modified(const ChangedFile& file) {
+    Attributes attributes = file.base.attributes;
+    attributes.link_count = file.target.attributes.link_count;
+    attributes.change_time = file.target.attributes.change_time;
+    if (attributes != file.target.attributes) co_return true;
+    if (file.base.content_version != file.target.content_version) co_return true;
+    const Key prefix = make_key(file.inode, InodePart::xattr);
+    const btree::KeyRange range{std::string(prefix), std::string(prefix.get_prefix_end())};
+    const Digest digest = QFS_CO_TRY(co_await base_->compute_range_digest(runtime_, tree_, range));
+    co_return digest != QFS_CO_TRY(co_await target_.compute_range_digest(runtime_, tree_, range));
+  }
+
+  Runtime& runtime_;
+  btree::Tree& tree_;
+  const PastRoot* const base_;
+  const btree::PinnedRoot target_root_;
+  const PastRoot target_;
+  const query::ListChanges& query_;
+  ChangePage page_;
+  size_t link_count_ = 0;
+  size_t path_bytes_ = 0;
+  size_t base_record_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<ChangePage>> list_changes(Runtime& runtime, btree::Tree& tree, const PastRoot* base,
+                                      btree::PinnedRoot target, const query::ListChanges& query) {
+  PageBuilder builder(runtime, tree, base, std::move(target), query);
+  co_return co_await builder.build_page();
+}
+
+Task<Result<bool>> is_path_unchanged(btree::Tree& tree, btree::PinnedRoot target,
+                                     const query::ListChanges& query) {
+  const PastRoot root(std::move(target));
+  co_return co_await read_root(tree, root, [&](Reader& reader) -> Result<bool> {
+    return QFS_TRY(find_last_change(reader, query.path)) <= query.base_txid;
+  });
+}
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,110 @@
+#include "fs/schema/path_resolution.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "fs/schema/permissions.h"
+
+namespace quorumfs::fs {
+namespace {
+
+// Removes the first component and the slashes around it from `path`.
+std::string_view take_component(std::string_view& path) {
+  while (path.starts_with('/')) path.remove_prefix(1);
+  const std::string_view name = path.substr(0, path.find('/'));
+  path.remove_prefix(name.size());
+  while (path.starts_with('/')) path.remove_prefix(1);
+  return name;
+}
+
+Result<Inode> resolve_component(Reader& reader, const Caller& caller, const Binding& parent,
+                                std::string_view name) {
+  if (name.empty()) return reader.get_inode(parent.inode);
+  if (!S_ISDIR(parent.permissions.mode)) return ErrorCode::not_directory;
+  if (!has_access(caller, parent.permissions, X_OK)) return ErrorCode::access_denied;
+  if (name.size() > kMaxNameSize) return ErrorCode::name_too_long;
+  if (name == ".." && parent.inode != kRootInode) return reader.get_inode(parent.parent);
+  if (name == "." || name == "..") return reader.get_inode(parent.inode);
+  return reader.get_child(parent.inode, name);
+}
+
+struct LastComponent {
+  Binding parent;
+  std::string_view name;
+};
+
+Result<LastComponent> walk_to_last_component(Reader& reader, const Caller& caller,
+                                             const Location& location) {
+  std::string_view path = location.path;
+  if (path.size() > kMaxPathSize) return ErrorCode::name_too_long;
+  Binding parent = QFS_TRY(reader.get_binding(location.base));
+  while (true) {
+    const std::string_view name = take_component(path);
+    if (path.empty()) return LastComponent{parent, name};
+    const std::optional<Binding> cached = reader.find_cached_binding(parent.inode, name);
+    if (cached && has_access(caller, parent.permissions, X_OK)) {
+      parent = *cached;
+    } else {
+      parent = QFS_TRY(resolve_component(reader, caller, parent, name)).get_binding();
+    }
+  }
+}
+
+}  // namespace
+
+Result<Inode> resolve_location(Reader& reader, const Caller& caller, const Location& location) {
+  if (location.path.empty()) return reader.get_inode(location.base);
+  const auto [parent, name] = QFS_TRY(walk_to_last_component(reader, caller, location));
+  return resolve_component(reader, caller, parent, name);
+}
+
+Result<ResolvedName> resolve_name(Reader& reader, const Caller& caller, const Location& location) {
+  const auto [binding, name] = QFS_TRY(walk_to_last_component(reader, caller, location));
+  // Both are read before either is checked, so that their misses load together.
+  const Result<Inode> parent = reader.get_inode(binding.inode);
+  const Result<Inode> child = resolve_component(reader, caller, binding, name);
+  if (!parent) return parent.error();
+  if (child) return ResolvedName{*parent, name, *child};
+  if (child.has_error(ErrorCode::not_found)) return ResolvedName{*parent, name};
+  return child.error();
+}
+
+void prefetch_paths(PathCache& cache, std::span<PathCursor> cursors) {
+  absl::InlinedVector<std::pair<PathCursor*, std::string_view>, 32> steps;
+  for (PathCursor& cursor : cursors) {
+    cache.prefetch_binding(cursor.directory);
+    steps.emplace_back(&cursor, "");
+  }
+  while (!steps.empty()) {
+    size_t step_count = 0;
+    for (auto [cursor, name] : steps) {
+      if (!name.empty()) {
+        const auto binding = cache.find_binding(cache.get_txid(), cursor->directory, name);
+        if (!binding) continue;
+        cursor->directory = binding->inode;
+      }
+      name = take_component(cursor->remainder);
+      if (cursor->remainder.empty()) continue;
+      cache.prefetch_binding(cursor->directory, name);
+      steps[step_count++] = {cursor, name};
+    }
+    steps.resize(step_count);
+  }
+}
+
+Status visit_ancestors(Reader& reader, InodeId directory,
+                       absl::FunctionRef<bool(const Inode&)> visitor) {
+  InodeId marker{};  // Brent's cycle detection.
+  for (uint64_t depth = 1; directory != InodeId{}; ++depth) {
+    if (directory == marker) {
+      return make_error(ErrorCode::corruption, "directory cycle: inode={}", directory);
+    }
+    if (std::has_single_bit(depth)) marker = directory;
+    const Inode inode = QFS_TRY(reader.get_inode(directory));
+    if (!inode.is_directory()) return ErrorCode::not_directory;
+    if (!visitor(inode)) break;
+    directory = inode.get_parent();
+  }
+  return {};
+}
+
+}  // namespace quorumfs::fs

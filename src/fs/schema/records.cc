@@ -1,0 +1,66 @@
+#include "fs/schema/records.h"
+
+#include <algorithm>
+
+namespace quorumfs::fs {
+namespace {
+
+int64_t add_wrapping(int64_t left, int64_t right) {
+  return static_cast<int64_t>(static_cast<uint64_t>(left) + static_cast<uint64_t>(right));
+}
+
+int64_t negate_wrapping(int64_t value) {
+  return static_cast<int64_t>(0 - static_cast<uint64_t>(value));
+}
+
+int64_t to_nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
+
+void shift_time(WallTime& time, int64_t nanoseconds) {
+  time = WallTime(Duration(add_wrapping(to_nanoseconds(time), nanoseconds)));
+}
+
+}  // namespace
+
+Attributes Inode::get_attributes() const {
+  return {.inode = id,
+          .mode = mode,
+          .link_count = link_count,
+          .uid = uid,
+          .gid = gid,
+          .size = size,
+          .allocated_size = std::min(allocated_size, size),
+          .device = device,
+          .access_time = access_time,
+          .modify_time = modify_time,
+          .change_time = change_time,
+          .has_xattrs = xattr_bytes != 0};
+}
+
+Totals& Totals::operator+=(const Totals& other) {
+  byte_count = add_wrapping(byte_count, other.byte_count);
+  file_count = add_wrapping(file_count, other.file_count);
+  directory_count = add_wrapping(directory_count, other.directory_count);
+  last_change_txid = std::max(last_change_txid, other.last_change_txid);
+  return *this;
+}
+
+Totals Totals::operator-() const {
+  return {negate_wrapping(byte_count), negate_wrapping(file_count),
+          negate_wrapping(directory_count), last_change_txid};
+}
+
+void encode_record(Encoder& encoder, const Inode& inode) {
+  Inode stored = inode;
+  stored.id = {};
+  shift_time(stored.access_time, negate_wrapping(to_nanoseconds(inode.modify_time)));
+  shift_time(stored.modify_time, negate_wrapping(to_nanoseconds(inode.change_time)));
+  encoder.write(stored);
+}
+
+void decode_record(Decoder& decoder, Inode& inode) {
+  decoder.read(inode);
+  shift_time(inode.modify_time, to_nanoseconds(inode.change_time));
+  shift_time(inode.access_time, to_nanoseconds(inode.modify_time));
+}
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <array>
+
+#include "mount/coherence/node_table.h"
+
+namespace quorumfs::mount {
+
+// The parent under which the kernel caches each live directory. It holds only the directories that
+// the kernel references.
+//
+// When a lookup finds a cached directory under another parent, the kernel tries to move its entry.
+// That fails with ESTALE while any thread, the caller included, renames across directories or has
+// locked the old parent. An alias is a new kernel inode, which needs no move.
+class DirectoryTable {
+ public:
+  // A change of parent that the kernel may not have applied.
+  struct Move {
+    uint32_t alias_number = 0;  // Unique to this move, or zero if there is none.
+    pid_t thread_id = 0;        // The thread that last received the directory's own node ID.
+    bool was_alias_last = false;
+  };
+
+  // Count the kernel's references to the directory's own node ID.
+  void add_reference(InodeId directory, const Node& parent);
+  void remove_references(InodeId directory, uint64_t reference_count);
+
+  bool has_directory(InodeId directory) { return find_directory(directory) != nullptr; }
+  bool has_move(InodeId directory);
+
+  // Records that a lookup found `directory` in `parent`. Returns its unconfirmed move or null. The
+  // pointer is valid until the next change of a reference count.
+  Move* record_lookup(InodeId directory, const Node& parent);
+
+  // Records a rename through this mount, which the kernel applies by itself.
+  void record_rename(InodeId directory, const Node& parent);
+
+  // A request about `node` from the thread that attempted its move proves that the move succeeded.
+  void confirm_move(const Node& node, pid_t thread_id);
+
+  // Never returns zero.
+  uint32_t allocate_alias_number();
+
+  // Returns true if record_lookup would start a move.
+  bool has_other_parent(InodeId directory, const Node& parent);
+  uint64_t get_rename_count() const { return rename_count_; }
+
+ private:
+  using ParentKey = std::pair<InodeId, uint32_t>;
+
+  struct Directory {
+    ParentKey parent;
+    uint64_t reference_count = 0;
+    Move move;
+  };
+
+  using Shard = absl::flat_hash_map<InodeId, Directory>;
+
+  Shard& get_shard(InodeId directory) { return shards_[to_underlying(directory) % shards_.size()]; }
+  static ParentKey make_key(const Node& parent) { return {parent.inode, parent.alias_number}; }
+  Directory* find_directory(InodeId directory);
+
+  std::array<Shard, 251> shards_;  // So that no rehash occupies the loop for long.
+  uint64_t rename_count_ = 0;
+  uint32_t last_alias_number_ = 0;
+};
+
+}  // namespace quorumfs::mount

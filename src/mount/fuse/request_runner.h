@@ -1,0 +1,72 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "mount/kernel/reply_writer.h"
+#include "mount/operations/replies.h"
+
+namespace quorumfs::mount {
+
+// Only a query cannot take effect after it is abandoned, and only a write may pass buffered writes.
+enum class OperationKind : uint8_t { query, mutation, write };
+
+// Runs operations concurrently and answers each request exactly once: with the operation's result,
+// or with an error if it is interrupted or the runner is destroyed.
+class RequestRunner {
+ public:
+  RequestRunner(EventLoop& loop, int descriptor) : replies_(loop, descriptor) {}
+
+  // `operation` may refer to `request`.
+  template <typename T>
+  void start_request(std::unique_ptr<Request> request, OperationKind kind,
+                     Task<Result<T>> operation) {
+    Task<> task = answer_request(*request, kind, std::move(operation));
+    tasks_.spawn(supervise_request(std::move(request), kind, std::move(task)));
+  }
+
+ private:
+  template <typename T>
+  Task<> answer_request(Request& request, OperationKind kind, Task<Result<T>> operation) {
+    WriteBuffers& buffers = request.mount.write_buffers;
+    if (kind != OperationKind::write && buffers.has_buffer(request.node.inode)) {
+      co_await buffers.flush_buffer(request.node.inode);
+    }
+    Result<T> result = co_await operation;
+    if (must_update_open_files(request) && (result || !is_cluster_failure(result.error()))) {
+      const Status status = co_await update_open_files(request);
+      if (!status) result = status.error();
+    }
+    CachedEntries& entries = request.mount.cached_entries;
+    if (!request.is_reply_written && !entries.are_all_leased()) {
+      co_await entries.wait_until_leased();
+    }
+    send_result(request, result);
+  }
+
+  template <typename T>
+  void send_result(Request& request, Result<T>& result) {
+    if (!result) {
+      send_error(request, result.error());
+    } else if constexpr (std::is_void_v<T>) {
+      send_reply(request, 0);
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      send_reply(request, 0, {Buffer::copy_from(*result)});
+    } else if constexpr (std::is_same_v<T, BufferChain>) {
+      send_reply(request, 0, result.take_value());
+    } else {
+      send_reply(request, 0, {Buffer::copy_from(get_reply_bytes(*result))});
+    }
+  }
+
+  static bool must_update_open_files(const Request& request);
+  static Task<Status> update_open_files(Request& request);
+  static bool is_cluster_failure(const Error& error);
+
+  Task<> supervise_request(std::unique_ptr<Request> request, OperationKind kind, Task<> task);
+  void send_error(Request& request, const Error& error);
+  void send_reply(Request& request, int error_number, BufferChain body = {});
+
+  ReplyWriter replies_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,217 @@
+#include "mount/kernel/calling_thread.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/syscall.h>
+
+#include <charconv>
+#include <csignal>
+#include <span>
+
+#include "io/blocking_io.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr size_t kMaxProcFileSize = 16 * kKiB;  // Holds kMaxGroupCount groups of 10 digits.
+constexpr int kMaxSystemCallReadCount = 1000;
+constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+
+// In /proc/PID/stat, counted from the state.
+constexpr size_t kFlagsFieldIndex = 6;
+constexpr size_t kUserTimeFieldIndex = 11;
+constexpr uint64_t kKernelThreadFlag = 0x00200000;  // The kernel's PF_KTHREAD.
+
+constexpr int kInterruptingSignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGABRT, SIGKILL,
+                                        SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
+
+// The calls that resolve a path without opening the file.
+constexpr uint64_t kQueryCalls[] = {
+    SYS_newfstatat, SYS_statx,    SYS_statfs,    SYS_faccessat, SYS_faccessat2, SYS_readlinkat,
+    SYS_chdir,      SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr,
+#if defined(__x86_64__)
+    SYS_stat,       SYS_lstat,    SYS_access,    SYS_readlink,
+#endif
+};
+constexpr uint64_t kChangeCalls[] = {
+    SYS_fchmodat,  SYS_fchownat, SYS_utimensat, SYS_truncate, SYS_unlinkat, SYS_linkat,
+    SYS_symlinkat, SYS_mkdirat,  SYS_mknodat,   SYS_bind,     SYS_setxattr, SYS_lsetxattr,
+#if defined(__x86_64__)
+    SYS_chmod,     SYS_chown,    SYS_lchown,    SYS_unlink,   SYS_rmdir,    SYS_link,
+    SYS_symlink,   SYS_mkdir,    SYS_mknod,
+#endif
+};
+constexpr uint64_t kRenameCalls[] = {
+    SYS_renameat,
+    SYS_renameat2,
+#if defined(__x86_64__)
+    SYS_rename,
+#endif
+};
+constexpr uint64_t kSpliceCalls[] = {SYS_sendfile, SYS_splice, SYS_copy_file_range};
+constexpr uint64_t kRemoveXattrAtCall = 466;  // Since Linux 6.13.
+constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
+                                          kRemoveXattrAtCall};
+
+// The number and the six arguments, or empty if the call is unknown.
+using SystemCall = std::vector<uint64_t>;
+
+FileDescriptor open_proc_file(pid_t thread_id, std::string_view name) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+// Returns no bytes if the thread has exited.
+Buffer read_proc_file(const FileDescriptor& file) {
+  return read_fully(file, {}, 0, Buffer::allocate(kMaxProcFileSize)).value_or(Buffer());
+}
+
+// Parses blank-separated numbers up to the end of the line. The prefix "0x" overrides `base`.
+std::vector<uint64_t> parse_numbers(std::string_view text, int base) {
+  std::vector<uint64_t> numbers;
+  while (true) {
+    text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+    const bool has_prefix = text.starts_with("0x");
+    if (has_prefix) text.remove_prefix(2);
+    uint64_t number = 0;
+    const auto result = std::from_chars(text.begin(), text.end(), number, has_prefix ? 16 : base);
+    if (result.ec != std::errc()) return numbers;
+    numbers.push_back(number);
+    text = {result.ptr, text.end()};
+  }
+}
+
+std::vector<uint64_t> parse_status_field(const Buffer& status, std::string_view label, int base) {
+  const size_t index = status.view().find(label);
+  if (index == std::string_view::npos) return {};
+  return parse_numbers(status.view().substr(index + label.size()), base);
+}
+
+Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
+  const FileDescriptor file = open_proc_file(thread_id, "syscall");
+  for (int read_count = 0; read_count < kMaxSystemCallReadCount; ++read_count) {
+    const Buffer text = read_proc_file(file);
+    SystemCall call = parse_numbers(text.view(), 10);
+    if (call.size() >= 7) co_return call;
+    if (text.view() != "running\n") break;
+    co_await runtime.sleep_for(1ms);  // The thread was preempted before it began to wait.
+  }
+  co_return {};
+}
+
+bool is_metadata_change(uint64_t call_number) {
+  return absl::c_linear_search(kChangeCalls, call_number) ||
+         absl::c_linear_search(kRenameCalls, call_number);
+}
+
+std::optional<uint32_t> get_required_access(const SystemCall& call) {
+  if (call.empty()) return std::nullopt;
+  if (absl::c_linear_search(kQueryCalls, call[0]) || is_metadata_change(call[0])) return 0;
+  switch (call[0]) {
+#if defined(__x86_64__)
+    case SYS_open:
+      return to_access_mask(static_cast<int>(call[2]) & ~kOpenForExecution);
+#endif
+    case SYS_openat:
+      return to_access_mask(static_cast<int>(call[3]) & ~kOpenForExecution);
+    case SYS_connect:
+    case SYS_sendto:
+    case SYS_sendmsg:
+      return W_OK;
+    default:
+      return std::nullopt;
+  }
+}
+
+Task<bool> is_in_system_call(Runtime& runtime, pid_t thread_id, std::span<const uint64_t> numbers) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  co_return !call.empty() && absl::c_linear_search(numbers, call[0]);
+}
+
+}  // namespace
+
+Caller GroupReader::get_caller(pid_t thread_id, uid_t uid, gid_t gid) {
+  if (uid == 0) return {uid, gid};
+  Entry& entry = entries_[thread_id % entries_.size()];
+  const bool is_same_thread = std::exchange(entry.thread_id, thread_id) == thread_id;
+  Buffer status = is_same_thread ? read_proc_file(entry.status_file) : Buffer();
+  if (status.empty()) {
+    entry.status_file = open_proc_file(thread_id, "status");
+    status = read_proc_file(entry.status_file);
+  }
+  std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);
+  groups.resize(std::min(groups.size(), kMaxGroupCount));
+  return {uid, gid, {groups.begin(), groups.end()}};
+}
+
+bool has_own_proc_filesystem() {
+  const FileDescriptor file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
+  // The field has one ID for each namespace, from that of /proc down to the process's own.
+  return parse_status_field(read_proc_file(file), "\nNSpid:", 10).size() == 1;
+}
+
+std::optional<ThreadState> read_thread_state(pid_t thread_id) {
+  const Buffer text = read_proc_file(open_proc_file(thread_id, "stat"));
+  // The command name is followed by a letter for the state, and then by numbers.
+  const size_t name_end = text.view().rfind(") ");
+  if (name_end == std::string_view::npos) {
+    const bool has_exited = sched_getscheduler(thread_id) < 0 && errno == ESRCH;
+    return has_exited ? std::optional(ThreadState{}) : std::nullopt;
+  }
+  const std::vector<std::string> fields =
+      absl::StrSplit(std::string(text.view().substr(name_end + 2)), ' ');
+  const auto get_number = [&](size_t index) { return parse_numbers(fields.at(index), 10).at(0); };
+  return ThreadState{.is_runnable = fields.front() == "R",
+                     .is_kernel_thread = (get_number(kFlagsFieldIndex) & kKernelThreadFlag) != 0,
+                     .user_ticks = get_number(kUserTimeFieldIndex)};
+}
+
+bool has_interrupting_signal(pid_t thread_id) {
+  const Buffer status = read_proc_file(open_proc_file(thread_id, "status"));
+  const auto get_mask = [&](std::string_view label, uint64_t default_mask) {
+    const std::vector<uint64_t> numbers = parse_status_field(status, label, 16);
+    return numbers.empty() ? default_mask : numbers.front();
+  };
+  // The kernel adds SIGKILL to each thread of a process that has received a fatal signal.
+  const uint64_t pending_mask =
+      (get_mask("\nSigPnd:", UINT64_MAX) | get_mask("\nShdPnd:", 0)) & ~get_mask("\nSigBlk:", 0);
+  return std::ranges::any_of(kInterruptingSignals,
+                             [&](int number) { return (pending_mask >> (number - 1) & 1) != 0; });
+}
+
+Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id) {
+  co_return get_required_access(co_await read_system_call(runtime, thread_id));
+}
+
+Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty()) co_return PathUse::unknown;
+  if (absl::c_linear_search(kRenameCalls, call[0])) co_return PathUse::rename;
+  co_return call[0] != SYS_chdir&& get_required_access(call) ? PathUse::access : PathUse::other;
+}
+
+Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty()) co_return false;
+  co_return is_metadata_change(call[0]) || (get_required_access(call).value_or(0) & W_OK) != 0;
+}
+
+Task<bool> is_splicing(Runtime& runtime, pid_t thread_id) {
+  return is_in_system_call(runtime, thread_id, kSpliceCalls);
+}
+
+Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {
+  return is_in_system_call(runtime, thread_id, kRemoveXattrCalls);
+}
+
+uint32_t to_access_mask(int open_flags) {
+  if ((open_flags & O_PATH) != 0) return 0;
+  if ((open_flags & kOpenForExecution) != 0) return X_OK;
+  const int mode = open_flags & O_ACCMODE;
+  const bool writes = mode != O_RDONLY || (open_flags & O_TRUNC) != 0;
+  return (mode != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0);
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,95 @@
+#include "io/posix_time.h"
+#include "mount/operations/operations.h"
+#include "mount/operations/snapshot_list.h"
+
+namespace quorumfs::mount {
+namespace {
+
+operation::SetAttributes make_update(const Node& node, const struct stat& values, int field_mask) {
+  operation::SetAttributes update{.location = node.get_location()};
+  const auto has_field = [&](int field) { return (field_mask & field) != 0; };
+  if (has_field(FUSE_SET_ATTR_MODE)) update.mode = values.st_mode & ALLPERMS;
+  if (has_field(FUSE_SET_ATTR_UID)) update.uid = values.st_uid;
+  if (has_field(FUSE_SET_ATTR_GID)) update.gid = values.st_gid;
+  if (has_field(FUSE_SET_ATTR_SIZE)) update.size = values.st_size;
+  if (has_field(FUSE_SET_ATTR_ATIME)) update.access_time = to_wall_time(values.st_atim);
+  if (has_field(FUSE_SET_ATTR_MTIME)) update.modify_time = to_wall_time(values.st_mtim);
+  if (has_field(FUSE_SET_ATTR_ATIME_NOW)) update.access_time = operation::CurrentTime{};
+  if (has_field(FUSE_SET_ATTR_MTIME_NOW)) update.modify_time = operation::CurrentTime{};
+  return update;
+}
+
+// stat returns the reply itself. But lseek(SEEK_END), which passes a handle, and a sendfile or
+// copy_file_range after the stat use the size that the kernel has cached.
+bool needs_kernel_size(const Request& request, const fuse_file_info& info) {
+  const auto inode = request.mount.open_inodes.find_inode(request.node);
+  return inode && (info.fh != 0 || inode->reader_count > 0) &&
+         !request.mount.refresher.is_probe_thread(request.context.pid);
+}
+
+}  // namespace
+
+Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
+  const Node& node = request.node;
+  const Attributes attributes = QFS_CO_TRY(
+      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid));
+  if (needs_kernel_size(request, info)) {
+    const Status status = co_await request.mount.open_inodes.synchronize_size(
+        node, attributes.size, info.fh != 0 ? DiscardPolicy::retry : DiscardPolicy::fail);
+    if (!status && info.fh != 0) co_return status.error();
+  }
+  co_return make_attribute_reply(
+      request, node,
+      node.is_snapshot_list() ? make_snapshot_list_attributes(attributes) : attributes);
+}
+
+Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values, int field_mask,
+                                           fuse_file_info info) {
+  operation::SetAttributes update = make_update(request.node, values, field_mask);
+  update.is_open = update.size && info.fh != 0;
+  // The kernel checks no search permission for a cached entry.
+  const CachedEntries::Suspension suspension(request.mount.cached_entries, request.node.inode);
+  if (update.mode && S_ISDIR(values.st_mode) && !is_searchable_by_all(*update.mode)) {
+    co_await request.mount.cached_entries.wait_until_expired(request.node.inode);
+  }
+  request.start_resize(request.node);
+  auto mutation = update.is_open
+                      ? request.mount.client.mutate_file(request.get_file_handle(info), update)
+                      : request.run_mutation(update);
+  const Attributes attributes = QFS_CO_TRY(client::get_result_attributes(co_await mutation));
+  if (const auto inode = request.mount.open_inodes.find_inode(request.node)) {
+    inode->size_limit.allow_size(attributes.size);  // The kernel cannot discard this reply.
+  }
+  if (update.size) QFS_CO_TRY(co_await request.mount.updater.update_aliases(request.node));
+  co_return make_attribute_reply(request, request.node, attributes);
+}
+
+Task<Status> check_access(Request& request, int access_mask) {
+  if ((access_mask & W_OK) != 0 && !request.node.is_live()) co_return ErrorCode::read_only;
+  if (request.node.is_snapshot_list() || access_mask == F_OK) co_return {};
+  co_return co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
+                                                       access_mask, request.node.view_txid);
+}
+
+Task<Result<std::string>> read_symlink(Request& request) {
+  return request.run_unrestricted_query(query::ReadSymlink{request.node.get_location()});
+}
+
+Task<Result<fuse_statfs_out>> get_volume_statistics(Request& request) {
+  const VolumeUsage usage =
+      QFS_CO_TRY(co_await request.mount.client.query({}, query::GetVolumeUsage{}));
+  const uint64_t used_bytes = usage.live_bytes + usage.snapshot_bytes + usage.reclaimable_bytes;
+  const uint64_t free_block_count =
+      (usage.capacity_bytes - std::min(used_bytes, usage.capacity_bytes)) / kDiskBlockSize;
+  // Only space limits the number of inodes, so each free block counts as a free inode.
+  co_return fuse_statfs_out{{.blocks = usage.capacity_bytes / kDiskBlockSize,
+                             .bfree = free_block_count,
+                             .bavail = free_block_count,
+                             .files = usage.inode_count + free_block_count,
+                             .ffree = free_block_count,
+                             .bsize = kDiskBlockSize,
+                             .namelen = kMaxNameSize,
+                             .frsize = kDiskBlockSize}};
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,66 @@
+#include <sys/file.h>
+
+#include "mount/operations/operations.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// libfuse passes ranges with SEEK_SET and a length that is not negative.
+FileLock to_range_lock(const fuse_file_info& info, const struct flock& range) {
+  FileLock lock{.owner = info.lock_owner,
+                .begin = static_cast<uint64_t>(range.l_start),
+                .pid = static_cast<uint32_t>(range.l_pid)};
+  if (range.l_len != 0) lock.end = lock.begin + range.l_len;
+  if (range.l_type == F_RDLCK) lock.type = LockType::shared;
+  if (range.l_type == F_WRLCK) lock.type = LockType::exclusive;
+  return lock;
+}
+
+// close(2) does not wait for RELEASE, so the next call could otherwise meet the closed file's lock.
+Task<> wait_for_closed_files(Request& request) {
+  MountState& mount = request.mount;
+  while (mount.unlocking_inodes.contains(request.node.inode)) co_await mount.unlock_finished.wait();
+}
+
+Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool waits) {
+  OpenFile& file = request.mount.files.get_object(info.fh);
+  if (lock.type != LockType::unlocked) {
+    file.lock_owners.emplace(lock.family, lock.owner);
+    co_await wait_for_closed_files(request);
+  }
+  // A signal must not fail a call that meets no conflict, so the first attempt does not wait.
+  Status status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/false);
+  if (waits && status.has_error(ErrorCode::would_block)) {
+    request.start_lock_wait();
+    status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);
+  }
+  co_return status;
+}
+
+}  // namespace
+
+Task<Result<fuse_lk_out>> test_range_lock(Request& request, fuse_file_info info,
+                                          struct flock range) {
+  co_await wait_for_closed_files(request);
+  const FileLock conflict = QFS_CO_TRY(co_await request.mount.client.test_lock(
+      request.get_file_handle(info), to_range_lock(info, range)));
+  if (conflict.type == LockType::unlocked) co_return fuse_lk_out{{.type = F_UNLCK}};
+  const uint32_t type = conflict.type == LockType::shared ? F_RDLCK : F_WRLCK;
+  const uint64_t last_offset = std::min(conflict.end - 1, kMaxFileSize);
+  co_return fuse_lk_out{{conflict.begin, last_offset, type, conflict.pid}};
+}
+
+Task<Status> set_range_lock(Request& request, fuse_file_info info, struct flock range, bool waits) {
+  return set_lock(request, info, to_range_lock(info, range), waits);
+}
+
+Task<Status> set_file_lock(Request& request, fuse_file_info info, int operation) {
+  FileLock lock{.family = LockFamily::flock,
+                .owner = info.lock_owner,
+                .pid = static_cast<uint32_t>(request.context.pid)};
+  if ((operation & LOCK_SH) != 0) lock.type = LockType::shared;
+  if ((operation & LOCK_EX) != 0) lock.type = LockType::exclusive;
+  return set_lock(request, info, lock, /*waits=*/(operation & LOCK_NB) == 0);
+}
+
+}  // namespace quorumfs::mount

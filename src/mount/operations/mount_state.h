@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "client/client.h"
+#include "mount/coherence/cached_entries.h"
+#include "mount/coherence/directory_table.h"
+#include "mount/coherence/entry_table.h"
+#include "mount/coherence/kernel_cache_updater.h"
+#include "mount/coherence/node_table.h"
+#include "mount/coherence/open_file.h"
+#include "mount/coherence/open_file_validator.h"
+#include "mount/coherence/write_buffers.h"
+#include "mount/kernel/calling_thread.h"
+#include "mount/kernel/libfuse.h"
+#include "mount/operations/lookup_history.h"
+
+namespace quorumfs::mount {
+
+struct OpenDirectory {
+  client::ListingView view;
+  std::optional<DirectoryPage> page;
+  uint64_t page_offset = 0;  // `page` holds the entries after this offset.
+};
+
+// Owns the objects behind the kernel's file handles. The kernel releases a handle only after every
+// request that uses it has been answered.
+template <typename T>
+class HandleTable {
+ public:
+  // Returns a handle other than zero.
+  uint64_t add_object(std::unique_ptr<T> object) {
+    objects_.emplace(++last_handle_, std::move(object));
+    return last_handle_;
+  }
+
+  T& get_object(uint64_t handle) { return *objects_.at(handle); }
+  std::unique_ptr<T> take_object(uint64_t handle) {
+    return std::move(objects_.extract(handle).mapped());
+  }
+
+ private:
+  absl::flat_hash_map<uint64_t, std::unique_ptr<T>> objects_;
+  uint64_t last_handle_ = 0;
+};
+
+// What the requests of one mount share.
+struct MountState {
+  Runtime& runtime;
+  client::Client& client;
+  NodeTable nodes;
+  InodeRefresher refresher;
+  bool kernel_checks_permissions = false;  // The default_permissions option.
+  bool caches_directories = false;         // See MountOptions.
+  bool buffers_writes = false;
+  fuse_session* session = nullptr;  // For notifications. Set before the first request.
+  GroupReader groups;
+  LookupHistory lookups;
+  DirectoryTable cached_directories;
+  EntryTable assigned_entries;
+  OpenInodeTable open_inodes{refresher, session};
+  HandleTable<OpenFile> files;
+  HandleTable<OpenDirectory> directories;
+  WriteBuffers write_buffers{runtime, client};
+  KernelCacheUpdater updater{client, refresher, open_inodes, write_buffers};
+  OpenFileValidator validator{client, refresher, updater};
+  CachedEntries cached_entries{client};
+
+  // The files whose locks are being released after close(2) has already returned.
+  std::multiset<InodeId> unlocking_inodes;
+  Notifier unlock_finished;
+};
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,97 @@
+#include <cstdio>
+
+#include "mount/operations/entry_timeouts.h"
+#include "mount/operations/operations.h"
+
+namespace quorumfs::mount {
+namespace {
+
+EntryTask add_entry(Request& request, Operation change) {
+  const Attributes attributes = QFS_CO_TRY(client::get_result_attributes(
+      convert_stale_directory(co_await request.run_mutation(std::move(change)))));
+  co_return make_entry_reply(request, {attributes.inode}, attributes);
+}
+
+Task<Status> remove_entry(Request& request, std::string_view name, Operation change) {
+  if (name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
+  QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(std::move(change))));
+  request.mount.assigned_entries.record_removal(request.node, name);
+  co_return {};
+}
+
+Result<operation::RenameMode> to_rename_mode(unsigned flags) {
+  switch (flags) {
+    case 0:
+      return operation::RenameMode::replace;
+    case RENAME_NOREPLACE:
+      return operation::RenameMode::no_replace;
+    case RENAME_EXCHANGE:
+      return operation::RenameMode::exchange;
+    default:
+      return ErrorCode::invalid_argument;
+  }
+}
+
+}  // namespace
+
+EntryTask create_special_file(Request& request, const char* name, mode_t mode, dev_t device) {
+  return add_entry(
+      request,
+      operation::Create{.location = {request.node.inode, name}, .mode = mode, .device = device});
+}
+
+EntryTask create_directory(Request& request, const char* name, mode_t mode) {
+  return add_entry(request, operation::Create{{request.node.inode, name}, S_IFDIR | mode});
+}
+
+EntryTask create_symlink(Request& request, const char* name, const char* target) {
+  return add_entry(request, operation::Create{.location = {request.node.inode, name},
+                                              .mode = S_IFLNK | ACCESSPERMS,
+                                              .symlink_target = target});
+}
+
+EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id) {
+  const Node source = request.mount.nodes.get_node(source_id);
+  if (!source.is_live()) co_return ErrorCode::cross_device;
+  co_return co_await add_entry(request,
+                               operation::Link{source.get_location(), {request.node.inode, name}});
+}
+
+Task<Status> remove_file(Request& request, const char* name) {
+  return remove_entry(request, name, operation::Unlink{{request.node.inode, name}});
+}
+
+Task<Status> remove_directory(Request& request, const char* name) {
+  const CachedEntries::Suspension suspension(request.mount.cached_entries, request.node.inode);
+  const CachedEntries::Name names[] = {{request.node.inode, name}};
+  QFS_CO_TRY(co_await expire_entries(request, names));
+  co_return co_await remove_entry(request, name,
+                                  operation::RemoveDirectory{{request.node.inode, name}});
+}
+
+Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
+                         const char* new_name, unsigned flags) {
+  const operation::RenameMode mode = QFS_CO_TRY(to_rename_mode(flags));
+  const Node new_parent = request.mount.nodes.get_node(new_parent_id);
+  if (!new_parent.is_live() || name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
+  CachedEntries& entries = request.mount.cached_entries;
+  const CachedEntries::Suspension suspensions[] = {{entries, request.node.inode},
+                                                   {entries, new_parent.inode}};
+  const CachedEntries::Name names[] = {{request.node.inode, name}, {new_parent.inode, new_name}};
+  QFS_CO_TRY(co_await expire_entries(request, names));
+  // Clearing the history avoids a needless alias.
+  const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
+  const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
+  QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(rename)));
+  // The kernel moves the entries that it looked up, even if the names have changed since.
+  request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name,
+                                               mode == operation::RenameMode::exchange);
+  DirectoryTable& directories = request.mount.cached_directories;
+  directories.record_rename(lookups.previous.inode, new_parent);
+  if (mode == operation::RenameMode::exchange) {
+    directories.record_rename(lookups.current.inode, request.node);
+  }
+  co_return {};
+}
+
+}  // namespace quorumfs::mount

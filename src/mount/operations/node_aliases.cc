@@ -1,0 +1,125 @@
+#include "mount/operations/node_aliases.h"
+
+#include "mount/operations/replies.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr size_t kMaxVerifiedLinkCount = 8;
+
+// Returns true if all `entries` were hard links to `file` when its attributes were read.
+Task<bool> are_hard_links(Request& request, const std::vector<EntryTable::Entry>& entries,
+                          const Attributes& file) {
+  if (S_ISDIR(file.mode) ||
+      entries.size() >= std::min<size_t>(file.link_count, kMaxVerifiedLinkCount)) {
+    co_return false;
+  }
+  for (const auto& [parent, name] : entries) {
+    const auto link = co_await request.mount.client.lookup(request.get_caller(), parent, name);
+    if (!link || link->inode != file.inode || link->change_time != file.change_time) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+// Returns true if the kernel may have to move the directory `node` from another parent.
+bool needs_move(Request& request, const Node& node, bool is_assigned) {
+  if (is_assigned) return !request.mount.assigned_entries.has_parent_alias(node, request.node);
+  return node.alias_number != 0 ||
+         request.mount.cached_directories.record_lookup(node.inode, request.node) != nullptr;
+}
+
+// Any two anonymous lookups may belong to one rename. So a kernel inode keeps the name under which
+// it was found, and a name that another client has given the file since gets an alias.
+Task<Node> assign_node(Request& request, const char* name, const Attributes& file) {
+  EntryTable& table = request.mount.assigned_entries;
+  const EntryTable::Entry entry{request.node.inode, name};
+  std::vector<EntryTable::Entry> checked_entries;
+  bool may_share_node = true;
+  while (true) {
+    const std::optional<Node> assigned = table.find_node(entry, file.inode);
+    Node node = assigned.value_or(table.find_any_node(file.inode).value_or(Node{file.inode}));
+    auto other_entries = table.list_other_entries(node, entry);
+    if (other_entries != checked_entries) {
+      checked_entries = std::move(other_entries);
+      may_share_node =
+          checked_entries.empty() || co_await are_hard_links(request, checked_entries, file);
+      continue;  // The table may have changed meanwhile.
+    }
+    if (!may_share_node ||
+        (S_ISDIR(file.mode) && needs_move(request, node, assigned.has_value()))) {
+      node.alias_number = request.mount.cached_directories.allocate_alias_number();
+    }
+    table.assign_node(request.node, entry.name, node);
+    co_return node;
+  }
+}
+
+// Returns an alias number if another client moved `directory` and the kernel cannot move its entry,
+// which is so in a rename and probably so when it repeats the lookup after ESTALE. Otherwise zero.
+Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeId directory) {
+  DirectoryTable& directories = request.mount.cached_directories;
+  if (directories.record_lookup(directory, request.node) == nullptr) co_return 0;
+  const pid_t thread_id = request.context.pid;
+  const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);
+  DirectoryTable::Move* move = directories.record_lookup(directory, request.node);
+  if (move == nullptr) co_return 0;
+
+  uint32_t& attempted_move = request.mount.lookups.get_lookups(thread_id).attempted_move;
+  const bool is_repeated = std::exchange(attempted_move, 0) == move->alias_number;
+  // The kernel repeats a call only once, which an alias as the parent may have used up.
+  if (use == PathUse::rename || is_repeated || request.node.alias_number != 0) {
+    // Replacing the entry of a working directory would make getcwd fail.
+    if (use == PathUse::other || use == PathUse::unknown) {
+      request.mount.assigned_entries.assign_node(
+          request.node, name, {.inode = directory, .alias_number = move->alias_number});
+    }
+    move->was_alias_last = true;
+    co_return move->alias_number;
+  }
+  move->thread_id = thread_id;
+  // The first reply after an alias only makes the kernel discard the alias.
+  if (!std::exchange(move->was_alias_last, false)) attempted_move = move->alias_number;
+  co_return 0;
+}
+
+}  // namespace
+
+// If both names of a rename resolve to one kernel inode, the kernel reports success by itself. That
+// is wrong if another client renamed the file between the two lookups. So the second name gets
+// another kernel inode than the first, and the masters decide.
+Task<bool> is_second_rename_name(Request& request, std::string_view name, InodeId inode) {
+  const pid_t thread_id = request.context.pid;
+  if (thread_id == kAnonymousThreadId) co_return false;  // See assign_node.
+  LookupHistory& history = request.mount.lookups;
+  auto& [previous, current, attempted_move, may_be_restarted] = history.get_lookups(thread_id);
+  const size_t entry_hash = absl::HashOf(request.node.inode, name);
+  // The kernel repeats a lookup whose result differs from its cached entry.
+  if (current.entry_hash != entry_hash) previous = current;
+  current = {entry_hash, inode};
+  if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;
+
+  const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);
+  const bool is_renaming = use == PathUse::rename || use == PathUse::unknown;
+  LookupHistory::Lookups& lookups = history.get_lookups(thread_id);
+  (is_renaming ? lookups.current : lookups.previous).inode = {};
+  co_return is_renaming;
+}
+
+Task<Node> choose_node(Request& request, const char* name, const Attributes& file,
+                       bool is_second_name) {
+  Node node = make_node(request.node, file);
+  if (!node.is_live()) co_return node;
+  if (is_second_name) {
+    node.alias_number = request.mount.cached_directories.allocate_alias_number();
+  } else if (request.context.pid == kAnonymousThreadId ||
+             request.mount.assigned_entries.find_any_node(file.inode)) {
+    node = co_await assign_node(request, name, file);
+  } else if (S_ISDIR(file.mode)) {
+    node.alias_number = co_await choose_directory_alias(request, name, file.inode);
+  }
+  co_return node;
+}
+
+}  // namespace quorumfs::mount

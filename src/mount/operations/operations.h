@@ -1,0 +1,78 @@
+// The FUSE operations. Each takes the arguments of its fuse_lowlevel_ops member that follow the
+// node ID, and returns the body of its reply.
+#pragma once
+
+#include "mount/operations/replies.h"
+
+namespace quorumfs::mount {
+
+using EntryTask = Task<Result<fuse_entry_out>>;
+
+struct CreateReply {
+  fuse_entry_out entry;
+  fuse_open_out open;
+};
+
+// lookup_operation.cc
+EntryTask look_up_name(Request& request, const char* name);
+
+// attribute_operations.cc
+Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info);
+Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values, int field_mask,
+                                           fuse_file_info info);
+Task<Status> check_access(Request& request, int access_mask);
+Task<Result<std::string>> read_symlink(Request& request);
+Task<Result<fuse_statfs_out>> get_volume_statistics(Request& request);
+
+// namespace_operations.cc
+EntryTask create_special_file(Request& request, const char* name, mode_t mode, dev_t device);
+EntryTask create_directory(Request& request, const char* name, mode_t mode);
+EntryTask create_symlink(Request& request, const char* name, const char* target);
+EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id);
+Task<Status> remove_file(Request& request, const char* name);
+Task<Status> remove_directory(Request& request, const char* name);
+Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
+                         const char* new_name, unsigned flags);
+
+// handle_operations.cc
+Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info);
+Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
+                                      fuse_file_info info);
+Task<Status> flush_file(Request& request, fuse_file_info info);
+Task<Status> release_file(Request& request, fuse_file_info info);
+
+// data_operations.cc
+Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offset,
+                                    fuse_file_info info);
+Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint32_t size,
+                                        uint64_t offset, fuse_file_info info);
+Task<Status> sync_file(Request& request, int syncs_only_data, fuse_file_info info);
+Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_t size,
+                            fuse_file_info info);
+Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offset,
+                                         fuse_file_info source_info, fuse_ino_t destination_id,
+                                         uint64_t destination_offset,
+                                         fuse_file_info destination_info, size_t size, int flags);
+Task<Result<fuse_lseek_out>> seek_extent(Request& request, uint64_t offset, int whence,
+                                         fuse_file_info info);
+
+// lock_operations.cc
+Task<Result<fuse_lk_out>> test_range_lock(Request& request, fuse_file_info info,
+                                          struct flock range);
+Task<Status> set_range_lock(Request& request, fuse_file_info info, struct flock range, bool waits);
+Task<Status> set_file_lock(Request& request, fuse_file_info info, int operation);
+
+// directory_operations.cc
+Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info info);
+Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t offset,
+                                         fuse_file_info info);
+Task<Status> release_directory(Request& request, fuse_file_info info);
+
+// xattr_operations.cc
+Task<Result<std::string>> get_xattr(Request& request, const char* name, size_t size);
+Task<Result<std::string>> list_xattrs(Request& request, size_t size);
+Task<Status> set_xattr(Request& request, const char* name, const char* value, size_t size,
+                       int flags);
+Task<Status> remove_xattr(Request& request, const char* name);
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,67 @@
+#include "mount/operations/replies.h"
+
+#include "io/posix_time.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr uint64_t kStatBlockSize = 512;
+
+void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
+  const timespec parts = to_timespec(time);
+  seconds = parts.tv_sec;
+  nanoseconds = parts.tv_nsec;
+}
+
+fuse_attr convert_attributes(const Node& node, const Attributes& attributes) {
+  fuse_attr result{
+      .ino = node.get_inode_number(),
+      .size = attributes.size,
+      .blocks = align_up(attributes.allocated_size, kStatBlockSize) / kStatBlockSize,
+      .mode = attributes.mode,
+      .nlink = attributes.link_count,
+      .uid = attributes.uid,
+      .gid = attributes.gid,
+      .rdev = static_cast<uint32_t>(attributes.device),
+      // Programs size their buffers by st_blksize, and each write is a commit.
+      .blksize = static_cast<uint32_t>(S_ISREG(attributes.mode) ? kMaxChunkSize : kDiskBlockSize)};
+  split_time(attributes.access_time, result.atime, result.atimensec);
+  split_time(attributes.modify_time, result.mtime, result.mtimensec);
+  split_time(attributes.change_time, result.ctime, result.ctimensec);
+  return result;
+}
+
+}  // namespace
+
+bool is_searchable_by_all(uint32_t mode) {
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  return (mode & kSearchBits) == kSearchBits;
+}
+
+Node make_node(const Node& relative, const Attributes& attributes) {
+  Node node = relative.with_inode(attributes.inode);
+  node.has_cacheable_entries =
+      node.is_in_snapshot() && S_ISDIR(attributes.mode) && is_searchable_by_all(attributes.mode);
+  return node;
+}
+
+fuse_attr_out make_attribute_reply(Request& request, const Node& node,
+                                   const Attributes& attributes) {
+  if (S_ISREG(attributes.mode)) request.mount.open_inodes.record_reply(node, attributes.size);
+  return {.attr_valid = node.is_in_snapshot() ? kSnapshotCacheSeconds : 0,
+          .attr = convert_attributes(node, attributes)};
+}
+
+fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes) {
+  if (S_ISDIR(attributes.mode) && child.is_live() && child.alias_number == 0) {
+    request.mount.cached_directories.add_reference(child.inode, request.node);
+  }
+  request.mount.assigned_entries.add_reference(child);
+  const fuse_attr_out reply = make_attribute_reply(request, child, attributes);
+  return {.nodeid = request.mount.nodes.acquire_id(child),
+          .entry_valid = request.node.has_cacheable_entries ? kSnapshotCacheSeconds : 0,
+          .attr_valid = reply.attr_valid,
+          .attr = reply.attr};
+}
+
+}  // namespace quorumfs::mount

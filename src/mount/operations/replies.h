@@ -1,0 +1,36 @@
+// Conversions to the kernel's reply structures, including how long it may cache them.
+#pragma once
+
+#include "mount/operations/request.h"
+
+namespace quorumfs::mount {
+
+// For anything in a snapshot. Of the live tree, the kernel keeps only CachedEntries.
+constexpr uint64_t kSnapshotCacheSeconds = 3600;
+
+bool is_searchable_by_all(uint32_t mode);
+
+// Returns the node of the file with `attributes` in the view of `relative`.
+Node make_node(const Node& relative, const Attributes& attributes);
+
+fuse_attr_out make_attribute_reply(Request& request, const Node& node,
+                                   const Attributes& attributes);
+
+// Describes `child`, an entry of the request's directory, and counts the kernel's reference to it.
+fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes);
+
+// Returns the bytes of a reply structure.
+template <typename T>
+std::string_view get_reply_bytes(const T& reply) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(&reply), sizeof(reply)};
+}
+
+// As on a local filesystem, a name in a directory that was removed gives ENOENT.
+template <typename T>
+Result<T> convert_stale_directory(Result<T> result) {
+  if (result.has_error(ErrorCode::stale_inode)) return ErrorCode::not_found;
+  return result;
+}
+
+}  // namespace quorumfs::mount

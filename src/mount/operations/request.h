@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstring>
+
+#include "mount/kernel/libfuse.h"
+#include "mount/operations/mount_state.h"
+
+namespace quorumfs::mount {
+
+// One call from the kernel, about `node`.
+struct Request {
+  fuse_in_header get_header() const {
+    fuse_in_header header{};
+    std::memcpy(&header, message.data(), sizeof(header));
+    return header;
+  }
+
+  Caller get_caller() const {
+    return mount.groups.get_caller(context.pid, context.uid, context.gid);
+  }
+
+  // Runs a query in the view of `node`.
+  template <typename TypedQuery>
+  auto run_query(TypedQuery query) const {
+    return mount.client.query(get_caller(), std::move(query), node.view_txid);
+  }
+
+  // Like run_query, for a query that checks no permission and so needs no groups.
+  template <typename TypedQuery>
+  auto run_unrestricted_query(TypedQuery query) const {
+    return mount.client.query({context.uid, context.gid}, std::move(query), node.view_txid);
+  }
+
+  // Fails with read_only unless `node` is live.
+  Task<Result<MutationResult>> run_mutation(Operation operation) const {
+    if (!node.is_live()) co_return ErrorCode::read_only;
+    co_return co_await mount.client.mutate(get_caller(), std::move(operation));
+  }
+
+  client::FileHandle& get_file_handle(const fuse_file_info& info) const {
+    return *mount.files.get_object(info.fh).handle;
+  }
+
+  void start_resize(const Node& file) {
+    resize.emplace(mount.runtime, file.inode, mount.open_inodes.record_resize(file, context.pid),
+                   context.pid);
+  }
+
+  // From now on any signal interrupts the request at once.
+  void start_lock_wait() {
+    waits_for_lock = true;
+    state_changed.notify_all();
+  }
+
+  MountState& mount;
+  Node node;
+  fuse_ctx context;
+  Buffer message;               // Owns the names and data that the operation's arguments point to.
+  fuse_req_t handle = nullptr;  // Null once the request has been answered.
+  uint64_t node_id = 0;         // The kernel's ID of `node`.
+  bool is_interrupted = false;
+  bool waits_for_lock = false;
+  Notifier state_changed;
+  std::shared_ptr<WriteFlag> is_reply_written;  // Set if CachedEntries tracks the reply.
+  std::optional<PendingResize> resize;          // Also set by fallocate and copy_file_range.
+  bool waits_for_open_files = true;             // See OpenFileValidator.
+  absl::AnyInvocable<void()> undo_open;         // Called if that wait fails.
+};
+
+}  // namespace quorumfs::mount

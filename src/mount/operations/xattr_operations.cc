@@ -1,0 +1,119 @@
+#include <sys/xattr.h>
+
+#include "mount/operations/operations.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// Samba's glusterfs_fuse module appends a name, and expects its stored spelling with a final NUL.
+constexpr std::string_view kRealNamePrefix = "glusterfs.get_real_filename:";
+
+constexpr std::string_view kCapabilityName = "security.capability";
+
+struct TotalXattr {
+  std::string_view name;
+  uint64_t DirectoryTotals::* field;
+};
+
+constexpr TotalXattr kTotalXattrs[] = {
+    {"quorumfs.byte_count", &DirectoryTotals::byte_count},
+    {"quorumfs.file_count", &DirectoryTotals::file_count},
+    {"quorumfs.directory_count", &DirectoryTotals::directory_count},
+    {"quorumfs.last_change_txid", &DirectoryTotals::last_change_txid},
+    {"quorumfs.max_bytes", &DirectoryTotals::max_bytes},
+    {"quorumfs.max_file_count", &DirectoryTotals::max_file_count},
+};
+
+// ls and cp ask for ACLs and SELinux labels with every file, so these are refused without a query.
+Status check_supported(std::string_view name) {
+  if (name.starts_with("system.") || name == "security.selinux") return ErrorCode::not_supported;
+  return {};
+}
+
+bool is_leased_without_xattrs(Request& request) {
+  const auto file = request.mount.client.find_leased_file({}, request.node.get_location(), F_OK,
+                                                          request.node.view_txid);
+  return file && !file->has_xattrs;
+}
+
+Task<Result<std::string>> find_real_name(Request& request, std::string_view name) {
+  const std::string real_name = QFS_CO_TRY(co_await request.run_query(
+      query::FindRealName{request.node.get_location(), std::string(name)}));
+  co_return real_name + '\0';
+}
+
+Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
+  QFS_CO_TRY(check_supported(name));
+  if (request.node.is_snapshot_list()) co_return ErrorCode::not_supported;
+  // The kernel asks for this before each chown and truncation.
+  if (name == kCapabilityName && is_leased_without_xattrs(request)) {
+    co_return ErrorCode::no_attribute;
+  }
+  if (name.starts_with(kRealNamePrefix)) {
+    co_return co_await find_real_name(request, name.substr(kRealNamePrefix.size()));
+  }
+  const Location location = request.node.get_location();
+  const auto* total = std::ranges::find(kTotalXattrs, name, &TotalXattr::name);
+  if (total == std::end(kTotalXattrs)) {
+    co_return co_await request.run_query(query::GetXattr{location, std::string(name)});
+  }
+  const auto totals = QFS_CO_TRY(co_await request.run_query(query::GetDirectoryTotals{location}));
+  co_return std::to_string(totals.*total->field);
+}
+
+// A `buffer_size` of zero asks for the size of the value.
+Result<std::string> make_value_reply(std::string value, size_t buffer_size) {
+  if (buffer_size == 0) {
+    return std::string(get_reply_bytes(fuse_getxattr_out{static_cast<uint32_t>(value.size())}));
+  }
+  if (value.size() > buffer_size) return ErrorCode::out_of_range;
+  return value;
+}
+
+}  // namespace
+
+Task<Result<std::string>> get_xattr(Request& request, const char* name, size_t size) {
+  std::string value = QFS_CO_TRY(co_await read_xattr_value(request, name));
+  co_return make_value_reply(std::move(value), size);
+}
+
+Task<Result<std::string>> list_xattrs(Request& request, size_t size) {
+  std::string list;
+  if (!request.node.is_snapshot_list() && !is_leased_without_xattrs(request)) {
+    const auto names = QFS_CO_TRY(
+        co_await request.run_unrestricted_query(query::ListXattrs{request.node.get_location()}));
+    for (const std::string& name : names) list.append(name).push_back('\0');
+  }
+  co_return make_value_reply(std::move(list), size);
+}
+
+Task<Status> set_xattr(Request& request, const char* name, const char* value, size_t size,
+                       int flags) {
+  QFS_CO_TRY(check_supported(name));
+  operation::SetXattr update{request.node.get_location(), name, {value, size}};
+  if (flags == XATTR_CREATE) {
+    update.mode = operation::XattrMode::create;
+  } else if (flags == XATTR_REPLACE) {
+    update.mode = operation::XattrMode::replace;
+  } else if (flags != 0) {
+    co_return ErrorCode::invalid_argument;
+  }
+  QFS_CO_TRY(co_await request.run_mutation(std::move(update)));
+  co_return {};
+}
+
+Task<Status> remove_xattr(Request& request, const char* name) {
+  QFS_CO_TRY(check_supported(name));
+  const auto result =
+      co_await request.run_mutation(operation::RemoveXattr{request.node.get_location(), name});
+  // The kernel also sends this for any user's chown, truncation, fallocate or clone. The masters
+  // remove the capabilities together with that change.
+  if (result.has_error(ErrorCode::not_permitted) && name == kCapabilityName &&
+      !co_await is_removing_xattr(request.mount.runtime, request.context.pid)) {
+    co_return {};
+  }
+  QFS_CO_TRY(result);
+  co_return {};
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,55 @@
+// The requests that move chunks between nodes. All use bulk connections.
+#pragma once
+
+#include <vector>
+
+#include "fs/schema/chunk_table.h"
+#include "protocol/message_type.h"
+
+namespace quorumfs::replication {
+
+struct StoreChunkResponse {
+  uint64_t incarnation = 0;  // Of the master that now holds the chunk durably.
+};
+
+// Masters only. A stale master fails with `unavailable`.
+struct StoreChunkRequest {
+  static constexpr MessageType kType{60};
+  using Response = StoreChunkResponse;
+
+  ChunkReference chunk;
+  Buffer encoded;
+};
+
+// Returns a whole encoded chunk.
+struct FetchChunkRequest {
+  static constexpr MessageType kType{61};
+  using Response = Buffer;
+
+  ChunkReference chunk;
+  bool may_forward = false;  // Whether a node without a good copy asks its own sources.
+};
+
+constexpr size_t kMaxFetchChunkCount = 1024;
+constexpr size_t kMaxFetchSize = 4 * kMiB;
+
+// Masters and slaves only. Returns each encoded chunk, or an empty Buffer if the node has no good
+// copy of it.
+struct FetchChunkBatchRequest {
+  static constexpr MessageType kType{62};
+  using Response = std::vector<Buffer>;
+
+  std::vector<ChunkReference> chunks;
+};
+
+constexpr size_t kMaxProbeChunkCount = 512;
+
+// Masters and slaves only. Returns 1 for each chunk that the node appears to have, and otherwise 0.
+struct ProbeChunksRequest {
+  static constexpr MessageType kType{63};
+  using Response = std::vector<uint8_t>;
+
+  std::vector<fs::ChunkRecord> records;
+};
+
+}  // namespace quorumfs::replication

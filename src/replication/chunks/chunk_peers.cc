@@ -1,0 +1,65 @@
+#include "replication/chunks/chunk_peers.h"
+
+#include <algorithm>
+
+namespace quorumfs::replication {
+namespace {
+
+constexpr uint64_t kRequestOverhead = 4 * kKiB;
+constexpr int kLatencySampleCount = 16;
+constexpr int kHedgeLatencyFactor = 4;
+constexpr Duration kMaxHedgeDelay = 2s;
+constexpr Duration kTimeoutPenalty = 5s;
+
+}  // namespace
+
+Duration RequestMonitor::get_silent_duration() const {
+  return pending_size_ == 0 ? Duration::zero() : runtime_.get_time() - progress_time_;
+}
+
+Duration RequestMonitor::get_hedge_delay(Duration minimum) const {
+  const Duration delay =
+      std::clamp(average_latency_ * kHedgeLatencyFactor, minimum, kMaxHedgeDelay);
+  const bool is_stalled = get_silent_duration() > delay || runtime_.get_time() < stalled_until_;
+  return is_stalled ? Duration::zero() : delay;
+}
+
+MonotonicTime RequestMonitor::begin_request(uint64_t size) {
+  const MonotonicTime now = runtime_.get_time();
+  if (pending_size_ == 0) progress_time_ = now;
+  pending_size_ += size + kRequestOverhead;
+  return now;
+}
+
+void RequestMonitor::finish_request(uint64_t size, MonotonicTime start_time, bool has_timed_out) {
+  pending_size_ -= size + kRequestOverhead;
+  if (has_timed_out) {
+    stalled_until_ = runtime_.get_time() + kTimeoutPenalty;
+    return;
+  }
+  progress_time_ = runtime_.get_time();
+  average_latency_ += (progress_time_ - start_time - average_latency_) / kLatencySampleCount;
+}
+
+std::shared_ptr<ChunkPeer> ChunkPeers::get_peer(const NodeDescriptor& node) {
+  std::shared_ptr<ChunkPeer>& peer = peers_[node.id];
+  if (peer == nullptr || peer->get_node() != node) {
+    peer = std::make_shared<ChunkPeer>(runtime_, network_, node);
+  }
+  return peer;
+}
+
+std::vector<std::shared_ptr<ChunkPeer>> ChunkPeers::rank_peers(
+    const std::vector<NodeDescriptor>& nodes, Duration minimum_hedge_delay) {
+  std::vector<std::shared_ptr<ChunkPeer>> peers;
+  size_t responsive_count = 0;
+  for (const NodeDescriptor& node : nodes) {
+    auto peer = get_peer(node);
+    const bool is_stalled =
+        peer->get_monitor().get_hedge_delay(minimum_hedge_delay) == Duration::zero();
+    peers.insert(is_stalled ? peers.end() : peers.begin() + responsive_count++, std::move(peer));
+  }
+  return peers;
+}
+
+}  // namespace quorumfs::replication

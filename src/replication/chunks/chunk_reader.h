@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/semaphore.h"
+#include "chunk/chunk_source.h"
+#include "chunk/memory_cache.h"
+#include "replication/chunks/chunk_messages.h"
+#include "replication/chunks/chunk_peers.h"
+#include "replication/chunks/chunk_service.h"
+
+namespace quorumfs::replication {
+
+// Reads chunks from memory, the local disk or other nodes, and serves ReadChunkRequest and
+// FetchChunkRequest.
+//
+// Concurrent reads of a chunk share one load. A request that returns through a cycle of caches
+// therefore joins the load that sent it instead of circulating, and hedging then leaves the cycle.
+class ChunkReader {
+ public:
+  struct Options {
+    GetChunkSources get_sources;
+    uint64_t memory_cache_size = 0;
+    Duration minimum_hedge_delay{};
+    bool sources_may_forward = false;
+    std::function<void(ChunkId)> on_local_failure = [](ChunkId) {};
+    std::function<void(const chunk::EncodedChunk&)> on_fetch = [](const chunk::EncodedChunk&) {};
+  };
+
+  ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local_source, Options options);
+
+  // See ChunkService::read_slice.
+  Task<Result<ChunkSlice>> read_slice(ChunkRange range);
+
+  // Returns the encoded and verified chunk.
+  Task<Result<Buffer>> read_chunk(FetchChunkRequest request);
+
+  chunk::MemoryCache& get_memory_cache() { return memory_cache_; }
+  uint64_t get_read_count() const { return read_count_; }
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  // Holds every field of the request, so that an invalid reference cannot fail a valid one.
+  using LoadKey = std::tuple<ChunkId, uint32_t, uint32_t, Checksum, bool>;
+
+  struct Load {
+    std::optional<Result<Buffer>> result;
+    Notifier finished;
+  };
+
+  static LoadKey make_load_key(const FetchChunkRequest& request);
+  Task<> run_load(FetchChunkRequest request, std::shared_ptr<Load> load);
+  Task<Result<Buffer>> read_any_copy(ChunkReference chunk);
+  Task<Result<Buffer>> read_local_copy(ChunkReference chunk);
+  Task<Result<Buffer>> fetch_copy(std::shared_ptr<ChunkPeer> peer, ChunkReference chunk);
+
+  Runtime& runtime_;
+  chunk::ChunkSource& local_source_;
+  const Options options_;
+  chunk::MemoryCache memory_cache_;
+  RequestMonitor disk_monitor_;
+  ChunkPeers peers_;
+  Semaphore load_budget_;
+  absl::flat_hash_map<LoadKey, std::shared_ptr<Load>> loads_;
+  uint64_t read_count_ = 0;
+  uint64_t memory_hit_count_ = 0;
+  uint64_t damaged_count_ = 0;
+  uint64_t fetched_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::replication

@@ -1,0 +1,295 @@
+#include "replication/chunks/chunk_reclaimer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <deque>
+
+#include "base/log.h"
+#include "chunk/chunk_codec.h"
+#include "chunk/state_file.h"
+
+namespace quorumfs::replication {
+namespace {
+
+constexpr const char* kStatePath = "chunks/reclaim.state";
+
+constexpr size_t kMaxDirtyOffsetCount = 1'000'000;
+constexpr size_t kMaxSavedSegmentCount = 10'000;
+constexpr size_t kMaxGarbageRangeCount = 1'000'000;
+
+// A client may still read a chunk whose reference it received just before the chunk was freed.
+constexpr Duration kReaderGracePeriod = 2s;
+
+constexpr Duration kWatchInterval = 5s;
+constexpr Duration kAbandonedSegmentTimeout = 20s;
+constexpr Duration kRetryInterval = 1s;
+
+// Iterates over the listed chunks of one segment.
+class ChunkCursor {
+ public:
+  ChunkCursor(ChunkTableReader& table, SegmentId segment) : table_(table), next_id_{segment} {}
+
+  // Returns the next chunk that ends after `offset`, if there is one.
+  Task<Result<std::optional<ChunkReference>>> find_next_chunk(uint64_t offset) {
+    while (true) {
+      while (!chunks_.empty() &&
+             chunks_.front().id.offset + chunks_.front().stored_size <= offset) {
+        chunks_.pop_front();
+      }
+      if (!chunks_.empty()) co_return chunks_.front();
+      if (is_at_end_) co_return std::nullopt;
+      next_id_.offset =
+          std::max(next_id_.offset, offset - std::min(offset, chunk::kMaxEncodedSize));
+      QFS_CO_TRY(co_await load_page());
+    }
+  }
+
+ private:
+  static constexpr size_t kPageSize = 128;
+
+  Task<Status> load_page() {
+    const auto records = QFS_CO_TRY(co_await table_.list_chunks(next_id_, kPageSize));
+    for (const fs::ChunkRecord& record : records) {
+      if (record.chunk.id.segment != next_id_.segment) break;
+      chunks_.push_back(record.chunk);
+      next_id_.offset = record.chunk.id.offset + 1;
+    }
+    is_at_end_ = chunks_.size() < kPageSize;
+    co_return {};
+  }
+
+  ChunkTableReader& table_;
+  ChunkId next_id_;
+  std::deque<ChunkReference> chunks_;
+  bool is_at_end_ = false;
+};
+
+// Returns the offset below which no chunk can be born in the segment.
+uint64_t get_final_size(const fs::SegmentRecord& segment) {
+  if (!fs::is_embedded_segment(segment.id)) {
+    return segment.is_sealed ? chunk::kAlignedSegmentSize : 0;
+  }
+  return segment.is_sealed ? align_up(segment.end_offset, kDiskBlockSize) : segment.end_offset;
+}
+
+}  // namespace
+
+ChunkReclaimer::ChunkReclaimer(ChunkEnvironment environment, ChunkTableReader& table,
+                               chunk::ChunkStore& store, ProposeSeal propose_seal)
+    : runtime_(environment.runtime),
+      disk_(environment.disk),
+      table_(table),
+      store_(store),
+      propose_seal_(std::move(propose_seal)) {}
+
+Task<> ChunkReclaimer::start_reclaiming() {
+  if (const auto state = co_await chunk::decode_state_file<SavedState>(disk_, kStatePath)) {
+    watermark_txid_ = state->watermark_txid;
+    for (const SegmentId id : state->unswept_segments) {
+      unswept_segments_[id].is_saved = true;
+      record_write(id);
+    }
+  }
+  checkpoint_txid_ = table_.observe_txid();
+  request_scan();
+  tasks_.spawn(watch_written_segments());
+  tasks_.spawn(run_rounds());
+}
+
+Task<Status> ChunkReclaimer::write_chunks(std::vector<chunk::EncodedChunk> chunks) {
+  SegmentIds ids;
+  for (const auto& [chunk, encoded] : chunks) {
+    if (ids.empty() || ids.back() != chunk.id.segment) ids.push_back(chunk.id.segment);
+  }
+  return track_write(std::move(ids), store_.write_chunks(std::move(chunks)));
+}
+
+Task<Status> ChunkReclaimer::write_new_chunk(const ChunkReference& chunk, Buffer encoded) {
+  return track_write({chunk.id.segment}, store_.write_new_chunk(chunk, std::move(encoded)));
+}
+
+Task<Status> ChunkReclaimer::track_write(SegmentIds ids, Task<Status> write) {
+  for (const SegmentId id : ids) ++unswept_segments_[id].active_write_count;
+  const absl::Cleanup finish_write = [&] {
+    for (const SegmentId id : ids) {
+      --unswept_segments_[id].active_write_count;
+      unswept_segments_[id].is_scheduled = false;
+      record_write(id);
+    }
+  };
+  const auto is_saved = [this](SegmentId id) { return unswept_segments_[id].is_saved; };
+  if (!std::ranges::all_of(ids, is_saved)) {
+    const auto lock = co_await save_mutex_.acquire();
+    if (!std::ranges::all_of(ids, is_saved)) co_await save_state();
+  }
+  co_return co_await write;
+}
+
+void ChunkReclaimer::record_write(SegmentId id) {
+  written_segments_[id] = runtime_.get_time();
+  segment_written_.notify_all();
+}
+
+void ChunkReclaimer::record_free(ChunkId id) {
+  if (++dirty_offset_count_ > kMaxDirtyOffsetCount) return mark_segment_dirty(id.segment);
+  const auto [position, is_new] = dirty_segments_.try_emplace(id.segment);
+  if (is_new || !position->second.empty()) position->second.insert(id.offset);
+  work_added_.notify_all();
+}
+
+void ChunkReclaimer::record_sealed_segment(SegmentId id) {
+  if (written_segments_.erase(id) > 0) schedule_sweep(id);
+}
+
+void ChunkReclaimer::report_checkpoint(Txid txid) {
+  checkpoint_txid_ = txid;
+  checkpoint_reported_.notify_all();
+}
+
+void ChunkReclaimer::request_scan() {
+  if (!scan_base_txid_) scan_base_txid_ = watermark_txid_;
+  work_added_.notify_all();
+}
+
+void ChunkReclaimer::request_full_scan() {
+  scan_base_txid_ = 0;
+  work_added_.notify_all();
+}
+
+// Requires `save_mutex_`.
+Task<> ChunkReclaimer::save_state() {
+  SavedState state{watermark_txid_};
+  for (const auto& [id, segment] : unswept_segments_) state.unswept_segments.push_back(id);
+  // A watermark of zero covers every segment.
+  const bool is_too_large = state.unswept_segments.size() > kMaxSavedSegmentCount;
+  const Status status = co_await chunk::write_state_file(
+      disk_, kStatePath, encode_to_buffer(is_too_large ? SavedState{} : state));
+  if (!status) QFS_LOG(warning, "cannot save the reclamation state: {}", status.error());
+  for (const SegmentId id : state.unswept_segments) unswept_segments_[id].is_saved = true;
+}
+
+void ChunkReclaimer::schedule_sweep(SegmentId id) {
+  mark_segment_dirty(id);
+  if (unswept_segments_.contains(id)) unswept_segments_[id].is_scheduled = true;
+}
+
+void ChunkReclaimer::mark_segment_dirty(SegmentId id) {
+  dirty_segments_[id].clear();
+  work_added_.notify_all();
+}
+
+Task<> ChunkReclaimer::watch_written_segments() {
+  while (true) {
+    while (written_segments_.empty()) co_await segment_written_.wait();
+    co_await runtime_.sleep_for(kWatchInterval);
+    for (auto position = written_segments_.begin(); position != written_segments_.end();) {
+      const auto [id, write_time] = *position;
+      co_await check_written_segment(id, runtime_.get_time() - write_time);
+      position = written_segments_.upper_bound(id);
+    }
+  }
+}
+
+Task<> ChunkReclaimer::check_written_segment(SegmentId id, Duration idle_duration) {
+  if (idle_duration < kWatchInterval) co_return;
+  const auto state = co_await table_.find_segment(id);
+  if (!state) co_return;
+  if (state->record.is_sealed) {
+    record_sealed_segment(id);
+  } else if (fs::is_embedded_segment(id)) {
+    if (unswept_segments_.contains(id) && !unswept_segments_[id].is_scheduled) schedule_sweep(id);
+  } else if (idle_duration >= kAbandonedSegmentTimeout) {
+    propose_seal_(id);
+  }
+}
+
+Task<> ChunkReclaimer::run_rounds() {
+  while (true) {
+    while (dirty_segments_.empty() && !scan_base_txid_) co_await work_added_.wait();
+    const Txid txid = table_.observe_txid();
+    DirtySegments dirty_segments = std::exchange(dirty_segments_, {});
+    const std::optional<Txid> scan_base_txid = std::exchange(scan_base_txid_, {});
+    dirty_offset_count_ = 0;
+    while (true) {
+      const Status status = co_await run_round(dirty_segments, scan_base_txid);
+      if (status) break;
+      QFS_LOG(warning, "cannot release disk space: {}", status.error());
+      co_await runtime_.sleep_for(kRetryInterval);
+    }
+    const auto lock = co_await save_mutex_.acquire();
+    watermark_txid_ = txid;
+    absl::erase_if(unswept_segments_, [this](const auto& entry) {
+      return entry.second.active_write_count == 0 && entry.second.is_scheduled &&
+             !dirty_segments_.contains(entry.first);
+    });
+    co_await save_state();
+  }
+}
+
+Task<Status> ChunkReclaimer::run_round(DirtySegments& dirty_segments,
+                                       std::optional<Txid> scan_base_txid) {
+  if (scan_base_txid) QFS_CO_TRY(co_await scan_segments(*scan_base_txid, dirty_segments));
+  std::vector<Garbage> garbage;
+  size_t range_count = 0;
+  for (const auto& [id, offsets] : dirty_segments) {
+    Garbage found = QFS_CO_TRY(co_await find_garbage(id, offsets));
+    range_count += garbage.emplace_back(std::move(found)).ranges.size();
+    if (range_count < kMaxGarbageRangeCount) continue;
+    QFS_CO_TRY(co_await release_garbage(std::exchange(garbage, {})));
+    range_count = 0;
+  }
+  co_return co_await release_garbage(std::move(garbage));
+}
+
+Task<Status> ChunkReclaimer::scan_segments(Txid base_txid, DirtySegments& dirty_segments) {
+  const auto& ids = store_.get_files().get_segment_ids();
+  for (auto position = ids.begin(); position != ids.end();) {
+    const SegmentId id = *position;
+    const auto state = QFS_CO_TRY(co_await table_.find_segment(id));
+    if (!state.record.is_sealed) record_write(id);
+    // A power loss can undo the removal of an empty segment after the watermark has passed it.
+    if (state.change_txid > base_txid || state.record.chunk_count == 0) dirty_segments[id].clear();
+    position = ids.upper_bound(id);
+  }
+  co_return {};
+}
+
+Task<Result<ChunkReclaimer::Garbage>> ChunkReclaimer::find_garbage(SegmentId id,
+                                                                   const DirtyOffsets& offsets) {
+  const fs::SegmentRecord segment = QFS_CO_TRY(co_await table_.find_segment(id)).record;
+  Garbage garbage{.segment = id, .is_whole_segment = segment.is_sealed && segment.chunk_count == 0};
+  if (garbage.is_whole_segment) co_return garbage;
+  const uint64_t final_size = get_final_size(segment);
+  ChunkCursor cursor(table_, id);
+  for (uint64_t offset = 0; offset < final_size;) {
+    if (!offsets.empty()) {
+      const auto dirty_offset = offsets.lower_bound(offset);
+      if (dirty_offset == offsets.end()) break;
+      offset = std::max(offset, align_down(*dirty_offset, kDiskBlockSize));
+    }
+    const auto next_chunk = QFS_CO_TRY(co_await cursor.find_next_chunk(offset));
+    const uint64_t gap_end = next_chunk ? std::min(next_chunk->id.offset, final_size) : final_size;
+    const ByteRange range{align_up(offset, kDiskBlockSize), align_down(gap_end, kDiskBlockSize)};
+    if (range.begin < range.end) garbage.ranges.push_back(range);
+    offset = next_chunk ? next_chunk->id.offset + next_chunk->stored_size : final_size;
+  }
+  co_return garbage;
+}
+
+Task<Status> ChunkReclaimer::release_garbage(std::vector<Garbage> garbage) {
+  const Txid txid = table_.observe_txid();
+  co_await runtime_.sleep_for(kReaderGracePeriod);
+  while (checkpoint_txid_ < txid) co_await checkpoint_reported_.wait();
+  for (const auto& [segment, is_whole_segment, ranges] : garbage) {
+    // Not checked earlier, because buffered chunks can create the file until the checkpoint.
+    if (!store_.get_files().get_segment_ids().contains(segment)) continue;
+    if (is_whole_segment) QFS_CO_TRY(co_await store_.get_files().remove_segment(segment));
+    for (const auto [begin, end] : ranges) {
+      QFS_CO_TRY(co_await store_.get_files().punch_hole({segment, begin}, end - begin));
+    }
+    if (!ranges.empty()) co_await store_.get_files().sync_segment(segment);
+  }
+  co_return {};
+}
+
+}  // namespace quorumfs::replication

@@ -1,0 +1,119 @@
+// The file data of one node. A master or a slave has a ChunkReplica, and a cache has a
+// ChunkService. Each registers its own request handlers, ReadChunkRequest included. Stop the
+// RpcServer, and cancel the tasks that await it, before destroying it. Destroying it is equivalent
+// to a process crash.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "consensus/log_entry.h"
+#include "fs/operations/applied_entry.h"
+#include "fs/schema/command.h"
+#include "io/disk.h"
+#include "protocol/admin_messages.h"
+#include "protocol/rpc_server.h"
+
+namespace quorumfs::btree {
+class Tree;
+}
+
+namespace quorumfs::replication {
+
+// Everything in it outlives the service.
+struct ChunkEnvironment {
+  Runtime& runtime;
+  Network& network;
+  RpcServer& server;
+  Disk& disk;
+};
+
+// Returns the nodes from which chunks may be fetched now. Called once per fetch.
+using GetChunkSources = std::function<std::vector<NodeDescriptor>()>;
+
+struct ChunkOptions {
+  NodeId self{};
+  // A cache tries the sources in order; a replica spreads its requests over those that are masters
+  // or slaves. Both skip `self`.
+  GetChunkSources get_sources;
+  uint64_t memory_cache_size = 256 * kMiB;
+};
+
+class ChunkService {
+ public:
+  virtual ~ChunkService() = default;
+
+  // Returns a verified slice from memory, the disk or another node. `range` may be untrusted. Fails
+  // with not_found if no node has the chunk, as after it was freed.
+  virtual Task<Result<ChunkSlice>> read_slice(ChunkRange range) = 0;
+
+  virtual void append_metrics(std::vector<Metric>& metrics) const = 0;
+};
+
+// A full copy. In the background it fetches the chunks that its tree lists, and releases the rest.
+class ChunkReplica : public ChunkService {
+ public:
+  // Call it after the tree has applied `changes`, without suspending in between. Embedded chunks
+  // are readable at once; those that the caller does not have are fetched.
+  virtual void record_transaction(const btree::ChangeSet& changes,
+                                  std::span<const fs::EmbeddedChunk> embedded_chunks) = 0;
+
+  // Call it after a resync has replaced the tree's contents, without suspending in between.
+  virtual void record_resync() = 0;
+
+  // Await it before a transaction with embedded chunks, to bound their memory.
+  virtual Task<> wait_for_buffer_space() = 0;
+
+  // Makes the embedded chunks of the recorded transactions durable. It must finish before a
+  // checkpoint that covers them becomes durable.
+  virtual Task<> sync_embedded_chunks() = 0;
+
+  // Reports that a restart cannot return to a tree older than `txid`.
+  virtual void report_checkpoint(Txid txid) = 0;
+
+  // Returns once every live chunk that was born at or before `txid` is durable on this node. Keep
+  // applying transactions meanwhile: a chunk that the peers have released is awaited until the
+  // local tree frees it too.
+  virtual Task<> wait_for_data(Txid txid) = 0;
+
+  // True if no chunk is missing, other than those of the last 3 s.
+  virtual bool is_data_complete() const = 0;
+
+  // Verifies every chunk and repairs bad copies. Adds to the chunk counts, `repaired_count` and
+  // `problems` of `progress` as it runs.
+  virtual Task<> scrub_chunks(ScrubProgress& progress) = 0;
+};
+
+// A full copy that also takes new chunks.
+class MasterChunkReplica : public ChunkReplica {
+ public:
+  // Names `encoded`, and returns once a majority of the voters holds it durably. Fails with
+  // no_quorum. The chunk must pass chunk::validate_chunk before it is proposed. If apply answers
+  // `retry`, call it again.
+  virtual Task<Result<fs::StoredChunk>> store_chunk(Buffer encoded, MonotonicTime deadline) = 0;
+};
+
+struct MasterChunkCallbacks {
+  // The membership of the applied state.
+  std::function<const consensus::Membership&()> get_membership;
+  // True while this master's disk is stale, or its log is not open yet.
+  std::function<bool()> is_stale;
+  // Proposes a command. It may be lost, and is proposed again if it has no effect.
+  std::function<void(fs::CommandBody)> propose_command;
+};
+
+// `tree` is open at its last checkpoint and outlives the replica.
+Task<Result<std::unique_ptr<MasterChunkReplica>>> open_master_chunks(
+    ChunkEnvironment environment, ChunkOptions options, btree::Tree& tree,
+    MasterChunkCallbacks callbacks);
+Task<Result<std::unique_ptr<ChunkReplica>>> open_slave_chunks(ChunkEnvironment environment,
+                                                              ChunkOptions options,
+                                                              btree::Tree& tree);
+
+// Keeps at most `disk_cache_size` bytes of chunks on disk, across restarts.
+Task<Result<std::unique_ptr<ChunkService>>> open_cache_chunks(ChunkEnvironment environment,
+                                                              ChunkOptions options,
+                                                              uint64_t disk_cache_size);
+
+}  // namespace quorumfs::replication

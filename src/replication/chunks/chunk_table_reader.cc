@@ -1,0 +1,75 @@
+#include "replication/chunks/chunk_table_reader.h"
+
+#include "btree/diff_producer.h"
+#include "btree/tree_reader.h"
+
+namespace quorumfs::replication {
+
+Txid ChunkTableReader::observe_txid() {
+  highest_txid_ = std::max(highest_txid_, tree_.get_txid());
+  return highest_txid_;
+}
+
+Status ChunkTableReader::check_tree_is_current() {
+  if (observe_txid() == tree_.get_txid()) return {};
+  return make_error(ErrorCode::txid_not_covered,
+                    "the tree is being rebuilt: txid={} expected_txid={}", tree_.get_txid(),
+                    highest_txid_);
+}
+
+template <typename Function>
+Task<std::invoke_result_t<Function&, btree::RecordSource&>> ChunkTableReader::read_tree(
+    Function function) {
+  co_await runtime_.yield();
+  btree::TreeReader reader(tree_);
+  auto result = co_await btree::run_read(reader, [&] { return function(reader); });
+  QFS_CO_TRY(check_tree_is_current());
+  co_return result;
+}
+
+Task<Result<ChunkTableReader::SegmentState>> ChunkTableReader::find_segment(SegmentId id) {
+  return read_tree([id](btree::RecordSource& source) -> Result<SegmentState> {
+    const auto view = source.find_record(fs::encode_segment_key(id));
+    if (!view) return SegmentState{.record = {.id = id}};
+    const fs::SegmentRecord record = QFS_TRY(fs::decode_segment_record(view->value));
+    return SegmentState{record, view->txid};
+  });
+}
+
+Task<Result<std::vector<fs::ChunkRecord>>> ChunkTableReader::find_chunks(
+    std::span<const ChunkId> ids) {
+  return read_tree([ids](btree::RecordSource& source) -> Result<std::vector<fs::ChunkRecord>> {
+    std::vector<fs::ChunkRecord> records;
+    for (const ChunkId id : ids) {
+      if (const auto record = QFS_TRY(fs::find_chunk(source, id))) records.push_back(*record);
+    }
+    return records;
+  });
+}
+
+Task<Result<std::vector<fs::ChunkRecord>>> ChunkTableReader::list_chunks(ChunkId first,
+                                                                         size_t max_count) {
+  return read_tree([first, max_count](btree::RecordSource& source) {
+    return fs::list_chunks(source, first, max_count);
+  });
+}
+
+Task<Result<ChunkTableReader::ChangedChunks>> ChunkTableReader::diff_chunks(Txid base_txid,
+                                                                            std::string begin_key) {
+  co_await runtime_.yield();
+  QFS_CO_TRY(check_tree_is_current());
+  btree::DiffProducer producer(
+      tree_, tree_.pin_root(),
+      {.base_txid = base_txid, .range = {std::move(begin_key), fs::get_chunk_key_range().end}});
+  const btree::DiffBatch batch = QFS_CO_TRY(co_await producer.produce_batch());
+  ChangedChunks changed;
+  for (const btree::DiffRange& range : batch.ranges) {
+    for (const btree::DiffRecord& record : range.records) {
+      changed.records.push_back(QFS_CO_TRY(fs::decode_chunk_record(record.key, record.value)));
+    }
+  }
+  if (!batch.is_last) changed.resume_key = batch.covered_range.end;
+  co_return changed;
+}
+
+}  // namespace quorumfs::replication

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <span>
+
+#include "fs/schema/chunk_table.h"
+#include "io/runtime.h"
+
+namespace quorumfs::btree {
+class Tree;
+}
+
+namespace quorumfs::replication {
+
+// Reads the chunk table for background tasks. Each call yields to the event loop, and then reads
+// the newest root.
+// A read fails with txid_not_covered while the tree is older than it has been, which it is when it
+// is rebuilt after damage: an empty table would make all data look like garbage.
+class ChunkTableReader {
+ public:
+  struct SegmentState {
+    fs::SegmentRecord record;  // Unsealed and empty if the tree has none.
+    Txid change_txid = 0;
+  };
+
+  struct ChangedChunks {
+    std::vector<fs::ChunkRecord> records;
+    std::optional<std::string> resume_key;  // nullopt at the end of the table.
+  };
+
+  ChunkTableReader(Runtime& runtime, btree::Tree& tree) : runtime_(runtime), tree_(tree) {}
+
+  // Returns the highest txid that the tree has had at any call.
+  Txid observe_txid();
+
+  Task<Result<SegmentState>> find_segment(SegmentId id);
+
+  // Returns the records of those of `ids` that the table lists.
+  Task<Result<std::vector<fs::ChunkRecord>>> find_chunks(std::span<const ChunkId> ids);
+
+  Task<Result<std::vector<fs::ChunkRecord>>> list_chunks(ChunkId first, size_t max_count);
+
+  // Returns a bounded number of the records from `begin_key` on that changed after `base_txid`.
+  Task<Result<ChangedChunks>> diff_chunks(Txid base_txid, std::string begin_key);
+
+ private:
+  Status check_tree_is_current();
+
+  template <typename Function>
+  Task<std::invoke_result_t<Function&, btree::RecordSource&>> read_tree(Function function);
+
+  Runtime& runtime_;
+  btree::Tree& tree_;
+  Txid highest_txid_ = 0;
+};
+
+}  // namespace quorumfs::replication

@@ -1,0 +1,266 @@
+#include "replication/feed/upstream.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace quorumfs::replication {
+namespace {
+
+// Bounds what one follower costs its upstream node, however high the transaction rate is.
+constexpr Duration kPollInterval = 3ms;
+constexpr Duration kUrgentPollInterval = 500us;
+// The interval is shortest while transactions arrive, which is when a frozen upstream delays
+// clients.
+constexpr Duration kMinHeartbeatInterval = 10ms;
+constexpr Duration kMaxHeartbeatInterval = 75ms;
+constexpr Duration kMaxResponseTimeout = 5s;
+constexpr int kTimeoutDecayDivisor = 16;
+constexpr Duration kProbeInterval = 1s;
+// How long a node without an upstream waits for a better candidate than one that has answered.
+constexpr Duration kFailoverProbeTime = 20ms;
+// The lag is up to two polls. At twice this latency, full batches no longer carry the peak rate.
+constexpr Duration kSlowPollLatency = 60ms;
+constexpr int kMaxSlowPollCount = 3;
+constexpr Duration kDemotionDuration = 30s;
+
+}  // namespace
+
+// A bulk connection takes turns with all chunk transfers on its thread, which delays each poll.
+Upstream::Candidate::Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node,
+                               bool includes_chunks)
+    : feed_channel(runtime, network, node,
+                   includes_chunks ? TrafficClass::bulk : TrafficClass::control) {}
+
+Upstream::Upstream(Runtime& runtime, Network& network, NodeId self, bool includes_chunks)
+    : runtime_(runtime),
+      network_(network),
+      self_(self),
+      includes_chunks_(includes_chunks),
+      heartbeat_interval_(kMaxHeartbeatInterval) {
+  adopt_route({});
+  tasks_.spawn(run_selection());
+}
+
+void Upstream::set_candidates(const std::vector<NodeDescriptor>& nodes) {
+  const auto previous = std::exchange(candidates_, {});
+  for (const NodeDescriptor& node : nodes) {
+    const auto existing = std::ranges::find_if(previous, [&](const auto& candidate) {
+      return candidate->feed_channel.get_node() == node;
+    });
+    candidates_.push_back(
+        existing != previous.end()
+            ? *existing
+            : std::make_shared<Candidate>(runtime_, network_, node, includes_chunks_));
+  }
+}
+
+Task<Txid> Upstream::wait_for_live_node() {
+  while (!highest_txid_ || selected_ == nullptr) {
+    request_selection();
+    co_await selection_finished_.wait();
+  }
+  co_return *highest_txid_;
+}
+
+Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool is_urgent) {
+  co_await runtime_.sleep_until(next_poll_time_);
+  while (needs_selection_) co_await selection_finished_.wait();
+  const std::shared_ptr<Candidate> candidate = selected_;
+  const MonotonicTime start_time = runtime_.get_time();
+  next_poll_time_ = start_time + (is_urgent ? kUrgentPollInterval : kPollInterval);
+  Result<FeedBatch> batch = co_await candidate->feed_channel.call(
+      PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks_, is_urgent},
+      heartbeat_interval_ + response_timeout_);
+
+  if (batch) {
+    record_position(batch->position);
+    const Duration latency = runtime_.get_time() - start_time;
+    adapt_response_timeout(latency);
+    demote_if_slow(*candidate, latency);
+    if (batch->position.txid > after_txid + batch->transactions.size()) next_poll_time_ = {};
+    heartbeat_interval_ = batch->transactions.empty()
+                              ? std::min(2 * heartbeat_interval_, kMaxHeartbeatInterval)
+                              : kMinHeartbeatInterval;
+  } else if (batch.has_error(ErrorCode::timeout)) {
+    // On a slow link a full batch may need longer than the minimum.
+    response_timeout_ = std::min(kMaxResponseTimeout, response_timeout_ * 2);
+    candidate->feed_channel.reset_connection();
+  }
+  if (candidate != selected_ || batch.has_error(ErrorCode::txid_not_covered)) co_return batch;
+  if (batch && is_healthy(batch->position)) {
+    candidate->position = batch->position;
+    adopt_route(batch->position.route);
+  } else {
+    candidate->position.reset();
+    request_selection();
+  }
+  co_return batch;
+}
+
+// A slow response means that either end is busy, and a change of upstream would add handshakes to
+// that and move the load toward the masters. So the timeout rises at once, and falls over seconds.
+void Upstream::adapt_response_timeout(Duration poll_latency) {
+  // The limit keeps one pause of this process from disabling the timeout.
+  const Duration required_timeout = std::min(
+      kMinResponseTimeout + 3 * (poll_latency - heartbeat_interval_), 3 * response_timeout_);
+  response_timeout_ = std::clamp(
+      std::max(required_timeout, response_timeout_ - poll_latency / kTimeoutDecayDivisor),
+      kMinResponseTimeout, kMaxResponseTimeout);
+}
+
+// A master can be up to date and still deliver too slowly. Read nodes are never demoted, because
+// that would move their load to the masters.
+void Upstream::demote_if_slow(Candidate& candidate, Duration poll_latency) {
+  const MonotonicTime now = runtime_.get_time();
+  if (poll_latency < heartbeat_interval_ + kSlowPollLatency || now < candidate.demotion_end_time ||
+      candidate.feed_channel.get_node().role != NodeRole::master) {
+    slow_poll_count_ = 0;
+  } else if (++slow_poll_count_ == kMaxSlowPollCount) {
+    slow_poll_count_ = 0;
+    candidate.demotion_end_time = now + kDemotionDuration;
+    request_selection();
+  }
+}
+
+const NodeDescriptor* Upstream::get_node() const {
+  return selected_ == nullptr ? nullptr : &selected_->feed_channel.get_node();
+}
+
+std::vector<NodeDescriptor> Upstream::list_nodes() const {
+  std::vector<NodeDescriptor> nodes;
+  if (selected_ != nullptr) nodes.push_back(*get_node());
+  for (const bool has_answered : {true, false}) {
+    for (const auto& candidate : candidates_) {
+      const NodeDescriptor& node = candidate->feed_channel.get_node();
+      if (candidate == selected_ || node.role == NodeRole::cache) continue;
+      if (candidate->position.has_value() == has_answered) nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+void Upstream::append_metrics(std::vector<Metric>& metrics) const {
+  const NodeId node = selected_ == nullptr ? NodeId() : get_node()->id;
+  metrics.emplace_back("upstream_node_id", to_underlying(node));
+  metrics.emplace_back("upstream_changes_total", change_count_);
+}
+
+bool Upstream::is_transient(const Error& error) {
+  using enum ErrorCode;
+  return error.code == unreachable || error.code == disconnected || error.code == timeout ||
+         error.code == no_quorum || error.code == unavailable || error.code == overloaded;
+}
+
+bool Upstream::is_acyclic(const FeedPosition& position) const {
+  return std::ranges::count(position.route.path, self_) == 0;
+}
+
+bool Upstream::is_healthy(const FeedPosition& position) const {
+  return position.route.is_live && position.txid >= required_txid_ && is_acyclic(position);
+}
+
+Task<> Upstream::run_selection() {
+  MonotonicTime next_sample_time;
+  Txid sampled_txid = 0;
+  while (true) {
+    const bool takes_sample = runtime_.get_time() >= next_sample_time;
+    if (takes_sample) required_txid_ = sampled_txid;
+    co_await probe_candidates();
+    if (takes_sample) {
+      sampled_txid = highest_txid_.value_or(0);
+      next_sample_time = runtime_.get_time() + kProbeInterval;
+    }
+    select_candidate(find_best_candidate());
+
+    co_await runtime_.sleep_for(kRetryInterval);
+    while (!needs_selection_ && runtime_.get_time() < next_sample_time) {
+      co_await runtime_.wait_until(state_changed_, next_sample_time);
+    }
+  }
+}
+
+Task<> Upstream::probe_candidates() {
+  for (const auto& candidate : candidates_) {
+    if (candidate != selected_) candidate->position.reset();
+    if (!std::exchange(candidate->is_probing, true)) tasks_.spawn(probe_candidate(candidate));
+  }
+  const MonotonicTime start_time = runtime_.get_time();
+  while (std::ranges::any_of(candidates_, &Candidate::is_probing)) {
+    const std::shared_ptr<Candidate> best = find_best_candidate();
+    const bool has_healthy_candidate = best != nullptr && is_healthy(*best->position);
+    const bool is_urgent = needs_selection_ && has_healthy_candidate;
+    const MonotonicTime deadline =
+        start_time + (is_urgent ? kFailoverProbeTime : response_timeout_);
+    if (runtime_.get_time() >= deadline) break;
+    co_await runtime_.wait_until(state_changed_, deadline);
+  }
+}
+
+Task<> Upstream::probe_candidate(std::shared_ptr<Candidate> candidate) {
+  const MonotonicTime start_time = runtime_.get_time();
+  Result<FeedPosition> position = co_await candidate->feed_channel.call(
+      GetFeedPositionRequest(), kProbeInterval + response_timeout_);
+  if (position) {
+    record_position(*position);
+    candidate->position = position.take_value();
+    // If every answer arrives after its round, the timeout is too short for this network.
+    if (selected_ == nullptr) {
+      response_timeout_ = std::clamp(2 * (runtime_.get_time() - start_time), kMinResponseTimeout,
+                                     kMaxResponseTimeout);
+    }
+  } else {
+    candidate->position.reset();
+    if (position.has_error(ErrorCode::timeout)) candidate->feed_channel.reset_connection();
+  }
+  candidate->is_probing = false;
+  state_changed_.notify_all();
+}
+
+std::shared_ptr<Upstream::Candidate> Upstream::find_best_candidate() const {
+  // Without a healthy candidate, the most advanced one can still fill misses.
+  std::shared_ptr<Candidate> best;
+  std::shared_ptr<Candidate> first_demoted;
+  for (const auto& candidate : candidates_) {
+    if (!candidate->position || !is_acyclic(*candidate->position)) continue;
+    if (is_healthy(*candidate->position)) {
+      if (runtime_.get_time() >= candidate->demotion_end_time) return candidate;
+      if (first_demoted == nullptr) first_demoted = candidate;
+    }
+    if (best == nullptr || candidate->position->txid > best->position->txid) best = candidate;
+  }
+  return first_demoted != nullptr ? first_demoted : best;
+}
+
+void Upstream::select_candidate(std::shared_ptr<Candidate> candidate) {
+  adopt_route(candidate == nullptr ? FeedRoute() : candidate->position->route);
+  needs_selection_ = candidate == nullptr;
+  selection_finished_.notify_all();
+  if (candidate == selected_) return;
+
+  // Fails the calls in progress, so that they are sent to the new node.
+  if (selected_ != nullptr) selected_->request_channel.reset();
+  selected_ = std::move(candidate);
+  if (selected_ != nullptr) {
+    selected_->request_channel.emplace(runtime_, network_, *get_node(), TrafficClass::control);
+  }
+  ++change_count_;
+  QFS_LOG(info, "changed upstream: node={} is_live={}",
+          selected_ == nullptr ? "none" : get_node()->name, route_.is_live);
+}
+
+void Upstream::record_position(const FeedPosition& position) {
+  if (position.route.is_live) highest_txid_ = std::max(highest_txid_.value_or(0), position.txid);
+}
+
+void Upstream::adopt_route(FeedRoute route) {
+  route_ = std::move(route);
+  route_.path.push_back(self_);
+}
+
+void Upstream::request_selection() {
+  needs_selection_ = true;
+  state_changed_.notify_all();
+}
+
+}  // namespace quorumfs::replication

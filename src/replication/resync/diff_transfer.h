@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+
+#include "btree/diff_receiver.h"
+#include "protocol/rpc_channel.h"
+#include "replication/resync/diff_messages.h"
+
+namespace quorumfs::replication {
+
+struct TransferProgress {
+  btree::DiffStatistics totals;
+  double finished_ratio = 0;  // Of the key space of the current transfer, weighted by pages.
+};
+
+// Brings the hidden root of a DiffReceiver to a root that several nodes have pinned. It starts with
+// one request for all keys and splits the ranges that need further batches, so a small diff takes
+// one round trip and a large one keeps every source busy, wherever its changes cluster.
+class DiffTransfer {
+ public:
+  DiffTransfer(btree::DiffReceiver& receiver, std::span<RpcChannel* const> channels,
+               RootSummary target, TransferProgress& progress)
+      : receiver_(receiver), channels_(channels), target_(target), progress_(progress) {}
+
+  // Transfers the diff, repairs the ranges whose digests still differ, and finishes the stage.
+  // Returns false if the digest differs even then. Fails with `unavailable` if every source fails;
+  // any other error comes from the local tree.
+  Task<Result<bool>> run_stage();
+
+ private:
+  struct PendingRange {
+    btree::KeyRange keys;
+    double weight = 0;  // Its share of TransferProgress::finished_ratio.
+  };
+
+  Task<Status> transfer_pending_ranges(Txid base_txid);
+  Task<> run_worker(RpcChannel& channel, Txid base_txid);
+  Task<Status> transfer_batch(RpcChannel& channel, Txid base_txid, const PendingRange& range);
+  void record_batch(const DiffResponse& response, const PendingRange& range);
+  Task<Status> queue_differing_ranges();
+
+  btree::DiffReceiver& receiver_;
+  const std::span<RpcChannel* const> channels_;
+  const RootSummary target_;
+  TransferProgress& progress_;
+  std::vector<PendingRange> pending_ranges_;
+  size_t active_range_count_ = 0;
+  std::optional<Error> local_error_;
+  Error source_error_;
+  Notifier state_changed_;
+};
+
+}  // namespace quorumfs::replication

@@ -1,0 +1,145 @@
+#include "replication/resync/resync.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace quorumfs::replication {
+namespace {
+
+constexpr int kMaxFailedPassCount = 4;
+// The feed or the log covers the transactions of a pass that takes at most this long.
+constexpr Duration kFinalPassDuration = 250ms;
+
+// No other request names the target while the stages of its snapshots run.
+Task<> renew_pin(Runtime& runtime, RpcChannel& channel, Txid txid) {
+  constexpr Duration kInterval = kPinTerm / 3;
+  const DiffRequest empty_diff{.root_txid = txid, .base_txid = txid};
+  while (true) {
+    co_await runtime.sleep_for(kInterval);
+    std::ignore = co_await channel.call(empty_diff, kInterval);
+  }
+}
+
+}  // namespace
+
+Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid) {
+  minimum_txid_ = std::max({minimum_txid_, minimum_txid, tree_.get_txid()});
+  const absl::Cleanup release_receiver = [this, floor_txid = minimum_txid_] {
+    receiver_.reset();
+    // The only node that had reached an abandoned target may be gone.
+    minimum_txid_ = floor_txid;
+  };
+  ResyncSources sources(runtime_, network_, nodes);
+  co_return co_await run_passes(sources);
+}
+
+void Resync::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.emplace_back("resyncs_total", switch_count_);
+  metrics.emplace_back("resync_pages_total", progress_.totals.page_count);
+  metrics.emplace_back("resync_records_total", progress_.totals.record_count);
+  metrics.emplace_back("resync_record_bytes_total", progress_.totals.record_byte_count);
+  metrics.emplace_back("resync_bytes_total", progress_.totals.byte_count);
+  if (!receiver_) return;
+  const double ratio = progress_.finished_ratio;
+  metrics.emplace_back("resync_progress_ratio", ratio);
+  if (ratio == 0) return;
+  const double elapsed_seconds = to_seconds(runtime_.get_time() - stage_start_time_);
+  metrics.emplace_back("resync_remaining_seconds", elapsed_seconds * (1 - ratio) / ratio);
+}
+
+// Each pass transfers what changed during the previous one, until they are short or stop shrinking.
+Task<Status> Resync::run_passes(ResyncSources& sources) {
+  Duration previous_duration = Duration::max();
+  Error error;
+  for (int failed_count = 0; failed_count < kMaxFailedPassCount;) {
+    const RootSummary newest_root = QFS_CO_TRY(co_await sources.select_nodes(minimum_txid_));
+    if (!is_damaged_ && newest_root == RootSummary{tree_.get_txid(), tree_.get_digest()}) {
+      co_return {};
+    }
+    const ResyncTarget target = QFS_CO_TRY(co_await sources.pin_target(newest_root.txid));
+    minimum_txid_ = target.tree.root.txid;
+
+    const MonotonicTime start_time = runtime_.get_time();
+    if (const Status status = co_await run_pass(target); !status) {
+      error = status.error();
+      QFS_LOG(warning, "resync pass failed: target_txid={}: {}", minimum_txid_, error);
+      ++failed_count;
+      continue;
+    }
+    const Duration duration = runtime_.get_time() - start_time;
+    if (!is_damaged_ && (duration <= kFinalPassDuration || duration >= previous_duration)) {
+      commit_target(target.tree);
+      co_return {};
+    }
+    previous_duration = duration;
+  }
+  co_return error;
+}
+
+Task<Status> Resync::run_pass(const ResyncTarget& target) {
+  QFS_CO_TRY(co_await prepare_receiver(target.tree));
+  TaskScope renewals;
+  for (RpcChannel* channel : target.channels) {
+    renewals.spawn(renew_pin(runtime_, *channel, target.tree.root.txid));
+  }
+  for (const RootSummary& snapshot : target.tree.snapshots) {
+    if (snapshot.txid <= receiver_->get_txid()) continue;
+    QFS_CO_TRY(co_await run_stage(target, snapshot));
+    receiver_->retain_snapshot();
+    snapshots_.push_back(snapshot.txid);
+  }
+  co_return co_await run_stage(target, target.tree.root);
+}
+
+Task<Status> Resync::prepare_receiver(const TreeSummary& target) {
+  if (is_damaged_) {
+    QFS_LOG(warning, "discarding the damaged tree: txid={}", tree_.get_txid());
+    receiver_.reset();
+    QFS_CO_TRY(co_await tree_.reset());
+    is_damaged_ = false;
+    on_switch_();
+  }
+  if (receiver_) co_return {};
+  const bool keeps_records = !has_diverged_ && has_equal_snapshots(target);
+  receiver_.emplace(tree_,
+                    keeps_records ? btree::DiffBase::current_root : btree::DiffBase::empty_tree);
+  snapshots_ = keeps_records ? tree_.list_snapshots() : std::vector<Txid>();
+  co_return {};
+}
+
+bool Resync::has_equal_snapshots(const TreeSummary& target) const {
+  return std::ranges::all_of(target.snapshots, [this](const RootSummary& snapshot) {
+    if (snapshot.txid > tree_.get_txid()) return true;
+    const btree::PinnedRoot root = tree_.pin_snapshot(snapshot.txid);
+    return root != nullptr && root->get_digest() == snapshot.digest;
+  });
+}
+
+Task<Status> Resync::run_stage(const ResyncTarget& target, RootSummary root) {
+  stage_start_time_ = runtime_.get_time();
+  DiffTransfer transfer(*receiver_, target.channels, root, progress_);
+  const Result<bool> has_equal_digest = co_await transfer.run_stage();
+  if (has_equal_digest.has_error(ErrorCode::corruption)) is_damaged_ = true;
+  if (QFS_CO_TRY(has_equal_digest)) co_return {};
+  has_diverged_ = true;
+  receiver_.reset();
+  co_return make_error(ErrorCode::retry, "digest differs after repair: txid={}", root.txid);
+}
+
+void Resync::commit_target(const TreeSummary& target) {
+  for (const Txid txid : snapshots_) {
+    if (!std::ranges::binary_search(target.snapshots, txid, {}, &RootSummary::txid)) {
+      receiver_->drop_snapshot(txid);
+    }
+  }
+  QFS_LOG(info, "resynced: base_txid={} txid={}", tree_.get_txid(), target.root.txid);
+  receiver_->commit();
+  has_diverged_ = false;
+  ++switch_count_;
+  on_switch_();
+}
+
+}  // namespace quorumfs::replication

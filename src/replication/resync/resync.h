@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/admin_messages.h"
+#include "replication/resync/diff_transfer.h"
+#include "replication/resync/resync_sources.h"
+
+namespace quorumfs::replication {
+
+// Brings the tree of a master or a slave, snapshots included, to the state of other nodes by diff.
+// It also repairs a tree whose records differ from theirs.
+class Resync {
+ public:
+  // Calls `on_switch`, with no suspension in between, whenever it has replaced the tree's contents.
+  Resync(Runtime& runtime, Network& network, btree::Tree& tree, std::function<void()> on_switch)
+      : runtime_(runtime), network_(network), tree_(tree), on_switch_(std::move(on_switch)) {}
+
+  // Atomically switches to a recent root of `nodes`, at or after `minimum_txid` and every earlier
+  // txid of the tree. The result is durable after the next checkpoint. Nothing else may
+  // change the tree meanwhile. After an error the tree is unchanged, or empty if it was damaged.
+  Task<Status> run(std::vector<NodeDescriptor> nodes, Txid minimum_txid);
+
+  // Reports an unreadable page. The next run empties the tree once it has found a source.
+  void report_damage() { is_damaged_ = true; }
+
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  Task<Status> run_passes(ResyncSources& sources);
+  Task<Status> run_pass(const ResyncTarget& target);
+  Task<Status> prepare_receiver(const TreeSummary& target);
+  bool has_equal_snapshots(const TreeSummary& target) const;
+  Task<Status> run_stage(const ResyncTarget& target, RootSummary root);
+  void commit_target(const TreeSummary& target);
+
+  Runtime& runtime_;
+  Network& network_;
+  btree::Tree& tree_;
+  const std::function<void()> on_switch_;
+  bool is_damaged_ = false;
+  bool has_diverged_ = false;  // The records differ by more than a repair can correct.
+  Txid minimum_txid_ = 0;
+  std::optional<btree::DiffReceiver> receiver_;
+  std::vector<Txid> snapshots_;  // Those of the receiver's hidden root.
+  TransferProgress progress_;
+  MonotonicTime stage_start_time_;
+  uint64_t switch_count_ = 0;
+};
+
+}  // namespace quorumfs::replication

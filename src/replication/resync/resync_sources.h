@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/rpc_channel.h"
+#include "replication/resync/diff_messages.h"
+
+namespace quorumfs::replication {
+
+// A tree that the nodes behind `channels` have all pinned.
+struct ResyncTarget {
+  TreeSummary tree;
+  std::vector<RpcChannel*> channels;
+};
+
+// The connections to the nodes from which one resync may read.
+class ResyncSources {
+ public:
+  // Ignores the caches in `nodes`.
+  ResyncSources(Runtime& runtime, Network& network, const std::vector<NodeDescriptor>& nodes);
+
+  // Selects the nodes that answer promptly and have reached `minimum_txid`, preferring undamaged
+  // ones and then those with a live route. Returns their newest root. Fails with `unavailable`.
+  Task<Result<RootSummary>> select_nodes(Txid minimum_txid);
+
+  // Pins a root at or after `minimum_txid` on the selected nodes, and returns the one on which most
+  // of them agree. Fails with `unavailable`.
+  Task<Result<ResyncTarget>> pin_target(Txid minimum_txid);
+
+ private:
+  Runtime& runtime_;
+  std::deque<RpcChannel> channels_;
+  std::vector<RpcChannel*> selected_channels_;
+};
+
+}  // namespace quorumfs::replication

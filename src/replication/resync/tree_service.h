@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "base/semaphore.h"
+#include "replication/cache/fill_messages.h"
+#include "replication/feed/change_feed.h"
+#include "replication/resync/diff_messages.h"
+#include "replication/resync/root_leases.h"
+
+namespace quorumfs::replication {
+
+// Tells a node's role that its own tree has a damaged page.
+using ReportDamage = std::function<void(const Error&)>;
+
+// Serves diffs and cache fills from the tree of a master or a slave. `feed` must publish each
+// transaction of `tree`.
+class TreeService {
+ public:
+  TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree, ChangeFeed& feed,
+              ReportDamage report_damage);
+  ~TreeService() { feed_.set_publish_observer({}); }
+
+  void append_metrics(std::vector<Metric>& metrics) const;
+
+ private:
+  template <typename Request>
+  void add_handler(RpcServer& server, RoleSet roles);
+  Task<Result<TreeSummary>> handle_request(PinRootRequest request);
+  Task<Result<DiffResponse>> handle_request(DiffRequest request);
+  Task<Result<std::vector<btree::RangeDigest>>> handle_request(SplitRangeRequest request);
+  Task<Result<FillResponse>> handle_request(FillRequest request);
+  TreeSummary pin_newest_root();
+  void complete_pending_pins();
+  Result<btree::PinnedRoot> find_root(Txid txid);
+
+  Runtime& runtime_;
+  btree::Tree& tree_;
+  ChangeFeed& feed_;
+  const ReportDamage report_damage_;
+  RootLeases pinned_roots_;
+  std::multimap<Txid, Future<TreeSummary>> pending_pins_;
+  Semaphore diff_turn_{1};
+  uint64_t diff_bytes_ = 0;
+  uint64_t fill_count_ = 0;
+};
+
+}  // namespace quorumfs::replication
