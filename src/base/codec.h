@@ -8,6 +8,10 @@
 //
 // Fields that the input lacks keep their default values. A format therefore stays readable if
 // fields and variant alternatives are only ever appended. Enumerations are not range-checked.
+//
+// A released aggregate that gains a field declares `static constexpr size_t kMinFieldCount`, the
+// number of fields in its first release. Its later fields are omitted from the end while they hold
+// their defaults, so its bytes, and the digests over them, do not change until the field is used.
 #pragma once
 
 #include <bit>
@@ -31,6 +35,25 @@ constexpr bool kIsInstanceOf<Template<Arguments...>, Template> = true;
 
 template <typename T>
 concept Sequence = requires(T sequence) { sequence.emplace_back(); };
+
+template <typename T, size_t kCount = boost::pfr::tuple_size_v<T>>
+size_t count_encoded_fields(const T& value) {
+  if constexpr (requires { requires kCount > T::kMinFieldCount; }) {
+    static const T kDefaults{};
+    const auto& field = boost::pfr::get<kCount - 1>(value);
+    const auto& default_field = boost::pfr::get<kCount - 1>(kDefaults);
+    bool is_default = false;
+    if constexpr (requires { field.has_value(); }) {
+      is_default = !field.has_value() && !default_field.has_value();
+    } else if constexpr (requires { field.empty(); }) {
+      is_default = field.empty() && default_field.empty();
+    } else {
+      is_default = field == default_field;
+    }
+    if (is_default) return count_encoded_fields<T, kCount - 1>(value);
+  }
+  return kCount;
+}
 
 class Encoder {
  public:
@@ -70,8 +93,11 @@ class Encoder {
       write_varint(value.size());
       for (const auto& element : value) write(element);
     } else {
-      write_varint(boost::pfr::tuple_size_v<T>);
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
+      const size_t field_count = count_encoded_fields(value);
+      write_varint(field_count);
+      boost::pfr::for_each_field(value, [&](const auto& field, size_t index) {
+        if (index < field_count) this->write(field);
+      });
     }
   }
 

@@ -49,7 +49,9 @@ namespace quorumfs {
   X(bad_descriptor, EBADF)                                                                    \
   X(cross_device, EXDEV)                                                                      \
   X(busy, EBUSY)                                                                              \
-  X(no_locks, ENOLCK)
+  X(no_locks, ENOLCK)                                                                         \
+  X(volume_mismatch, EIO) /* The peer or the directory belongs to another volume. */          \
+  X(superseded, EIO)      /* Another process has taken this master's identity. */
 
 enum class ErrorCode : uint8_t {
 #define QFS_DEFINE_ENUMERATOR(name, error_number) name,

@@ -10,6 +10,7 @@ using Txid = uint64_t;
 using Term = uint64_t;
 
 // Opaque identifiers. Zero means none, and no value is ever reused.
+enum class VolumeId : uint64_t {};  // Random.
 enum class NodeId : uint32_t {};
 enum class InodeId : uint64_t {};
 enum class SessionId : uint64_t {};

@@ -10,7 +10,10 @@ namespace quorumfs::btree {
 namespace {
 
 constexpr uint64_t kMagic = 0x0a45455254534651;  // "QFSTREE\n"
-constexpr uint32_t kFormatVersion = 2;
+// Covers every file of the data directory. Opening an older directory raises its version before
+// anything else is written, so that the build that wrote it refuses it from then on.
+constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kMinFormatVersion = 2;
 constexpr std::array<uint64_t, 2> kSuperblockOffsets = {0, kFirstPageOffset / 2};
 
 bool is_valid_page_size(size_t page_size) {
@@ -121,12 +124,14 @@ Task<Status> CheckpointStore::read_superblock(size_t default_page_size) {
     }
     newest = {kMagic, kFormatVersion, static_cast<uint32_t>(default_page_size)};
   }
-  if (newest->version != kFormatVersion || !is_valid_page_size(newest->page_size)) {
+  if (newest->version < kMinFormatVersion || newest->version > kFormatVersion ||
+      !is_valid_page_size(newest->page_size)) {
     co_return make_error(ErrorCode::version_mismatch,
                          "unsupported tree format: version={} supported_version={} page_size={}",
                          newest->version, kFormatVersion, newest->page_size);
   }
   superblock_ = *newest;
+  superblock_.version = kFormatVersion;
   co_return {};
 }
 

@@ -79,7 +79,11 @@ void Election::count_votes() {
   // If an unhealthy master won, the healthy ones probably cannot reach each other.
   if (!state_.is_healthy()) next_handover_time_ = state_.now + kHandoverRetryInterval;
   // Entries of earlier terms commit only through an entry of this one.
-  state_.create_entry(campaign_->last.txid == 0 ? std::optional(membership) : std::nullopt, {});
+  if (campaign_->last.txid == 0) {
+    state_.create_entry(membership, state_.initial_commands);
+  } else {
+    state_.create_entry(std::nullopt, {});
+  }
   campaign_.reset();
 }
 

@@ -23,11 +23,11 @@ Membership make_first_membership(std::vector<NodeDescriptor> seeds) {
 
 }  // namespace
 
-Replica::Replica(NodeDescriptor self, const std::vector<NodeDescriptor>& seeds,
-                 RecoveredLog recovered, const AppliedState& applied, Transport& transport,
-                 Random random, MonotonicTime now)
-    : state_{.self = std::move(self),
+Replica::Replica(const LogOptions& options, RecoveredLog recovered, const AppliedState& applied,
+                 Transport& transport, Random random, MonotonicTime now)
+    : state_{.self = options.self,
              .limits = LogLimits(recovered.log_size),
+             .initial_commands = options.initial_commands,
              .transport = transport,
              .random = random,
              .now = now,
@@ -37,13 +37,13 @@ Replica::Replica(NodeDescriptor self, const std::vector<NodeDescriptor>& seeds,
              .applied = applied.position},
       recovery_(state_, membership_manager_, recovered.disk_version) {
   if (recovered.is_bootstrapped && applied.position.txid == 0) {
-    report_resync({.membership = make_first_membership(seeds)});
+    report_resync({.membership = make_first_membership(options.seeds)});
   } else {
     report_resync(applied);
   }
   state_.observe_term(state_.log.get_last().term);
   state_.has_voted = true;
-  for (const NodeDescriptor& node : seeds) peer_monitor_.add_contact(node);
+  for (const NodeDescriptor& node : options.seeds) peer_monitor_.add_contact(node);
 }
 
 void Replica::set_time(MonotonicTime now) {

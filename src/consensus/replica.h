@@ -11,6 +11,7 @@
 #include "consensus/command_queue.h"
 #include "consensus/election.h"
 #include "consensus/entry_replicator.h"
+#include "consensus/log_options.h"
 #include "consensus/peer_monitor.h"
 #include "consensus/read_barrier.h"
 #include "consensus/recovered_log.h"
@@ -20,8 +21,8 @@ namespace quorumfs::consensus {
 
 class Replica {
  public:
-  Replica(NodeDescriptor self, const std::vector<NodeDescriptor>& seeds, RecoveredLog recovered,
-          const AppliedState& applied, Transport& transport, Random random, MonotonicTime now);
+  Replica(const LogOptions& options, RecoveredLog recovered, const AppliedState& applied,
+          Transport& transport, Random random, MonotonicTime now);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 

@@ -93,6 +93,7 @@ struct ReplicaState {
 
   const NodeDescriptor self;
   const LogLimits limits;
+  const std::vector<Buffer> initial_commands;  // See LogOptions.
   Transport& transport;
   Random random;
   const uint64_t run_id = random();  // Differs with each start of the process.

@@ -28,9 +28,8 @@ class LogDriver final : public ReplicatedLog {
         state_machine_(environment.state_machine),
         store_(std::move(store)),
         transport_(runtime_, environment.network),
-        replica_(options.self, options.seeds, std::move(recovered),
-                 state_machine_.get_applied_state(), transport_, Random(runtime_.get_random()()),
-                 runtime_.get_time()) {
+        replica_(options, std::move(recovered), state_machine_.get_applied_state(), transport_,
+                 Random(runtime_.get_random()()), runtime_.get_time()) {
     environment.server.add_message_handler<Envelope>(
         kMasterRoles, [this](const PeerIdentity& peer, Envelope envelope) {
           replica_.set_time(runtime_.get_time());

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "consensus/log_limits.h"
+#include "consensus/log_options.h"
 #include "consensus/log_status.h"
 #include "consensus/state_machine.h"
 #include "io/disk.h"
@@ -18,17 +19,6 @@ struct LogEnvironment {
   Disk& disk;
   RuntimeCounter& runtime_counter;
   StateMachine& state_machine;
-};
-
-struct LogOptions {
-  NodeDescriptor self;
-  // The configured masters, including `self`. The replicated membership overrides them.
-  std::vector<NodeDescriptor> seeds;
-  // If true, an empty disk starts a new cluster of `seeds`. Otherwise an empty disk is stale.
-  bool bootstraps = false;
-  uint64_t log_size = 256 * kMiB;  // An existing log keeps its size.
-  // True if no log was ever opened together with the state machine's disk.
-  bool has_new_data_disk = false;
 };
 
 // One master's part in ordering and committing commands. It applies each committed entry to the

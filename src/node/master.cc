@@ -242,10 +242,16 @@ Task<Status> Master::open_log() {
   std::erase_if(seeds, [](const NodeDescriptor& node) { return node.role != NodeRole::master; });
   const auto marker = co_await environment_.data_disk.open_file(kMarkerPath, {});
   if (!marker.has_error(ErrorCode::not_found)) QFS_CO_TRY(marker);
+  const fs::Command select_version{.body = fs::RaiseSemanticsVersion{fs::kMaxSemanticsVersion}};
   log_ = QFS_CO_TRY(co_await consensus::open_replicated_log(
       {runtime_, environment_.network, server_, environment_.log_disk, environment_.runtime_counter,
        *this},
-      {options_.self, std::move(seeds), options_.bootstraps, options_.log_size, !marker}));
+      {options_.self,
+       std::move(seeds),
+       options_.bootstraps,
+       options_.log_size,
+       !marker,
+       {encode_to_buffer(select_version)}}));
   co_return {};
 }
 

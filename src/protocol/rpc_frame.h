@@ -12,7 +12,7 @@ struct VersionRange {
   uint32_t maximum = 0;
 };
 
-constexpr VersionRange kWireVersions{.minimum = 1, .maximum = 1};
+constexpr VersionRange kWireVersions{.minimum = 2, .maximum = 2};
 
 // Fails with version_mismatch unless the peer's first `frame` has a version in kWireVersions.
 Status check_peer_versions(const Buffer& frame);

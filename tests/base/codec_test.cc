@@ -76,6 +76,32 @@ TEST(Codec, ReadsOlderFormatWithDefaultsAndRejectsNewerFormat) {
   EXPECT_FALSE(decode<Older>(encode_to_string(Newer{})).has_value());
 }
 
+struct Released {
+  uint32_t first = 0;
+};
+
+struct Extended {
+  static constexpr size_t kMinFieldCount = 1;
+
+  uint32_t first = 0;
+  uint32_t second = 9;
+  std::optional<std::string> third;
+  std::vector<Released> fourth;
+};
+
+TEST(Codec, KeepsReleasedBytesWhileNewFieldsHoldTheirDefaults) {
+  EXPECT_EQ(encode_to_string(Extended{}), encode_to_string(Released{}));
+  EXPECT_EQ(encode_to_string(Extended{4}), encode_to_string(Released{4}));
+}
+
+TEST(Codec, WritesNewFieldsUpToTheLastThatIsInUse) {
+  EXPECT_EQ(encode_to_string(Extended{.second = 0}), std::string("\2\0\0", 3));
+  EXPECT_EQ(decode<Extended>(encode_to_string(Extended{.third = ""})).value().third, "");
+  const Extended decoded = decode<Extended>(encode_to_string(Extended{.fourth = {{7}}})).value();
+  EXPECT_EQ(decoded.second, 9);
+  EXPECT_EQ(decoded.fourth.at(0).first, 7);
+}
+
 TEST(Codec, SharesLargeBuffersInsteadOfCopying) {
   const Buffer payload = Buffer::copy_from(std::string(8192, 'x'));
   Encoder encoder;

@@ -17,8 +17,9 @@ ClientMutation TestClient::make_mutation(Operation operation, std::string_view d
           .data = chunk::encode_chunk(data)};
 }
 
-TestVolume::TestVolume(double miss_probability) : tree(miss_probability) {
-  apply_commands({}, consensus::Membership{.epoch = 1});
+TestVolume::TestVolume(double miss_probability, uint32_t semantics_version)
+    : tree(miss_probability) {
+  apply_commands({RaiseSemanticsVersion{semantics_version}}, consensus::Membership{.epoch = 1});
   root = open_client();
 }
 

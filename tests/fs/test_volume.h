@@ -36,7 +36,8 @@ struct TestClient {
 // the test on an error.
 class TestVolume {
  public:
-  explicit TestVolume(double miss_probability = 0.05);
+  explicit TestVolume(double miss_probability = 0.05,
+                      uint32_t semantics_version = kMaxSemanticsVersion);
 
   AppliedEntry apply_commands(std::vector<CommandBody> commands,
                               std::optional<consensus::Membership> membership = {});

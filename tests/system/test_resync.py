@@ -25,7 +25,9 @@ LOG_SIZE = 4 * 2**20
 FILE_COUNT = 250_000
 CHANGE_COUNT = 40_000
 BLOCK_SIZE = 2**16
-TOTALS_JOURNAL_SIZE = 9 * 512  # The deltas of one round of src/fs/operations/totals.cc, and the fresh ones.
+TOTALS_JOURNAL_SIZE = (
+    9 * 512
+)  # The deltas of one round of src/fs/operations/totals.cc, and the fresh ones.
 
 
 @pytest.fixture

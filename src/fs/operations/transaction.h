@@ -27,6 +27,9 @@ class Transaction final : public Reader {
   WallTime get_time() const { return volume_.time; }
   Volume& get_volume() { return volume_; }
 
+  // Every change to the results or the records of a released version must depend on this.
+  bool has_semantics(uint32_t version) const { return volume_.semantics_version >= version; }
+
   Result<Inode> get_inode(InodeId id) override;
   std::optional<Session> find_session(SessionId id) override;
   std::optional<uint64_t> find_session_owner(SessionId id);

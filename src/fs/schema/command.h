@@ -8,8 +8,8 @@
 
 namespace quorumfs::fs {
 
-// The newest rules that this build can apply. A volume starts at version 1.
-constexpr uint32_t kMaxSemanticsVersion = 1;
+// The newest rules that this build can apply. The first entry of a new volume selects them.
+constexpr uint32_t kMaxSemanticsVersion = 2;
 
 constexpr Duration kSessionTimeout = 15s;
 

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "protocol/file_types.h"
+
+namespace quorumfs::client {
+
+// A cache of the sizes and data of the files that are open for reading, which answers without
+// calling the client, as the kernel does behind a mount.
+class ExternalCache {
+ public:
+  virtual ~ExternalCache() = default;
+
+  // Returns once the cache can show none of `files` as it was before `txid`, at which they have
+  // these attributes. Until then a strict client does not confirm the change to its writer, and a
+  // lagging client shows nothing newer than its view. A failed call is repeated.
+  virtual Task<Status> invalidate_files(Txid txid, std::span<const Attributes> files) = 0;
+
+  // Reports that a lagging client's view moves to `txid`, before any call shows it.
+  virtual void record_view(Txid txid) = 0;
+
+  // A strict client's cache must not answer from `deadline` on, when other sessions stop waiting
+  // for this one. The client extends a deadline that has passed only after it has invalidated each
+  // file that changed meanwhile. It is MonotonicTime::max() while no file is open for reading.
+  virtual void set_lease_deadline(MonotonicTime deadline) = 0;
+};
+
+}  // namespace quorumfs::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "base/units.h"
+
+namespace quorumfs::mount {
+
+// A read, splice or asynchronous read that waits at the fence. Destroying it denies the call,
+// unless it was allowed.
+class BlockedCall {
+ public:
+  virtual ~BlockedCall() = default;
+
+  virtual uint64_t get_node_id() const = 0;  // Of the file, as in a FUSE request.
+
+  // Makes the kernel request the file's attributes, and returns the size that it has afterwards.
+  virtual Task<Result<uint64_t>> refresh_size() = 0;
+
+  virtual void allow_call() = 0;
+};
+
+// Holds back the calls that the kernel would answer from its cached size and pages. It does not
+// stop a call that has already begun. The supervisor raises it when the daemon cannot.
+class Fence {
+ public:
+  using CallHandler = absl::AnyInvocable<void(std::unique_ptr<BlockedCall>)>;
+
+  virtual ~Fence() = default;
+
+  // False without CAP_SYS_ADMIN or the kernel's support. The other methods then have no effect.
+  virtual bool is_available() const = 0;
+
+  // The fence is raised before `deadline` passes, even if the daemon is paused or dead, unless this
+  // is called again first. It starts at MonotonicTime::max(). A raised fence stays raised.
+  virtual void set_deadline(MonotonicTime deadline) = 0;
+
+  virtual void raise_fence() = 0;
+  virtual void lower_fence() = 0;  // Has no effect once the deadline has passed.
+  virtual bool is_raised() const = 0;
+
+  // `handler` runs on the event loop. Calls wait while there is none.
+  virtual void set_call_handler(CallHandler handler) = 0;
+};
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace quorumfs::mount {
+
+// What a restarted daemon must know of its predecessors. The supervisor holds the memory, so each
+// call takes effect at once and survives the daemon's death at any instruction.
+class RestartState {
+ public:
+  virtual ~RestartState() = default;
+
+  // Zero in the first daemon of a mount. Handles and node IDs must differ between generations.
+  virtual uint32_t get_generation() const = 0;
+
+  // Call the first before a reply shows `txid`. The second returns the highest so far.
+  virtual void record_view(Txid txid) = 0;
+  virtual Txid get_view_txid() const = 0;
+
+  // Call it before a reply lets the kernel answer for `node_id` by itself. Returns the index for
+  // remove_grant, or fails with no_space.
+  virtual Result<size_t> add_grant(uint64_t node_id) = 0;
+  virtual void remove_grant(size_t index) = 0;
+
+  struct Grant {
+    size_t index = 0;
+    uint64_t node_id = 0;
+  };
+
+  virtual std::vector<Grant> list_grants() const = 0;
+};
+
+}  // namespace quorumfs::mount
