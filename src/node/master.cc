@@ -148,7 +148,12 @@ NodeStatus Master::get_status() {
                     .is_sequencer = log_->is_sequencer(),
                     .applied_txid = txid,
                     .root_digest = tree_->get_digest(),
-                    .data_complete = chunks_->is_data_complete()};
+                    .data_complete = chunks_->is_data_complete(),
+                    .max_semantics_version = fs::kMaxSemanticsVersion};
+  for (const consensus::Member& member : log_->get_membership().members) {
+    if (!member.is_voter) status.non_voters.push_back(member.node.id);
+  }
+  status.is_voter = std::ranges::count(status.non_voters, options_.self.id) == 0;
   status.metrics.emplace_back("term", log.term);
   status.metrics.emplace_back("takeovers_total", log.takeover_count);
   status.metrics.emplace_back("log_write_seconds", to_seconds(log.disk_latency));

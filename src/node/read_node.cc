@@ -35,7 +35,8 @@ NodeStatus ReadNode::get_status() {
   NodeStatus status{.node = options_.self,
                     .state = NodeState::serving,
                     .applied_txid = feed_.get_txid(),
-                    .root_digest = feed_.get_root_digest()};
+                    .root_digest = feed_.get_root_digest(),
+                    .max_semantics_version = fs::kMaxSemanticsVersion};
   if (!upstream_.get_route().is_live) {
     status.state = NodeState::no_quorum;
     status.state_reason = "no upstream node reaches a quorum of the masters";

@@ -27,6 +27,18 @@ struct NodeStatus {
   Digest root_digest;  // At applied_txid. A cache reports its upstream's digest at that txid.
   bool data_complete = false;
   std::vector<Metric> metrics;
+
+  // What needs an administrator, whatever the state. Each continues a sentence that starts with the
+  // node's name ("has a clock that is 60 s behind"), and keeps the cluster from being healthy.
+  std::vector<std::string> problems;
+
+  // False for a master that is joining or leaving. A node that is down cannot say so, hence the
+  // reader of the statuses corrects it from `non_voters` of a serving master.
+  bool is_voter = true;
+  std::vector<NodeId> non_voters;  // In the membership that a master knows.
+
+  uint32_t semantics_version = 0;      // Of the volume at applied_txid. Zero if it is unknown.
+  uint32_t max_semantics_version = 0;  // The newest that the node's build supports.
 };
 
 struct GetStatusRequest {

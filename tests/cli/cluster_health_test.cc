@@ -42,6 +42,22 @@ TEST(ClusterHealthTest, DoesNotPromiseToSurviveARackThatHoldsAMajority) {
             "Healthy: 5 of 5 masters are serving. The cluster can lose 2 more masters.");
 }
 
+TEST(ClusterHealthTest, CountsOnlyVoters) {
+  ClusterStatus cluster = make_cluster({"a", "b", "c", "d"});
+  cluster.nodes[2].state = NodeState::unreachable;
+  cluster.nodes[3].state = NodeState::unreachable;
+  cluster.nodes[3].is_voter = false;
+  EXPECT_EQ(assess_health(cluster).summary,
+            "Degraded: 2 of 3 masters are serving. One more master failure stops the cluster.");
+}
+
+TEST(ClusterHealthTest, IsDegradedByAProblemThatANodeReports) {
+  ClusterStatus cluster = make_cluster({"a", "b", "c"});
+  cluster.nodes[3].problems = {"cannot write to its disk"};
+  EXPECT_EQ(assess_health(cluster).level, HealthLevel::degraded);
+  EXPECT_THAT(assess_health(cluster).problems, ElementsAre("cache-1 cannot write to its disk"));
+}
+
 TEST(ClusterHealthTest, NamesWhatIsSlowBehindOrFull) {
   ClusterStatus cluster = make_cluster({"a", "b", "c"});
   cluster.nodes[0].metrics = {{"log_write_seconds", 2.5}};

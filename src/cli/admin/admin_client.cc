@@ -14,6 +14,14 @@ auto rank_source(const NodeStatus& status) {
                     status.applied_txid);
 }
 
+// Applies the membership of the most current node to all statuses.
+void mark_voters(std::vector<NodeStatus>& statuses) {
+  const std::vector<NodeId> non_voters = std::ranges::max(statuses, {}, rank_source).non_voters;
+  for (NodeStatus& status : statuses) {
+    status.is_voter = std::ranges::count(non_voters, status.node.id) == 0;
+  }
+}
+
 }  // namespace
 
 Result<NodeDescriptor> AdminClient::find_node(std::string_view name) const {
@@ -59,6 +67,7 @@ Task<ClusterStatus> AdminClient::fetch_cluster_status() {
   const std::vector<NodeDescriptor> previous_nodes = nodes_;
   ClusterStatus cluster{.nodes = co_await fetch_statuses()};
   const NodeStatus source = std::ranges::max(cluster.nodes, {}, rank_source);
+  mark_voters(cluster.nodes);
   // A node that is not serving may know only the membership of its last checkpoint.
   if (source.state != NodeState::serving) co_return cluster;
 
@@ -69,6 +78,7 @@ Task<ClusterStatus> AdminClient::fetch_cluster_status() {
   std::vector<NodeDescriptor> new_nodes = nodes_;
   for (const NodeDescriptor& node : previous_nodes) std::erase(new_nodes, node);
   std::ranges::move(co_await fetch_statuses(new_nodes), std::back_inserter(cluster.nodes));
+  mark_voters(cluster.nodes);
 
   const auto usage = client::take_answer<VolumeUsage>(
       co_await channel.call(QueryRequest{.query = query::GetVolumeUsage{}}, kStatusTimeout));

@@ -14,8 +14,12 @@ constexpr double kMaxNormalLogWriteSeconds = 0.1;
 constexpr double kMaxNormalCongestionSeconds = 3;  // A burst or a failover causes less.
 constexpr double kMaxNormalFillRatio = 0.9;
 
+bool is_voting_master(const NodeStatus& status) {
+  return status.node.role == NodeRole::master && status.is_voter;
+}
+
 bool is_serving_master(const NodeStatus& status) {
-  return status.node.role == NodeRole::master && status.state == NodeState::serving;
+  return is_voting_master(status) && status.state == NodeState::serving;
 }
 
 std::string format_seconds(double seconds) {
@@ -60,7 +64,12 @@ std::vector<std::string> find_node_problems(const NodeStatus& status, Txid lag) 
 std::vector<std::string> find_problems(const ClusterStatus& cluster) {
   std::vector<std::string> problems;
   for (const NodeStatus& status : cluster.nodes) {
-    for (const std::string& text : find_node_problems(status, compute_lag(status, cluster.nodes))) {
+    std::vector<std::string> texts = find_node_problems(status, compute_lag(status, cluster.nodes));
+    if (!status.is_voter) {
+      texts.emplace_back("does not vote, because its addition or removal has not finished");
+    }
+    std::ranges::copy(status.problems, std::back_inserter(texts));
+    for (const std::string& text : texts) {
       problems.push_back(fmt::format("{} {}", status.node.name, text));
     }
   }
@@ -95,8 +104,7 @@ std::string describe_tolerance(int failure_count, const std::vector<NodeStatus>&
 }  // namespace
 
 ClusterHealth assess_health(const ClusterStatus& cluster) {
-  const int master_count = std::ranges::count_if(
-      cluster.nodes, [](const NodeStatus& status) { return status.node.role == NodeRole::master; });
+  const int master_count = std::ranges::count_if(cluster.nodes, is_voting_master);
   const int serving_count = std::ranges::count_if(cluster.nodes, is_serving_master);
   const int majority = master_count / 2 + 1;
   ClusterHealth health{.problems = find_problems(cluster)};
