@@ -25,6 +25,13 @@ Status check_options(const ClientOptions& options) {
                         name);
     }
   }
+  const NodeDescriptor* preferred = find_node(options, options.preferred_node);
+  if (options.is_offline && (preferred == nullptr || preferred->role == NodeRole::cache)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "an offline read needs a master or slave as its node (--node): preferred_node='{}'",
+        options.preferred_node);
+  }
   return {};
 }
 
@@ -38,6 +45,7 @@ Task<> close_and_notify(std::shared_ptr<Session> session, Notifier& closed) {
 Result<std::unique_ptr<Client>> Client::create(Runtime& runtime, Network& network,
                                                ClientOptions options) {
   QFS_TRY(check_options(options));
+  if (options.is_offline) options.is_writable = options.uses_leases = false;
   return std::unique_ptr<Client>(
       new Client(std::make_unique<ClientComponents>(runtime, network, std::move(options))));
 }

@@ -37,8 +37,9 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Locat
                           ? get_attributes(caller, check.location.base, access_mask, view_txid)
                           : query(caller, std::move(check), view_txid);
   const Attributes attributes = QFS_CO_TRY(co_await checked_file);
+  const bool has_session = view_txid == 0 && !components_->options.is_offline;
   std::unique_ptr<FileHandle> file(new FileHandle(
-      view_txid == 0 ? components_->get_session() : nullptr, std::move(caller), attributes));
+      has_session ? components_->get_session() : nullptr, std::move(caller), attributes));
   file->view_txid_ = view_txid;
   file->requires_session_ = false;
   co_return file;

@@ -8,6 +8,7 @@
 #include "node/full_copy.h"
 #include "node/membership_service.h"
 #include "node/mutation_service.h"
+#include "node/offline_read.h"
 #include "node/open_tree.h"
 #include "node/query_service.h"
 #include "node/recall_service.h"
@@ -132,6 +133,10 @@ Task<Status> Master::open_and_serve() {
 }
 
 Task<Status> Master::wait_until_readable(const QueryRequest& request) {
+  if (request.is_offline) {
+    co_return co_await wait_until_readable_offline(request, feed_, log_->get_status().commit_txid,
+                                                   has_forked_);
+  }
   if (request.is_leased && log_->get_availability() == Availability::serving &&
       tree_->get_txid() >= request.minimum_txid) {
     co_return {};

@@ -1,6 +1,7 @@
 #include "node/slave.h"
 
 #include "node/full_copy.h"
+#include "node/offline_read.h"
 #include "node/open_tree.h"
 #include "node/query_service.h"
 #include "node/read_node.h"
@@ -43,7 +44,11 @@ Task<Status> Slave::open_and_serve() {
                      get_options().checkpoint_interval,
                      FullCopy::Callbacks{.request_resync = [this] { request_repair(); }});
   queries_.emplace(runtime, get_server(), full_copy_->get_executor(), *chunks_, get_feed(),
-                   [this](const QueryRequest& request) { return wait_until_readable(request); });
+                   [this](const QueryRequest& request) {
+                     if (!request.is_offline) return wait_until_readable(request);
+                     return wait_until_readable_offline(request, get_feed(), tree_->get_txid(),
+                                                        needs_repair());
+                   });
   scrubs_.emplace(runtime, get_server(), std::bind_front(&FullCopy::run_scrub, &*full_copy_));
   co_return start_serving();
 }

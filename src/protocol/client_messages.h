@@ -58,6 +58,8 @@ struct QueryRequest {
   // A lease proves that the answer has not changed since `minimum_txid`, so a master that has
   // applied that transaction needs no read barrier.
   bool is_leased = false;
+  // A master or slave answers from the last transaction that it has applied, without a quorum.
+  bool is_offline = false;
   ChangeCheck change_check;
   Txid summary_after_txid = 0;  // Unless zero, it requests a ChangeSummary with this after_txid.
 };

@@ -16,6 +16,9 @@ struct ClientOptions {
   std::string preferred_node;
   // Lets a lagging client change files, through the masters. A strict client always can.
   bool is_writable = false;
+  // Reads the last committed state of `preferred_node`, a master or slave, which needs no quorum.
+  // The client is lagging and read-only, has no session, and contacts no other node.
+  bool is_offline = false;
   // The name of a slave or cache from which a strict client fetches chunks, or empty.
   std::string chunk_node;
   std::string client_name = "client";  // Shown to administrators.

@@ -35,9 +35,17 @@ const NodeDescriptor* find_node(const ClientOptions& options, std::string_view n
 }
 
 Router::Router(Runtime& runtime, Network& network, const ClientOptions& options)
-    : runtime_(runtime), network_(network), timeout_(options.timeout) {
-  for (const NodeDescriptor& node : options.nodes) links_.emplace_back(runtime, network, node);
+    : runtime_(runtime),
+      network_(network),
+      timeout_(options.timeout),
+      is_offline_(options.is_offline) {
   const NodeDescriptor* preferred = find_node(options, options.preferred_node);
+  if (is_offline_) {
+    is_lagging_ = true;
+    rankings_.fill({&links_.emplace_back(runtime, network, *preferred)});
+    return;
+  }
+  for (const NodeDescriptor& node : options.nodes) links_.emplace_back(runtime, network, node);
   is_lagging_ = preferred != nullptr && preferred->role != NodeRole::master;
 
   auto& [masters, readers, chunk_holders] = rankings_;
@@ -74,6 +82,7 @@ std::vector<NodeLink*> Router::rank_links(bool selects_masters, const NodeDescri
 // No node is dropped, because `nodes` may come from a node that is behind. One that was removed
 // from the cluster stays silent.
 void Router::merge_topology(const std::vector<NodeDescriptor>& nodes) {
+  if (is_offline_) return;
   for (const NodeDescriptor& node : nodes) {
     if (node.role != NodeRole::master && !is_lagging_) continue;
     const bool is_known = std::ranges::any_of(links_, [&](const NodeLink& link) {

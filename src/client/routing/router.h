@@ -35,6 +35,7 @@ class Router {
   HedgePolicy& get_hedge_policy() { return hedge_policy_; }
   Duration get_timeout() const { return timeout_; }
   bool is_lagging() const { return is_lagging_; }
+  bool is_offline() const { return is_offline_; }
 
   // Returns the nodes in order of preference, whatever their health. The second is in another rack
   // than the first, if possible.
@@ -80,6 +81,7 @@ class Router {
   Runtime& runtime_;
   Network& network_;
   const Duration timeout_;
+  const bool is_offline_;
   bool is_lagging_ = false;
   std::list<NodeLink> links_;  // Never erased, because calls in progress point to them.
   std::array<std::vector<NodeLink*>, 3> rankings_;  // By Destination.

@@ -8,6 +8,7 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
   CallWindow::Slot slot(destination == Destination::master ? master_window_ : reader_window_);
   co_await slot;
   request.minimum_txid = std::max({request.minimum_txid, request.view_txid, observed_txid_});
+  request.is_offline = router_.is_offline();
   request.summary_after_txid = get_summary_after_txid();
   if (request.view_txid == 0 && request.change_check.inodes.empty() &&
       watched_files_.get_file_count() <= kMaxCheckedInodeCount) {
