@@ -13,6 +13,8 @@ namespace quorumfs::operation {
 
 // Creates a file of any type, given by `mode`. The request's data is a regular file's contents.
 struct Create {
+  static constexpr size_t kMinFieldCount = 8;
+
   Location location;
   uint32_t mode = 0;  // The caller has applied the umask.
   // If false and a regular file has the name, checks `access_mask` on it and returns it instead.
@@ -22,11 +24,20 @@ struct Create {
   std::string symlink_target;
   uint64_t device = 0;
   LeaseScope lease_scope = LeaseScope::none;  // Requested on the resulting file.
+  // Creates the file without a name, for a later Link with `replaces` to `location`. Until then it
+  // lasts as long as the session. Not for a directory.
+  bool is_unnamed = false;
+  uint64_t expected_size = 0;  // Unnamed: fails now if that Link would exceed a quota at this size.
 };
 
 struct Link {
+  static constexpr size_t kMinFieldCount = 2;
+
   Location source;
   Location destination;
+  // Replaces an existing destination, like Rename. The source may be an unnamed file of the
+  // session.
+  bool replaces = false;
 };
 
 struct Unlink {

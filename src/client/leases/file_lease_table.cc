@@ -90,6 +90,7 @@ std::vector<InodeId> FileLeaseTable::list_uncovered_files(const Operation& chang
     add_file(rename->destination);
   } else if (const auto* link = std::get_if<operation::Link>(&change)) {
     add_file(link->source);
+    if (link->replaces) add_file(link->destination);
   } else if (const auto* unlink = std::get_if<operation::Unlink>(&change)) {
     add_file(unlink->location);
   }

@@ -114,7 +114,7 @@ void PendingChange::update_entries(const MutationResult& result) {
   if (std::holds_alternative<operation::Unlink>(change) ||
       std::holds_alternative<operation::RemoveDirectory>(change)) {
     entries.set_absent(name);
-  } else if (is_unaffected_by_others(cache_.get_slot(inode))) {
+  } else if (result.attributes->link_count > 0 && is_unaffected_by_others(cache_.get_slot(inode))) {
     entries.set_file(name, *result.attributes);
   }
 }

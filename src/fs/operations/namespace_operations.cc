@@ -1,6 +1,9 @@
 #include "fs/operations/file_contents.h"
 #include "fs/operations/inodes.h"
 #include "fs/operations/leases.h"
+#include "fs/operations/orphans.h"
+#include "fs/operations/quotas.h"
+#include "fs/operations/totals.h"
 #include "fs/schema/permissions.h"
 
 namespace quorumfs::fs {
@@ -52,19 +55,44 @@ OperationResult remove_name(const OperationContext& context, ResolvedName& name,
   return MutationResult{.attributes = inode.get_attributes()};
 }
 
+Status check_replacement_supported(const Transaction& transaction) {
+  if (transaction.has_semantics(2)) return {};
+  return make_error(ErrorCode::version_mismatch,
+                    "unnamed files and replacing links need `quorumfs upgrade finalize`");
+}
+
+// Checks that a file other than a directory may take `name`, whether or not that exists.
+Status check_may_replace(const Caller& caller, const ResolvedName& name) {
+  if (!name.child) return check_may_create(caller, name.parent, name.name);
+  return check_may_delete(caller, name.parent, *name.child, /*expects_directory=*/false);
+}
+
+// Quotas count only named files, so this spares the client an upload that Link would refuse.
+Status check_unnamed_file(Transaction& transaction, const operation::Create& create,
+                          const ResolvedName& name) {
+  QFS_TRY(check_replacement_supported(transaction));
+  if (S_ISDIR(create.mode)) return ErrorCode::invalid_argument;
+  if (create.expected_size > kMaxFileSize) return ErrorCode::file_too_large;
+  Totals change{static_cast<int64_t>(create.expected_size), 1};
+  if (name.child) change += -get_own_totals(*name.child);
+  return check_quotas(transaction, name.parent.id, change);
+}
+
 }  // namespace
 
 OperationResult run_operation(const OperationContext& context, const operation::Create& create) {
   Transaction& transaction = context.transaction;
   ResolvedName name = QFS_TRY(resolve_name(transaction, context.caller, create.location));
-  if (name.child) return open_existing_file(context, create, *name.child);
-  QFS_TRY(check_may_create(context.caller, name.parent, name.name));
+  if (name.child && !create.is_unnamed) return open_existing_file(context, create, *name.child);
+  QFS_TRY(check_may_replace(context.caller, name));
   if (is_device(create.mode) && !is_superuser(context.caller)) return ErrorCode::not_permitted;
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
-  QFS_TRY(recall_leases(context, {{name.parent, DirectoryChange::entries}}));
+  QFS_TRY(create.is_unnamed ? check_unnamed_file(transaction, create, name)
+                            : recall_leases(context, {{name.parent, DirectoryChange::entries}}));
 
   Inode inode = QFS_TRY(allocate_inode(transaction, name.parent.id, create.mode));
   assign_owner(context.caller, name.parent, inode);
+  if (create.is_unnamed) inode.primary_link.directory = name.parent.id;  // As in any orphan.
   if (inode.is_regular()) {
     QFS_TRY(write_data(transaction, inode, 0, context.data));
   } else if (S_ISLNK(inode.mode)) {
@@ -73,7 +101,11 @@ OperationResult run_operation(const OperationContext& context, const operation::
   } else if (is_device(inode.mode)) {
     inode.device = create.device;
   }
-  QFS_TRY(add_link(transaction, name, inode));
+  if (create.is_unnamed) {
+    add_unnamed_file(transaction, inode, context.session);
+  } else {
+    QFS_TRY(add_link(transaction, name, inode));
+  }
 
   MutationResult result = grant_lease(context, inode, create.lease_scope);
   result.was_created = true;
@@ -84,13 +116,17 @@ OperationResult run_operation(const OperationContext& context, const operation::
   Transaction& transaction = context.transaction;
   Inode inode = QFS_TRY(resolve_location(transaction, context.caller, link.source));
   ResolvedName name = QFS_TRY(resolve_name(transaction, context.caller, link.destination));
-  if (name.child) return ErrorCode::already_exists;
-  QFS_TRY(check_may_create(context.caller, name.parent, name.name));
+  if (link.replaces) QFS_TRY(check_replacement_supported(transaction));
+  if (name.child && (!link.replaces || name.child->id == inode.id))
+    return ErrorCode::already_exists;
+  QFS_TRY(check_may_replace(context.caller, name));
   if (inode.is_directory()) return ErrorCode::not_permitted;
-  if (inode.is_orphan()) return ErrorCode::not_found;
+  if (inode.is_orphan() && !link.replaces) return ErrorCode::not_found;
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
   QFS_TRY(recall_leases(context, {{name.parent, DirectoryChange::entries}}));
   QFS_TRY(recall_parent_leases(context, inode));
+  if (inode.is_orphan()) QFS_TRY(remove_unnamed_file(transaction, inode, context.session));
+  if (name.child) QFS_TRY(remove_link(transaction, name, *name.child));
   QFS_TRY(add_link(transaction, name, inode));
   return MutationResult{.attributes = inode.get_attributes()};
 }

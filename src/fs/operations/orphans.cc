@@ -60,6 +60,24 @@ void add_orphan(Transaction& transaction, const Inode& inode) {
   transaction.get_volume().orphan_bytes += inode.allocated_size;
 }
 
+void add_unnamed_file(Transaction& transaction, const Inode& inode, SessionId session) {
+  transaction.put_inode(inode);
+  transaction.put_key(Key(KeySpace::open_orphan, inode.id));
+  add_opener(transaction, inode.id, session);
+}
+
+Status remove_unnamed_file(Transaction& transaction, const Inode& inode, SessionId session) {
+  const Key key(KeySpace::open_orphan, inode.id);
+  if (!transaction.has_record(key) ||
+      !transaction.has_record(Key(KeySpace::opener, inode.id, session))) {
+    return ErrorCode::not_found;
+  }
+  transaction.erase_record(key);
+  remove_opener(transaction, inode.id, session);
+  transaction.get_volume().orphan_bytes -= inode.allocated_size;
+  return {};
+}
+
 void add_opener(Transaction& transaction, InodeId inode, SessionId session) {
   transaction.put_key(Key(KeySpace::opener, inode, session));
   transaction.put_key(make_key(session, SessionPart::open_inode, inode));

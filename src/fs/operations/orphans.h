@@ -8,6 +8,13 @@ namespace quorumfs::fs {
 
 void add_orphan(Transaction& transaction, const Inode& inode);
 
+// Stores the new `inode` as an orphan that `session` has open.
+void add_unnamed_file(Transaction& transaction, const Inode& inode, SessionId session);
+
+// Undoes add_unnamed_file, before the first link. Fails with not_found for an orphan that `session`
+// does not have open.
+Status remove_unnamed_file(Transaction& transaction, const Inode& inode, SessionId session);
+
 // Both are idempotent and accept an inode that does not exist.
 void add_opener(Transaction& transaction, InodeId inode, SessionId session);
 void remove_opener(Transaction& transaction, InodeId inode, SessionId session);

@@ -24,6 +24,14 @@ bool exceeds_limit(uint64_t old_usage, uint64_t new_usage, uint64_t limit) {
   return limit != 0 && new_usage > std::max(old_usage, limit);
 }
 
+Status check_usage(const Quota& quota, const Totals& old_usage) {
+  if (exceeds_limit(old_usage.byte_count, quota.usage.byte_count, quota.max_bytes) ||
+      exceeds_limit(old_usage.file_count, quota.usage.file_count, quota.max_file_count)) {
+    return ErrorCode::quota_exceeded;
+  }
+  return {};
+}
+
 void add_usage(Transaction& transaction, const DirectoryList& directories, const Totals& change) {
   for (const InodeId directory : directories) {
     Quota quota = read_quota(transaction, directory);
@@ -54,6 +62,16 @@ Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& 
   });
 }
 
+Status check_quotas(Transaction& transaction, InodeId directory, const Totals& change) {
+  for (const InodeId limited : QFS_TRY(list_quotas(transaction, directory))) {
+    Quota quota = read_quota(transaction, limited);
+    const Totals old_usage = quota.usage;
+    quota.usage += change;
+    QFS_TRY(check_usage(quota, old_usage));
+  }
+  return {};
+}
+
 Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,
                        InodeId new_parent) {
   const DirectoryList old_quotas = QFS_TRY(list_quotas(transaction, old_parent));
@@ -75,11 +93,7 @@ Status enforce_quotas(Transaction& transaction, std::initializer_list<InodeId> d
   }
   QFS_TRY(change());
   for (const auto& [limited, old_usage] : old_usages) {
-    const Quota quota = read_quota(transaction, limited);
-    if (exceeds_limit(old_usage.byte_count, quota.usage.byte_count, quota.max_bytes) ||
-        exceeds_limit(old_usage.file_count, quota.usage.file_count, quota.max_file_count)) {
-      return ErrorCode::quota_exceeded;
-    }
+    QFS_TRY(check_usage(read_quota(transaction, limited), old_usage));
   }
   return {};
 }

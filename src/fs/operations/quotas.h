@@ -19,6 +19,9 @@ Quota read_quota(Reader& reader, InodeId directory);
 // and ends above its limit.
 Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change);
 
+// Fails if charge_quotas would, and changes nothing.
+Status check_quotas(Transaction& transaction, InodeId directory, const Totals& change);
+
 // Moves the usage of `inode`, with all below it, from `old_parent` to `new_parent`. Checks no
 // limit.
 Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,
