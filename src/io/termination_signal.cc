@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include <atomic>
 #include <csignal>
 
 namespace quorumfs {
@@ -12,6 +13,13 @@ namespace {
 int get_signal_event() {
   static const int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   return descriptor;
+}
+
+std::atomic<int> last_signal_number = 0;
+
+void handle_signal(int signal_number) {
+  last_signal_number = signal_number;
+  eventfd_write(get_signal_event(), 1);
 }
 
 void set_signal_handler(void (*handler)(int)) {
@@ -30,13 +38,17 @@ TerminationSignal::TerminationSignal(EventLoop& loop)
         has_arrived_ = true;
         arrived_.notify_all();
       }) {
-  set_signal_handler([](int) { eventfd_write(get_signal_event(), 1); });
+  set_signal_handler(handle_signal);
 }
 
 TerminationSignal::~TerminationSignal() { set_signal_handler(SIG_DFL); }
 
 Task<> TerminationSignal::wait() {
   while (!has_arrived_) co_await arrived_.wait();
+}
+
+void TerminationSignal::raise_if_arrived() const {
+  if (has_arrived_) std::raise(last_signal_number);  // SA_RESETHAND has removed the handler.
 }
 
 }  // namespace quorumfs

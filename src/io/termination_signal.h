@@ -13,6 +13,9 @@ class TerminationSignal {
   // Returns once a signal has arrived since construction. Repeating that signal ends the process.
   Task<> wait();
 
+  // Ends the process by the signal, if one has arrived. A shell then stops its script too.
+  void raise_if_arrived() const;
+
  private:
   bool has_arrived_ = false;
   Notifier arrived_;
