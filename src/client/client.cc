@@ -75,6 +75,8 @@ Runtime& Client::get_runtime() const { return components_->runtime; }
 
 Duration Client::get_timeout() const { return components_->options.timeout; }
 
+uint64_t Client::get_cluster_id() const { return components_->options.cluster_id; }
+
 bool Client::is_lagging() const { return components_->router.is_lagging(); }
 
 bool Client::is_writable() const { return components_->check_writable().has_value(); }

@@ -52,6 +52,7 @@ class Client {
 
   Runtime& get_runtime() const;
   Duration get_timeout() const;
+  uint64_t get_cluster_id() const;
   bool is_lagging() const;
   bool is_writable() const;
 

@@ -2,7 +2,10 @@
 
 #include <sys/utsname.h>
 
+#include "base/checksum.h"
 #include "client/config/node_list.h"
+#include "io/credentials.h"
+#include "protocol/file_types.h"
 
 namespace quorumfs::client {
 namespace {
@@ -28,11 +31,19 @@ Result<ClientConfig> load_client_config(const std::string& path) {
   options.preferred_node = root.find_string("preferred_node").value_or("");
   options.chunk_node = root.find_string("chunk_node").value_or("");
   options.client_name = root.find_string("client_name").value_or(get_host_name());
+  if (options.client_name.size() > kMaxNameSize) {
+    root.add_error("client_name", fmt::format("{} bytes exceed the limit of {}",
+                                              options.client_name.size(), kMaxNameSize));
+  }
   options.is_writable = root.find_boolean("writable").value_or(options.is_writable);
   options.timeout = root.find_duration("timeout", kMinTimeout).value_or(options.timeout);
   options.memory_limit =
       root.find_size("memory_limit", kMinMemoryLimit).value_or(options.memory_limit);
   QFS_TRY(file.check_complete());
+  // An unreadable credential is reported by whoever connects with it.
+  if (const auto credential = load_credential(config.credential_directory)) {
+    options.cluster_id = compute_checksum(credential->authority_certificate);
+  }
   return config;
 }
 

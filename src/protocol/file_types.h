@@ -26,6 +26,9 @@ constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
 // The subdirectory of .snapshots that names snapshots by creation time. No snapshot has this name.
 constexpr std::string_view kSnapshotsByTimeName = ".by-time";
 
+// A mount answers this xattr with the ID of its cluster, so that `cp` can recognize its own files.
+constexpr const char* kClusterIdXattrName = "quorumfs.cluster_id";
+
 // The POSIX identity on whose behalf a request runs.
 struct Caller {
   uint32_t uid = 0;

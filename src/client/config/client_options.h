@@ -11,6 +11,7 @@ namespace quorumfs::client {
 struct ClientOptions {
   // The nodes known from the configuration. The client learns of later changes from them.
   std::vector<NodeDescriptor> nodes;
+  uint64_t cluster_id = 0;  // A checksum of the certificate authority.
   // The name of the node to use while it answers. Empty selects a master at random. A slave or
   // cache makes the client lagging.
   std::string preferred_node;

@@ -44,6 +44,7 @@ Task<Result<std::string>> find_real_name(Request& request, std::string_view name
 
 Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
   QFS_CO_TRY(check_supported(name));
+  if (name == kClusterIdXattrName) co_return std::to_string(request.mount.client.get_cluster_id());
   if (request.node.is_snapshot_list()) co_return ErrorCode::not_supported;
   // The kernel asks for this before each chown and truncation.
   if (name == kCapabilityName && is_leased_without_xattrs(request)) {
