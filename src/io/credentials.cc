@@ -136,7 +136,8 @@ Status save_credential(const Credential& credential, const std::filesystem::path
 }
 
 Result<Credential> load_credential(const std::filesystem::path& directory) {
-  Credential credential;
+  std::error_code ignored_error;
+  Credential credential{.directory = std::filesystem::absolute(directory, ignored_error)};
   for (const CredentialFile& file : kCredentialFiles) {
     credential.*file.contents = QFS_TRY(read_small_file(directory / file.name, kMaxPemFileSize));
   }

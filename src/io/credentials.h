@@ -8,11 +8,13 @@
 
 namespace quorumfs {
 
-// All fields are in PEM format. The authority's own credential is self-signed.
+// The strings are in PEM format. `authority_certificate` may hold several certificates, all of
+// which are trusted. The authority's own credential is self-signed.
 struct Credential {
   std::string authority_certificate;
   std::string certificate;
   std::string private_key;
+  std::filesystem::path directory;  // Absolute. Set by load_credential.
 };
 
 struct CertificateInfo {

@@ -66,6 +66,13 @@ class Listener {
   virtual ~Listener() = default;
 };
 
+struct NetworkStatistics {
+  WallTime credential_expiry_time;  // Of the credential that new connections present.
+  uint64_t connection_count = 0;    // Accepted ones, including those in their handshake.
+  uint64_t max_client_connection_count = 0;
+  uint64_t refused_connection_count = 0;  // For lack of file descriptors.
+};
+
 // Addresses have the form "host:port".
 class Network {
  public:
@@ -82,7 +89,10 @@ class Network {
                                                               TrafficClass traffic_class,
                                                               Duration timeout) = 0;
 
-  // The RPC layer accepts no request or response from a revoked peer, even on an open connection.
+  virtual NetworkStatistics get_statistics() const { return {}; }
+
+  // The RPC layer accepts no request or response from a revoked peer, and its connections end
+  // within a second.
   void revoke_credential(uint64_t serial_number) { revoked_serial_numbers_.insert(serial_number); }
   Status check_not_revoked(const PeerIdentity& peer) const {
     if (!revoked_serial_numbers_.contains(peer.serial_number)) return {};

@@ -50,11 +50,10 @@ struct QueryRequest {
   Caller caller;
   Query query;
   Txid minimum_txid = 0;  // The highest txid that the client has seen.
-  // Zero selects the newest tree. Otherwise a snapshot's txid, or the txid of an incomplete
-  // DirectoryPage or FileContents that this node recently returned with `retains_view`. Fails with
-  // txid_not_covered.
+  // Zero selects the newest tree. Otherwise a snapshot's txid or a recent one, which the query
+  // pins: see replication/pins/pin_service.h. Fails with txid_not_covered.
   Txid view_txid = 0;
-  bool retains_view = false;
+  bool retains_view = false;  // Pins the txid of an incomplete DirectoryPage or FileContents.
   // A lease proves that the answer has not changed since `minimum_txid`, so a master that has
   // applied that transaction needs no read barrier.
   bool is_leased = false;

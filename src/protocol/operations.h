@@ -194,6 +194,33 @@ struct CheckConfirmations {
   Txid txid = 0;
 };
 
+// Keeps the tree at one txid readable on every master and slave, as a hidden snapshot that other
+// holders may share. The result has pinned_txid. If that is zero, too many snapshots were created
+// recently: send it again within a second, with the result's txid as `minimum_txid`.
+struct PinTree {
+  uint64_t holder = 0;             // Chosen at random. Each credential has its own holders.
+  Duration lifetime{};             // All pins of the holder end this long after its last operation.
+  Txid minimum_txid = UINT64_MAX;  // The default requires the tree of this transaction.
+  // A new holder takes over the pins up to `resumed_txid` from the holder with the same `label`
+  // that pins this txid, if there is exactly one.
+  uint64_t label = 0;
+  Txid resumed_txid = 0;
+};
+
+// Extends the newest `keep_count` of the holder's pins at or before `last_txid`, and releases its
+// others. Fails with not_found if it has none.
+struct RenewPins {
+  uint64_t holder = 0;
+  Duration lifetime{};
+  uint32_t keep_count = 0;
+  Txid last_txid = UINT64_MAX;
+};
+
+// Makes every node refuse these certificates, permanently. Admin only.
+struct RevokeCredentials {
+  std::vector<uint64_t> serial_numbers;
+};
+
 }  // namespace quorumfs::operation
 
 namespace quorumfs {
@@ -201,6 +228,9 @@ namespace quorumfs {
 // A holder may rely on its leases for this long after it sent a RenewSession that succeeded with an
 // unchanged lease_epoch, or the OpenSession.
 constexpr Duration kLeaseTerm = 1s;
+
+constexpr Duration kMaxClientPinLifetime = 1min;  // A longer one needs an admin credential.
+constexpr size_t kMaxRevocationCount = 16'384;
 
 using Operation =
     std::variant<operation::Create, operation::Link, operation::Unlink, operation::RemoveDirectory,
@@ -210,7 +240,8 @@ using Operation =
                  operation::DeleteSnapshot, operation::OpenSession, operation::RenewSession,
                  operation::CloseSession, operation::AcquireLease, operation::ReleaseLeases,
                  operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule,
-                 operation::ConfirmContents, operation::CheckConfirmations>;
+                 operation::ConfirmContents, operation::CheckConfirmations, operation::PinTree,
+                 operation::RenewPins, operation::RevokeCredentials>;
 
 struct SessionGrant {
   SessionId session{};
@@ -219,6 +250,8 @@ struct SessionGrant {
 
 // Each operation sets the fields that apply to it.
 struct MutationResult {
+  static constexpr size_t kMinFieldCount = 13;
+
   Txid txid = 0;  // The transaction in which the operation ran.
   // The file that was created, changed, moved or removed, after the operation.
   std::optional<Attributes> attributes;
@@ -235,6 +268,7 @@ struct MutationResult {
   bool needs_confirmations = false;  // The change is acknowledged after CheckConfirmations.
   bool is_congested = false;         // Set by the master that replies. See QueryResponse.
   std::optional<ChangeSummary> change_summary;  // Likewise.
+  Txid pinned_txid = 0;                         // PinTree.
 };
 
 }  // namespace quorumfs

@@ -45,6 +45,9 @@ struct FileContents {
   uint64_t end_offset = 0;
 };
 
+// The expiry time of a snapshot that PinTree created. It ends with the last of its pins.
+constexpr WallTime kPinnedExpiryTime = WallTime::max();
+
 struct SnapshotInfo {
   std::string name;
   Txid txid = 0;
@@ -192,17 +195,24 @@ struct GetDirectoryTotals {
   Location location;
 };
 
+// Returns the serial numbers of the revoked credentials in the order of their revocation.
+struct ListRevocations {
+  using Answer = std::vector<uint64_t>;
+  uint64_t first_index = 0;
+};
+
 }  // namespace query
 
 using Query =
     std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile, query::ReadSymlink,
                  query::SeekExtent, query::GetXattr, query::ListXattrs, query::FindRealName,
                  query::TestLock, query::ListSnapshots, query::GetVolumeUsage,
-                 query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges>;
+                 query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
+                 query::ListRevocations>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
                  std::vector<std::string>, FileLock, std::vector<SnapshotInfo>, VolumeUsage,
-                 DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage>;
+                 DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>>;
 
 }  // namespace quorumfs

@@ -57,6 +57,9 @@ inline std::vector<Operation> list_example_operations() {
           ReleaseLeases{{kRootInode}},
           ConfirmContents{InodeId{2}, 3},
           CheckConfirmations{InodeId{2}, 3},
+          PinTree{1, 1min},
+          RenewPins{1, 1min, 1},
+          RevokeCredentials{{12345}},
           RenewSession{{kRootInode}}};
 }
 
@@ -76,7 +79,8 @@ inline std::vector<Query> list_example_queries() {
           GetVolumeUsage{},
           GetDirectoryTotals{},
           ListSnapshotSchedules{},
-          ListChanges{}};
+          ListChanges{},
+          ListRevocations{}};
 }
 
 }  // namespace quorumfs

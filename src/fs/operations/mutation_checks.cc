@@ -124,6 +124,18 @@ Status check_operation(const operation::DeleteSnapshot& removal) {
   return check_snapshot_name(removal.name);
 }
 
+Status check_operation(const operation::PinTree& pin) {
+  return check_snapshot_duration("lifetime", pin.lifetime);
+}
+
+Status check_operation(const operation::RenewPins& renewal) {
+  return check_snapshot_duration("lifetime", renewal.lifetime);
+}
+
+Status check_operation(const operation::RevokeCredentials& revocation) {
+  return check_limit("serial_number_count", revocation.serial_numbers.size(), kMaxRevocationCount);
+}
+
 Status check_operation(const operation::OpenSession& open) {
   return check_limit("client_name_size", open.client_name.size(), kMaxNameSize);
 }
@@ -139,12 +151,15 @@ template <typename T>
 CredentialRole get_required_role(const T& operation) {
   if constexpr (kIsOneOf<T, operation::SetQuota, operation::CreateSnapshot,
                          operation::DeleteSnapshot, operation::SetSnapshotSchedule,
-                         operation::DeleteSnapshotSchedule>) {
+                         operation::DeleteSnapshotSchedule, operation::RevokeCredentials>) {
     return CredentialRole::admin;
   } else if constexpr (kIsOneOf<T, operation::OpenSession, operation::RenewSession,
                                 operation::CloseSession, operation::AcquireLease,
                                 operation::ReleaseLeases, operation::ConfirmContents>) {
     return CredentialRole::read_only;
+  } else if constexpr (kIsOneOf<T, operation::PinTree, operation::RenewPins>) {
+    return operation.lifetime > kMaxClientPinLifetime ? CredentialRole::admin
+                                                      : CredentialRole::read_only;
   } else if constexpr (std::same_as<T, operation::SetLock>) {
     if (operation.lock.type != LockType::exclusive) return CredentialRole::read_only;
   }

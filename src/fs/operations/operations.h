@@ -56,6 +56,14 @@ OperationResult run_operation(const OperationContext& context,
 OperationResult run_operation(const OperationContext& context,
                               const operation::DeleteSnapshotSchedule& removal);
 
+// pins.cc
+OperationResult run_operation(const OperationContext& context, const operation::PinTree& pin);
+OperationResult run_operation(const OperationContext& context, const operation::RenewPins& renewal);
+
+// revocations.cc
+OperationResult run_operation(const OperationContext& context,
+                              const operation::RevokeCredentials& revocation);
+
 // sessions.cc
 OperationResult run_operation(const OperationContext& context, const operation::OpenSession& open);
 OperationResult run_operation(const OperationContext& context,

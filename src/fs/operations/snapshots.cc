@@ -4,46 +4,17 @@
 
 #include "base/log.h"
 #include "base/text.h"
-#include "fs/operations/chunk_references.h"
 #include "fs/operations/operations.h"
+#include "fs/operations/pins.h"
+#include "fs/operations/snapshot_records.h"
 
 namespace quorumfs::fs {
 namespace {
 
-constexpr uint64_t kMaxSnapshotCount = 4096;
-constexpr uint64_t kReservedSnapshotCount = 256;  // Not available to temporary snapshots.
 constexpr size_t kMaxScheduleCount = 64;
 
 // A schedule restarts if the clock is set back by more than this.
 constexpr Duration kMaxClockStep = 1min;
-
-Status create_snapshot(Transaction& transaction, SnapshotInfo snapshot) {
-  snapshot.txid = transaction.get_txid();
-  snapshot.create_time = transaction.get_time();
-  const Key name_key(KeySpace::snapshot_name, snapshot.name);
-  const Key txid_key(KeySpace::snapshot, snapshot.txid);
-  if (transaction.has_record(name_key)) return ErrorCode::already_exists;
-  if (transaction.has_record(txid_key)) return ErrorCode::retry;  // A txid names one snapshot.
-  const uint64_t max_count =
-      kMaxSnapshotCount - (snapshot.expiry_time ? kReservedSnapshotCount : 0);
-  if (transaction.get_volume().snapshot_count >= max_count) return ErrorCode::no_space;
-  transaction.put_value(name_key, snapshot.txid);
-  transaction.put_value(txid_key, snapshot);
-  ++transaction.get_volume().snapshot_count;
-  return {};
-}
-
-Status delete_snapshot(Transaction& transaction, std::string_view name) {
-  const Key name_key(KeySpace::snapshot_name, name);
-  const std::optional<Txid> txid = transaction.find_value<Txid>(name_key);
-  if (!txid) return ErrorCode::not_found;
-  if (*txid == transaction.get_txid()) return ErrorCode::retry;  // Its root does not exist yet.
-  transaction.erase_record(name_key);
-  transaction.erase_record(Key(KeySpace::snapshot, *txid));
-  --transaction.get_volume().snapshot_count;
-  release_snapshot_chunks(transaction, *txid);
-  return {};
-}
 
 // Makes `schedule` due at the next multiple of its interval, and stores it.
 void advance_schedule(Transaction& transaction, SnapshotSchedule schedule) {
@@ -78,7 +49,8 @@ OperationResult run_operation(const OperationContext& context,
 
 OperationResult run_operation(const OperationContext& context,
                               const operation::DeleteSnapshot& removal) {
-  QFS_TRY(delete_snapshot(context.transaction, removal.name));
+  erase_pinned_root(context.transaction,
+                    QFS_TRY(delete_snapshot(context.transaction, removal.name)));
   return MutationResult();
 }
 
@@ -111,7 +83,7 @@ std::optional<SnapshotAction> find_next_snapshot_action(Reader& reader, WallTime
   std::map<std::string_view, std::vector<const SnapshotInfo*>> snapshots_by_schedule;
   for (const SnapshotInfo& snapshot : snapshots) {
     snapshots_by_schedule[snapshot.schedule_name].push_back(&snapshot);
-    if (snapshot.expiry_time) {
+    if (snapshot.expiry_time && *snapshot.expiry_time != kPinnedExpiryTime) {
       offer_action({*snapshot.expiry_time, operation::DeleteSnapshot{snapshot.name}});
     }
   }
@@ -123,6 +95,7 @@ std::optional<SnapshotAction> find_next_snapshot_action(Reader& reader, WallTime
       offer_action({WallTime(), operation::DeleteSnapshot{owned_snapshots.front()->name}});
     }
   }
+  if (const auto time = find_next_pin_expiry(reader)) offer_action({*time, PinExpiry()});
   return next_action;
 }
 
@@ -132,7 +105,13 @@ Status run_snapshot_action(Transaction& transaction) {
   if (const auto* schedule = std::get_if<SnapshotSchedule>(&action->subject)) {
     return run_schedule(transaction, *schedule);
   }
-  return delete_snapshot(transaction, std::get<operation::DeleteSnapshot>(action->subject).name);
+  if (std::holds_alternative<PinExpiry>(action->subject)) {
+    const Status status = expire_pin_holders(transaction);
+    if (!status) transaction.roll_back();
+    return status;
+  }
+  QFS_TRY(delete_snapshot(transaction, std::get<operation::DeleteSnapshot>(action->subject).name));
+  return {};
 }
 
 }  // namespace quorumfs::fs

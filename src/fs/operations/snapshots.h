@@ -8,10 +8,12 @@
 
 namespace quorumfs::fs {
 
+struct PinExpiry {};
+
 struct SnapshotAction {
   WallTime due_time;
-  // The schedule that creates a snapshot, or the snapshot to delete.
-  std::variant<SnapshotSchedule, operation::DeleteSnapshot> subject;
+  // The schedule that creates a snapshot, the snapshot to delete, or the holders of pins.
+  std::variant<SnapshotSchedule, operation::DeleteSnapshot, PinExpiry> subject;
 };
 
 // Returns the action with the earliest due time, which may be after `now`.

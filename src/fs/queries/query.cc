@@ -112,6 +112,17 @@ class QueryRunner {
     return reader_.list_values<SnapshotSchedule>(KeySpace::snapshot_schedule);
   }
 
+  Result<std::vector<uint64_t>> operator()(const query::ListRevocations& query) {
+    std::vector<uint64_t> serial_numbers;
+    const Key prefix(KeySpace::revocation);
+    reader_.scan_prefix(
+        prefix, Key(prefix, query.first_index), [&](KeyParser, std::string_view value) {
+          serial_numbers.push_back(reader_.decode_value<uint64_t>(value).value_or(0));
+          return true;
+        });
+    return serial_numbers;
+  }
+
   // list_changes answers it for a snapshot.
   Result<ChangePage> operator()(const query::ListChanges&) {
     return make_error(ErrorCode::invalid_argument, "the target of a diff must be a snapshot");

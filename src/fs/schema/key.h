@@ -21,6 +21,7 @@ enum class KeySpace : uint8_t {
   totals_journal,     // section, record number -> TotalsDelta list
   snapshot_schedule,  // name -> SnapshotSchedule
   totals,             // directory -> Totals
+  revocation,         // index -> serial number
   inode = 16,         // inode, InodePart, ...
 
   // Only full copies need these.
@@ -37,6 +38,7 @@ enum class KeySpace : uint8_t {
   dead_chunk,      // death txid, segment, offset
   partial_extent,  // segment, offset, range offset, range size, inode, extent end
   sparse_chunk,    // txid from which a snapshot defers its compaction, segment, offset
+  pin,             // PinPart, ...
 };
 
 enum class InodePart : uint8_t {
@@ -57,6 +59,13 @@ enum class SessionPart : uint8_t {
   recall,           // lease epoch, inode -> scope
   locked_inode,     // inode
   open_inode,       // inode
+};
+
+enum class PinPart : uint8_t {
+  totals,  // -> PinTotals
+  root,    // txid -> holder count
+  holder,  // owner, holder -> PinHolder
+  expiry,  // time, owner, holder
 };
 
 // Work that RunFollowUp commands continue, and its subject.

@@ -1,0 +1,16 @@
+// The records of one snapshot. Both functions fail with `retry` if they must wait for the next
+// transaction.
+#pragma once
+
+#include "fs/operations/transaction.h"
+#include "protocol/queries.h"
+
+namespace quorumfs::fs {
+
+// Sets the txid and the creation time of `snapshot`.
+Status create_snapshot(Transaction& transaction, SnapshotInfo snapshot);
+
+// Returns the snapshot's txid.
+Result<Txid> delete_snapshot(Transaction& transaction, std::string_view name);
+
+}  // namespace quorumfs::fs
