@@ -74,10 +74,9 @@ class SimulatedDisk::OpenFile : public File {
         if (status || modification.is_durable) modification.apply_to(state->synced);
         state->modifications.pop_front();
       }
-      if (!status) {
-        state->cached = state->synced;
-        for (const Modification& later : state->modifications) later.apply_to(state->cached);
-      }
+      if (status) return status;
+      state->has_dropped_pages = disk.keeps_pages_;
+      if (!disk.keeps_pages_) state->cached = state->get_flushable_contents();
       return status;
     });
   }
@@ -102,12 +101,17 @@ class SimulatedDisk::OpenFile : public File {
 
   std::function<Result<Buffer>()> make_reader(uint64_t offset, size_t size) const {
     check_alignment(offset | size);
-    return [&disk = disk_, state = state_, offset, size]() -> Result<Buffer> {
-      QFS_TRY(disk.draw_io_error());
-      ++disk.statistics_.read_count;
-      disk.statistics_.read_bytes += size;
-      return state->cached.read(offset, size);
-    };
+    return
+        [&disk = disk_, state = state_, is_direct = is_direct_, offset, size]() -> Result<Buffer> {
+          QFS_TRY(disk.draw_io_error());
+          QFS_TRY(state->check_sectors(offset, size));
+          ++disk.statistics_.read_count;
+          disk.statistics_.read_bytes += size;
+          if (is_direct && state->has_dropped_pages) {
+            return state->get_flushable_contents().read(offset, size);
+          }
+          return state->cached.read(offset, size);
+        };
   }
 
   Future<Status> submit_write(uint64_t offset, const BufferChain& data, bool is_durable) {
@@ -141,6 +145,31 @@ void SimulatedDisk::FileState::add_modification(Modification modification) {
   // The writer may reuse its buffer once the write has completed.
   modification.data = Buffer::copy_from(modification.data.view());
   modifications.push_back(std::move(modification));
+}
+
+SparseBytes SimulatedDisk::FileState::get_flushable_contents() const {
+  SparseBytes contents = synced;
+  for (const Modification& modification : modifications) modification.apply_to(contents);
+  return contents;
+}
+
+Status SimulatedDisk::FileState::check_sectors(uint64_t offset, uint64_t size) const {
+  const auto block = failed_block_offsets.lower_bound(align_down(offset, kDiskBlockSize));
+  if (block == failed_block_offsets.end() || *block >= offset + size) return {};
+  return make_error(ErrorCode::io_error, "unreadable sector: offset={}", *block);
+}
+
+// The kernel reads a block before it changes a part of it.
+Status SimulatedDisk::FileState::replace_failed_sectors(const Modification& modification) {
+  const bool truncates = modification.kind == Modification::Kind::truncate;
+  const uint64_t begin = truncates ? modification.size : modification.offset;
+  const uint64_t end = truncates ? UINT64_MAX - kDiskBlockSize + 1 : begin + modification.size;
+  for (const uint64_t boundary : {begin, end}) {
+    if (boundary % kDiskBlockSize != 0) QFS_TRY(check_sectors(boundary, 1));
+  }
+  failed_block_offsets.erase(failed_block_offsets.lower_bound(begin),
+                             failed_block_offsets.lower_bound(end));
+  return {};
 }
 
 Future<Result<std::shared_ptr<File>>> SimulatedDisk::open_file(std::string path,
@@ -211,12 +240,28 @@ SimulatedDisk::Image SimulatedDisk::save_image() const {
   return image;
 }
 
+SimulatedDisk::Image SimulatedDisk::save_cached_image() const {
+  Image image;
+  for (const auto& [path, file] : files_) image[path] = file->cached;
+  return image;
+}
+
 void SimulatedDisk::restore_image(const Image& image) {
-  files_.clear();
+  restore_files(image, [](const std::string&) { return true; });
+}
+
+void SimulatedDisk::restore_files(const Image& image,
+                                  absl::FunctionRef<bool(const std::string&)> is_selected) {
+  std::erase_if(files_, [&](const auto& file) { return is_selected(file.first); });
   removed_files_.clear();
   for (const auto& [path, contents] : image) {
+    if (!is_selected(path)) continue;
     files_[path] = std::make_shared<FileState>(FileState{.cached = contents, .synced = contents});
   }
+}
+
+void SimulatedDisk::fail_sector(const std::string& path, uint64_t offset) {
+  files_.at(path)->failed_block_offsets.insert(align_down(offset, kDiskBlockSize));
 }
 
 void SimulatedDisk::flip_bit(const std::string& path, uint64_t offset) {
@@ -269,6 +314,7 @@ Future<Status> SimulatedDisk::submit_modification(std::shared_ptr<FileState> fil
             return make_error(ErrorCode::no_space, "disk is full: capacity={}", capacity_);
           }
         }
+        QFS_TRY(write.file->replace_failed_sectors(write.modification));
         write.file->add_modification(std::move(write.modification));
         return {};
       });
@@ -310,6 +356,7 @@ void SimulatedDisk::discard_unsynced_writes() {
       }
     }
     file->cached = file->synced;
+    file->has_dropped_pages = false;
   }
 }
 

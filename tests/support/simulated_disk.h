@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "io/disk.h"
 #include "support/sparse_bytes.h"
@@ -53,11 +55,27 @@ class SimulatedDisk : public Disk {
   // writes that it covers from stable storage, as Linux does.
   void set_error_probability(double probability) { error_probability_ = probability; }
 
+  // Whether buffered reads still return the writes that a failed sync dropped, until a power loss.
+  // They do on ext4 and XFS. Direct reads never do.
+  void set_keeps_pages_after_failed_sync(bool keeps_pages) { keeps_pages_ = keeps_pages; }
+
+  // The block that holds `offset` fails each read, and each write of only a part of it, with
+  // io_error, until it is overwritten whole or released.
+  void fail_sector(const std::string& path, uint64_t offset);
+
   // Returns the durable contents: a crash-consistent copy of the disk.
   Image save_image() const;
 
+  // Returns what a program that copies the files would read.
+  Image save_cached_image() const;
+
   // Replaces all files while no process runs. An empty image wipes the disk.
   void restore_image(const Image& image);
+
+  // Like restore_image for the paths that satisfy `is_selected`, so it removes those that `image`
+  // lacks. A running process keeps the files that it has open, as after unlink(2).
+  void restore_files(const Image& image, absl::FunctionRef<bool(const std::string&)> is_selected);
+  void unlink_file(const std::string& path) { files_.erase(path); }
 
   // Inverts one bit of the byte at `offset`, in the cache and on stable storage.
   void flip_bit(const std::string& path, uint64_t offset);
@@ -85,11 +103,16 @@ class SimulatedDisk : public Disk {
 
   struct FileState {
     void add_modification(Modification modification);
+    SparseBytes get_flushable_contents() const;
+    Status check_sectors(uint64_t offset, uint64_t size) const;
+    Status replace_failed_sectors(const Modification& modification);
 
     SparseBytes cached;
     SparseBytes synced;
     std::deque<Modification> modifications;  // Those in `cached` and not in `synced`, in order.
     uint64_t synced_count = 0;
+    bool has_dropped_pages = false;  // `cached` holds writes that will never reach `synced`.
+    std::set<uint64_t> failed_block_offsets;
   };
 
   struct PendingWrite {
@@ -112,6 +135,7 @@ class SimulatedDisk : public Disk {
   LatencyRange latency_{50us, 500us};
   uint64_t capacity_ = 1024 * kGiB;
   double error_probability_ = 0;
+  bool keeps_pages_ = false;
   bool is_stalled_ = false;
   Statistics statistics_;
   std::map<std::string, std::shared_ptr<FileState>> files_;
