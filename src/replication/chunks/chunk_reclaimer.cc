@@ -143,7 +143,12 @@ void ChunkReclaimer::record_sealed_segment(SegmentId id) {
 
 void ChunkReclaimer::report_checkpoint(Txid txid) {
   checkpoint_txid_ = txid;
-  checkpoint_reported_.notify_all();
+  release_allowed_.notify_all();
+}
+
+void ChunkReclaimer::retain_chunks(Txid txid) {
+  retained_txid_ = txid;
+  release_allowed_.notify_all();
 }
 
 void ChunkReclaimer::request_scan() {
@@ -279,7 +284,7 @@ Task<Result<ChunkReclaimer::Garbage>> ChunkReclaimer::find_garbage(SegmentId id,
 Task<Status> ChunkReclaimer::release_garbage(std::vector<Garbage> garbage) {
   const Txid txid = table_.observe_txid();
   co_await runtime_.sleep_for(kReaderGracePeriod);
-  while (checkpoint_txid_ < txid) co_await checkpoint_reported_.wait();
+  while (std::min(checkpoint_txid_, retained_txid_) < txid) co_await release_allowed_.wait();
   for (const auto& [segment, is_whole_segment, ranges] : garbage) {
     // Not checked earlier, because buffered chunks can create the file until the checkpoint.
     if (!store_.get_files().get_segment_ids().contains(segment)) continue;

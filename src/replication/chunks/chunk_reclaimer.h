@@ -32,6 +32,7 @@ class ChunkReclaimer {
   void record_free(ChunkId id);
   void record_sealed_segment(SegmentId id);
   void report_checkpoint(Txid txid);
+  void retain_chunks(Txid txid);
 
   // Examines the local segments that changed after the watermark, or all of them.
   void request_scan();
@@ -99,7 +100,8 @@ class ChunkReclaimer {
   Semaphore save_mutex_{1};
 
   Txid checkpoint_txid_ = 0;
-  Notifier checkpoint_reported_;
+  Txid retained_txid_ = UINT64_MAX;
+  Notifier release_allowed_;
   TaskScope tasks_;
 };
 

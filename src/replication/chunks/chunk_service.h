@@ -72,6 +72,10 @@ class ChunkReplica : public ChunkService {
   // Reports that a restart cannot return to a tree older than `txid`.
   virtual void report_checkpoint(Txid txid) = 0;
 
+  // Keeps the bytes of every chunk that the tree listed at `txid` or later, freed or not. Before
+  // the first call nothing extra is kept.
+  virtual void retain_chunks(Txid txid) = 0;
+
   // Returns once every live chunk that was born at or before `txid` is durable on this node. Keep
   // applying transactions meanwhile: a chunk that the peers have released is awaited until the
   // local tree frees it too.
