@@ -36,7 +36,7 @@ Txid AvailabilityTracker::get_known_commit_txid() const {
 
 // An operator may replace the next disk once this master serves, so a crash must not undo that.
 DiskState AvailabilityTracker::get_disk_state() const {
-  return std::max(state_.hard_state.disk_state, state_.durable_hard_state.disk_state);
+  return std::max(state_.get_disk_state(), state_.durable_hard_state.disk_state);
 }
 
 AvailabilityTracker::Assessment AvailabilityTracker::assess_availability() const {
@@ -55,7 +55,7 @@ std::optional<std::string_view> AvailabilityTracker::find_quorum_problem() const
     return has_quorum(membership, [&](NodeId id) {
       const Peer* peer = state_.find_peer(id);
       const bool is_counted = id == state_.self.id
-                                  ? state_.hard_state.disk_state <= worst_state
+                                  ? state_.get_disk_state() <= worst_state
                                   : peer != nullptr && peer->detector.is_reachable() &&
                                         peer->report.disk_state <= worst_state;
       return is_counted ? DiskState::verified : kNoAnswer;
@@ -80,6 +80,9 @@ std::optional<std::string_view> AvailabilityTracker::find_local_problem() const 
   if (state_.has_log_gap()) return "it is copying the changes that the log no longer holds";
   if (get_disk_state() == DiskState::stale) {
     return "its disk is empty, older or damaged, and it has not caught up with a quorum yet";
+  }
+  if (state_.has_unsecured_data()) {
+    return "it is checking or fetching file data that may have depended on its copy";
   }
   if (get_disk_state() == DiskState::unverified) {
     return "its machine rebooted, and it has not caught up with a quorum yet";

@@ -6,7 +6,7 @@ namespace {
 Acknowledgement make_acknowledgement(const ReplicaState& state) {
   const Txid durable_txid = state.is_term_durable() ? state.log.get_durable_txid() : 0;
   return {.durable_txid = std::min(durable_txid, state.matched_txid),
-          .disk_state = state.hard_state.disk_state,
+          .disk_state = state.get_disk_state(),
           .commit_txid = std::min(state.log.get_commit_txid(), state.matched_txid)};
 }
 

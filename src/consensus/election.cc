@@ -53,7 +53,7 @@ void Election::send_pending_vote() {
   if (!pending_vote_ || !state_.is_term_durable()) return;
   Peer* candidate = state_.find_peer(pending_vote_->candidate);
   if (candidate != nullptr && pending_vote_->term == state_.get_term()) {
-    state_.send_message(*candidate, Vote{pending_vote_->campaign_id, state_.hard_state.disk_state});
+    state_.send_message(*candidate, Vote{pending_vote_->campaign_id, state_.get_disk_state()});
   }
   pending_vote_.reset();
 }
@@ -65,7 +65,7 @@ void Election::count_votes() {
     return;
   }
   if (!state_.is_term_durable()) return;
-  campaign_->votes[state_.self.id] = state_.hard_state.disk_state;
+  campaign_->votes[state_.self.id] = state_.get_disk_state();
   const Membership& membership = state_.log.get_membership();
   const bool has_won = has_quorum(membership, [this](NodeId id) {
     const auto vote = campaign_->votes.find(id);

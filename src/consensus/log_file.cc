@@ -18,7 +18,8 @@ constexpr Duration kFullDiskRetryInterval = 1s;
 }  // namespace
 
 Task<Result<std::unique_ptr<LogFile>>> LogFile::open(Runtime& runtime, Disk& disk) {
-  auto file = QFS_CO_TRY(co_await disk.open_file(kPath, {.create = true, .direct = true}));
+  auto file = QFS_CO_TRY(
+      co_await disk.open_file(kPath, {.create = true, .direct = true, .is_exclusive = true}));
   // The previous process may have ended during a write, which is then readable but not durable.
   QFS_CO_TRY(co_await file->sync());
   const uint64_t file_size = QFS_CO_TRY(co_await file->get_size());

@@ -123,7 +123,7 @@ MonotonicTime PeerMonitor::get_next_probe_time(const Peer& peer) const {
 PeerReport PeerMonitor::make_report() const {
   return {.run_id = state_.run_id,
           .sequencer = state_.get_responsive_sequencer(),
-          .disk_state = state_.hard_state.disk_state,
+          .disk_state = state_.get_disk_state(),
           .is_healthy = state_.is_healthy(),
           .last = state_.log.get_last(),
           .commit = state_.log.get_position(state_.log.get_commit_txid()),

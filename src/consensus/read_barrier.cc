@@ -21,7 +21,7 @@ std::optional<MonotonicTime> ReadBarrier::get_wait_time() const {
 BarrierResponse ReadBarrier::make_response(const BarrierRequest& request) const {
   return {.request = request,
           .durable = state_.log.get_position(state_.log.get_durable_txid()),
-          .disk_state = state_.hard_state.disk_state};
+          .disk_state = state_.get_disk_state()};
 }
 
 void ReadBarrier::handle_request(Peer& peer, const BarrierRequest& request) {

@@ -1,5 +1,7 @@
 #include "consensus/recovery.h"
 
+#include <limits>
+
 #include "base/log.h"
 
 namespace quorumfs::consensus {
@@ -30,6 +32,7 @@ void Recovery::observe_applied_state(const AppliedState& applied) {
   const Member* member = find_member(applied.membership, state_.self.id);
   if (member == nullptr || member->run_id != state_.run_id) return;
   target_ = Target{applied.position.txid, applied.membership.epoch, member->incarnation};
+  state_.acknowledged_txid = target_->txid;
   membership_manager_.forget_change(*change_id_);
   change_id_.reset();
 }
@@ -40,11 +43,12 @@ Status Recovery::trust_disk() {
                       "the disk of {} is known to be empty, older or damaged", state_.self.name);
   }
   state_.hard_state.disk_state = DiskState::verified;
+  state_.secured_txid = std::numeric_limits<Txid>::max();
   return {};
 }
 
 void Recovery::run_step() {
-  if (!target_ || !state_.log.is_durable(target_->txid)) return;
+  if (!target_ || !state_.log.is_durable(target_->txid) || state_.has_unsecured_data()) return;
   if (state_.hard_state.disk_state == DiskState::stale && state_.data_epoch < target_->epoch) {
     return;
   }

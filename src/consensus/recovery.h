@@ -3,7 +3,8 @@
 // The master requests an incarnation that names its run ID, so the entry is created after this
 // start. A quorum that has forgotten nothing commits it. The log up to that entry therefore holds
 // every committed entry that the master acknowledged before, and no candidate for which it voted
-// before can still win.
+// before can still win. Each chunk that it acknowledged is referenced before that entry or never,
+// and the master secures those chunks too.
 #pragma once
 
 #include "consensus/membership_manager.h"

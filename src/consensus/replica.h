@@ -47,6 +47,7 @@ class Replica {
   void report_applied(const AppliedState& applied);
   void report_damage() { state_.is_state_damaged = true; }
   void report_resync(const AppliedState& applied);
+  void report_secured_data(Txid txid) { state_.secured_txid = std::max(state_.secured_txid, txid); }
   void report_data_epoch(uint64_t epoch) { state_.data_epoch = epoch; }
 
   // Returns the reachable masters that have applied `minimum_txid`, best first.

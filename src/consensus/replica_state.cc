@@ -7,6 +7,11 @@ constexpr Duration kSlowWriteDuration = 500ms;
 
 }  // namespace
 
+DiskState ReplicaState::get_disk_state() const {
+  return std::max(hard_state.disk_state,
+                  has_unsecured_data() ? DiskState::unverified : DiskState::verified);
+}
+
 void ReplicaState::observe_term(Term term) {
   if (term <= hard_state.term) return;
   hard_state.term = term;
@@ -34,7 +39,7 @@ const Peer* ReplicaState::find_peer(NodeId id) const {
 bool ReplicaState::has_quorum_with(const Membership& membership, bool includes_self,
                                    absl::FunctionRef<bool(const Peer&)> predicate) const {
   return has_quorum(membership, [&](NodeId id) {
-    if (id == self.id) return includes_self ? hard_state.disk_state : kNoAnswer;
+    if (id == self.id) return includes_self ? get_disk_state() : kNoAnswer;
     const Peer* peer = find_peer(id);
     return peer != nullptr && predicate(*peer) ? peer->report.disk_state : kNoAnswer;
   });
@@ -52,7 +57,7 @@ Txid ReplicaState::get_evictable_txid() const {
 
 bool ReplicaState::is_healthy() const {
   const bool is_disk_slow = write_wait_time && now - *write_wait_time >= kSlowWriteDuration;
-  return hard_state.disk_state == DiskState::verified && !is_disk_slow && !needs_resync() &&
+  return get_disk_state() == DiskState::verified && !is_disk_slow && !needs_resync() &&
          !is_backlog_high();
 }
 

@@ -42,6 +42,14 @@ struct ReplicaState {
   bool is_term_durable() const { return durable_hard_state.term == hard_state.term; }
   bool is_sequencer() const { return sequencer == self.id; }
 
+  // The state with which this master votes, acknowledges and answers. An intact log says nothing
+  // about the chunks, so it is `unverified` until those that it may have acknowledged are secured.
+  // Each start checks them again, so that part is not persisted.
+  DiskState get_disk_state() const;
+  bool has_unsecured_data() const {
+    return secured_txid < std::min(log.get_commit_txid(), acknowledged_txid);
+  }
+
   bool has_committed_in_term() const {
     return log.get_position(log.get_commit_txid()).term == get_term();
   }
@@ -113,6 +121,10 @@ struct ReplicaState {
   bool is_state_damaged = false;
   // This master holds every chunk from before the membership with this epoch.
   uint64_t data_epoch = 0;
+  // Earlier runs of this master may have acknowledged the chunks born up to `acknowledged_txid`.
+  // StateMachine::wait_for_acknowledged_data has returned for `secured_txid`.
+  Txid acknowledged_txid = std::max(log.get_last().txid, applied.txid);
+  Txid secured_txid = 0;
 
   // Of the current term.
   NodeId sequencer{};

@@ -41,6 +41,7 @@ class LogDriver final : public ReplicatedLog {
     tasks_.spawn(release_readers());
     tasks_.spawn(run_state_machine());
     tasks_.spawn(track_data_epoch());
+    tasks_.spawn(secure_acknowledged_data());
   }
 
   Status propose(Buffer command) override {
@@ -129,6 +130,7 @@ class LogDriver final : public ReplicatedLog {
     if (state_.write_wait_time) write_needed_.notify_all();
     if (state_.needs_resync() || state_.can_apply_entry()) apply_needed_.notify_all();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
+    if (state_.has_unsecured_data()) data_check_needed_.notify_all();
     step_finished_.notify_all();
     if (!state_.needs_resync()) prefetch_entries();
   }
@@ -249,6 +251,16 @@ class LogDriver final : public ReplicatedLog {
     }
   }
 
+  Task<> secure_acknowledged_data() {
+    while (true) {
+      while (!state_.has_unsecured_data()) co_await data_check_needed_.wait();
+      const Txid txid = std::min(state_.log.get_commit_txid(), state_.acknowledged_txid);
+      co_await state_machine_.wait_for_acknowledged_data(txid);
+      replica_.report_secured_data(txid);
+      request_step();
+    }
+  }
+
   Task<Status> change_membership(MembershipChange change, MonotonicTime deadline) {
     const AvailabilityTracker& tracker = replica_.get_availability_tracker();
     if (tracker.get_availability() == Availability::no_quorum) co_return tracker.make_refusal();
@@ -280,6 +292,7 @@ class LogDriver final : public ReplicatedLog {
   Notifier apply_needed_;
   Notifier checkpoint_needed_;
   Notifier epoch_changed_;
+  Notifier data_check_needed_;
   Notifier loss_notifier_;
   // Indexed by barrier round, so that a completed round wakes only its own readers.
   std::array<Notifier, kRoundNotifierCount> round_notifiers_;

@@ -29,6 +29,10 @@ class StateMachine {
 
   // Returns once this master durably holds every live chunk that was born at or before `txid`.
   virtual Task<> wait_for_data(Txid txid) = 0;
+
+  // Returns once no chunk that was born at or before `txid` depends on a copy that this master may
+  // have lost: it holds the chunk, or a majority of the voters does without it, or no master does.
+  virtual Task<> wait_for_acknowledged_data(Txid txid) = 0;
 };
 
 }  // namespace quorumfs::consensus

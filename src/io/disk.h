@@ -55,6 +55,10 @@ struct OpenOptions {
   // Bypasses the kernel's page cache. Offsets and sizes must be multiples of kDiskBlockSize, and so
   // must the address of each written Buffer (Buffer::allocate_aligned).
   bool direct = false;
+  // For a file that stays open and is overwritten in place. Opening waits until the writes of a
+  // dead process have ended and no other File holds it exclusively. While it is open, the process
+  // aborts if another program removes or replaces it.
+  bool is_exclusive = false;
 };
 
 struct DiskSpace {

@@ -47,6 +47,7 @@ class Master final : public Node, private consensus::StateMachine {
   }
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
   Task<> wait_for_data(Txid txid) override { return chunks_->wait_for_data(txid); }
+  Task<> wait_for_acknowledged_data(Txid txid) override { return chunks_->wait_for_data(txid); }
 
   Task<Status> open_full_copy();
   Task<Status> open_log();

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "consensus/cluster_fixture.h"
 
 namespace quorumfs::consensus {
@@ -93,6 +95,31 @@ TEST_F(RecoveryTest, EmptyDiskCountsForNothingUntilItHoldsTheData) {
   EXPECT_EQ(commit_command(*sequencer), Duration::max());
   wiped.process->set_data_missing(false);
   EXPECT_LT(commit_command(wiped), 100ms);
+}
+
+TEST_F(RecoveryTest, IntactLogVotesAsUnverifiedUntilItsDataIsSecured) {
+  ASSERT_LT(commit_command(*sequencer), kCommitDuration);
+  for (TestMaster* follower : followers | std::views::take(3)) follower->kill_process();
+  TestMaster& restarted = *followers[0];
+  restarted.start_process();
+  restarted.process->set_data_missing(true);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_status(restarted).disk_state, DiskState::unverified);
+  EXPECT_EQ(commit_command(*sequencer), Duration::max());
+
+  restarted.process->set_data_missing(false);
+  EXPECT_LT(commit_command(restarted), 1s);
+}
+
+TEST_F(RecoveryTest, RebootedMasterStaysUnverifiedUntilItsDataIsSecured) {
+  TestMaster& rebooted = *followers[0];
+  rebooted.cut_power();
+  rebooted.start_process();
+  rebooted.process->set_data_missing(true);
+  ASSERT_FALSE(wait_until_serving(2s));
+  EXPECT_EQ(get_status(rebooted).disk_state, DiskState::unverified);
+  EXPECT_TRUE(simulation.run_task(rebooted.get_log()->trust_disk()));
+  EXPECT_TRUE(wait_until_serving(2s));
 }
 
 TEST_F(RecoveryTest, EmptyDisksNeverStartACluster) {

@@ -25,7 +25,7 @@ class TestProcess final : public StateMachine {
   // Makes apply_entry fail until the next resync.
   void damage_state() { is_damaged_ = true; }
   void set_apply_duration(Duration duration) { apply_duration_ = duration; }
-  // wait_for_data does not return while data is missing.
+  // Neither wait for data returns while data is missing.
   void set_data_missing(bool is_missing);
 
   // Runs `task` until the process ends.
@@ -35,6 +35,7 @@ class TestProcess final : public StateMachine {
   Task<Status> apply_entry(const LogEntry& entry) override;
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
   Task<> wait_for_data(Txid txid) override;
+  Task<> wait_for_acknowledged_data(Txid txid) override { return wait_for_data(txid); }
 
  private:
   Task<> run_process(LogOptions options);
