@@ -70,8 +70,8 @@ TEST_F(UnnamedFileTest, QuotaCountsOnlyTheDifferenceInSize) {
 TEST(UnnamedFileVersionTest, FirstSemanticsVersionRefusesBothOperations) {
   TestVolume volume(0, 1);
   const InodeId file = volume.create_file("file");
-  EXPECT_OUTCOME(version_mismatch, volume.run_mutation(make_unnamed_create("new")));
-  EXPECT_OUTCOME(version_mismatch, volume.run_mutation(make_replacing_link(file, "new")));
+  EXPECT_OUTCOME(not_supported, volume.run_mutation(make_unnamed_create("new")));
+  EXPECT_OUTCOME(not_supported, volume.run_mutation(make_replacing_link(file, "new")));
 }
 
 }  // namespace

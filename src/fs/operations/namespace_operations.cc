@@ -57,7 +57,7 @@ OperationResult remove_name(const OperationContext& context, ResolvedName& name,
 
 Status check_replacement_supported(const Transaction& transaction) {
   if (transaction.has_semantics(2)) return {};
-  return make_error(ErrorCode::version_mismatch,
+  return make_error(ErrorCode::not_supported,
                     "unnamed files and replacing links need `quorumfs upgrade finalize`");
 }
 
