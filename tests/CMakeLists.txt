@@ -17,6 +17,17 @@ foreach(layer base io protocol btree chunk consensus fs replication node client 
                        DISCOVERY_TIMEOUT 60)
 endforeach()
 
+set(golden_logs ${CMAKE_CURRENT_BINARY_DIR}/golden_logs)
+file(GLOB releases RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/golden golden/[0-9]*)
+foreach(release IN LISTS releases)
+  if(NOT EXISTS ${golden_logs}/${release})
+    file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/golden/${release}/logs.tar.xz
+         DESTINATION ${golden_logs}/${release})
+  endif()
+endforeach()
+set_property(SOURCE fs/released_log_test.cc PROPERTY COMPILE_DEFINITIONS
+             QUORUMFS_GOLDEN_LOGS="${golden_logs}")
+
 add_subdirectory(simulation)
 add_subdirectory(system)
 add_subdirectory(fuzz)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "btree/damaged_files.h"
 #include "btree/tree_state.h"
 
 namespace quorumfs::btree {
@@ -40,6 +41,10 @@ Task<> commit_checkpoint(TreeState& state, Semaphore::Permit /*permit*/,
   state.checkpoint_time = state.runtime.get_time();
   ++state.checkpoint_count;
   state.schedule_background_work();
+  if (state.may_have_damaged_files && checkpoint.root->txid > 0) {
+    state.may_have_damaged_files =
+        !co_await remove_damaged_files(state.disk, state.options.directory);
+  }
   result.set_value({});
 }
 

@@ -14,6 +14,7 @@ constexpr uint64_t kMagic = 0x0a45455254534651;  // "QFSTREE\n"
 // anything else is written, so that the build that wrote it refuses it from then on.
 constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kMinFormatVersion = 2;
+constexpr OpenOptions kOpenOptions{.create = true, .direct = true};
 constexpr std::array<uint64_t, 2> kSuperblockOffsets = {0, kFirstPageOffset / 2};
 
 bool is_valid_page_size(size_t page_size) {
@@ -29,15 +30,6 @@ Buffer copy_to_blocks(const BufferChain& chain) {
   return blocks;
 }
 
-Task<Result<std::shared_ptr<File>>> open_file(Disk& disk, std::string path, bool truncates) {
-  auto file = QFS_CO_TRY(co_await disk.open_file(path, {.create = true, .direct = true}));
-  if (truncates) {
-    QFS_CO_TRY(co_await file->truncate(0));
-    QFS_CO_TRY(co_await file->sync());
-  }
-  co_return file;
-}
-
 }  // namespace
 
 Checksum CheckpointStore::Superblock::compute_own_checksum() const {
@@ -45,8 +37,7 @@ Checksum CheckpointStore::Superblock::compute_own_checksum() const {
 }
 
 Task<Result<CheckpointStore>> CheckpointStore::open(Runtime& runtime, Disk& disk,
-                                                    const TreeOptions& options,
-                                                    bool discards_contents) {
+                                                    const TreeOptions& options) {
   if (!is_valid_page_size(options.page_size)) {
     co_return make_error(ErrorCode::invalid_argument,
                          "page_size={} is not a power of two in [{}, {}]", options.page_size,
@@ -55,10 +46,10 @@ Task<Result<CheckpointStore>> CheckpointStore::open(Runtime& runtime, Disk& disk
   CheckpointStore store(runtime);
   for (size_t index = 0; index < store.manifest_files_.size(); ++index) {
     const std::string path = fmt::format("{}/manifest.{}", options.directory, index);
-    store.manifest_files_[index] = QFS_CO_TRY(co_await open_file(disk, path, discards_contents));
+    store.manifest_files_[index] = QFS_CO_TRY(co_await disk.open_file(path, kOpenOptions));
   }
   store.page_file_ =
-      QFS_CO_TRY(co_await open_file(disk, options.directory + "/pages", discards_contents));
+      QFS_CO_TRY(co_await disk.open_file(options.directory + "/pages", kOpenOptions));
   QFS_CO_TRY(co_await store.read_superblock(options.page_size));
   // A crash may have left one copy older, or the newer one not durable.
   co_await store.write_superblocks();
@@ -149,7 +140,7 @@ Task<> CheckpointStore::write_superblocks() {
 }
 
 Task<> CheckpointStore::write_block(File& file, uint64_t offset, Buffer block) {
-  co_await write_or_abort(runtime_, [&] { return file.write_durably(offset, {block}); });
+  co_await write_or_abort(*runtime_, [&] { return file.write_durably(offset, {block}); });
 }
 
 Task<bool> CheckpointStore::repair_block(File& file, uint64_t offset, Buffer expected) {

@@ -27,7 +27,7 @@ struct Manifest {
 class CheckpointStore {
  public:
   static Task<Result<CheckpointStore>> open(Runtime& runtime, Disk& disk,
-                                            const TreeOptions& options, bool discards_contents);
+                                            const TreeOptions& options);
 
   const std::shared_ptr<File>& get_page_file() const { return page_file_; }
   size_t get_page_size() const { return superblock_.page_size; }
@@ -59,7 +59,7 @@ class CheckpointStore {
   };
   static_assert(sizeof(Superblock) == 48);
 
-  explicit CheckpointStore(Runtime& runtime) : runtime_(runtime) {}
+  explicit CheckpointStore(Runtime& runtime) : runtime_(&runtime) {}
 
   File& get_manifest_file() const { return *manifest_files_[superblock_.sequence % 2]; }
   Task<Status> read_superblock(size_t default_page_size);
@@ -68,7 +68,7 @@ class CheckpointStore {
   Task<> write_block(File& file, uint64_t offset, Buffer block);
   Task<bool> repair_block(File& file, uint64_t offset, Buffer expected);
 
-  Runtime& runtime_;
+  Runtime* runtime_;
   std::shared_ptr<File> page_file_;
   std::array<std::shared_ptr<File>, 2> manifest_files_;
   Superblock superblock_;

@@ -63,6 +63,7 @@ class PageCache {
 
   void discard_frame(PageNumber page_number);
   void discard_all_frames();
+  void replace_file(std::shared_ptr<File> file) { file_ = std::move(file); }
   void evict_frames();
 
   // Every frame that is dirty now has a dirty_sequence in [begin, end).
@@ -91,7 +92,7 @@ class PageCache {
   Task<Status> read_frame(std::shared_ptr<Frame> frame);
   Task<> load_frame(std::shared_ptr<Frame> frame);
 
-  const std::shared_ptr<File> file_;
+  std::shared_ptr<File> file_;
   const size_t page_size_;
   const size_t frame_limit_;
   // Shared with the frames, because those of a running read or write outlive the cache.

@@ -1,22 +1,13 @@
 #include "btree/tree.h"
 
 #include "btree/checkpoint.h"
+#include "btree/damaged_files.h"
 #include "btree/leaf_editor.h"
 
 namespace quorumfs::btree {
 namespace {
 
 constexpr size_t kPrefetchGroupSize = 32;
-
-Task<Result<std::unique_ptr<TreeState>>> open_state(Runtime& runtime, Disk& disk,
-                                                    TreeOptions options, bool discards_contents) {
-  auto store =
-      QFS_CO_TRY(co_await CheckpointStore::open(runtime, disk, options, discards_contents));
-  const Manifest manifest = QFS_CO_TRY(co_await store.read_manifest());
-  const uint64_t file_size = QFS_CO_TRY(co_await store.get_page_file()->get_size());
-  co_return std::make_unique<TreeState>(runtime, std::move(options), std::move(store), manifest,
-                                        file_size);
-}
 
 // Descends once to each leaf that holds a changed key. Unless there is a miss, returns the leaf of
 // each change.
@@ -88,14 +79,17 @@ Status validate_changes(const ChangeSet& change_set) {
 }
 
 Task<Result<std::unique_ptr<Tree>>> Tree::open(Runtime& runtime, Disk& disk, TreeOptions options) {
-  auto state = QFS_CO_TRY(co_await open_state(runtime, disk, options, /*discards_contents=*/false));
-  co_return std::unique_ptr<Tree>(new Tree(std::move(state)));
+  auto store = QFS_CO_TRY(co_await CheckpointStore::open(runtime, disk, options));
+  const Manifest manifest = QFS_CO_TRY(co_await store.read_manifest());
+  const uint64_t file_size = QFS_CO_TRY(co_await store.get_page_file()->get_size());
+  co_return std::unique_ptr<Tree>(new Tree(std::make_unique<TreeState>(
+      runtime, disk, std::move(options), std::move(store), manifest, file_size)));
 }
 
 Task<Result<std::unique_ptr<Tree>>> Tree::create(Runtime& runtime, Disk& disk,
                                                  TreeOptions options) {
-  auto state = QFS_CO_TRY(co_await open_state(runtime, disk, options, /*discards_contents=*/true));
-  co_return std::unique_ptr<Tree>(new Tree(std::move(state)));
+  QFS_CO_TRY(co_await rename_damaged_files(disk, options.directory));
+  co_return co_await open(runtime, disk, std::move(options));
 }
 
 Tree::Tree(std::unique_ptr<TreeState> state) : state_(std::move(state)) {}
@@ -169,6 +163,15 @@ Task<Status> Tree::reset() {
   TreeState& state = *state_;
   Semaphore::Permit permit = co_await state.checkpoint_mutex.acquire();
   QFS_CO_TRY(state.check_head_visible());
+  if (get_checkpoint_txid() > 0) {
+    QFS_CO_TRY(co_await rename_damaged_files(state.disk, state.options.directory));
+    state.may_have_damaged_files = true;
+    TreeOptions options = state.options;
+    options.page_size = state.store.get_page_size();
+    state.store = QFS_CO_TRY(co_await CheckpointStore::open(state.runtime, state.disk, options));
+    state.cache.replace_file(state.store.get_page_file());
+    state.writer.replace_file(state.store.get_page_file());
+  }
   state.cache.discard_all_frames();
   state.allocator.free_all_pages();
   state.reset_generation = state.allocator.get_generation();

@@ -42,7 +42,7 @@ class Tree {
   static Task<Result<std::unique_ptr<Tree>>> open(Runtime& runtime, Disk& disk,
                                                   TreeOptions options);
 
-  // Creates an empty tree at txid 0. Discards an existing one without reading it.
+  // Creates an empty tree at txid 0. An existing one is not read: see damaged_files.h.
   static Task<Result<std::unique_ptr<Tree>>> create(Runtime& runtime, Disk& disk,
                                                     TreeOptions options);
 
@@ -77,9 +77,9 @@ class Tree {
   Txid get_checkpoint_txid() const;
   PinnedRoot pin_checkpoint_root() const;
 
-  // Durably makes this an empty tree at txid 0, without snapshots, and reads no
-  // page. Reads of roots that were pinned earlier then fail with txid_not_covered. Fails with
-  // `busy` while a DiffReceiver is active.
+  // Durably makes this an empty tree at txid 0, without snapshots, and reads no page: see
+  // damaged_files.h. Reads of roots that were pinned earlier then fail with txid_not_covered. Fails
+  // with `busy` while a DiffReceiver is active.
   Task<Status> reset();
 
   TreeStatistics get_statistics() const;

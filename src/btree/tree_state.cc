@@ -23,9 +23,10 @@ Generation draw_first_generation(const Manifest& manifest, Random& random) {
 
 }  // namespace
 
-TreeState::TreeState(Runtime& tree_runtime, TreeOptions tree_options,
+TreeState::TreeState(Runtime& tree_runtime, Disk& tree_disk, TreeOptions tree_options,
                      CheckpointStore checkpoint_store, const Manifest& manifest, uint64_t file_size)
     : runtime(tree_runtime),
+      disk(tree_disk),
       options(std::move(tree_options)),
       store(std::move(checkpoint_store)),
       cache(runtime, store.get_page_file(), store.get_page_size(), options.cache_size),

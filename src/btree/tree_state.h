@@ -12,8 +12,8 @@ namespace quorumfs::btree {
 // The components of one Tree, shared by the algorithms of this layer.
 struct TreeState {
   // Continues from the checkpoint `manifest`. The page file has `file_size` bytes.
-  TreeState(Runtime& tree_runtime, TreeOptions tree_options, CheckpointStore checkpoint_store,
-            const Manifest& manifest, uint64_t file_size);
+  TreeState(Runtime& tree_runtime, Disk& tree_disk, TreeOptions tree_options,
+            CheckpointStore checkpoint_store, const Manifest& manifest, uint64_t file_size);
 
   const Root& get_visible_root() { return receiver_base ? *receiver_base : history.get_head(); }
   PinnedRoot pin_visible_root() { return receiver_base ? receiver_base : history.pin_head(); }
@@ -40,6 +40,7 @@ struct TreeState {
   void schedule_background_work();
 
   Runtime& runtime;
+  Disk& disk;
   const TreeOptions options;
   CheckpointStore store;
   PageCache cache;
@@ -56,6 +57,7 @@ struct TreeState {
   PinnedRoot checkpoint_root;
   MonotonicTime checkpoint_time;
   uint64_t checkpoint_count = 0;
+  bool may_have_damaged_files = true;
   std::optional<MonotonicTime> notified_checkpoint_deadline;
   Notifier checkpoint_deadline_changed;
 

@@ -13,6 +13,7 @@
 #include "node/query_service.h"
 #include "node/recall_service.h"
 #include "node/scrub_service.h"
+#include "node/upgrade_service.h"
 #include "replication/chunks/chunk_compactor.h"
 
 namespace quorumfs::node {
@@ -67,6 +68,7 @@ class Master final : public Node, private consensus::StateMachine {
   const std::unique_ptr<btree::Tree> tree_;
   RpcServer server_;
   consensus::AppliedState applied_state_;
+  uint32_t semantics_version_ = 0;  // Of the applied state.
   bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
   fs::Applier applier_;
   fs::Prefetcher prefetcher_;
@@ -82,6 +84,7 @@ class Master final : public Node, private consensus::StateMachine {
   std::optional<MutationService> mutations_;
   std::optional<QueryService> queries_;
   std::optional<CapacityMonitor> capacity_;
+  std::optional<UpgradeService> upgrades_;
   ScrubService scrubs_;
   TaskScope tasks_;
 };
@@ -108,13 +111,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
 
 Task<Status> Master::open_and_serve() {
   applier_.get_path_cache().limit_victim_size(options_.page_cache_size / 8);
-  const Status status = co_await load_applied_state();
-  if (status.has_error(ErrorCode::corruption)) {
-    QFS_LOG(error, "discarding the damaged tree: {}", status.error());
-    QFS_CO_TRY(co_await tree_->reset());
-  } else {
-    QFS_CO_TRY(status);
-  }
+  QFS_CO_TRY(co_await load_applied_state());
   QFS_CO_TRY(co_await open_full_copy());
   QFS_CO_TRY(co_await open_log());
 
@@ -123,6 +120,7 @@ Task<Status> Master::open_and_serve() {
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   capacity_.emplace(environment_, server_, peers_, *log_, full_copy_->get_executor(),
                     options_.capacity);
+  upgrades_.emplace(runtime_, server_, *log_, semantics_version_);
   add_membership_handlers(runtime_, server_, *log_, options_.nodes);
   server_.add_request_handler<GetStatusRequest>(
       kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
@@ -155,6 +153,7 @@ NodeStatus Master::get_status() {
                     .applied_txid = txid,
                     .root_digest = tree_->get_digest(),
                     .data_complete = chunks_->is_data_complete(),
+                    .semantics_version = semantics_version_,
                     .max_semantics_version = fs::kMaxSemanticsVersion};
   for (const consensus::Member& member : log_->get_membership().members) {
     if (!member.is_voter) status.non_voters.push_back(member.node.id);
@@ -176,6 +175,7 @@ NodeStatus Master::get_status() {
 Task<> Master::shut_down() {
   server_.stop();
   tasks_.cancel_all();
+  upgrades_.reset();
   capacity_.reset();
   queries_.reset();
   mutations_.reset();
@@ -190,6 +190,7 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
                                                     applied->embedded_chunks));
 
   applied_state_.position = entry.position;
+  semantics_version_ = fs::find_semantics_version(applied->changes.change_set);
   if (entry.membership) applied_state_.membership = *entry.membership;
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
   recalls_.notify_sessions(applied->recalled_sessions);
@@ -268,6 +269,7 @@ Task<Status> Master::open_log() {
 
 Task<Status> Master::load_applied_state() {
   applied_state_ = QFS_CO_TRY(co_await applier_.load_applied_state());
+  semantics_version_ = QFS_CO_TRY(co_await applier_.load_semantics_version());
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
   co_return {};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "fs/schema/semantics_version.h"
 #include "replication/feed/upstream_ranking.h"
 
 namespace quorumfs::node {
@@ -171,6 +172,9 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
     batch_size += transaction.encoded_changes.size();
     replication::FeedEntry entry =
         QFS_CO_TRY(replication::decode_transaction(std::move(transaction), feed_.get_txid() + 1));
+    const Status status =
+        fs::check_semantics_version(fs::find_semantics_version(entry.changes.change_set));
+    if (!status) co_await environment_.runtime.abort_process(status.error());
     QFS_CO_TRY(co_await apply_entry(std::move(entry)));
   }
   has_feed_backlog_ = batch_size >= kMinBacklogSize;

@@ -67,6 +67,15 @@ struct TrustDiskRequest {
   using Response = EmptyResponse;
 };
 
+// Makes the volume use the rules and formats of `semantics_version`, for good. Returns once that is
+// committed, and may be sent again to any master. A node with an older build then stops.
+struct FinalizeUpgradeRequest {
+  static constexpr MessageType kType{28};
+  using Response = EmptyResponse;
+
+  uint32_t semantics_version = 0;
+};
+
 struct ScrubProgress {
   uint64_t scrub_id = 0;
   bool is_finished = false;

@@ -67,7 +67,7 @@ TEST_F(VerifyTest, DamagedTreeIsResetWithoutReadsAndResynced) {
   const PinnedRoot snapshot = node.tree->pin_snapshot(2);
   const uint64_t read_count = disk.get_statistics().read_count;
   node.run_checked(node.tree->reset());
-  EXPECT_EQ(disk.get_statistics().read_count, read_count);
+  EXPECT_EQ(disk.get_statistics().read_count, read_count + 2);  // The new file's superblocks.
   node.resync_from(peer);
   EXPECT_TRUE(node.read_records(snapshot).has_error(ErrorCode::txid_not_covered));
   EXPECT_EQ(run_verify().damaged_page_count, 0);
@@ -91,6 +91,34 @@ TEST_F(VerifyTest, TreeWithoutValidSuperblockIsRefusedAndCanBeRecreated) {
   node.model = {};
   ASSERT_TRUE(restart_tree());
   node.expect_model();
+}
+
+TEST_F(VerifyTest, DamagedTreeStaysUntilItsReplacementIsCheckpointed) {
+  ModeledTree peer(simulation);
+  peer.resync_from(node);
+  const Digest digest = node.tree->get_digest();
+  const std::vector<std::string> paths = disk.list_paths();
+  node.run_checked(node.tree->reset());
+  node.lose_power();
+  node.tree = node.run_checked(Tree::create(node.machine, disk, {}));  // Damaged again.
+  node.run_checked(node.tree->write_checkpoint());
+  node.lose_power();
+
+  const SimulatedDisk::Image image = disk.save_image();
+  for (const std::string& path : paths) {
+    node.run_checked(
+        [&]() -> Task<Status> { co_return co_await disk.rename_file(path + ".damaged", path); }());
+  }
+  ASSERT_TRUE(restart_tree());
+  EXPECT_EQ(node.tree->get_digest(), digest);
+  node.expect_model();
+
+  node.lose_power();
+  disk.restore_image(image);
+  ASSERT_TRUE(node.open_tree());
+  node.resync_from(peer);
+  node.run_checked(node.tree->write_checkpoint());
+  EXPECT_EQ(disk.list_paths(), paths);
 }
 
 TEST_F(VerifyTest, BitFlipNeverYieldsWrongRecords) {

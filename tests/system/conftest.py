@@ -24,6 +24,8 @@ CLUSTER_OPTIONS: dict[str, str | int] = {"log_size": "16MiB", "page_cache_size":
 def pytest_runtest_setup(item: pytest.Item) -> None:
     if item.get_closest_marker("needs_root") and os.geteuid() != 0:
         pytest.skip("needs root")
+    if item.get_closest_marker("needs_release") and "QUORUMFS_RELEASED_BINARY" not in os.environ:
+        pytest.skip("needs QUORUMFS_RELEASED_BINARY")
 
 
 @pytest.fixture(scope="session", autouse=True)

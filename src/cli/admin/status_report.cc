@@ -1,11 +1,20 @@
 #include "cli/admin/status_report.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
 #include "protocol/enum_names.h"
 
 namespace quorumfs::cli {
+namespace {
+
+bool awaits_finalization(const NodeStatus& status) {
+  return status.state == NodeState::serving && status.semantics_version != 0 &&
+         status.semantics_version < status.max_semantics_version;
+}
+
+}  // namespace
 
 Json convert_statuses_to_json(const std::vector<NodeStatus>& statuses) {
   Json nodes = Json::array();
@@ -68,6 +77,9 @@ void print_cluster_status(const ClusterStatus& cluster) {
   const ClusterHealth health = assess_health(cluster);
   fmt::print("{}\n", health.summary);
   for (const std::string& problem : health.problems) fmt::print("  - {}\n", problem);
+  if (std::ranges::any_of(cluster.nodes, awaits_finalization)) {
+    fmt::print("An upgrade is not finalized: see quorumfs upgrade status.\n");
+  }
   if (const auto& usage = cluster.usage) {
     fmt::print(
         "Space: {} live in {} inodes, {} only in snapshots, {} waiting to be freed, of {}.\n",

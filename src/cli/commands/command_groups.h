@@ -22,6 +22,7 @@ void add_cache_command(CLI::App& program);
 void add_usage_commands(CLI::App& program);
 void add_scrub_command(CLI::App& program);
 void add_node_commands(CLI::App& program);
+void add_upgrade_commands(CLI::App& program);
 void add_credential_commands(CLI::App& program);
 void add_bench_command(CLI::App& program);
 

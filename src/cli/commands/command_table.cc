@@ -26,6 +26,7 @@ void add_all_commands(CLI::App& program) {
   add_usage_commands(program);
   add_scrub_command(program);
   add_node_commands(program);
+  add_upgrade_commands(program);
   add_credential_commands(program);
   add_bench_command(program);
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kRetryInterval = 200ms;
-// How long the command waits for an election, or for a master that was just started.
+// How long the command waits for a master that was just started.
 constexpr Duration kStartupTimeout = 10s;
 
 struct NodeCommandOptions {
@@ -31,20 +31,6 @@ bool is_retryable(const Error& error) {
     default:
       return false;
   }
-}
-
-Task<Result<NodeDescriptor>> wait_for_sequencer(AdminClient& admin) {
-  Runtime& runtime = admin.get_runtime();
-  const MonotonicTime deadline = runtime.get_time() + kStartupTimeout;
-  while (runtime.get_time() < deadline) {
-    const ClusterStatus cluster = co_await admin.fetch_cluster_status();
-    for (const NodeStatus& status : cluster.nodes) {
-      if (status.is_sequencer && status.state == NodeState::serving) co_return status.node;
-    }
-    co_await runtime.sleep_for(kRetryInterval);
-  }
-  co_return make_error(ErrorCode::no_quorum,
-                       "a membership change needs a majority of the masters; see quorumfs status");
 }
 
 Task<Status> wait_until_reachable(AdminClient& admin, const NodeDescriptor& node) {

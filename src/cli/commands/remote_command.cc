@@ -25,6 +25,22 @@ Task<Status> print_text(client::Client& client, std::string text) {
   });
 }
 
+Task<Result<NodeDescriptor>> wait_for_sequencer(AdminClient& admin) {
+  constexpr Duration kElectionTimeout = 10s;
+  constexpr Duration kPollInterval = 200ms;
+  Runtime& runtime = admin.get_runtime();
+  const MonotonicTime deadline = runtime.get_time() + kElectionTimeout;
+  while (runtime.get_time() < deadline) {
+    const ClusterStatus cluster = co_await admin.fetch_cluster_status();
+    for (const NodeStatus& status : cluster.nodes) {
+      if (status.is_sequencer && status.state == NodeState::serving) co_return status.node;
+    }
+    co_await runtime.sleep_for(kPollInterval);
+  }
+  co_return make_error(ErrorCode::no_quorum,
+                       "the command needs a majority of the masters; see quorumfs status");
+}
+
 Error add_path_to_error(const Error& error, std::string_view path) {
   return make_error(error.code, "{}: {}", escape_bytes(path), error);
 }

@@ -18,6 +18,9 @@ std::string normalize_path(std::string_view path);
 // Writes to stdout on a worker thread, so that a full pipe does not delay the session's heartbeats.
 Task<Status> print_text(client::Client& client, std::string text);
 
+// Waits through an election. Fails with no_quorum.
+Task<Result<NodeDescriptor>> wait_for_sequencer(AdminClient& admin);
+
 Error add_path_to_error(const Error& error, std::string_view path);
 
 Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,

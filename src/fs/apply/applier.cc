@@ -1,6 +1,5 @@
 #include "fs/apply/applier.h"
 
-#include "base/log.h"
 #include "btree/block_pool.h"
 #include "fs/apply/command_execution.h"
 #include "fs/operations/inodes.h"
@@ -24,30 +23,30 @@ constexpr size_t kPrefetchGroupSize = 16;
 // Record accesses between two yields; about half a millisecond.
 constexpr size_t kSliceAccessCount = 2048;
 
-std::vector<Command> decode_commands(const consensus::LogEntry& entry) {
+// The entry's checksum has been verified, so a command that does not decode is from a newer build.
+Result<std::vector<Command>> decode_commands(const consensus::LogEntry& entry) {
   std::vector<Command> commands;
   commands.reserve(entry.commands.size());
   for (const Buffer& encoded : entry.commands) {
     Decoder decoder(encoded);
     decoder.read(commands.emplace_back());
-    // New kinds of commands follow a raised semantics version, so no master can decode this one.
     if (const Status status = decoder.check_complete(); !status) {
-      QFS_LOG(error, "skipping a malformed command: txid={} error={}", entry.position.txid,
-              status.error());
-      commands.pop_back();
+      return make_error(ErrorCode::version_mismatch,
+                        "a committed command needs a newer build: txid={}: {}", entry.position.txid,
+                        status.error());
+    }
+    if (const auto* raise = std::get_if<RaiseSemanticsVersion>(&commands.back().body)) {
+      QFS_TRY(check_semantics_version(raise->version));
     }
   }
   return commands;
 }
 
-Result<Volume> read_supported_volume(btree::RecordSource& source) {
+Result<Volume> read_volume(btree::RecordSource& source) {
   Reader reader(source);
   const Volume volume = reader.read_volume();
   QFS_TRY(reader.get_status());
-  if (volume.semantics_version <= kMaxSemanticsVersion) return volume;
-  return make_error(ErrorCode::version_mismatch,
-                    "the volume needs a newer build: semantics_version={} supported_version={}",
-                    volume.semantics_version, kMaxSemanticsVersion);
+  return volume;
 }
 
 // Applies all of `entry` but its commands.
@@ -151,17 +150,25 @@ Task<Result<consensus::AppliedState>> Applier::load_applied_state() {
   co_return co_await btree::run_read(*source, [&] { return read_applied_state(*source); });
 }
 
+Task<Result<uint32_t>> Applier::load_semantics_version() {
+  const auto source = open_source_(kNewestRoot);
+  if (source->get_txid() == 0) co_return 0;
+  const auto volume = co_await btree::run_read(*source, [&] { return read_volume(*source); });
+  co_return QFS_CO_TRY(volume).semantics_version;
+}
+
 Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry) {
   const auto source = open_source_(kNewestRoot);
   QFS_ASSERT(entry.position.txid == source->get_txid() + 1, "entry_txid={} tree_txid={}",
              entry.position.txid, source->get_txid());
+  const std::vector<Command> commands = QFS_CO_TRY(decode_commands(entry));
   // The caches hold uncommitted writes until the end, so a failure must destroy them.
   std::unique_ptr<Caches> caches = std::move(caches_);
   if (!caches || caches->txid != source->get_txid()) caches = std::make_unique<Caches>();
   if (path_cache_.get_txid() != source->get_txid()) path_cache_.reset_txid(source->get_txid());
 
   const Volume volume =
-      QFS_CO_TRY(co_await btree::run_read(*source, [&] { return read_supported_volume(*source); }));
+      QFS_CO_TRY(co_await btree::run_read(*source, [&] { return read_volume(*source); }));
   Overlay overlay(*source);
   Transaction transaction(overlay, caches->records, path_cache_, volume, open_source_);
   QFS_CO_TRY(co_await btree::run_read(overlay, [&] {
@@ -170,7 +177,6 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   }));
   transaction.set_savepoint();
 
-  const std::vector<Command> commands = decode_commands(entry);
   std::vector<CommandResult> results =
       QFS_CO_TRY(co_await run_commands(runtime_, transaction, path_cache_, caches->records,
                                        caches->results, entry.timestamp, commands));

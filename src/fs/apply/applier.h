@@ -24,9 +24,12 @@ class Applier {
   // after a resync, because it also drops the decoded records that this object caches.
   Task<Result<consensus::AppliedState>> load_applied_state();
 
+  // Returns the version of the applied state, or zero in an empty tree.
+  Task<Result<uint32_t>> load_semantics_version();
+
   // Runs `entry`, whose txid follows the tree's, without changing the tree: the caller then applies
   // the returned changes to it. An error means that the tree cannot be read, or `version_mismatch`
-  // that the volume needs a newer build.
+  // that the volume or the entry needs a newer build.
   Task<Result<AppliedEntry>> apply_entry(const consensus::LogEntry& entry);
 
   // For queries of the same tree.

@@ -52,11 +52,19 @@ void run_jobs(Transaction& transaction) {
   }
 }
 
+// The tree would refuse such a record, and with it the whole entry, on every master.
+void refuse_oversized_records(Transaction& transaction, OperationResult& result) {
+  if (!transaction.has_oversized_record()) return;
+  transaction.roll_back();
+  result = ErrorCode::value_too_large;
+}
+
 OperationResult run_mutation(Transaction& transaction, const ClientMutation& mutation) {
   const OperationContext context{transaction, mutation.caller, mutation.id.session, mutation.owner,
                                  mutation.data};
   OperationResult result = std::visit(
       [&](const auto& operation) { return run_operation(context, operation); }, mutation.operation);
+  refuse_oversized_records(transaction, result);
   if (result) {
     result->txid = transaction.get_txid();
   } else {
@@ -138,6 +146,8 @@ OperationResult run_command(Transaction& transaction, ResultTable& results, Wall
                             const CommandBody& command) {
   advance_time(transaction.get_volume(), timestamp);
   OperationResult result = std::visit(CommandRunner{transaction, results}, command);
+  if (!std::holds_alternative<ClientMutation>(command))
+    refuse_oversized_records(transaction, result);
   transaction.has_misses() ? transaction.roll_back() : transaction.set_savepoint();
   return result;
 }

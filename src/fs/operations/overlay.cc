@@ -1,5 +1,7 @@
 #include "fs/operations/overlay.h"
 
+#include <algorithm>
+
 #include "base/units.h"
 #include "btree/key_range.h"
 
@@ -73,6 +75,13 @@ void Overlay::write_record(std::string_view key, std::optional<std::string_view>
     changes_.pop_back();
   }
   undo_log_.push_back({write->change, std::exchange(write->change->value, value), was_inserted});
+}
+
+bool Overlay::has_oversized_record() const {
+  return std::ranges::any_of(undo_log_, [](const UndoEntry& entry) {
+    return entry.change->key.size() > btree::kMaxKeySize ||
+           entry.change->value.value_or("").size() > btree::kMaxValueSize;
+  });
 }
 
 void Overlay::roll_back() {

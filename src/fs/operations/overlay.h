@@ -24,8 +24,9 @@ class Overlay final : public btree::RecordSource {
   // A `value` of nullopt deletes the record.
   void write_record(std::string_view key, std::optional<std::string_view> value);
 
-  // These three concern the writes since the last savepoint.
+  // These four concern the writes since the last savepoint.
   size_t get_write_count() const { return undo_log_.size(); }
+  bool has_oversized_record() const;
   void set_savepoint() { undo_log_.clear(); }
   void roll_back();
 

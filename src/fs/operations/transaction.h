@@ -77,6 +77,7 @@ class Transaction final : public Reader {
 
   size_t get_write_count() const { return overlay_.get_write_count(); }
   size_t get_access_count() const { return overlay_.get_access_count(); }
+  bool has_oversized_record() const { return overlay_.has_oversized_record(); }
   void set_savepoint();
   void roll_back();
 

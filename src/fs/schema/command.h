@@ -3,13 +3,11 @@
 
 #include <variant>
 
+#include "fs/schema/semantics_version.h"
 #include "io/network.h"
 #include "protocol/client_messages.h"
 
 namespace quorumfs::fs {
-
-// The newest rules that this build can apply. The first entry of a new volume selects them.
-constexpr uint32_t kMaxSemanticsVersion = 2;
 
 constexpr Duration kSessionTimeout = 15s;
 

@@ -1,5 +1,7 @@
 #include "fs/schema/reader.h"
 
+#include "fs/schema/semantics_version.h"
+
 namespace quorumfs::fs {
 
 void Reader::report_error(Error error) {
@@ -21,6 +23,14 @@ std::optional<std::string> Reader::find_blob(const Key& key) {
     return part.size() == kBlobPartSize;
   });
   return blob;
+}
+
+Volume Reader::read_volume() {
+  const auto record = source_.find_record(Key(KeySpace::volume));
+  if (!record) return {};
+  const Status status = check_semantics_version(decode_semantics_version(record->value));
+  if (!status) report_error(status.error());
+  return decode_value<Volume>(record->value).value_or(Volume());
 }
 
 Result<Inode> Reader::get_inode(InodeId id) {

@@ -80,8 +80,8 @@ class Reader {
 
   std::optional<std::string> find_blob(const Key& key);
 
-  // Returns the initial values in an empty tree.
-  Volume read_volume() { return find_value<Volume>(Key(KeySpace::volume)).value_or(Volume()); }
+  // Returns the initial values in an empty tree. Reports version_mismatch for a newer volume.
+  Volume read_volume();
 
   // Fails with stale_inode.
   virtual Result<Inode> get_inode(InodeId id);

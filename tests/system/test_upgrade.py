@@ -1,0 +1,169 @@
+"""Data that a release wrote opens whole, and that release refuses what this build wrote."""
+
+import contextlib
+import hashlib
+import json
+import os
+import re
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from golden_data import MASTERS, SNAPSHOTS, describe_tree
+from harness import REPOSITORY_ROOT, Cluster, ClusterFactory, run_command, wait_until
+from harness.disk import erase_disk, get_data_directory
+from harness.network import enter_namespace
+
+ARCHIVES = sorted(REPOSITORY_ROOT.glob("tests/golden/*/*-cluster.tar.xz"))
+RELEASED_BINARY = os.environ.get("QUORUMFS_RELEASED_BINARY", "")
+SOURCE_TREE = "/usr/include/linux/netfilter"
+
+pytestmark = pytest.mark.needs_root
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: f"{path.parent.name}-{path.name.split('-')[0]}")
+def golden_cluster(request: pytest.FixtureRequest, scratch_directory: Path) -> Iterator[Cluster]:
+    """A stopped cluster. Its addresses are fixed, so it gets a network namespace of its own."""
+    run_command("tar", "-xf", request.param, "-C", scratch_directory)
+    scratch_directory.chmod(0o755)
+    cluster = Cluster(scratch_directory / "cluster")
+    for path in cluster.directory.rglob("*.toml"):
+        runtime_directory = str(scratch_directory / "runtime")
+        path.write_text(re.sub(r"/dev/shm/quorumfs-[0-9.]+", runtime_directory, path.read_text()))
+    with enter_namespace(None), contextlib.closing(cluster):
+        run_command("ip", "link", "set", "lo", "up")
+        yield cluster
+
+
+def get_upgrade_status(cluster: Cluster) -> dict[str, object]:
+    status: dict[str, object] = json.loads(
+        cluster.run_client_command("upgrade", "status", "--json").stdout
+    )
+    return status
+
+
+def check_recorded_trees(golden_cluster: Cluster, root: Path, *names: str) -> None:
+    expected = json.loads(golden_cluster.directory.with_name("expected.json").read_text())
+    for name in names:
+        actual = describe_tree(root if name == "live" else root / ".snapshots" / name)
+        assert actual == expected[name]
+
+
+def hash_files(directory: Path) -> dict[Path, str]:
+    paths = filter(Path.is_file, directory.rglob("*"))
+    return {path: hashlib.file_digest(path.open("rb"), "sha1").hexdigest() for path in paths}
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_released_cluster_upgrades_and_runs_the_main_job(
+    golden_cluster: Cluster, has_rebooted: bool
+) -> None:
+    cluster = golden_cluster
+    if has_rebooted:
+        shutil.rmtree(cluster.directory.with_name("runtime"))
+    cluster.start_all_nodes()
+    assert not get_upgrade_status(cluster)["is_finalized"]
+    assert "upgrade status" in cluster.run_client_command("status").stdout
+    check_recorded_trees(cluster, cluster.mount_node().path, "live")
+
+    cluster.run_client_command("upgrade", "finalize")
+    assert get_upgrade_status(cluster)["is_finalized"]
+    cluster.run_client_command("upgrade", "finalize")
+    cluster.wait_for_equal_digests()
+    mounts = {name: cluster.mount_node(name).path for name in ["master-3", "slave-1", "cache-1"]}
+    for root in mounts.values():
+        check_recorded_trees(cluster, root, "live", *SNAPSHOTS)
+    cluster.run_client_command("scrub")
+    cluster.run_client_command("status", "--wait", "1min")
+    for name in cluster.get_node_names():
+        assert not re.search(" error |digest differs", cluster.get_log_path(name).read_text())
+
+    cluster.kill_nodes(cluster.wait_for_sequencer())
+    run_command("cp", "-a", SOURCE_TREE, mounts["master-3"] / "staging")
+    (mounts["master-3"] / "staging").rename(mounts["master-3"] / "build")
+    wait_until((mounts["cache-1"] / "build").exists, "the cache shows the build")
+    run_command("diff", "-r", SOURCE_TREE, mounts["cache-1"] / "build")
+    run_command("rm", "-r", mounts["master-3"] / "build")
+    check_recorded_trees(cluster, mounts["master-3"], *SNAPSHOTS)
+
+
+def test_released_chunks_refill_each_master_in_turn(golden_cluster: Cluster) -> None:
+    cluster = golden_cluster
+    cluster.start_all_nodes()
+    cluster.run_client_command("upgrade", "finalize")
+    for name in MASTERS:
+        cluster.run_client_command("status", "--wait", "1min")
+        cluster.stop_node(name)
+        erase_disk(cluster, name)
+        cluster.recover_nodes(name)
+    check_recorded_trees(cluster, cluster.mount_node().path, "live", *SNAPSHOTS)
+
+
+def test_finalize_waits_for_every_master(golden_cluster: Cluster) -> None:
+    cluster = golden_cluster
+    cluster.start_all_nodes()
+    cluster.stop_node("master-2")
+    result = cluster.run_client_command("upgrade", "finalize", check=False)
+    assert result.returncode != 0 and "master-2 does not answer" in result.stderr
+    assert not get_upgrade_status(cluster)["is_finalized"]
+
+
+def test_new_cluster_needs_no_finalization(start_cluster: ClusterFactory) -> None:
+    assert get_upgrade_status(start_cluster(masters=1, slaves=0, caches=0))["is_finalized"]
+
+
+def test_released_backup_streams_restore(
+    golden_cluster: Cluster, start_cluster: ClusterFactory
+) -> None:
+    standby = start_cluster(masters=1, slaves=0, caches=0)
+    for name in SNAPSHOTS:
+        stream_path = golden_cluster.directory.with_name(f"{name}.backup")
+        standby.run_client_command("backup", "verify", "--file", stream_path)
+        standby.run_client_command("backup", "receive", "--file", stream_path)
+    golden_cluster.start_all_nodes()
+    check_recorded_trees(golden_cluster, standby.mount_node().path, *SNAPSHOTS)
+
+
+@pytest.mark.needs_release
+def test_release_refuses_an_upgraded_directory_untouched(golden_cluster: Cluster) -> None:
+    cluster = golden_cluster
+    cluster.start_all_nodes()
+    cluster.run_client_command("upgrade", "finalize")
+    cluster.stop_all_nodes()
+    for name in [*MASTERS, "slave-1"]:
+        directory = get_data_directory(cluster, name)
+        hashes = hash_files(directory)
+        config_path = directory.with_name("node.toml")
+        result = run_command(RELEASED_BINARY, "serve", "--config", config_path, check=False)
+        assert result.returncode != 0 and "unsupported tree format" in result.stderr
+        assert hash_files(directory) == hashes
+    cluster.start_all_nodes()
+    check_recorded_trees(cluster, cluster.mount_node().path, "live")
+
+
+@pytest.mark.needs_release
+def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) -> None:
+    cluster = golden_cluster
+    config_path = get_data_directory(cluster, "master-1").with_name("node.toml")
+    with (
+        cluster.get_log_path("master-1").open("w") as log,
+        subprocess.Popen([RELEASED_BINARY, "serve", "--config", config_path], stderr=log) as node,
+    ):
+        try:
+            cluster.recover_nodes("master-2", "master-3")
+            status = cluster.get_statuses()["master-1"]
+            assert status.state == "unreachable" and "version" in status.state_reason
+            result = cluster.run_client_command("upgrade", "finalize", check=False)
+            assert result.returncode != 0 and "master-1" in result.stderr
+            result = run_command(
+                RELEASED_BINARY, "status", "--config", cluster.config_path, check=False
+            )
+            assert "no common wire version" in result.stdout
+        finally:
+            node.terminate()
+    cluster.start_all_nodes()
+    cluster.run_client_command("upgrade", "finalize")
+    check_recorded_trees(cluster, cluster.mount_node("master-1").path, "live")
