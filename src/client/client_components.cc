@@ -42,7 +42,9 @@ ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
       queries(router),
       reader(router, queries, options),
       write_memory(std::min(options.memory_limit / 4, RpcChannel::kMaxQueuedSize)),
-      locks(router, queries) {}
+      locks(router, queries) {
+  queries.set_session_source([this] { return session ? session->get_id() : SessionId{}; });
+}
 
 const std::shared_ptr<Session>& ClientComponents::get_session() {
   if (session && !session->has_ended()) return session;

@@ -53,7 +53,8 @@ Task<Status> connect_and_serve(EventLoop& loop, client::Client& client, const Mo
                    client,
                    NodeTable(root),
                    InodeRefresher(loop, mount_point),
-                   absl::c_linear_search(options.fuse_options, "default_permissions"),
+                   absl::c_linear_search(options.fuse_options, "default_permissions") ||
+                       !can_identify_all_callers(),
                    (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
                    options.buffers_writes};
 

@@ -3,12 +3,29 @@
 #include "replication/cache/cache_reader.h"
 
 namespace quorumfs::node {
+namespace {
+
+// Returns true if the client may have opened the file before the access was revoked.
+bool needs_session(const QueryRequest& request, const Result<QueryResponse>& response) {
+  const auto uses_descriptor = []<typename T>(const T& query) {
+    if constexpr (requires { query.is_open; }) return query.is_open;
+    return std::same_as<T, query::SeekExtent>;
+  };
+  return response && response->answer.has_error(ErrorCode::access_denied) &&
+         std::visit(uses_descriptor, request.query);
+}
+
+}  // namespace
 
 Task<Result<QueryResponse>> CacheQueryExecutor::run_query(const QueryRequest& request) {
   if (request.view_txid == 0) {
     replication::CacheReader reader(cache_, filler_);
-    Result<QueryResponse> response = co_await read_answer(reader, request);
-    if (!needs_retained_view(request, response)) co_return response;
+    QueryRequest local_request = request;
+    local_request.claim = {};  // A cache does not follow the records of sessions.
+    Result<QueryResponse> response = co_await read_answer(reader, local_request);
+    if (!needs_retained_view(request, response) && !needs_session(request, response)) {
+      co_return response;
+    }
   }
   co_return co_await forward_query(request);
 }

@@ -6,7 +6,7 @@
 #include "chunk/chunk_source.h"
 #include "fs/operations/mutation_checks.h"
 #include "node/change_summary.h"
-#include "node/root_squash.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::node {
 namespace {
@@ -63,7 +63,7 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
   QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
   if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
-  squash_root(peer, request.caller);
+  if (!peer.allows_root) squash_root(request.caller);
 
   const MonotonicTime start_time = runtime_.get_time();
   AdmissionQueue::Ticket ticket(admission_, peer, data_size);

@@ -19,9 +19,10 @@ inline Task<Result<QueryResponse>> read_answer(btree::RecordSource& source,
                                                const QueryRequest& request,
                                                fs::PathCache* path_cache = nullptr) {
   return btree::run_read(source, [&source, &request, path_cache]() -> Result<QueryResponse> {
-    return QueryResponse{source.get_txid(),
-                         fs::run_query(source, request.caller, request.query, path_cache),
-                         fs::find_inode_changes(source, request.change_check)};
+    return QueryResponse{
+        source.get_txid(),
+        fs::run_query(source, request.caller, request.query, path_cache, request.claim),
+        fs::find_inode_changes(source, request.change_check)};
   });
 }
 

@@ -1,7 +1,8 @@
 #include "node/query_service.h"
 
+#include "fs/operations/mutation_checks.h"
 #include "node/change_summary.h"
-#include "node/root_squash.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::node {
 namespace {
@@ -53,8 +54,11 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   QFS_CO_TRY(admission_.check_capacity(peer));
   AdmissionQueue::Ticket ticket(admission_, peer);
   co_await ticket;
-  // A node forwards a caller that it has already squashed.
-  if (!kNodeRoles.contains(peer.role)) squash_root(peer, request.caller);
+  // A node forwards a request to which it has already applied the client's credential.
+  if (!kNodeRoles.contains(peer.role)) {
+    if (!peer.allows_root) squash_root(request.caller);
+    request.claim.owner = fs::compute_owner(peer.name);
+  }
   QFS_CO_TRY(authorize_query(peer, request));
   QFS_CO_TRY(check_inode_count(request.change_check));
   QFS_CO_TRY(co_await wait_until_readable_(request));
@@ -67,6 +71,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   }
   if (response) {
     response->is_congested = ticket.is_congested();
+    response->is_root_allowed = !request.caller.is_squashed;
     response->change_summary = summarize_changes(feed_, request.summary_after_txid, response->txid);
   }
   ++query_count_;

@@ -32,6 +32,12 @@ struct MutateRequest {
   Txid summary_after_txid = 0;  // See QueryRequest.
 };
 
+// Who holds the descriptor through which a query reads.
+struct SessionClaim {
+  SessionId session{};
+  uint64_t owner = 0;  // Set by the node that authenticates the client. See fs::compute_owner.
+};
+
 struct QueryResponse {
   Txid txid = 0;  // The transaction that `answer` shows, an error included.
   Result<QueryAnswer> answer;
@@ -39,6 +45,7 @@ struct QueryResponse {
   // The request waited long for admission, so the client must keep fewer in flight.
   bool is_congested = false;
   std::optional<ChangeSummary> change_summary;  // It ends at `txid`. The node may omit it.
+  bool is_root_allowed = false;                 // By the client's credential.
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot
@@ -61,6 +68,7 @@ struct QueryRequest {
   bool is_offline = false;
   ChangeCheck change_check;
   Txid summary_after_txid = 0;  // Unless zero, it requests a ChangeSummary with this after_txid.
+  SessionClaim claim;           // The client's current session, if it has one.
 };
 
 // Any node answers, from its peers if it has no good copy. Use a bulk connection.

@@ -4,7 +4,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <compare>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/checksum.h"
@@ -17,6 +19,7 @@ constexpr size_t kMaxNameSize = 255;
 constexpr size_t kMaxPathSize = 4095;
 constexpr size_t kMaxXattrValueSize = 64 * kKiB;
 constexpr size_t kMaxGroupCount = 1024;
+constexpr size_t kMaxIdRangeCount = 64;
 constexpr size_t kMaxChunkSize = kMiB;  // Uncompressed. One mutation carries at most one chunk.
 constexpr uint64_t kMaxFileSize = INT64_MAX;
 constexpr uint32_t kNobodyId = 65534;
@@ -29,11 +32,58 @@ constexpr std::string_view kSnapshotsByTimeName = ".by-time";
 // A mount answers this xattr with the ID of its cluster, so that `cp` can recognize its own files.
 constexpr const char* kClusterIdXattrName = "quorumfs.cluster_id";
 
-// The POSIX identity on whose behalf a request runs.
+// The capabilities that affect files, with their numbers in Linux.
+enum class Capability : uint8_t {
+  chown = 0,
+  dac_override = 1,
+  dac_read_search = 2,
+  fowner = 3,
+  fsetid = 4,
+  sys_admin = 21,
+  mknod = 27,
+  setfcap = 31,
+};
+
+constexpr uint32_t to_capability_bit(Capability capability) {
+  return 1U << static_cast<uint8_t>(capability);
+}
+
+struct IdRange {
+  uint32_t first_id = 0;
+  uint32_t count = 0;
+};
+
+struct Capabilities {
+  uint32_t mask = 0;  // Of to_capability_bit.
+  // Each has from 1 to kMaxIdRangeCount ranges for a caller in a user namespace.
+  std::vector<IdRange> mapped_uids;
+  std::vector<IdRange> mapped_gids;
+
+  bool is_in_user_namespace() const { return !mapped_uids.empty(); }
+};
+
+// The POSIX identity on whose behalf a request runs. See protocol/permissions.h.
 struct Caller {
+  static constexpr size_t kMinFieldCount = 3;
+
   uint32_t uid = 0;
   uint32_t gid = 0;
   absl::InlinedVector<uint32_t, 4> groups;
+  bool is_squashed = false;                  // Set by servers if the credential forbids root.
+  std::optional<Capabilities> capabilities;  // By default uid 0 has all, and others have none.
+  // The caller's kernel has permitted the request, but does not reveal its groups and capabilities.
+  // It counts as having all of those that its credential may assert.
+  bool is_checked_by_host = false;
+};
+
+// What decides the access to a file.
+struct Permissions {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  bool has_acl = false;  // If set, the group's bits of `mode` are the mask of an access ACL.
+
+  bool operator==(const Permissions&) const = default;
 };
 
 // Names a file by a slash-separated `path` below `base`; an empty path names `base` itself.
@@ -45,6 +95,8 @@ struct Location {
 };
 
 struct Attributes {
+  static constexpr size_t kMinFieldCount = 12;
+
   InodeId inode{};
   uint32_t mode = 0;  // File type and permission bits, as in st_mode.
   uint32_t link_count = 0;
@@ -57,7 +109,10 @@ struct Attributes {
   WallTime modify_time;
   WallTime change_time;
   bool has_xattrs = false;
+  bool has_access_acl = false;
+  bool has_default_acl = false;
 
+  Permissions get_permissions() const { return {mode, uid, gid, has_access_acl}; }
   bool operator==(const Attributes&) const = default;
 };
 
@@ -126,7 +181,7 @@ struct FileLock {
 // sessions may hold one. A session's own mutations do not recall its leases.
 enum class LeaseScope : uint8_t {
   none,
-  binding,  // The directory's parent, name, mode, uid and gid.
+  binding,  // The directory's parent, name, mode, uid, gid and access ACL.
   // Also which inode each name in the directory refers to, and the attributes and data of those
   // that have one link and are not directories.
   entries,

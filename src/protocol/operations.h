@@ -16,7 +16,7 @@ struct Create {
   static constexpr size_t kMinFieldCount = 8;
 
   Location location;
-  uint32_t mode = 0;  // The caller has applied the umask.
+  uint32_t mode = 0;
   // If false and a regular file has the name, checks `access_mask` on it and returns it instead.
   bool is_exclusive = true;
   bool truncates = false;    // Replaces the contents of such an existing file.
@@ -28,6 +28,8 @@ struct Create {
   // lasts as long as the session. Not for a directory.
   bool is_unnamed = false;
   uint64_t expected_size = 0;  // Unnamed: fails now if that Link would exceed a quota at this size.
+  uint32_t umask = 0;          // Applies to `mode` unless the directory has a default ACL.
+  uint8_t protected_regular = 0;  // The sysctl fs.protected_regular of the caller's host.
 };
 
 struct Link {
@@ -38,6 +40,7 @@ struct Link {
   // Replaces an existing destination, like Rename. The source may be an unnamed file of the
   // session.
   bool replaces = false;
+  bool is_protected = false;  // The sysctl fs.protected_hardlinks of the caller's host.
 };
 
 struct Unlink {
@@ -68,7 +71,9 @@ struct SetAttributes {
   std::optional<uint64_t> size;
   std::optional<TimeUpdate> access_time;
   std::optional<TimeUpdate> modify_time;
-  bool is_open = false;  // Here and below: access was checked when the file was opened.
+  // Here and below: the caller's access was checked when it opened the file, so the server checks
+  // only that the credential could have opened it. See fs::check_open_access.
+  bool is_open = false;
 };
 
 // Writes the request's data.

@@ -80,6 +80,9 @@ struct DirectoryTotals {
   Txid last_change_txid = 0;
   uint64_t max_bytes = 0;
   uint64_t max_file_count = 0;
+  uint64_t byte_count_high = 0;  // Counts multiples of 2^64, which sparse files can exceed.
+
+  __uint128_t get_byte_count() const { return __uint128_t{byte_count_high} << 64 | byte_count; }
 };
 
 constexpr size_t kMaxCheckedInodeCount = 1024;

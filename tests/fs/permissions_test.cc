@@ -132,7 +132,7 @@ TEST_F(PermissionsTest, XattrNamespacesHaveTheirOwnRules) {
   EXPECT_OUTCOME(access_denied, run_mutation(other, SetXattr{file, "user.a"}));
   EXPECT_OUTCOME(not_permitted, run_mutation(owner, SetXattr{file, "security.a"}));
   EXPECT_OUTCOME(not_permitted, run_mutation(SetXattr{fifo, "user.a"}));
-  EXPECT_OUTCOME(not_supported, run_mutation(SetXattr{file, "system.posix_acl_access"}));
+  EXPECT_OUTCOME(not_supported, run_mutation(SetXattr{file, "system.nfs4_acl"}));
   EXPECT_OUTCOME(no_attribute, answer_query(query::GetXattr{file, "trusted.a"}, owner.caller));
   EXPECT_OUTCOME(out_of_range,
                  answer_query(query::GetXattr{file, "user." + std::string(400, 'x')}));

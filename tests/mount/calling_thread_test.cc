@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 #include <sys/syscall.h>
 
 #include <thread>
+
+#include "mount/kernel/caller_reader.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -17,17 +20,18 @@ bool set_thread_groups(const std::vector<gid_t>& groups) {
   return syscall(SYS_setgroups, groups.size(), groups.data()) == 0;
 }
 
-TEST(GroupReaderTest, SeesEachChangeOfTheGroups) {
+TEST(CallerReaderTest, SeesEachChangeOfTheGroups) {
   if (geteuid() != 0) GTEST_SKIP() << "setgroups needs root";
   const std::jthread thread([] {
-    GroupReader reader;
+    CallerReader reader(/*kernel_checks_permissions=*/false);
+    setfsuid(100);
     ASSERT_TRUE(set_thread_groups({5, 4'000'000'000}));
-    EXPECT_THAT(reader.get_caller(gettid(), 100, 100).groups, ElementsAre(5, 4'000'000'000));
+    EXPECT_THAT(reader.read_caller(gettid(), 100, 100).groups, ElementsAre(5, 4'000'000'000));
     ASSERT_TRUE(set_thread_groups({6}));
-    EXPECT_THAT(reader.get_caller(gettid(), 100, 100).groups, ElementsAre(6));
+    EXPECT_THAT(reader.read_caller(gettid(), 100, 100).groups, ElementsAre(6));
     ASSERT_TRUE(set_thread_groups({}));
-    EXPECT_THAT(reader.get_caller(gettid(), 100, 100).groups, IsEmpty());
-    EXPECT_THAT(reader.get_caller(/*thread_id=*/0, 100, 100).groups, IsEmpty());
+    EXPECT_THAT(reader.read_caller(gettid(), 100, 100).groups, IsEmpty());
+    EXPECT_THAT(reader.read_caller(/*thread_id=*/0, 100, 100).groups, IsEmpty());
   });
 }
 

@@ -1,37 +1,13 @@
 #include "client/leases/lease_cache.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <queue>
 
 namespace quorumfs::client {
-namespace {
-
-// `root_id` is what the cluster maps the ID zero to.
-uint32_t get_granted_mask(const Caller& caller, const Attributes& file, uint32_t root_id) {
-  const auto map_id = [&](uint32_t id) { return id == 0 ? root_id : id; };
-  if (map_id(caller.uid) == 0) return R_OK | W_OK | (S_ISDIR(file.mode) ? X_OK : 0);
-  if (map_id(caller.uid) == file.uid) return (file.mode & S_IRWXU) >> 6;
-  const bool is_member =
-      map_id(caller.gid) == file.gid || std::ranges::count(caller.groups, file.gid, map_id) > 0;
-  if (is_member) return (file.mode & S_IRWXG) >> 3;
-  return (file.mode >> 6) & (file.mode >> 3) & file.mode & S_IRWXO;  // What every user has.
-}
-
-}  // namespace
 
 bool is_plain_name(std::string_view path) {
   return !path.empty() && path.size() <= kMaxNameSize && path != "." && path != ".." &&
          path != kSnapshotDirectoryName && path.find('/') == std::string_view::npos;
-}
-
-bool is_access_certain(const Caller& caller, const Attributes& file, uint32_t access_mask,
-                       bool is_root_allowed) {
-  const uint32_t granted_mask = get_granted_mask(caller, file, 0) &
-                                get_granted_mask(caller, file, is_root_allowed ? 0 : kNobodyId);
-  return (access_mask & ~granted_mask) == 0;
 }
 
 std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, InodeId parent,

@@ -5,6 +5,7 @@
 #include "base/notifier.h"
 #include "client/leases/entry_cache.h"
 #include "protocol/client_messages.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::client {
 
@@ -13,11 +14,6 @@ constexpr size_t kMaxReleaseCount = 32;
 
 // Returns true if `path` is one ordinary name, so that its parent is known without resolving it.
 bool is_plain_name(std::string_view path);
-
-// Returns true if `access_mask` is granted whatever further groups `caller` has and, unless
-// `is_root_allowed`, whether or not the cluster squashes root.
-bool is_access_certain(const Caller& caller, const Attributes& file, uint32_t access_mask,
-                       bool is_root_allowed = false);
 
 // The directory leases of one session, and the queries that they can answer. It does no I/O.
 //

@@ -19,8 +19,8 @@ PendingChange::PendingChange(LeaseCache& cache, const MutateRequest& request)
     if constexpr (std::same_as<T, operation::Rename> ||
                   std::same_as<T, operation::RemoveDirectory>) {
       for (const Location* location : locations_) change_binding(*location);
-    } else if constexpr (std::same_as<T, operation::SetAttributes>) {
-      if (change.mode || change.uid || change.gid) change_binding(change.location);
+    } else if constexpr (requires { change.location; }) {
+      if (changes_permissions(request_.operation)) change_binding(change.location);
     } else if constexpr (std::same_as<T, operation::ReleaseLeases>) {
       for (const InodeId directory : change.inodes) {
         hold_slot(cache_.get_slot(directory));
@@ -64,8 +64,9 @@ void PendingChange::change_binding(const Location& location) {
                                       : cache_.find_child(location.base, location.path);
   if (lease != nullptr) cache_.distrust_lease(*lease);
   // The name may refer to a directory that was leased by its inode alone.
-  const bool changes_mode = std::holds_alternative<operation::SetAttributes>(request_.operation);
-  if (changes_mode && !location.path.empty()) hold_slot(cache_.unresolved_slot_);
+  if (changes_permissions(request_.operation) && !location.path.empty()) {
+    hold_slot(cache_.unresolved_slot_);
+  }
 }
 
 void PendingChange::record_result(const Result<MutationResult>& result) {

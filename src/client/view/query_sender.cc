@@ -10,6 +10,7 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
   request.minimum_txid = std::max({request.minimum_txid, request.view_txid, observed_txid_});
   request.is_offline = router_.is_offline();
   request.summary_after_txid = get_summary_after_txid();
+  if (get_session_id_) request.claim.session = get_session_id_();
   if (request.view_txid == 0 && request.change_check.inodes.empty() &&
       watched_files_.get_file_count() <= kMaxCheckedInodeCount) {
     std::vector<ChangeCheck> checks = watched_files_.make_checks();

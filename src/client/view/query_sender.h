@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/routing/call_window.h"
 #include "client/routing/router.h"
 #include "client/view/watched_files.h"
@@ -13,6 +15,11 @@ class QuerySender {
 
   Task<Result<QueryResponse>> send_query(QueryRequest request,
                                          Destination destination = Destination::reader);
+
+  // Later queries name the session, whose descriptors outlast a change of a file's permissions.
+  void set_session_source(std::function<SessionId()> source) {
+    get_session_id_ = std::move(source);
+  }
 
   // Makes later queries show `txid` or a newer transaction.
   void observe_txid(Txid txid) { observed_txid_ = std::max(observed_txid_, txid); }
@@ -37,6 +44,7 @@ class QuerySender {
   Router& router_;
   CallWindow master_window_{router_.get_runtime()};
   CallWindow reader_window_{router_.get_runtime()};
+  std::function<SessionId()> get_session_id_;
   Txid observed_txid_ = 0;
   bool requests_summaries_ = false;
   RecentChanges recent_changes_;

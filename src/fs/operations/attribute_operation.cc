@@ -1,3 +1,4 @@
+#include "fs/operations/acls.h"
 #include "fs/operations/file_contents.h"
 #include "fs/operations/inodes.h"
 #include "fs/operations/leases.h"
@@ -16,16 +17,26 @@ const WallTime* get_explicit_time(const std::optional<TimeUpdate>& time) {
 
 Status check_ownership_change(const Caller& caller, const Inode& inode,
                               const SetAttributes& update) {
-  if (is_superuser(caller) || !(update.uid || update.gid || update.mode)) return {};
-  const uint32_t gid = update.gid.value_or(inode.gid);
-  const bool is_permitted = caller.uid == inode.uid &&
-                            update.uid.value_or(inode.uid) == inode.uid &&
-                            (gid == inode.gid || is_member_or_superuser(caller, gid));
+  const Permissions file = inode.get_permissions();
+  if (update.mode && !is_owner_or_capable(caller, file)) return ErrorCode::not_permitted;
+  if (!update.uid && !update.gid) return {};
+  const uint32_t gid = update.gid.value_or(file.gid);
+  if (caller.uid == file.uid && update.uid.value_or(file.uid) == file.uid &&
+      (gid == file.gid || is_group_member(caller, gid))) {
+    return {};
+  }
+  // Clearing a set-ID bit is a change of the mode, which needs its own permission.
+  Inode cleared = inode;
+  clear_setid_bits(caller, cleared);
+  const bool is_permitted = has_capability(caller, Capability::chown, file) &&
+                            (cleared.mode == file.mode || is_owner_or_capable(caller, file));
   return is_permitted ? Status() : ErrorCode::not_permitted;
 }
 
-Status check_time_change(const Caller& caller, const Inode& inode, const SetAttributes& update) {
-  if (is_owner_or_superuser(caller, inode) || !(update.access_time || update.modify_time)) {
+Status check_time_change(Reader& reader, const Caller& caller, const Inode& inode,
+                         const SetAttributes& update) {
+  if (is_owner_or_capable(caller, inode.get_permissions()) ||
+      !(update.access_time || update.modify_time)) {
     return {};
   }
   if (get_explicit_time(update.access_time) != nullptr ||
@@ -34,7 +45,7 @@ Status check_time_change(const Caller& caller, const Inode& inode, const SetAttr
   }
   if (update.size) return {};  // The kernel adds the current time to a truncation.
   if (!update.access_time || !update.modify_time) return ErrorCode::not_permitted;
-  return check_access(caller, inode, W_OK);
+  return check_access(reader, caller, inode, W_OK);
 }
 
 // An update without fields is chown(-1, -1).
@@ -44,18 +55,21 @@ bool is_chown(const SetAttributes& update) {
 }
 
 void change_ownership_and_mode(const Caller& caller, const SetAttributes& update, Inode& inode) {
-  if (is_chown(update) && is_owner_or_superuser(caller, inode)) clear_setid_bits(caller, inode);
+  const uint32_t old_mode = inode.mode;
+  if (is_chown(update) && is_owner_or_capable(caller, inode.get_permissions())) {
+    clear_setid_bits(caller, inode);
+  }
   inode.uid = update.uid.value_or(inode.uid);
   inode.gid = update.gid.value_or(inode.gid);
-  if (!update.mode) return;
-  inode.mode = (inode.mode & S_IFMT) | (*update.mode & ALLPERMS);
-  if (!is_member_or_superuser(caller, inode.gid)) inode.mode &= ~S_ISGID;
+  if (update.mode) inode.mode = (inode.mode & S_IFMT) | (*update.mode & ALLPERMS);
+  const bool sets_mode = update.mode || inode.mode != old_mode;
+  if (sets_mode && !may_keep_setgid(caller, inode.get_permissions())) inode.mode &= ~S_ISGID;
 }
 
 bool changes_binding(const Caller& caller, const SetAttributes& update, const Inode& inode) {
   Inode changed = inode;
   change_ownership_and_mode(caller, update, changed);
-  return changed.mode != inode.mode || changed.uid != inode.uid || changed.gid != inode.gid;
+  return changed.get_permissions() != inode.get_permissions();
 }
 
 void change_time(const std::optional<TimeUpdate>& update, WallTime now, WallTime& time) {
@@ -69,10 +83,13 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   Transaction& transaction = context.transaction;
   const Caller& caller = context.caller;
   const Inode previous = QFS_TRY(resolve_location(transaction, caller, update.location));
-  if (update.size) QFS_TRY(check_data_access(caller, previous, W_OK, update.is_open));
+  if (update.size) {
+    QFS_TRY(check_data_access(transaction, caller, previous, W_OK,
+                              context.get_open_session(update.is_open)));
+  }
   if (update.mode && S_ISLNK(previous.mode)) return ErrorCode::not_supported;
   QFS_TRY(check_ownership_change(caller, previous, update));
-  QFS_TRY(check_time_change(caller, previous, update));
+  QFS_TRY(check_time_change(transaction, caller, previous, update));
   QFS_TRY(recall_parent_leases(context, previous));
 
   Inode inode = previous;
@@ -85,6 +102,9 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   }
   if (update.uid || update.gid) remove_capabilities(transaction, inode);
   change_ownership_and_mode(caller, update, inode);
+  if (inode.get_permissions() != previous.get_permissions()) {
+    record_revocations(transaction, read_squashed_access(transaction, previous), inode);
+  }
   change_time(update.access_time, transaction.get_time(), inode.access_time);
   change_time(update.modify_time, transaction.get_time(), inode.modify_time);
   QFS_TRY(update_inode(transaction, previous, inode));

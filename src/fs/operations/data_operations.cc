@@ -16,10 +16,11 @@ struct CloneSource {
   ExtentMap map;
 };
 
-Result<Inode> resolve_file(Reader& reader, const Caller& caller, const Location& location,
-                           uint32_t access_mask, bool is_open) {
-  const Inode file = QFS_TRY(resolve_location(reader, caller, location));
-  QFS_TRY(check_data_access(caller, file, access_mask, is_open));
+Result<Inode> resolve_file(Reader& reader, const OperationContext& context,
+                           const Location& location, uint32_t access_mask, bool is_open) {
+  const Inode file = QFS_TRY(resolve_location(reader, context.caller, location));
+  QFS_TRY(check_data_access(reader, context.caller, file, access_mask,
+                            context.get_open_session(is_open)));
   return file;
 }
 
@@ -30,9 +31,9 @@ OperationResult store_modified_file(const OperationContext& context, const Inode
   return finish_contents_change(context, file, result);
 }
 
-Result<CloneSource> read_clone_source(Reader& reader, const Caller& caller,
+Result<CloneSource> read_clone_source(Reader& reader, const OperationContext& context,
                                       const operation::CloneRange& clone) {
-  const Inode file = QFS_TRY(resolve_file(reader, caller, clone.source, R_OK, clone.is_open));
+  const Inode file = QFS_TRY(resolve_file(reader, context, clone.source, R_OK, clone.is_open));
   const uint64_t begin = clone.source_offset;
   const uint64_t size = std::min(clone.size, file.size - std::min(begin, file.size));
   return CloneSource{file.id, size,
@@ -47,7 +48,7 @@ Result<CloneSource> read_snapshot_source(const OperationContext& context,
     return ErrorCode::txid_not_covered;
   }
   Reader snapshot(*QFS_TRY(transaction.open_snapshot(txid)));
-  Result<CloneSource> source = read_clone_source(snapshot, context.caller, clone);
+  Result<CloneSource> source = read_clone_source(snapshot, context, clone);
   if (!snapshot.get_status()) transaction.report_error(snapshot.get_status().error());
   return source;
 }
@@ -81,7 +82,7 @@ Result<uint64_t> clone_extents(Transaction& transaction, Inode& file,
 OperationResult run_operation(const OperationContext& context, const operation::Write& write) {
   Transaction& transaction = context.transaction;
   const Inode previous =
-      QFS_TRY(resolve_file(transaction, context.caller, write.location, W_OK, write.is_open));
+      QFS_TRY(resolve_file(transaction, context, write.location, W_OK, write.is_open));
   QFS_TRY(recall_parent_leases(context, previous));
   Inode file = previous;
   const uint64_t offset = write.appends ? file.size : write.offset;
@@ -96,7 +97,7 @@ OperationResult run_operation(const OperationContext& context,
   if (allocate.size == 0) return ErrorCode::invalid_argument;
   if (allocate.punches_hole && !allocate.keeps_size) return ErrorCode::not_supported;
   const Inode previous =
-      QFS_TRY(resolve_file(transaction, context.caller, allocate.location, W_OK, allocate.is_open));
+      QFS_TRY(resolve_file(transaction, context, allocate.location, W_OK, allocate.is_open));
   QFS_TRY(check_file_range(allocate.offset, allocate.size));
   QFS_TRY(recall_parent_leases(context, previous));
 
@@ -114,10 +115,10 @@ OperationResult run_operation(const OperationContext& context,
 OperationResult run_operation(const OperationContext& context, const operation::CloneRange& clone) {
   Transaction& transaction = context.transaction;
   const CloneSource source =
-      QFS_TRY(clone.source_snapshot == 0 ? read_clone_source(transaction, context.caller, clone)
+      QFS_TRY(clone.source_snapshot == 0 ? read_clone_source(transaction, context, clone)
                                          : read_snapshot_source(context, clone));
   const Inode previous =
-      QFS_TRY(resolve_file(transaction, context.caller, clone.destination, W_OK, clone.is_open));
+      QFS_TRY(resolve_file(transaction, context, clone.destination, W_OK, clone.is_open));
   const uint64_t offset = clone.destination_offset;
   const uint64_t size = source.map.end - clone.source_offset;
   if (size == 0) return MutationResult{.attributes = previous.get_attributes(), .offset = offset};

@@ -131,7 +131,9 @@ void mark_modified(const OperationContext& context, Inode& file) {
   // Clients validate cached data by this time, so it must change even if it was set explicitly.
   const WallTime now = context.transaction.get_time();
   file.modify_time = file.modify_time == now ? now + 1ns : now;
-  if (!is_superuser(context.caller)) clear_setid_bits(context.caller, file);
+  if (!has_global_capability(context.caller, Capability::fsetid)) {
+    clear_setid_bits(context.caller, file);
+  }
   remove_capabilities(context.transaction, file);
 }
 

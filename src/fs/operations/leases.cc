@@ -230,7 +230,12 @@ OperationResult run_operation(const OperationContext& context,
                               const operation::AcquireLease& acquire) {
   const Inode inode =
       QFS_TRY(resolve_location(context.transaction, context.caller, acquire.location));
-  QFS_TRY(check_access(context.caller, inode, acquire.access_mask));
+  QFS_TRY(check_access(context.transaction, context.caller, inode, acquire.access_mask));
+  // A lease delays the changes of others, so only a binding may be leased without any access.
+  if (acquire.scope > LeaseScope::binding) {
+    QFS_TRY(check_open_access(context.transaction, context.caller, context.session, inode,
+                              R_OK | X_OK));
+  }
   return grant_lease(context, inode, acquire.scope);
 }
 

@@ -1,6 +1,7 @@
 #include "fs/operations/locks.h"
 
 #include "fs/operations/operations.h"
+#include "fs/schema/permissions.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -161,7 +162,13 @@ OperationResult run_operation(const OperationContext& context, const operation::
     lock.begin = 0;
     lock.end = UINT64_MAX;
   }
-  if (lock.type != LockType::unlocked) QFS_TRY(transaction.get_inode(update.inode));
+  if (lock.type != LockType::unlocked) {
+    const Inode file = QFS_TRY(transaction.get_inode(update.inode));
+    const bool needs_write_access =
+        lock.family == LockFamily::fcntl && lock.type == LockType::exclusive;
+    QFS_TRY(check_open_access(transaction, context.caller, context.session, file,
+                              needs_write_access ? W_OK : R_OK | W_OK));
+  }
   if (find_conflicting_lock(transaction, update.inode, context.session, lock)) {
     if (lock.wait_id != 0 && !enqueue_waiter(transaction, update.inode, context.session, lock)) {
       return ErrorCode::no_locks;

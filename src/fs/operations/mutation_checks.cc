@@ -172,8 +172,16 @@ uint64_t compute_owner(std::string_view credential_name) {
   return compute_checksum(credential_name);
 }
 
-Status validate_mutation(const Caller& caller, const Operation& operation, bool has_data) {
+Status validate_caller(const Caller& caller) {
   QFS_TRY(check_limit("group_count", caller.groups.size(), kMaxGroupCount));
+  if (!caller.capabilities) return {};
+  QFS_TRY(
+      check_limit("uid_range_count", caller.capabilities->mapped_uids.size(), kMaxIdRangeCount));
+  return check_limit("gid_range_count", caller.capabilities->mapped_gids.size(), kMaxIdRangeCount);
+}
+
+Status validate_mutation(const Caller& caller, const Operation& operation, bool has_data) {
+  QFS_TRY(validate_caller(caller));
   if (has_data && !accepts_data(operation)) {
     return make_error(ErrorCode::invalid_argument, "operation takes no data: index={}",
                       operation.index());

@@ -8,6 +8,9 @@ namespace quorumfs::fs {
 
 uint64_t compute_owner(std::string_view credential_name);
 
+// Checks the limits of an untrusted caller.
+Status validate_caller(const Caller& caller);
+
 // Checks the limits of an untrusted mutation. One that passes encodes to less than 96 KiB, data
 // excluded, and to less than 16 KiB if it has data.
 Status validate_mutation(const Caller& caller, const Operation& operation, bool has_data);

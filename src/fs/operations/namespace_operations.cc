@@ -1,3 +1,4 @@
+#include "fs/operations/acls.h"
 #include "fs/operations/file_contents.h"
 #include "fs/operations/inodes.h"
 #include "fs/operations/leases.h"
@@ -11,7 +12,7 @@ namespace {
 
 bool is_device(uint32_t mode) { return S_ISCHR(mode) || S_ISBLK(mode); }
 
-// Derives the ownership and the final mode of a new `inode`.
+// Derives the ownership and the set-ID bits of a new `inode`.
 void assign_owner(const Caller& caller, const Inode& parent, Inode& inode) {
   inode.uid = caller.uid;
   inode.gid = (parent.mode & S_ISGID) != 0 ? parent.gid : caller.gid;
@@ -19,18 +20,42 @@ void assign_owner(const Caller& caller, const Inode& parent, Inode& inode) {
     inode.mode = S_IFLNK | ACCESSPERMS;
   } else if (inode.is_directory()) {
     inode.mode = (inode.mode & ~(S_ISUID | S_ISGID)) | (parent.mode & S_ISGID);
-  } else if ((inode.mode & S_IXGRP) != 0 && !is_member_or_superuser(caller, inode.gid)) {
+  } else if ((inode.mode & S_IXGRP) != 0 && (parent.mode & S_ISGID) != 0 &&
+             !may_keep_setgid(caller, parent.get_permissions())) {
     inode.mode &= ~S_ISGID;
   }
 }
 
+// The rule of fs.protected_regular. The kernel cannot apply it to a file that another host has
+// created since the lookup.
+bool is_protected_from_open(const Caller& caller, const Inode& directory, const Inode& file,
+                            uint8_t protection_level) {
+  const uint32_t shared_bits = protection_level >= 2 ? S_IWOTH | S_IWGRP : S_IWOTH;
+  return protection_level > 0 && (directory.mode & S_ISVTX) != 0 &&
+         (directory.mode & shared_bits) != 0 && file.uid != caller.uid && file.uid != directory.uid;
+}
+
+// The rule of fs.protected_hardlinks. The kernel leaves its check of the access to the filesystem.
+bool is_protected_from_link(Reader& reader, const Caller& caller, const Inode& file) {
+  if (is_owner_or_capable(caller, file.get_permissions())) return false;
+  const bool is_setgid_program = (file.mode & S_ISGID) != 0 && (file.mode & S_IXGRP) != 0;
+  return !file.is_regular() || (file.mode & S_ISUID) != 0 || is_setgid_program ||
+         !check_access(reader, caller, file, R_OK | W_OK);
+}
+
 OperationResult open_existing_file(const OperationContext& context, const operation::Create& create,
-                                   const Inode& existing) {
+                                   const ResolvedName& name) {
+  const Inode& existing = *name.child;
   if (create.is_exclusive || !S_ISREG(create.mode)) return ErrorCode::already_exists;
   if (existing.is_directory()) return ErrorCode::is_directory;
   if (!existing.is_regular()) return ErrorCode::already_exists;
-  QFS_TRY(
-      check_access(context.caller, existing, create.access_mask | (create.truncates ? W_OK : 0)));
+  if (is_protected_from_open(context.caller, name.parent, existing, create.protected_regular)) {
+    return ErrorCode::access_denied;
+  }
+  Caller opener = context.caller;
+  opener.is_checked_by_host = false;  // The host has checked only the directory.
+  QFS_TRY(check_access(context.transaction, opener, existing,
+                       create.access_mask | (create.truncates ? W_OK : 0)));
 
   if (!create.truncates) return grant_lease(context, existing, create.lease_scope);
 
@@ -47,7 +72,8 @@ OperationResult remove_name(const OperationContext& context, ResolvedName& name,
                             bool expects_directory) {
   if (!name.child) return ErrorCode::not_found;
   Inode& inode = *name.child;
-  QFS_TRY(check_may_delete(context.caller, name.parent, inode, expects_directory));
+  QFS_TRY(
+      check_may_delete(context.transaction, context.caller, name.parent, inode, expects_directory));
   if (inode.is_directory() && inode.directory->entry_count != 0) return ErrorCode::not_empty;
   QFS_TRY(recall_leases(
       context, {{name.parent, DirectoryChange::entries}, {inode, DirectoryChange::removal}}));
@@ -62,9 +88,9 @@ Status check_replacement_supported(const Transaction& transaction) {
 }
 
 // Checks that a file other than a directory may take `name`, whether or not that exists.
-Status check_may_replace(const Caller& caller, const ResolvedName& name) {
-  if (!name.child) return check_may_create(caller, name.parent, name.name);
-  return check_may_delete(caller, name.parent, *name.child, /*expects_directory=*/false);
+Status check_may_replace(Reader& reader, const Caller& caller, const ResolvedName& name) {
+  if (!name.child) return check_may_create(reader, caller, name.parent, name.name);
+  return check_may_delete(reader, caller, name.parent, *name.child, /*expects_directory=*/false);
 }
 
 // Quotas count only named files, so this spares the client an upload that Link would refuse.
@@ -83,15 +109,18 @@ Status check_unnamed_file(Transaction& transaction, const operation::Create& cre
 OperationResult run_operation(const OperationContext& context, const operation::Create& create) {
   Transaction& transaction = context.transaction;
   ResolvedName name = QFS_TRY(resolve_name(transaction, context.caller, create.location));
-  if (name.child && !create.is_unnamed) return open_existing_file(context, create, *name.child);
-  QFS_TRY(check_may_replace(context.caller, name));
-  if (is_device(create.mode) && !is_superuser(context.caller)) return ErrorCode::not_permitted;
+  if (name.child && !create.is_unnamed) return open_existing_file(context, create, name);
+  QFS_TRY(check_may_replace(transaction, context.caller, name));
+  if (is_device(create.mode) && !has_global_capability(context.caller, Capability::mknod)) {
+    return ErrorCode::not_permitted;
+  }
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
   QFS_TRY(create.is_unnamed ? check_unnamed_file(transaction, create, name)
                             : recall_leases(context, {{name.parent, DirectoryChange::entries}}));
 
   Inode inode = QFS_TRY(allocate_inode(transaction, name.parent.id, create.mode));
   assign_owner(context.caller, name.parent, inode);
+  QFS_TRY(inherit_permissions(transaction, name.parent, create.umask, inode));
   if (create.is_unnamed) inode.primary_link.directory = name.parent.id;  // As in any orphan.
   if (inode.is_regular()) {
     QFS_TRY(write_data(transaction, inode, 0, context.data));
@@ -117,9 +146,13 @@ OperationResult run_operation(const OperationContext& context, const operation::
   Inode inode = QFS_TRY(resolve_location(transaction, context.caller, link.source));
   ResolvedName name = QFS_TRY(resolve_name(transaction, context.caller, link.destination));
   if (link.replaces) QFS_TRY(check_replacement_supported(transaction));
-  if (name.child && (!link.replaces || name.child->id == inode.id))
+  if (name.child && (!link.replaces || name.child->id == inode.id)) {
     return ErrorCode::already_exists;
-  QFS_TRY(check_may_replace(context.caller, name));
+  }
+  if (link.is_protected && is_protected_from_link(transaction, context.caller, inode)) {
+    return ErrorCode::not_permitted;
+  }
+  QFS_TRY(check_may_replace(transaction, context.caller, name));
   if (inode.is_directory()) return ErrorCode::not_permitted;
   if (inode.is_orphan() && !link.replaces) return ErrorCode::not_found;
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));

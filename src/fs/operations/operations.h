@@ -12,6 +12,11 @@ struct OperationContext {
   SessionId session{};  // Exists, except in OpenSession.
   uint64_t owner = 0;
   const MutationData& data;
+
+  // Returns the last argument of check_data_access.
+  std::optional<SessionId> get_open_session(bool is_open) const {
+    return is_open ? std::optional(session) : std::nullopt;
+  }
 };
 
 using OperationResult = Result<MutationResult>;

@@ -78,8 +78,9 @@ Status remove_unnamed_file(Transaction& transaction, const Inode& inode, Session
   return {};
 }
 
-void add_opener(Transaction& transaction, InodeId inode, SessionId session) {
-  transaction.put_key(Key(KeySpace::opener, inode, session));
+void add_opener(Transaction& transaction, InodeId inode, SessionId session, Txid min_open_txid) {
+  const Key key(KeySpace::opener, inode, session);
+  min_open_txid == 0 ? transaction.put_key(key) : transaction.put_value(key, min_open_txid);
   transaction.put_key(make_key(session, SessionPart::open_inode, inode));
 }
 

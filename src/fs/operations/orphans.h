@@ -15,8 +15,9 @@ void add_unnamed_file(Transaction& transaction, const Inode& inode, SessionId se
 // does not have open.
 Status remove_unnamed_file(Transaction& transaction, const Inode& inode, SessionId session);
 
-// Both are idempotent and accept an inode that does not exist.
-void add_opener(Transaction& transaction, InodeId inode, SessionId session);
+// Both are idempotent and accept an inode that does not exist. Unless it is zero, no open of the
+// file by `session` precedes `min_open_txid`.
+void add_opener(Transaction& transaction, InodeId inode, SessionId session, Txid min_open_txid = 0);
 void remove_opener(Transaction& transaction, InodeId inode, SessionId session);
 
 // Reclaims a bounded number of the orphans from transactions up to `watermark`.

@@ -37,22 +37,23 @@ Status check_names(Reader& reader, const ResolvedName& source, const ResolvedNam
   return {};
 }
 
-Status check_permissions(const Caller& caller, const ResolvedName& source,
+Status check_permissions(Reader& reader, const Caller& caller, const ResolvedName& source,
                          const ResolvedName& destination, bool exchanges) {
   const Inode& moved = *source.child;
-  QFS_TRY(check_may_delete(caller, source.parent, moved, moved.is_directory()));
+  QFS_TRY(check_may_delete(reader, caller, source.parent, moved, moved.is_directory()));
   if (destination.child) {
     const bool expects_directory = (exchanges ? *destination.child : moved).is_directory();
-    QFS_TRY(check_may_delete(caller, destination.parent, *destination.child, expects_directory));
+    QFS_TRY(check_may_delete(reader, caller, destination.parent, *destination.child,
+                             expects_directory));
   } else {
-    QFS_TRY(check_may_create(caller, destination.parent, destination.name));
+    QFS_TRY(check_may_create(reader, caller, destination.parent, destination.name));
   }
   if (source.parent.id == destination.parent.id) return {};
 
   // A directory that gets another parent has its ".." entry changed.
-  if (moved.is_directory()) QFS_TRY(check_access(caller, moved, W_OK));
+  if (moved.is_directory()) QFS_TRY(check_access(reader, caller, moved, W_OK));
   if (!exchanges || !destination.child->is_directory()) return {};
-  return check_access(caller, *destination.child, W_OK);
+  return check_access(reader, caller, *destination.child, W_OK);
 }
 
 Status recall_affected_leases(const OperationContext& context, ResolvedName& source,
@@ -93,7 +94,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   }
 
   const bool exchanges = rename.mode == RenameMode::exchange;
-  QFS_TRY(check_permissions(context.caller, source, destination, exchanges));
+  QFS_TRY(check_permissions(transaction, context.caller, source, destination, exchanges));
   if (!exchanges && target && target->is_directory() && target->directory->entry_count != 0) {
     return ErrorCode::not_empty;
   }

@@ -56,9 +56,11 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (volume.session_count >= kMaxSessionCount) return ErrorCode::busy;
   ++volume.session_count;
   const SessionId id{volume.next_session++};
+  const Txid txid = context.transaction.get_txid();
   const Session session{.owner = context.owner,
                         .client_name = open.client_name,
-                        .open_watermark = context.transaction.get_txid()};
+                        .open_watermark = txid,
+                        .start_txid = context.caller.is_squashed ? txid : 0};
   context.transaction.put_session(id, session);
   return MutationResult{.lease_epoch = session.lease_epoch,
                         .session = SessionGrant{id, kSessionTimeout}};
@@ -70,9 +72,12 @@ OperationResult run_operation(const OperationContext& context,
   for (const InodeId inode : renewal.closed_inodes) {
     remove_opener(transaction, inode, context.session);
   }
-  for (const InodeId inode : renewal.opened_inodes) add_opener(transaction, inode, context.session);
-
   Session session = *transaction.find_session(context.session);
+  const Txid min_open_txid = context.caller.is_squashed ? session.open_watermark : 0;
+  for (const InodeId inode : renewal.opened_inodes) {
+    add_opener(transaction, inode, context.session, min_open_txid);
+  }
+
   ++session.renewal_number;
   session.open_watermark =
       std::clamp(renewal.open_watermark, session.open_watermark, transaction.get_txid());

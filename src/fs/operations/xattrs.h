@@ -1,4 +1,4 @@
-// Extended attributes in the user, trusted and security namespaces.
+// Extended attributes in the user, trusted and security namespaces, and those that hold ACLs.
 #pragma once
 
 #include "fs/operations/transaction.h"

@@ -4,6 +4,7 @@
 
 #include "fs/operations/directory_entries.h"
 #include "fs/operations/locks.h"
+#include "fs/operations/mutation_checks.h"
 #include "fs/operations/quotas.h"
 #include "fs/operations/totals.h"
 #include "fs/operations/xattrs.h"
@@ -27,16 +28,18 @@ FileExtent to_file_extent(const Extent& extent) {
 // A visitor of Query.
 class QueryRunner {
  public:
-  QueryRunner(Reader& reader, const Caller& caller) : reader_(reader), caller_(caller) {}
+  QueryRunner(Reader& reader, const Caller& caller, const SessionClaim& claim)
+      : reader_(reader), caller_(caller), claim_(claim) {}
 
   Result<Attributes> operator()(const query::GetAttributes& query) {
     const Inode inode = QFS_TRY(resolve_inode(query.location));
-    QFS_TRY(check_access(caller_, inode, query.access_mask));
+    QFS_TRY(check_access(reader_, caller_, inode, query.access_mask));
     return inode.get_attributes();
   }
 
   Result<DirectoryPage> operator()(const query::ListDirectory& query) {
-    const Inode inode = QFS_TRY(resolve_directory(query.location, query.is_open ? 0 : R_OK));
+    const Inode inode = QFS_TRY(resolve_directory(query.location, query.is_open ? F_OK : R_OK));
+    if (query.is_open) QFS_TRY(check_descriptor(inode, R_OK));
     const size_t max_count = std::clamp<uint32_t>(query.max_entry_count, 1, kMaxDirectoryPageSize);
     DirectoryPage page{.directory = inode.id,
                        .parent = inode.id == kRootInode ? kRootInode : inode.get_parent(),
@@ -53,13 +56,15 @@ class QueryRunner {
           page.entries.push_back({std::string(entry.name), offset, entry.inode, file_type});
           return true;
         });
-    if (query.includes_attributes && check_access(caller_, inode, X_OK)) attach_attributes(page);
+    if (query.includes_attributes && check_access(reader_, caller_, inode, X_OK))
+      attach_attributes(page);
     return page;
   }
 
   Result<FileContents> operator()(const query::ReadFile& query) {
     const Inode file = QFS_TRY(resolve_inode(query.location));
-    QFS_TRY(check_data_access(caller_, file, R_OK, query.is_open));
+    QFS_TRY(check_data_access(reader_, caller_, file, R_OK,
+                              query.is_open ? std::optional(find_session(file)) : std::nullopt));
     const uint64_t begin = std::min(query.offset, file.size);
     const uint64_t end = begin + std::min(query.size, file.size - begin);
     const ExtentMap map = read_extent_map(reader_, file, begin, end, kMaxExtentCount);
@@ -77,7 +82,7 @@ class QueryRunner {
 
   Result<uint64_t> operator()(const query::SeekExtent& query) {
     const Inode file = QFS_TRY(resolve_inode(query.location));
-    QFS_TRY(check_data_access(caller_, file, R_OK, /*is_open=*/true));
+    QFS_TRY(check_data_access(reader_, caller_, file, R_OK | W_OK, find_session(file)));
     return seek_extent(reader_, file, query.offset, query.seeks_hole);
   }
 
@@ -96,6 +101,9 @@ class QueryRunner {
   }
 
   Result<FileLock> operator()(const query::TestLock& query) {
+    if (caller_.is_squashed) {
+      QFS_TRY(check_descriptor(QFS_TRY(reader_.get_inode(query.inode)), R_OK | W_OK));
+    }
     return find_conflicting_lock(reader_, query.inode, query.session, query.lock)
         .value_or(FileLock{.family = query.lock.family});
   }
@@ -163,8 +171,20 @@ class QueryRunner {
   Result<Inode> resolve_directory(const Location& location, uint32_t access_mask) {
     const Inode inode = QFS_TRY(resolve_inode(location));
     if (!inode.is_directory()) return ErrorCode::not_directory;
-    QFS_TRY(check_access(caller_, inode, access_mask));
+    QFS_TRY(check_access(reader_, caller_, inode, access_mask));
     return inode;
+  }
+
+  // Returns the claimed session if it can affect the access to `file` and is the client's own.
+  SessionId find_session(const Inode& file) {
+    const bool has_revocation = file.get_revocation_txid(R_OK | W_OK) != 0;
+    if (!caller_.is_squashed || !has_revocation || claim_.session == SessionId{}) return {};
+    const std::optional<Session> session = reader_.find_session(claim_.session);
+    return session && session->owner == claim_.owner ? claim_.session : SessionId{};
+  }
+
+  Status check_descriptor(const Inode& file, uint32_t access_mask) {
+    return check_open_access(reader_, caller_, find_session(file), file, access_mask);
   }
 
   void attach_attributes(DirectoryPage& page) {
@@ -177,20 +197,18 @@ class QueryRunner {
 
   Reader& reader_;
   const Caller& caller_;
+  const SessionClaim& claim_;
 };
 
 }  // namespace
 
 Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
-                              PathCache* path_cache) {
-  if (caller.groups.size() > kMaxGroupCount) {
-    return make_error(ErrorCode::invalid_argument, "limit exceeded: group_count={} limit={}",
-                      caller.groups.size(), kMaxGroupCount);
-  }
+                              PathCache* path_cache, const SessionClaim& claim) {
+  QFS_TRY(validate_caller(caller));
   Reader reader(source, path_cache, source.get_txid());
   return std::visit(
       [&]<typename T>(const T& alternative) -> Result<QueryAnswer> {
-        Result<typename T::Answer> answer = QueryRunner(reader, caller)(alternative);
+        Result<typename T::Answer> answer = QueryRunner(reader, caller, claim)(alternative);
         QFS_TRY(reader.get_status());
         if (!answer) return std::move(answer.error());
         return QueryAnswer(std::move(*answer));

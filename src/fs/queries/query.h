@@ -13,9 +13,9 @@ constexpr uint32_t kMaxDirectoryPageSize = 4096;  // Entries in a DirectoryPage.
 constexpr uint32_t kMaxExtentCount = 512;         // Extents in a FileContents.
 
 // `caller` and `query` may be untrusted. Attaches no chunk slices. `path_cache` is that of the
-// Applier of the tree, if it has one.
+// Applier of the tree, if it has one. With a `claim`, `source` must hold the sessions' records.
 Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
-                              PathCache* path_cache = nullptr);
+                              PathCache* path_cache = nullptr, const SessionClaim& claim = {});
 
 // An inode that does not exist is not reported.
 std::vector<InodeChange> find_inode_changes(btree::RecordSource& source, const ChangeCheck& check);

@@ -20,7 +20,7 @@ Result<Inode> resolve_component(Reader& reader, const Caller& caller, const Bind
                                 std::string_view name) {
   if (name.empty()) return reader.get_inode(parent.inode);
   if (!S_ISDIR(parent.permissions.mode)) return ErrorCode::not_directory;
-  if (!has_access(caller, parent.permissions, X_OK)) return ErrorCode::access_denied;
+  QFS_TRY(check_access(reader, caller, parent, X_OK));
   if (name.size() > kMaxNameSize) return ErrorCode::name_too_long;
   if (name == ".." && parent.inode != kRootInode) return reader.get_inode(parent.parent);
   if (name == "." || name == "..") return reader.get_inode(parent.inode);
@@ -41,7 +41,7 @@ Result<LastComponent> walk_to_last_component(Reader& reader, const Caller& calle
     const std::string_view name = take_component(path);
     if (path.empty()) return LastComponent{parent, name};
     const std::optional<Binding> cached = reader.find_cached_binding(parent.inode, name);
-    if (cached && has_access(caller, parent.permissions, X_OK)) {
+    if (cached && check_access(reader, caller, parent, X_OK)) {
       parent = *cached;
     } else {
       parent = QFS_TRY(resolve_component(reader, caller, parent, name)).get_binding();

@@ -1,54 +1,79 @@
 #include "fs/schema/permissions.h"
 
-#include <absl/algorithm/container.h>
-
 namespace quorumfs::fs {
 namespace {
 
-uint32_t get_granted_mask(const Caller& caller, const Permissions& permissions) {
-  const auto [mode, uid, gid] = permissions;
-  if (is_superuser(caller)) {
-    const bool is_executable = (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    return R_OK | W_OK | (is_executable || S_ISDIR(mode) ? X_OK : 0);
-  }
-  if (caller.uid == uid) return (mode & S_IRWXU) >> 6;
-  if (is_member_or_superuser(caller, gid)) return (mode & S_IRWXG) >> 3;
-  return mode & S_IRWXO;
+// Returns a txid that no open of `file` by `session` precedes.
+std::optional<Txid> find_earliest_open(Reader& reader, SessionId session, const Inode& file) {
+  if (session == SessionId{}) return std::nullopt;
+  const std::optional<Session> state = reader.find_session(session);
+  if (!state) return std::nullopt;
+  if (file.is_directory()) return state->start_txid;  // Sessions do not report open directories.
+  const auto opener = reader.get_source().find_record(Key(KeySpace::opener, file.id, session));
+  if (!opener) return state->open_watermark;
+  return opener->value.empty() ? state->start_txid : reader.decode_value<Txid>(opener->value);
 }
 
 }  // namespace
 
-bool is_member_or_superuser(const Caller& caller, uint32_t gid) {
-  return caller.gid == gid || is_superuser(caller) || absl::c_linear_search(caller.groups, gid);
-}
-
-bool has_access(const Caller& caller, const Permissions& permissions, uint32_t access_mask) {
-  return (access_mask & ~get_granted_mask(caller, permissions)) == 0;
-}
-
-Status check_access(const Caller& caller, const Inode& inode, uint32_t access_mask) {
-  if (!has_access(caller, inode.get_permissions(), access_mask)) return ErrorCode::access_denied;
+Acl read_acl(Reader& reader, InodeId inode, std::string_view name) {
+  const std::optional<std::string> value =
+      reader.find_blob(make_key(inode, InodePart::xattr, name));
+  Result<Acl> acl = decode_acl(value.value_or(""));
+  if (acl && is_valid_acl(*acl)) return std::move(*acl);
+  reader.report_error(
+      make_error(ErrorCode::corruption, "missing or malformed ACL: inode={} name={}", inode, name));
   return {};
 }
 
-Status check_data_access(const Caller& caller, const Inode& file, uint32_t access_mask,
-                         bool is_open) {
+Status check_access(Reader& reader, const Caller& caller, const Binding& file,
+                    uint32_t access_mask) {
+  const bool reads_acl = access_mask != F_OK && needs_acl(caller, file.permissions);
+  const Acl acl = reads_acl ? read_acl(reader, file.inode, kAccessAclName) : Acl();
+  if (!has_access(caller, file.permissions, access_mask, acl)) return ErrorCode::access_denied;
+  return {};
+}
+
+uint32_t read_squashed_access(Reader& reader, const Inode& file) {
+  const bool reads_acl = file.has_access_acl && file.uid == 0;
+  return get_squashed_access(file.get_permissions(),
+                             reads_acl ? read_acl(reader, file.id, kAccessAclName) : Acl());
+}
+
+Status check_open_access(Reader& reader, const Caller& caller, SessionId session, const Inode& file,
+                         uint32_t access_mask) {
+  if (!caller.is_squashed || (read_squashed_access(reader, file) & access_mask) != 0) return {};
+  const Txid revocation_txid = file.get_revocation_txid(access_mask);
+  if (revocation_txid == 0) return ErrorCode::access_denied;
+  const std::optional<Txid> open_txid = find_earliest_open(reader, session, file);
+  // An open may precede the revocation within one transaction.
+  if (!open_txid || *open_txid > revocation_txid) return ErrorCode::access_denied;
+  return {};
+}
+
+Status check_data_access(Reader& reader, const Caller& caller, const Inode& file,
+                         uint32_t access_mask, std::optional<SessionId> open_session) {
   if (file.is_directory()) return ErrorCode::is_directory;
   if (!file.is_regular()) return ErrorCode::invalid_argument;
-  return is_open ? Status() : check_access(caller, file, access_mask);
+  if (!open_session) return check_access(reader, caller, file, access_mask);
+  // The kernel reads a program through a descriptor that it opened for execution.
+  return check_open_access(reader, caller, *open_session, file,
+                           access_mask == R_OK ? R_OK | X_OK : access_mask);
 }
 
-Status check_may_create(const Caller& caller, const Inode& directory, std::string_view name) {
+Status check_may_create(Reader& reader, const Caller& caller, const Inode& directory,
+                        std::string_view name) {
   if (directory.is_orphan()) return ErrorCode::not_found;
   if (name == kSnapshotDirectoryName) return ErrorCode::already_exists;
-  return check_access(caller, directory, W_OK);
+  return check_access(reader, caller, directory, W_OK | X_OK);
 }
 
-Status check_may_delete(const Caller& caller, const Inode& directory, const Inode& child,
-                        bool expects_directory) {
-  QFS_TRY(check_access(caller, directory, W_OK));
+Status check_may_delete(Reader& reader, const Caller& caller, const Inode& directory,
+                        const Inode& child, bool expects_directory) {
+  QFS_TRY(check_access(reader, caller, directory, W_OK | X_OK));
   const bool is_sticky = (directory.mode & S_ISVTX) != 0;
-  if (is_sticky && caller.uid != directory.uid && !is_owner_or_superuser(caller, child)) {
+  if (is_sticky && caller.uid != directory.uid && caller.uid != child.uid &&
+      !has_capability(caller, Capability::fowner, child.get_permissions())) {
     return ErrorCode::not_permitted;
   }
   if (child.is_directory() == expects_directory) return {};
@@ -58,7 +83,7 @@ Status check_may_delete(const Caller& caller, const Inode& directory, const Inod
 void clear_setid_bits(const Caller& caller, Inode& file) {
   if (file.is_directory()) return;
   file.mode &= ~S_ISUID;
-  if ((file.mode & S_IXGRP) != 0 || !is_member_or_superuser(caller, file.gid)) {
+  if ((file.mode & S_IXGRP) != 0 || !may_keep_setgid(caller, file.get_permissions())) {
     file.mode &= ~S_ISGID;
   }
 }

@@ -1,5 +1,7 @@
 #include "fs/schema/records.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace quorumfs::fs {
@@ -33,7 +35,14 @@ Attributes Inode::get_attributes() const {
           .access_time = access_time,
           .modify_time = modify_time,
           .change_time = change_time,
-          .has_xattrs = xattr_bytes != 0};
+          .has_xattrs = xattr_bytes != 0,
+          .has_access_acl = has_access_acl,
+          .has_default_acl = has_default_acl};
+}
+
+Txid Inode::get_revocation_txid(uint32_t access_mask) const {
+  return std::max((access_mask & (R_OK | X_OK)) != 0 ? read_revocation_txid : 0,
+                  (access_mask & W_OK) != 0 ? write_revocation_txid : 0);
 }
 
 Totals& Totals::operator+=(const Totals& other) {

@@ -67,11 +67,15 @@ struct Link {
 
 // What lies below a directory, or a change of it. The counts wrap around.
 struct Totals {
+  static constexpr size_t kMinFieldCount = 4;
+
   int64_t byte_count = 0;
   int64_t file_count = 0;
   int64_t directory_count = 0;
   Txid last_change_txid = 0;
+  int64_t byte_count_carry = 0;  // Counts multiples of 2^64, which sparse files can exceed.
 
+  __int128_t get_byte_count() const { return (__int128_t{byte_count_carry} << 64) + byte_count; }
   Totals& operator+=(const Totals& other);
   Totals operator-() const;
 };
@@ -92,12 +96,6 @@ struct DirectoryState {
   Totals inline_totals;  // The settled deltas that the totals record lacks. See totals.h.
 };
 
-struct Permissions {
-  uint32_t mode = 0;
-  uint32_t uid = 0;
-  uint32_t gid = 0;
-};
-
 // What a walk along a path needs of an inode.
 struct Binding {
   InodeId inode{};
@@ -106,6 +104,8 @@ struct Binding {
 };
 
 struct Inode {
+  static constexpr size_t kMinFieldCount = 18;
+
   InodeId id{};
   uint32_t mode = 0;
   uint32_t link_count = 0;
@@ -125,14 +125,21 @@ struct Inode {
   uint64_t content_version = 0;  // Counts the changes of a regular file's bytes.
   // Never read. Records of tree format 2 have this field, and would not decode without it.
   std::optional<WallTime> reserved_time;
+  bool has_access_acl = false;
+  bool has_default_acl = false;
+  // The last transactions that took the right to read or execute, and the right to write, from
+  // the credentials that do not allow root. See check_open_access.
+  Txid read_revocation_txid = 0;
+  Txid write_revocation_txid = 0;
 
   bool is_directory() const { return directory.has_value(); }
   bool is_regular() const { return S_ISREG(mode); }
   bool is_orphan() const { return link_count == 0; }
   InodeId get_parent() const { return primary_link.directory; }  // Zero for the root.
-  Permissions get_permissions() const { return {mode, uid, gid}; }
+  Permissions get_permissions() const { return {mode, uid, gid, has_access_acl}; }
   Binding get_binding() const { return {id, get_parent(), get_permissions()}; }
   Attributes get_attributes() const;
+  Txid get_revocation_txid(uint32_t access_mask) const;
 };
 
 struct TotalsDelta {
@@ -141,6 +148,8 @@ struct TotalsDelta {
 };
 
 struct Session {
+  static constexpr size_t kMinFieldCount = 9;
+
   uint64_t owner = 0;
   std::string client_name;
   uint64_t renewal_number = 0;
@@ -151,6 +160,8 @@ struct Session {
   uint32_t lease_count = 0;
   uint32_t recall_count = 0;
   uint32_t overdue_renewal_count = 0;  // Renewals during which no recalled lease was released.
+
+  Txid start_txid = 0;  // Set only if its credential does not allow root.
 
   // A client that renews but ignores its recalls is told the next epoch, so its renewals stop
   // extending its leases. They stay in force until ExpireLeases ends the current epoch.

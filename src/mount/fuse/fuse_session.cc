@@ -154,9 +154,13 @@ Status FuseSession::mount_filesystem(const std::string& mount_point, const std::
 void FuseSession::configure_connection(void* session, fuse_conn_info* connection) {
   // sendfile and mmap use the page cache despite direct I/O. AUTO_INVAL_DATA lets stat refresh it.
   connection->want =
-      connection->capable &
-      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
-       FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_AUTO_INVAL_DATA);
+      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC |
+                             FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS |
+                             FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_DONT_MASK);
+  // This implies default_permissions. Without it, the kernel passes ACLs on and caches none.
+  if (static_cast<FuseSession*>(session)->state_.kernel_checks_permissions) {
+    connection->want |= FUSE_CAP_POSIX_ACL;
+  }
   connection->max_write = kMaxChunkSize;
   connection->max_background = kMaxBackgroundRequestCount;
   if (connection->proto_minor < kAllowMmapMinorVersion) {

@@ -6,16 +6,14 @@
 #include <sched.h>
 #include <sys/syscall.h>
 
-#include <charconv>
 #include <csignal>
 #include <span>
 
-#include "io/blocking_io.h"
+#include "mount/kernel/proc_files.h"
 
 namespace quorumfs::mount {
 namespace {
 
-constexpr size_t kMaxProcFileSize = 16 * kKiB;  // Holds kMaxGroupCount groups of 10 digits.
 constexpr int kMaxSystemCallReadCount = 1000;
 constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
 
@@ -57,37 +55,6 @@ constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS
 
 // The number and the six arguments, or empty if the call is unknown.
 using SystemCall = std::vector<uint64_t>;
-
-FileDescriptor open_proc_file(pid_t thread_id, std::string_view name) {
-  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
-  return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-}
-
-// Returns no bytes if the thread has exited.
-Buffer read_proc_file(const FileDescriptor& file) {
-  return read_fully(file, {}, 0, Buffer::allocate(kMaxProcFileSize)).value_or(Buffer());
-}
-
-// Parses blank-separated numbers up to the end of the line. The prefix "0x" overrides `base`.
-std::vector<uint64_t> parse_numbers(std::string_view text, int base) {
-  std::vector<uint64_t> numbers;
-  while (true) {
-    text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
-    const bool has_prefix = text.starts_with("0x");
-    if (has_prefix) text.remove_prefix(2);
-    uint64_t number = 0;
-    const auto result = std::from_chars(text.begin(), text.end(), number, has_prefix ? 16 : base);
-    if (result.ec != std::errc()) return numbers;
-    numbers.push_back(number);
-    text = {result.ptr, text.end()};
-  }
-}
-
-std::vector<uint64_t> parse_status_field(const Buffer& status, std::string_view label, int base) {
-  const size_t index = status.view().find(label);
-  if (index == std::string_view::npos) return {};
-  return parse_numbers(status.view().substr(index + label.size()), base);
-}
 
 Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
   const FileDescriptor file = open_proc_file(thread_id, "syscall");
@@ -131,20 +98,6 @@ Task<bool> is_in_system_call(Runtime& runtime, pid_t thread_id, std::span<const 
 }
 
 }  // namespace
-
-Caller GroupReader::get_caller(pid_t thread_id, uid_t uid, gid_t gid) {
-  if (uid == 0) return {uid, gid};
-  Entry& entry = entries_[thread_id % entries_.size()];
-  const bool is_same_thread = std::exchange(entry.thread_id, thread_id) == thread_id;
-  Buffer status = is_same_thread ? read_proc_file(entry.status_file) : Buffer();
-  if (status.empty()) {
-    entry.status_file = open_proc_file(thread_id, "status");
-    status = read_proc_file(entry.status_file);
-  }
-  std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);
-  groups.resize(std::min(groups.size(), kMaxGroupCount));
-  return {uid, gid, {groups.begin(), groups.end()}};
-}
 
 bool has_own_proc_filesystem() {
   const FileDescriptor file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));

@@ -3,9 +3,8 @@
 
 #include <sys/types.h>
 
-#include <array>
+#include <optional>
 
-#include "io/file_descriptor.h"
 #include "io/runtime.h"
 #include "protocol/file_types.h"
 
@@ -13,21 +12,6 @@ namespace quorumfs::mount {
 
 // The kernel reports this for every caller outside the daemon's PID namespace.
 constexpr pid_t kAnonymousThreadId = 0;
-
-// Finds the supplementary groups of callers. Uid 0 and threads that /proc does not show have none.
-// Nothing reports a setgroups(2), so only the descriptors are cached and each call reads afresh.
-class GroupReader {
- public:
-  Caller get_caller(pid_t thread_id, uid_t uid, gid_t gid);
-
- private:
-  struct Entry {
-    pid_t thread_id = 0;
-    FileDescriptor status_file;
-  };
-
-  std::array<Entry, 256> entries_;  // Indexed by thread ID; a collision evicts.
-};
 
 // Returns true if /proc numbers threads as the kernel's requests do.
 bool has_own_proc_filesystem();

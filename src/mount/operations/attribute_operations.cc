@@ -49,7 +49,7 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
   update.is_open = update.size && info.fh != 0;
   // The kernel checks no search permission for a cached entry.
   const CachedEntries::Suspension suspension(request.mount.cached_entries, request.node.inode);
-  if (update.mode && S_ISDIR(values.st_mode) && !is_searchable_by_all(*update.mode)) {
+  if (update.mode && S_ISDIR(values.st_mode) && !is_searchable_by_all({*update.mode})) {
     co_await request.mount.cached_entries.wait_until_expired(request.node.inode);
   }
   request.start_resize(request.node);

@@ -20,7 +20,7 @@ bool has_page_for(const OpenDirectory& directory, uint64_t offset) {
 Task<Result<DirectoryPage>> fetch_page(Request& request, OpenDirectory& directory,
                                        uint64_t offset) {
   if (request.node.is_snapshot_list()) return list_snapshots(request);
-  return request.mount.client.read_directory({request.context.uid, request.context.gid},
+  return request.mount.client.read_directory(request.get_minimal_caller(),
                                              {.location = request.node.get_location(),
                                               .after_offset = offset > kDotDotOffset ? offset : 0,
                                               .is_open = true},

@@ -97,7 +97,9 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
                              .mode = mode,
                              .is_exclusive = is_exclusive,
                              .truncates = (info.flags & O_TRUNC) != 0,
-                             .access_mask = to_access_mask(info.flags)});
+                             .access_mask = to_access_mask(info.flags),
+                             .umask = request.context.umask,
+                             .protected_regular = request.mount.protected_regular.read_value()});
   // Another mount created a symbolic link or FIFO since the lookup. ESTALE repeats the lookup.
   if (!is_exclusive && result.has_error(ErrorCode::already_exists)) {
     co_return ErrorCode::stale_inode;

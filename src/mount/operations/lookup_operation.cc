@@ -12,7 +12,7 @@ bool is_special_file(uint32_t mode) { return !S_ISREG(mode) && !S_ISDIR(mode) &&
 // default_permissions. The lookup is the only request that can refuse such an open.
 Task<Status> check_special_file_access(Request& request, const Attributes& file) {
   const uint32_t default_mask =
-      request.context.uid == file.uid || request.context.uid == 0 ? 0 : R_OK | W_OK;
+      is_owner_or_capable(request.get_caller(), file.get_permissions()) ? 0 : R_OK | W_OK;
   const uint32_t access_mask =
       (co_await find_required_access(request.mount.runtime, request.context.pid))
           .value_or(default_mask);
@@ -26,8 +26,7 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   client::Client& client = request.mount.client;
   const Node& parent = request.node;
   if (parent.is_live()) {
-    auto answer =
-        client.find_leased_entry({request.context.uid, request.context.gid}, parent.inode, name);
+    auto answer = client.find_leased_entry(request.get_minimal_caller(), parent.inode, name);
     if (answer) co_return std::move(*answer);
   }
   // An answer from before an own rename would look like a move back to the old parent.

@@ -13,6 +13,7 @@
 #include "mount/coherence/open_file.h"
 #include "mount/coherence/open_file_validator.h"
 #include "mount/coherence/write_buffers.h"
+#include "mount/kernel/caller_reader.h"
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/operations/lookup_history.h"
@@ -52,11 +53,13 @@ struct MountState {
   client::Client& client;
   NodeTable nodes;
   InodeRefresher refresher;
-  bool kernel_checks_permissions = false;  // The default_permissions option.
+  bool kernel_checks_permissions = false;  // As with default_permissions.
   bool caches_directories = false;         // See MountOptions.
   bool buffers_writes = false;
   fuse_session* session = nullptr;  // For notifications. Set before the first request.
-  GroupReader groups;
+  CallerReader callers{kernel_checks_permissions};
+  SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
+  SystemSetting protected_regular{"fs/protected_regular", 2};
   LookupHistory lookups;
   DirectoryTable cached_directories;
   EntryTable assigned_entries;

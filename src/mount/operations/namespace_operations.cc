@@ -35,13 +35,16 @@ Result<operation::RenameMode> to_rename_mode(unsigned flags) {
 }  // namespace
 
 EntryTask create_special_file(Request& request, const char* name, mode_t mode, dev_t device) {
-  return add_entry(
-      request,
-      operation::Create{.location = {request.node.inode, name}, .mode = mode, .device = device});
+  return add_entry(request, operation::Create{.location = {request.node.inode, name},
+                                              .mode = mode,
+                                              .device = device,
+                                              .umask = request.context.umask});
 }
 
 EntryTask create_directory(Request& request, const char* name, mode_t mode) {
-  return add_entry(request, operation::Create{{request.node.inode, name}, S_IFDIR | mode});
+  return add_entry(request, operation::Create{.location = {request.node.inode, name},
+                                              .mode = S_IFDIR | mode,
+                                              .umask = request.context.umask});
 }
 
 EntryTask create_symlink(Request& request, const char* name, const char* target) {
@@ -53,8 +56,11 @@ EntryTask create_symlink(Request& request, const char* name, const char* target)
 EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id) {
   const Node source = request.mount.nodes.get_node(source_id);
   if (!source.is_live()) co_return ErrorCode::cross_device;
-  co_return co_await add_entry(request,
-                               operation::Link{source.get_location(), {request.node.inode, name}});
+  co_return co_await add_entry(
+      request,
+      operation::Link{.source = source.get_location(),
+                      .destination = {request.node.inode, name},
+                      .is_protected = request.mount.protected_hardlinks.read_value() != 0});
 }
 
 Task<Status> remove_file(Request& request, const char* name) {

@@ -33,15 +33,10 @@ fuse_attr convert_attributes(const Node& node, const Attributes& attributes) {
 
 }  // namespace
 
-bool is_searchable_by_all(uint32_t mode) {
-  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
-  return (mode & kSearchBits) == kSearchBits;
-}
-
 Node make_node(const Node& relative, const Attributes& attributes) {
   Node node = relative.with_inode(attributes.inode);
-  node.has_cacheable_entries =
-      node.is_in_snapshot() && S_ISDIR(attributes.mode) && is_searchable_by_all(attributes.mode);
+  node.has_cacheable_entries = node.is_in_snapshot() && S_ISDIR(attributes.mode) &&
+                               is_searchable_by_all(attributes.get_permissions());
   return node;
 }
 

@@ -2,13 +2,12 @@
 #pragma once
 
 #include "mount/operations/request.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::mount {
 
 // For anything in a snapshot. Of the live tree, the kernel keeps only CachedEntries.
 constexpr uint64_t kSnapshotCacheSeconds = 3600;
-
-bool is_searchable_by_all(uint32_t mode);
 
 // Returns the node of the file with `attributes` in the view of `relative`.
 Node make_node(const Node& relative, const Attributes& attributes);

@@ -16,7 +16,13 @@ struct Request {
   }
 
   Caller get_caller() const {
-    return mount.groups.get_caller(context.pid, context.uid, context.gid);
+    return mount.callers.read_caller(context.pid, context.uid, context.gid,
+                                     get_header().opcode == FUSE_ACCESS);
+  }
+
+  // Returns the caller without its groups and capabilities, which cost system calls to read.
+  Caller get_minimal_caller() const {
+    return {.uid = context.uid, .gid = context.gid, .capabilities = Capabilities()};
   }
 
   // Runs a query in the view of `node`.
@@ -25,10 +31,10 @@ struct Request {
     return mount.client.query(get_caller(), std::move(query), node.view_txid);
   }
 
-  // Like run_query, for a query that checks no permission and so needs no groups.
+  // Like run_query, for a query whose answer does not depend on groups or capabilities.
   template <typename TypedQuery>
   auto run_unrestricted_query(TypedQuery query) const {
-    return mount.client.query({context.uid, context.gid}, std::move(query), node.view_txid);
+    return mount.client.query(get_minimal_caller(), std::move(query), node.view_txid);
   }
 
   // Fails with read_only unless `node` is live.

@@ -24,16 +24,28 @@ constexpr TotalXattr kTotalXattrs[] = {
     {"quorumfs.max_file_count", &DirectoryTotals::max_file_count},
 };
 
-// ls and cp ask for ACLs and SELinux labels with every file, so these are refused without a query.
+// ls and cp ask for NFSv4 ACLs and SELinux labels with every file, so these are refused without a
+// query.
 Status check_supported(std::string_view name) {
-  if (name.starts_with("system.") || name == "security.selinux") return ErrorCode::not_supported;
-  return {};
+  const bool is_unknown = name.starts_with("system.") && !is_acl_name(name);
+  return is_unknown || name == "security.selinux" ? ErrorCode::not_supported : Status();
 }
 
 bool is_leased_without_xattrs(Request& request) {
   const auto file = request.mount.client.find_leased_file({}, request.node.get_location(), F_OK,
                                                           request.node.view_txid);
   return file && !file->has_xattrs;
+}
+
+// ls and cp ask for the access ACL of every file, and cached attributes show that most have none.
+Task<Result<std::string>> read_access_acl(Request& request) {
+  const Node& node = request.node;
+  const Attributes file = QFS_CO_TRY(
+      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid));
+  if (S_ISLNK(file.mode)) co_return ErrorCode::not_supported;
+  if (!file.has_access_acl) co_return ErrorCode::no_attribute;
+  co_return co_await request.run_unrestricted_query(
+      query::GetXattr{node.get_location(), std::string(kAccessAclName)});
 }
 
 Task<Result<std::string>> find_real_name(Request& request, std::string_view name) {
@@ -45,7 +57,10 @@ Task<Result<std::string>> find_real_name(Request& request, std::string_view name
 Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
   QFS_CO_TRY(check_supported(name));
   if (name == kClusterIdXattrName) co_return std::to_string(request.mount.client.get_cluster_id());
-  if (request.node.is_snapshot_list()) co_return ErrorCode::not_supported;
+  if (request.node.is_snapshot_list()) {
+    co_return is_acl_name(name) ? ErrorCode::no_attribute : ErrorCode::not_supported;
+  }
+  if (name == kAccessAclName) co_return co_await read_access_acl(request);
   // The kernel asks for this before each chown and truncation.
   if (name == kCapabilityName && is_leased_without_xattrs(request)) {
     co_return ErrorCode::no_attribute;
@@ -81,8 +96,8 @@ Task<Result<std::string>> get_xattr(Request& request, const char* name, size_t s
 Task<Result<std::string>> list_xattrs(Request& request, size_t size) {
   std::string list;
   if (!request.node.is_snapshot_list() && !is_leased_without_xattrs(request)) {
-    const auto names = QFS_CO_TRY(
-        co_await request.run_unrestricted_query(query::ListXattrs{request.node.get_location()}));
+    const auto names =
+        QFS_CO_TRY(co_await request.run_query(query::ListXattrs{request.node.get_location()}));
     for (const std::string& name : names) list.append(name).push_back('\0');
   }
   co_return make_value_reply(std::move(list), size);
@@ -98,6 +113,12 @@ Task<Status> set_xattr(Request& request, const char* name, const char* value, si
     update.mode = operation::XattrMode::replace;
   } else if (flags != 0) {
     co_return ErrorCode::invalid_argument;
+  }
+  // The kernel checks no search permission for a cached entry.
+  std::optional<CachedEntries::Suspension> suspension;
+  if (update.name == kAccessAclName) {
+    suspension.emplace(request.mount.cached_entries, request.node.inode);
+    co_await request.mount.cached_entries.wait_until_expired(request.node.inode);
   }
   QFS_CO_TRY(co_await request.run_mutation(std::move(update)));
   co_return {};

@@ -1,0 +1,32 @@
+#include "fs/operations/xattr_records.h"
+
+namespace quorumfs::fs {
+namespace {
+
+constexpr uint64_t kMaxXattrBytes = kMiB;  // Of one inode, with kRecordOverhead for each xattr.
+
+}  // namespace
+
+Status store_xattr(Transaction& transaction, Inode& inode, std::string_view name,
+                   std::string_view value) {
+  const uint64_t size = kRecordOverhead + value.size();
+  if (inode.xattr_bytes + size > kMaxXattrBytes) return ErrorCode::no_space;
+  QFS_TRY(transaction.get_volume().check_space(size));
+  transaction.put_blob(make_key(inode.id, InodePart::xattr, name), value);
+  inode.xattr_bytes += size;
+  transaction.get_volume().inline_bytes += size;
+  return {};
+}
+
+bool erase_xattr(Transaction& transaction, Inode& inode, std::string_view name) {
+  if (inode.xattr_bytes == 0) return false;
+  const Key key = make_key(inode.id, InodePart::xattr, name);
+  const std::optional<std::string> value = transaction.find_blob(key);
+  if (!value) return false;
+  transaction.erase_blob(key, value->size());
+  inode.xattr_bytes -= kRecordOverhead + value->size();
+  transaction.get_volume().inline_bytes -= kRecordOverhead + value->size();
+  return true;
+}
+
+}  // namespace quorumfs::fs

@@ -1,0 +1,129 @@
+#include "mount/kernel/caller_reader.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
+#include <filesystem>
+
+#include "mount/kernel/calling_thread.h"
+#include "mount/kernel/proc_files.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr std::string_view kInitialPidNamespace = "pid:[4026531836]";  // PROC_PID_INIT_INO.
+
+constexpr uint32_t kFileCapabilities = [] {
+  using enum Capability;
+  uint32_t mask = 0;
+  for (const Capability capability :
+       {chown, dac_override, dac_read_search, fowner, fsetid, sys_admin, mknod, setfcap}) {
+    mask |= to_capability_bit(capability);
+  }
+  return mask;
+}();
+
+// In the "Uid:" line of a status file.
+constexpr size_t kRealIdIndex = 0;
+constexpr size_t kFilesystemIdIndex = 3;
+
+// Returns an empty string on a failure.
+std::string read_namespace_name(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::read_symlink(path, error).native();
+}
+
+// Far cheaper than a read of the status file. Returns empty sets on a failure.
+__user_cap_data_struct read_capability_sets(pid_t thread_id) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, thread_id};
+  __user_cap_data_struct sets[_LINUX_CAPABILITY_U32S_3] = {};
+  if (syscall(SYS_capget, &header, sets) != 0) return {};
+  return {sets[0].effective & kFileCapabilities, sets[0].permitted & kFileCapabilities};
+}
+
+// Returns the IDs, as the daemon numbers them, that the thread's uid_map or gid_map lists.
+std::vector<IdRange> read_id_map(pid_t thread_id, std::string_view name) {
+  const std::string text(read_proc_file(open_proc_file(thread_id, name)).view());
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n');
+  std::vector<IdRange> ranges;
+  for (const std::string& line : lines) {
+    const std::vector<uint64_t> numbers = parse_numbers(line, 10);
+    if (numbers.size() != 3 || ranges.size() == kMaxIdRangeCount) break;
+    ranges.push_back({static_cast<uint32_t>(numbers[1]), static_cast<uint32_t>(numbers[2])});
+  }
+  return ranges;
+}
+
+}  // namespace
+
+bool can_identify_all_callers() {
+  return read_namespace_name("/proc/self/ns/pid") == kInitialPidNamespace;
+}
+
+CallerReader::CallerReader(bool kernel_checks_permissions)
+    : kernel_checks_permissions_(kernel_checks_permissions),
+      has_own_proc_filesystem_(has_own_proc_filesystem()),
+      user_namespace_(read_namespace_name("/proc/self/ns/user")) {}
+
+Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid, bool is_access_check) {
+  Caller caller{.uid = uid, .gid = gid};
+  const bool is_visible = thread_id != kAnonymousThreadId && has_own_proc_filesystem_;
+  if (!is_visible && kernel_checks_permissions_) {
+    caller.is_checked_by_host = true;
+    return caller;
+  }
+  const __user_cap_data_struct sets =
+      is_visible ? read_capability_sets(thread_id) : __user_cap_data_struct{};
+  Capabilities capabilities = read_capability_scope(thread_id, sets.effective);
+  // No group adds anything to all capabilities.
+  if (uid == 0 && capabilities.mask == kFileCapabilities && !capabilities.is_in_user_namespace()) {
+    return caller;
+  }
+
+  const Buffer status = is_visible ? read_status(thread_id) : Buffer();
+  const std::vector<uint64_t> uids = parse_status_field(status, "\nUid:", 10);
+  if (uids.size() <= kFilesystemIdIndex) {
+    capabilities = {};
+  } else if (is_access_check && uid == uids[kRealIdIndex] && uid != uids[kFilesystemIdIndex]) {
+    capabilities = read_capability_scope(thread_id, uid == 0 ? sets.permitted : 0);
+  } else if (uid != uids[kFilesystemIdIndex]) {
+    // The kernel acts with credentials that /proc does not show: for overlayfs, those of the
+    // process that mounted it.
+    return caller;
+  }
+  const std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);
+  caller.groups.assign(groups.begin(), groups.begin() + std::min(groups.size(), kMaxGroupCount));
+  if (uid == 0 || capabilities.mask != 0) caller.capabilities = std::move(capabilities);
+  return caller;
+}
+
+Buffer CallerReader::read_status(pid_t thread_id) {
+  StatusFile& file = status_files_[thread_id % status_files_.size()];
+  const bool is_same_thread = std::exchange(file.thread_id, thread_id) == thread_id;
+  Buffer status = is_same_thread ? read_proc_file(file.descriptor) : Buffer();
+  if (!status.empty()) return status;
+  file.descriptor = open_proc_file(thread_id, "status");
+  return read_proc_file(file.descriptor);
+}
+
+Capabilities CallerReader::read_capability_scope(pid_t thread_id, uint32_t mask) const {
+  if (mask == 0) return {};
+  const std::string user_namespace = read_namespace_name(make_proc_path(thread_id, "ns/user"));
+  if (user_namespace == user_namespace_) return {mask};
+  Capabilities capabilities{mask, read_id_map(thread_id, "uid_map"),
+                            read_id_map(thread_id, "gid_map")};
+  return capabilities.is_in_user_namespace() ? capabilities : Capabilities();
+}
+
+SystemSetting::SystemSetting(std::string_view name, uint8_t default_value)
+    : file_(open(fmt::format("/proc/sys/{}", name).c_str(), O_RDONLY | O_CLOEXEC)),
+      default_value_(default_value) {}
+
+uint8_t SystemSetting::read_value() const {
+  char digit = 0;
+  return pread(file_.get(), &digit, 1, 0) == 1 ? digit - '0' : default_value_;
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,55 @@
+// The credentials of callers. A FUSE request carries only a thread ID, a uid and a gid.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+
+#include "io/file_descriptor.h"
+#include "protocol/file_types.h"
+
+namespace quorumfs::mount {
+
+// Returns true if every process of the host has a thread ID in the daemon's PID namespace. If not,
+// only the kernel knows the groups and capabilities of some callers.
+bool can_identify_all_callers();
+
+// Nothing reports a change of a thread's credentials, so each call reads them afresh. What cannot
+// be read grants nothing.
+class CallerReader {
+ public:
+  // If `kernel_checks_permissions`, a caller that /proc does not show counts as checked by it.
+  explicit CallerReader(bool kernel_checks_permissions);
+
+  // `is_access_check` is set for FUSE_ACCESS, which access(2) sends with the real IDs.
+  Caller read_caller(pid_t thread_id, uid_t uid, gid_t gid, bool is_access_check = false);
+
+ private:
+  struct StatusFile {
+    pid_t thread_id = 0;
+    FileDescriptor descriptor;
+  };
+
+  Buffer read_status(pid_t thread_id);
+  // Limits `mask` to the files on which the thread's user namespace allows its use.
+  Capabilities read_capability_scope(pid_t thread_id, uint32_t mask) const;
+
+  const bool kernel_checks_permissions_;
+  const bool has_own_proc_filesystem_;
+  const std::string user_namespace_;
+  std::array<StatusFile, 256> status_files_;  // Indexed by thread ID; a collision evicts.
+};
+
+// Returns the host's value of a sysctl such as "fs/protected_hardlinks", or `default_value` if it
+// cannot be read.
+class SystemSetting {
+ public:
+  SystemSetting(std::string_view name, uint8_t default_value);
+  uint8_t read_value() const;
+
+ private:
+  const FileDescriptor file_;
+  const uint8_t default_value_;
+};
+
+}  // namespace quorumfs::mount
