@@ -15,17 +15,6 @@ Task<Result<SnapshotInfo>> find_snapshot(client::Client& client, std::string nam
   co_return make_error(ErrorCode::not_found, R"(no snapshot is named "{}")", escape_bytes(name));
 }
 
-Task<Result<SnapshotInfo>> create_temporary_snapshot(client::Client& client,
-                                                     std::string_view name_prefix,
-                                                     Duration lifetime) {
-  const std::string name =
-      fmt::format("{}-{:016x}", name_prefix, client.get_runtime().get_random()());
-  const auto result = co_await client.mutate({}, operation::CreateSnapshot{name, lifetime});
-  if (result) co_return SnapshotInfo{name, result->txid};
-  co_return make_error(result.error().code, "cannot create a temporary snapshot: {}",
-                       result.error());
-}
-
 Task<> release_temporary_snapshot(client::Client& client, std::string name) {
   std::ignore = co_await client.mutate({}, operation::DeleteSnapshot{std::move(name)});
 }

@@ -12,11 +12,6 @@ Task<Result<std::vector<SnapshotInfo>>> list_all_snapshots(client::Client& clien
 
 Task<Result<SnapshotInfo>> find_snapshot(client::Client& client, std::string name);
 
-// Returns the name and txid of a hidden snapshot that the cluster deletes after `lifetime`.
-Task<Result<SnapshotInfo>> create_temporary_snapshot(client::Client& client,
-                                                     std::string_view name_prefix,
-                                                     Duration lifetime);
-
 // Ignores a failure, because the snapshot expires.
 Task<> release_temporary_snapshot(client::Client& client, std::string name);
 

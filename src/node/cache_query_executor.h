@@ -6,7 +6,7 @@
 namespace quorumfs::node {
 
 // Answers from a RangeCache. That holds only one txid, so upstream answers the queries that need an
-// older view: those of a snapshot, and listings of several pages.
+// older view: those of a snapshot or a pinned txid, and listings of several pages.
 class CacheQueryExecutor final : public QueryExecutor {
  public:
   CacheQueryExecutor(replication::RangeCache& cache, replication::RangeFiller& filler,

@@ -13,15 +13,15 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
       parts_(parts),
       callbacks_(std::move(callbacks)),
       resync_(runtime_, environment.network, parts.tree, [this] { record_resync(); }),
-      tree_service_(runtime_, parts.server, parts.tree, parts.feed,
+      pins_(runtime_, environment.data_disk, parts.tree, parts.feed,
+            [this](Txid txid) { parts_.chunks.retain_chunks(txid); }),
+      tree_service_(runtime_, parts.server, parts.tree, parts.feed, pins_,
                     std::bind_front(&FullCopy::report_damage, this)),
-      history_(runtime_, environment.data_disk, parts.tree, parts.feed),
-      executor_(runtime_, parts.tree, history_, parts.path_cache,
+      executor_(runtime_, parts.tree, pins_, parts.path_cache,
                 std::bind_front(&FullCopy::report_damage, this)),
       checkpointer_(runtime_, parts.tree, parts.chunks, checkpoint_interval,
                     std::bind_front(&FullCopy::record_checkpoint, this)) {
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
-  history_.reset_history();
 }
 
 Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
@@ -64,6 +64,7 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("checkpoints_total", tree.checkpoint_count);
   metrics.emplace_back("checkpoint_txid", parts_.tree.get_checkpoint_txid());
   resync_.append_metrics(metrics);
+  pins_.append_metrics(metrics);
   tree_service_.append_metrics(metrics);
   parts_.chunks.append_metrics(metrics);
 }
@@ -71,12 +72,12 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
 void FullCopy::record_resync() {
   parts_.chunks.record_resync();
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
-  history_.reset_history();
+  pins_.reset_history();
   checkpointer_.request_checkpoint();
 }
 
 void FullCopy::record_checkpoint(Txid txid) {
-  history_.record_checkpoint();
+  pins_.record_checkpoint();
   if (callbacks_.on_checkpoint) callbacks_.on_checkpoint(txid);
 }
 

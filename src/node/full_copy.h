@@ -56,8 +56,8 @@ class FullCopy {
   const Parts parts_;
   const Callbacks callbacks_;
   replication::Resync resync_;
+  replication::PinService pins_;
   replication::TreeService tree_service_;
-  RecentHistory history_;
   TreeQueryExecutor executor_;
   Checkpointer checkpointer_;
   Notifier resync_finished_;

@@ -19,9 +19,9 @@ class ScriptedMaster final : public Node {
         server_(environment.runtime, environment.network),
         feed_(environment.runtime, server_, options.feed_size,
               [this] { return replication::FeedRoute{has_caught_up_}; }),
-        tree_service_(environment.runtime, server_, *tree_, feed_, fail_on_damage),
-        history_(environment.runtime, environment.data_disk, *tree_, feed_),
-        executor_(environment.runtime, *tree_, history_, /*path_cache=*/nullptr, fail_on_damage) {}
+        pins_(environment.runtime, environment.data_disk, *tree_, feed_, [](Txid) {}),
+        tree_service_(environment.runtime, server_, *tree_, feed_, pins_, fail_on_damage),
+        executor_(environment.runtime, *tree_, pins_, /*path_cache=*/nullptr, fail_on_damage) {}
   ~ScriptedMaster() override { server_.stop(); }
 
   Task<Status> open_and_serve(const NodeOptions& options) {
@@ -66,8 +66,8 @@ class ScriptedMaster final : public Node {
   bool has_caught_up_ = false;
   RpcServer server_;
   replication::ChangeFeed feed_;
+  replication::PinService pins_;
   replication::TreeService tree_service_;
-  RecentHistory history_;
   TreeQueryExecutor executor_;
   std::unique_ptr<replication::ChunkReplica> chunks_;
   std::optional<QueryService> queries_;

@@ -41,7 +41,8 @@ struct Replica {
   std::unique_ptr<btree::Tree> tree;
   RpcServer server{machine, machine.get_network()};
   ChangeFeed feed{machine, server, kKiB, [] { return FeedRoute{.is_live = true}; }};
-  TreeService service{machine, server, *tree, feed, [](const Error&) { ADD_FAILURE(); }};
+  PinService pins{machine, machine.get_disk(), *tree, feed, [](Txid) {}};
+  TreeService service{machine, server, *tree, feed, pins, [](const Error&) { ADD_FAILURE(); }};
   Resync resync{machine, machine.get_network(), *tree,
                 [this] { feed.reset_position(tree->get_txid(), tree->get_digest()); }};
 };
@@ -178,13 +179,44 @@ TEST_F(ResyncTest, KeepsTheTargetPinnedDuringALongSnapshotStage) {
   change_sources({}, 'b');
   run_half_of_resync();
   simulation.set_network_latency({400ms, 400ms});
-  simulation.run_for(kPinTerm + 5s);
+  simulation.run_for(kResyncPinTerm + 5s);
   ASSERT_LT(receiver.get_metric("resync_records_total"), 500'000);
 
   RpcChannel channel(receiver.machine, receiver.machine.get_network(), first.node,
                      TrafficClass::bulk);
   EXPECT_TRUE(simulation.run_task(channel.call(SplitRangeRequest{first.tree->get_txid()}, 5s)));
   finish_resync(first);
+}
+
+TEST_F(ResyncTest, SendsNoRecordTwiceWhileSnapshotsRotate) {
+  create_records(sources, 100'000);
+  simulation.set_network_latency({1ms, 2ms});
+  std::deque<Txid> snapshots;
+  for (int index = 0; index < 64; ++index) {
+    snapshots.push_back(apply_changes(sources, {.creates_snapshot = true}));
+  }
+  tasks.spawn(run_resync());
+  while (!status.has_value()) {
+    snapshots.push_back(
+        apply_changes(sources, {.creates_snapshot = true, .deleted_snapshots = {snapshots[0]}}));
+    snapshots.pop_front();
+    simulation.run_for(2ms);
+  }
+  ASSERT_TRUE(*status) << to_string(status->error());
+  EXPECT_EQ(receiver.tree->list_snapshots().size(), 64);
+  EXPECT_EQ(receiver.get_metric("resync_records_total"), 100'000);
+}
+
+TEST_F(ResyncTest, ResumesAStageAfterAllSourcesWereUnreachable) {
+  create_records(sources, 100'000);
+  simulation.set_network_latency({1s, 1s});
+  run_half_of_resync();
+  simulation.isolate_machines({&receiver.machine});
+  simulation.run_for(6s);
+  simulation.unblock_all_links();
+  simulation.set_network_latency({1ms, 1ms});
+  finish_resync(first);
+  EXPECT_EQ(receiver.get_metric("resync_records_total"), 100'000);
 }
 
 TEST_F(ResyncTest, ContinuesWithoutRepeatingWorkWhenOneSourceFreezes) {

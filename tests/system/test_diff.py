@@ -82,7 +82,7 @@ def test_diff_equals_a_walk_of_both_snapshots(cluster: Cluster, seed: int) -> No
         for base_name, base in snapshots.items():
             check_changes(run_diff(cluster, base_name, name), base, snapshots[name])
         assert run_diff(cluster, "snapshot-0") == run_diff(cluster, "snapshot-0", name)
-    assert ".diff" not in cluster.run_client_command("snapshot", "list", "--all").stdout
+    assert ".pin" not in cluster.run_client_command("snapshot", "list", "--all").stdout
 
 
 def test_path_selects_a_subtree_and_renames_of_its_ancestors(cluster: Cluster) -> None:

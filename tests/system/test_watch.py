@@ -174,7 +174,7 @@ def test_expired_cursor_is_refused_unless_approximation_is_allowed(cluster: Clus
     _, cursor = watch_once(cluster, "/", "--retention", "1s")
     (root / "new").touch()
     wait_until(
-        lambda: ".watch" not in cluster.run_client_command("snapshot", "list", "--all").stdout,
+        lambda: ".pin" not in cluster.run_client_command("snapshot", "list", "--all").stdout,
         "the cursor has expired",
     )
     discard_recent_history(cluster, root)

@@ -4,11 +4,12 @@
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/snapshot_access.h"
+#include "client/pins/tree_pin.h"
 
 namespace quorumfs::cli {
 namespace {
 
-constexpr Duration kDiffSnapshotLifetime = 1h;
+constexpr Duration kPinLifetime = 1h;  // A pager may suspend the command.
 
 struct DiffOptions {
   std::string config_path;
@@ -40,12 +41,13 @@ Task<Status> print_diff(client::Client& client, const DiffOptions& options, Txid
 
 Task<Status> run_diff(client::Client& client, const DiffOptions& options) {
   const SnapshotInfo base = QFS_CO_TRY(co_await find_snapshot(client, options.base_name));
-  const bool is_live = options.target_name.empty();
-  const SnapshotInfo target = QFS_CO_TRY(
-      co_await (is_live ? create_temporary_snapshot(client, ".diff", kDiffSnapshotLifetime)
-                        : find_snapshot(client, options.target_name)));
-  const Status status = co_await print_diff(client, options, base.txid, target.txid);
-  if (is_live) co_await release_temporary_snapshot(client, target.name);
+  if (!options.target_name.empty()) {
+    const SnapshotInfo target = QFS_CO_TRY(co_await find_snapshot(client, options.target_name));
+    co_return co_await print_diff(client, options, base.txid, target.txid);
+  }
+  const auto pin = QFS_CO_TRY(co_await client::TreePin::acquire(client, kPinLifetime));
+  const Status status = co_await print_diff(client, options, base.txid, pin->get_txid());
+  co_await pin->release();
   co_return status;
 }
 

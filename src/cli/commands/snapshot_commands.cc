@@ -55,9 +55,14 @@ Task<Status> list_snapshots(client::Client& client, const SnapshotOptions& optio
     const std::string create_time = format_time(snapshot.create_time);
     Json object = {{"name", name}, {"txid", snapshot.txid}, {"create_time", create_time}};
     if (!snapshot.schedule_name.empty()) object["schedule"] = escape_bytes(snapshot.schedule_name);
-    if (snapshot.expiry_time) object["expiry_time"] = format_time(*snapshot.expiry_time);
-    rows.push_back({name, std::to_string(snapshot.txid), create_time, object.value("schedule", "-"),
-                    object.value("expiry_time", "-")});
+    if (snapshot.expiry_time == kPinnedExpiryTime) {
+      object["is_pinned"] = true;
+    } else if (snapshot.expiry_time) {
+      object["expiry_time"] = format_time(*snapshot.expiry_time);
+    }
+    rows.push_back(
+        {name, std::to_string(snapshot.txid), create_time, object.value("schedule", "-"),
+         object.value("expiry_time", object.contains("is_pinned") ? "when unpinned" : "-")});
     objects.push_back(std::move(object));
   }
   options.prints_json ? print_json({{"snapshots", objects}}) : print_table(rows);
@@ -112,7 +117,7 @@ void add_snapshot_commands(CLI::App& program) {
   auto [parser, options] = add_remote_command(group, "list", "List the snapshots", list_snapshots);
   parser.add_flag("--json", options.prints_json, "Print JSON");
   parser.add_flag("--all", options.includes_temporary,
-                  "Include the temporary snapshots of diff and watch");
+                  "Include the hidden snapshots that cp, diff and watch pin");
   add_schedule_commands(group);
 }
 

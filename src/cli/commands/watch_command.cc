@@ -1,23 +1,20 @@
 // See journal/watch-cursors.md.
 #include <sys/stat.h>
 
-#include <deque>
 #include <nlohmann/json.hpp>
-#include <span>
 
 #include "base/text.h"
 #include "cli/change_format.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/snapshot_access.h"
+#include "client/pins/pin_holder.h"
 
 namespace quorumfs::cli {
 namespace {
 
-constexpr std::string_view kWatchPrefix = ".watch-";
-
 // A consumer may resume from any of the newest cursors.
-constexpr size_t kRetainedCursorCount = 16;
+constexpr uint32_t kRetainedCursorCount = 16;
 
 // The cursor of an unchanged directory advances too, so that it retains little space.
 constexpr Duration kMaxCursorAge = 1min;
@@ -32,7 +29,7 @@ struct WatchOptions {
   bool runs_once = false;
 };
 
-// Prints the diffs between successive temporary snapshots, whose txids are the cursors.
+// Prints the diffs between successive pins, whose txids are the cursors.
 class Watcher {
  public:
   Watcher(client::Client& client, const WatchOptions& options)
@@ -41,46 +38,31 @@ class Watcher {
   Task<Status> print_events() {
     Runtime& runtime = client_.get_runtime();
     QFS_CO_TRY(co_await check_start());
-    while (true) {
+    for (Txid minimum_txid = UINT64_MAX;;) {
       const MonotonicTime deadline =
           runtime.get_time() + std::min(kMaxCursorAge, options_.retention / 4);
-      QFS_CO_TRY(co_await advance_cursor());
+      QFS_CO_TRY(co_await advance_cursor(minimum_txid));
       if (options_.runs_once) co_return {};
-      for (bool is_due = false; !is_due;) {
+      // Without a change, any pin that another reader creates from now on can be the next cursor.
+      minimum_txid = client_.get_observed_txid();
+      bool has_changes = false;
+      while (!has_changes && runtime.get_time() < deadline) {
         co_await runtime.sleep_until(std::min(runtime.get_time() + options_.interval, deadline));
-        is_due = runtime.get_time() >= deadline || co_await may_have_changes(0);
+        has_changes = co_await may_have_changes(0);
       }
+      if (has_changes) minimum_txid = client_.get_observed_txid();
     }
   }
 
  private:
   Task<Status> check_start() {
-    if (!options_.since_txid) {
-      const auto file = co_await client_.query({}, query::GetAttributes{parse_location(path_)});
-      co_return file ? Status() : add_path_to_error(file.error(), path_);
-    }
-    const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client_));
-    const auto base = std::ranges::find(snapshots, cursor_, &SnapshotInfo::txid);
-    if (base != snapshots.end()) adopt_cursors({snapshots.begin(), base + 1});
-    has_cursor_snapshot_ = base != snapshots.end();
-    co_return {};
-  }
-
-  // Continues the series of the last of `snapshots`, so that restarts do not accumulate cursors.
-  void adopt_cursors(std::span<const SnapshotInfo> snapshots) {
-    const std::string& name = snapshots.back().name;
-    if (!snapshots.back().expiry_time || !name.starts_with(kWatchPrefix)) return;
-    name_prefix_ = name.substr(0, name_prefix_.size());
-    for (const SnapshotInfo& snapshot : snapshots) {
-      if (snapshot.expiry_time && snapshot.name.starts_with(name_prefix_)) {
-        snapshot_names_.push_back(snapshot.name);
-      }
-    }
+    if (options_.since_txid) co_return {};
+    const auto file = co_await client_.query({}, query::GetAttributes{parse_location(path_)});
+    co_return file ? Status() : add_path_to_error(file.error(), path_);
   }
 
   // Decides from the directory's totals, with no diff. A zero `view_txid` selects the live tree.
   Task<bool> may_have_changes(Txid view_txid) {
-    if (!has_cursor_snapshot_) co_return true;
     const query::GetAttributes lookup{parse_location(path_)};
     const auto base = co_await client_.query({}, lookup, cursor_);
     const auto target = co_await client_.query({}, lookup, view_txid);
@@ -92,26 +74,20 @@ class Watcher {
     co_return !totals || totals->last_change_txid > cursor_;
   }
 
-  Task<Status> advance_cursor() {
-    const SnapshotInfo snapshot =
-        QFS_CO_TRY(co_await create_temporary_snapshot(client_, name_prefix_, options_.retention));
-    const bool has_cursor = options_.since_txid || !snapshot_names_.empty();
-    if (has_cursor && co_await may_have_changes(snapshot.txid)) {
-      if (const Status status = co_await print_changes_until(snapshot.txid); !status) {
-        co_await release_temporary_snapshot(client_, snapshot.name);
+  Task<Status> advance_cursor(Txid minimum_txid) {
+    const Txid txid = QFS_CO_TRY(co_await pins_.pin_tree(minimum_txid));
+    // The node decides whether it covers the txid of --since, which may have no pin.
+    if (is_cursor_pinned_ ? co_await may_have_changes(txid) : options_.since_txid.has_value()) {
+      if (const Status status = co_await print_changes_until(txid); !status) {
+        std::ignore = co_await pins_.renew_pins(kRetainedCursorCount, txid - 1);
         co_return status;
       }
     }
-    cursor_ = snapshot.txid;
-    has_cursor_snapshot_ = true;
+    cursor_ = txid;
+    is_cursor_pinned_ = true;
     const Json event = {{"event", "cursor"}, {"txid", cursor_}};
     QFS_CO_TRY(co_await print_text(client_, event.dump() + '\n'));
-
-    snapshot_names_.push_back(snapshot.name);
-    if (snapshot_names_.size() > kRetainedCursorCount) {
-      co_await release_temporary_snapshot(client_, snapshot_names_.front());
-      snapshot_names_.pop_front();
-    }
+    std::ignore = co_await pins_.renew_pins(kRetainedCursorCount);  // Or the next pin does it.
     co_return {};
   }
 
@@ -144,10 +120,8 @@ class Watcher {
   const WatchOptions& options_;
   const std::string path_;
   Txid cursor_ = options_.since_txid.value_or(0);
-  bool has_cursor_snapshot_ = false;
-  std::string name_prefix_ =
-      fmt::format("{}{:016x}", kWatchPrefix, client_.get_runtime().get_random()());
-  std::deque<std::string> snapshot_names_;
+  bool is_cursor_pinned_ = false;
+  client::PinHolder pins_{client_, options_.retention, compute_checksum(path_), cursor_};
 };
 
 Task<Status> run_watch(client::Client& client, const WatchOptions& options) {

@@ -8,9 +8,6 @@
 
 namespace quorumfs::replication {
 
-// A root stays pinned for this long after the last request that names it.
-constexpr Duration kPinTerm = 15s;
-
 struct RootSummary {
   Txid txid = 0;
   Digest digest;
@@ -26,7 +23,8 @@ struct TreeSummary {
 };
 
 // Pins the root at `preferred_txid` if the node is about to reach it, and otherwise the newest one.
-// That lets several nodes pin the same root under load.
+// That lets several nodes pin the same root under load. The pin includes the root's snapshots, even
+// if they are deleted, and lasts for kResyncPinTerm after the last request that names the root.
 struct PinRootRequest {
   static constexpr MessageType kType{83};
   using Response = TreeSummary;

@@ -1,11 +1,13 @@
 #include "replication/resync/diff_transfer.h"
 
 #include "base/log.h"
+#include "replication/pins/pin_service.h"
 
 namespace quorumfs::replication {
 namespace {
 
 constexpr Duration kCallTimeout = 5s;
+constexpr Duration kRetryInterval = 100ms;
 constexpr size_t kWorkerCount = 8;
 // Ranges are split down to this weight even when every worker is busy, to measure progress.
 constexpr double kProgressResolution = 1.0 / 256;
@@ -15,13 +17,6 @@ constexpr size_t kMaxComparedRangeCount = 10'000;
 Error make_source_error(const RpcChannel& channel, const Error& error) {
   return make_error(ErrorCode::unavailable, "source failed: node={}: {}", channel.get_node().name,
                     error);
-}
-
-template <typename Request>
-Task<Result<typename Request::Response>> call_source(RpcChannel& channel, const Request& request) {
-  auto response = co_await channel.call(request, kCallTimeout);
-  if (response) co_return response;
-  co_return make_source_error(channel, response.error());
 }
 
 bool answers_request(const DiffResponse& response, const DiffRequest& request) {
@@ -34,6 +29,15 @@ bool answers_request(const DiffResponse& response, const DiffRequest& request) {
 }
 
 }  // namespace
+
+template <typename Request>
+Task<Result<typename Request::Response>> DiffTransfer::call_source(RpcChannel& channel,
+                                                                   const Request& request) {
+  auto response = co_await channel.call(request, kCallTimeout);
+  if (response) co_return response;
+  if (response.has_error(ErrorCode::txid_not_covered)) std::erase(channels_, &channel);
+  co_return make_source_error(channel, response.error());
+}
 
 Task<Result<bool>> DiffTransfer::run_stage() {
   progress_.finished_ratio = 0;
@@ -48,15 +52,22 @@ Task<Result<bool>> DiffTransfer::run_stage() {
   co_return receiver_.finish_stage(target_.txid, target_.digest).has_value();
 }
 
+// Another target would start the stage again. So when all sources fail, this waits for one of them
+// as long as it has worked, or until their pins have ended.
 Task<Status> DiffTransfer::transfer_pending_ranges(Txid base_txid) {
-  TaskScope workers;
-  for (size_t index = 0; index < kWorkerCount; ++index) {
-    workers.spawn(run_worker(*channels_[index % channels_.size()], base_txid));
+  const MonotonicTime start_time = batch_time_ = runtime_.get_time();
+  while (true) {
+    TaskScope workers;
+    for (size_t index = 0; index < kWorkerCount && !channels_.empty(); ++index) {
+      workers.spawn(run_worker(*channels_[index % channels_.size()], base_txid));
+    }
+    co_await workers.join_all();
+    if (local_error_) co_return *local_error_;
+    if (pending_ranges_.empty()) co_return {};
+    const Duration timeout = std::min(batch_time_ - start_time, kResyncPinTerm);
+    if (channels_.empty() || runtime_.get_time() >= batch_time_ + timeout) co_return source_error_;
+    co_await runtime_.sleep_for(kRetryInterval);
   }
-  co_await workers.join_all();
-  if (local_error_) co_return *local_error_;
-  if (!pending_ranges_.empty()) co_return source_error_;
-  co_return {};
 }
 
 Task<> DiffTransfer::run_worker(RpcChannel& channel, Txid base_txid) {
@@ -98,6 +109,7 @@ Task<Status> DiffTransfer::transfer_batch(RpcChannel& channel, Txid base_txid,
 }
 
 void DiffTransfer::record_batch(const DiffResponse& response, const PendingRange& range) {
+  batch_time_ = runtime_.get_time();
   progress_.totals.page_count += response.statistics.page_count;
   progress_.totals.record_count += response.statistics.record_count;
   progress_.totals.record_byte_count += response.statistics.record_byte_count;
@@ -116,6 +128,7 @@ void DiffTransfer::record_batch(const DiffResponse& response, const PendingRange
 }
 
 Task<Status> DiffTransfer::queue_differing_ranges() {
+  if (channels_.empty()) co_return source_error_;
   std::vector<btree::KeyRange> ranges(1);
   for (size_t count = 0; !ranges.empty() && count < kMaxComparedRangeCount; ++count) {
     const SplitRangeRequest request{target_.txid, std::move(ranges.back())};

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "btree/diff_receiver.h"
 #include "protocol/rpc_channel.h"
 #include "replication/resync/diff_messages.h"
@@ -18,9 +16,13 @@ struct TransferProgress {
 // one round trip and a large one keeps every source busy, wherever its changes cluster.
 class DiffTransfer {
  public:
-  DiffTransfer(btree::DiffReceiver& receiver, std::span<RpcChannel* const> channels,
+  DiffTransfer(Runtime& runtime, btree::DiffReceiver& receiver, std::vector<RpcChannel*> channels,
                RootSummary target, TransferProgress& progress)
-      : receiver_(receiver), channels_(channels), target_(target), progress_(progress) {}
+      : runtime_(runtime),
+        receiver_(receiver),
+        channels_(std::move(channels)),
+        target_(target),
+        progress_(progress) {}
 
   // Transfers the diff, repairs the ranges whose digests still differ, and finishes the stage.
   // Returns false if the digest differs even then. Fails with `unavailable` if every source fails;
@@ -33,20 +35,24 @@ class DiffTransfer {
     double weight = 0;  // Its share of TransferProgress::finished_ratio.
   };
 
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_source(RpcChannel& channel, const Request& request);
   Task<Status> transfer_pending_ranges(Txid base_txid);
   Task<> run_worker(RpcChannel& channel, Txid base_txid);
   Task<Status> transfer_batch(RpcChannel& channel, Txid base_txid, const PendingRange& range);
   void record_batch(const DiffResponse& response, const PendingRange& range);
   Task<Status> queue_differing_ranges();
 
+  Runtime& runtime_;
   btree::DiffReceiver& receiver_;
-  const std::span<RpcChannel* const> channels_;
+  std::vector<RpcChannel*> channels_;  // Without those whose nodes have lost the target.
   const RootSummary target_;
   TransferProgress& progress_;
   std::vector<PendingRange> pending_ranges_;
   size_t active_range_count_ = 0;
   std::optional<Error> local_error_;
   Error source_error_;
+  MonotonicTime batch_time_;  // When the last batch arrived.
   Notifier state_changed_;
 };
 

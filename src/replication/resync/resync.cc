@@ -5,17 +5,22 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "replication/pins/pin_service.h"
 
 namespace quorumfs::replication {
 namespace {
 
+// A resync gives up after this many failed passes in a row that finished no stage, but not before
+// it has waited as long as it has worked, up to kMaxStallDuration.
 constexpr int kMaxFailedPassCount = 4;
+constexpr Duration kMaxStallDuration = 5min;
+constexpr Duration kRetryInterval = 100ms;
 // The feed or the log covers the transactions of a pass that takes at most this long.
 constexpr Duration kFinalPassDuration = 250ms;
 
 // No other request names the target while the stages of its snapshots run.
 Task<> renew_pin(Runtime& runtime, RpcChannel& channel, Txid txid) {
-  constexpr Duration kInterval = kPinTerm / 3;
+  constexpr Duration kInterval = kResyncPinTerm / 3;
   const DiffRequest empty_diff{.root_txid = txid, .base_txid = txid};
   while (true) {
     co_await runtime.sleep_for(kInterval);
@@ -52,35 +57,52 @@ void Resync::append_metrics(std::vector<Metric>& metrics) const {
 
 // Each pass transfers what changed during the previous one, until they are short or stop shrinking.
 Task<Status> Resync::run_passes(ResyncSources& sources) {
-  Duration previous_duration = Duration::max();
-  Error error;
-  for (int failed_count = 0; failed_count < kMaxFailedPassCount;) {
-    const RootSummary newest_root = QFS_CO_TRY(co_await sources.select_nodes(minimum_txid_));
-    if (!is_damaged_ && newest_root == RootSummary{tree_.get_txid(), tree_.get_digest()}) {
-      co_return {};
-    }
-    const ResyncTarget target = QFS_CO_TRY(co_await sources.pin_target(newest_root.txid));
-    minimum_txid_ = target.tree.root.txid;
+  const MonotonicTime start_time = progress_time_ = runtime_.get_time();
+  previous_pass_duration_ = Duration::max();
+  for (int failed_count = 0;;) {
+    const MonotonicTime previous_progress_time = progress_time_;
+    const Result<bool> is_finished = co_await run_next_pass(sources);
+    if (is_finished.value_or(false)) co_return {};
+    if (progress_time_ != previous_progress_time) failed_count = 0;
+    if (is_finished) continue;
+    if (!receiver_ && is_finished.has_error(ErrorCode::unavailable)) co_return is_finished.error();
 
-    const MonotonicTime start_time = runtime_.get_time();
-    if (const Status status = co_await run_pass(target); !status) {
-      error = status.error();
-      QFS_LOG(warning, "resync pass failed: target_txid={}: {}", minimum_txid_, error);
-      ++failed_count;
-      continue;
-    }
-    const Duration duration = runtime_.get_time() - start_time;
-    if (!is_damaged_ && (duration <= kFinalPassDuration || duration >= previous_duration)) {
-      commit_target(target.tree);
-      co_return {};
-    }
-    previous_duration = duration;
+    const Duration max_stall_duration = std::min(progress_time_ - start_time, kMaxStallDuration);
+    if (++failed_count < kMaxFailedPassCount) continue;
+    if (runtime_.get_time() >= progress_time_ + max_stall_duration) co_return is_finished.error();
+    co_await runtime_.sleep_for(kRetryInterval);
   }
-  co_return error;
+}
+
+// Returns whether the tree has reached the sources.
+Task<Result<bool>> Resync::run_next_pass(ResyncSources& sources) {
+  const RootSummary newest_root = QFS_CO_TRY(co_await sources.select_nodes(minimum_txid_));
+  if (!is_damaged_ && newest_root == RootSummary{tree_.get_txid(), tree_.get_digest()}) {
+    co_return true;
+  }
+  const ResyncTarget target = QFS_CO_TRY(co_await sources.pin_target(newest_root.txid));
+  minimum_txid_ = target.tree.root.txid;
+
+  const MonotonicTime start_time = runtime_.get_time();
+  if (const Status status = co_await run_pass(target); !status) {
+    QFS_LOG(warning, "resync pass failed: target_txid={}: {}", minimum_txid_, status.error());
+    co_return status.error();
+  }
+  const Duration duration = runtime_.get_time() - start_time;
+  const bool is_shorter = duration < std::exchange(previous_pass_duration_, duration);
+  if (is_damaged_ || (duration > kFinalPassDuration && is_shorter)) co_return false;
+  commit_target(target.tree);
+  co_return true;
 }
 
 Task<Status> Resync::run_pass(const ResyncTarget& target) {
   QFS_CO_TRY(co_await prepare_receiver(target.tree));
+  std::erase_if(snapshots_, [&](Txid txid) {
+    if (std::ranges::binary_search(target.tree.snapshots, txid, {}, &RootSummary::txid))
+      return false;
+    receiver_->drop_snapshot(txid);
+    return true;
+  });
   TaskScope renewals;
   for (RpcChannel* channel : target.channels) {
     renewals.spawn(renew_pin(runtime_, *channel, target.tree.root.txid));
@@ -120,21 +142,19 @@ bool Resync::has_equal_snapshots(const TreeSummary& target) const {
 
 Task<Status> Resync::run_stage(const ResyncTarget& target, RootSummary root) {
   stage_start_time_ = runtime_.get_time();
-  DiffTransfer transfer(*receiver_, target.channels, root, progress_);
+  DiffTransfer transfer(runtime_, *receiver_, target.channels, root, progress_);
   const Result<bool> has_equal_digest = co_await transfer.run_stage();
   if (has_equal_digest.has_error(ErrorCode::corruption)) is_damaged_ = true;
-  if (QFS_CO_TRY(has_equal_digest)) co_return {};
+  if (QFS_CO_TRY(has_equal_digest)) {
+    progress_time_ = runtime_.get_time();
+    co_return {};
+  }
   has_diverged_ = true;
   receiver_.reset();
   co_return make_error(ErrorCode::retry, "digest differs after repair: txid={}", root.txid);
 }
 
 void Resync::commit_target(const TreeSummary& target) {
-  for (const Txid txid : snapshots_) {
-    if (!std::ranges::binary_search(target.snapshots, txid, {}, &RootSummary::txid)) {
-      receiver_->drop_snapshot(txid);
-    }
-  }
   QFS_LOG(info, "resynced: base_txid={} txid={}", tree_.get_txid(), target.root.txid);
   receiver_->commit();
   has_diverged_ = false;

@@ -28,6 +28,7 @@ class Resync {
 
  private:
   Task<Status> run_passes(ResyncSources& sources);
+  Task<Result<bool>> run_next_pass(ResyncSources& sources);
   Task<Status> run_pass(const ResyncTarget& target);
   Task<Status> prepare_receiver(const TreeSummary& target);
   bool has_equal_snapshots(const TreeSummary& target) const;
@@ -45,6 +46,8 @@ class Resync {
   std::vector<Txid> snapshots_;  // Those of the receiver's hidden root.
   TransferProgress progress_;
   MonotonicTime stage_start_time_;
+  MonotonicTime progress_time_;  // The end of the last finished stage.
+  Duration previous_pass_duration_{};
   uint64_t switch_count_ = 0;
 };
 

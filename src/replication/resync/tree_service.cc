@@ -7,7 +7,6 @@
 namespace quorumfs::replication {
 namespace {
 
-constexpr size_t kMaxPinnedRootCount = 32;
 constexpr Duration kMaxPinDelay = 30ms;
 
 RecordRange to_record_range(btree::DiffBatch batch) {
@@ -33,12 +32,12 @@ void TreeService::add_handler(RpcServer& server, RoleSet roles) {
 }
 
 TreeService::TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree, ChangeFeed& feed,
-                         ReportDamage report_damage)
+                         PinService& pins, ReportDamage report_damage)
     : runtime_(runtime),
       tree_(tree),
       feed_(feed),
-      report_damage_(std::move(report_damage)),
-      pinned_roots_(runtime, kMaxPinnedRootCount, kPinTerm) {
+      pins_(pins),
+      report_damage_(std::move(report_damage)) {
   feed.set_publish_observer([this] { complete_pending_pins(); });
   add_handler<PinRootRequest>(server, kNodeAndAdminRoles);
   add_handler<DiffRequest>(server, kNodeAndAdminRoles);
@@ -54,7 +53,7 @@ void TreeService::append_metrics(std::vector<Metric>& metrics) const {
 Task<Result<TreeSummary>> TreeService::handle_request(PinRootRequest request) {
   const Txid preferred_txid = std::max(request.preferred_txid, request.minimum_txid);
   if (tree_.get_txid() < preferred_txid) {
-    const Future<TreeSummary> summary;
+    const Future<Result<TreeSummary>> summary;
     const auto pin = pending_pins_.emplace(preferred_txid, summary);
     const absl::Cleanup remove_pin = [&] { pending_pins_.erase(pin); };
     co_await runtime_.wait_for(summary.get_notifier(), kMaxPinDelay);
@@ -65,7 +64,7 @@ Task<Result<TreeSummary>> TreeService::handle_request(PinRootRequest request) {
 }
 
 Task<Result<DiffResponse>> TreeService::handle_request(DiffRequest request) {
-  const btree::PinnedRoot root = QFS_CO_TRY(find_root(request.root_txid));
+  const btree::PinnedRoot root = QFS_CO_TRY(pins_.find_resync_root(request.root_txid));
   if (request.base_txid > request.root_txid) {
     co_return make_error(ErrorCode::invalid_argument,
                          "base follows root: base_txid={} root_txid={}", request.base_txid,
@@ -91,7 +90,7 @@ Task<Result<DiffResponse>> TreeService::handle_request(DiffRequest request) {
 
 Task<Result<std::vector<btree::RangeDigest>>> TreeService::handle_request(
     SplitRangeRequest request) {
-  const btree::PinnedRoot root = QFS_CO_TRY(find_root(request.root_txid));
+  const btree::PinnedRoot root = QFS_CO_TRY(pins_.find_resync_root(request.root_txid));
   co_return co_await btree::split_range(tree_, root, request.range);
 }
 
@@ -115,8 +114,8 @@ Task<Result<FillResponse>> TreeService::handle_request(FillRequest request) {
   co_return FillResponse{root->get_txid(), to_record_range(std::move(leaf)), root->get_digest()};
 }
 
-TreeSummary TreeService::pin_newest_root() {
-  pinned_roots_.retain_root(tree_.pin_root());
+Result<TreeSummary> TreeService::pin_newest_root() {
+  QFS_TRY(pins_.pin_resync_roots());
   TreeSummary summary{{tree_.get_txid(), tree_.get_digest()}};
   for (const Txid txid : tree_.list_snapshots()) {
     summary.snapshots.push_back({txid, tree_.pin_snapshot(txid)->get_digest()});
@@ -127,14 +126,6 @@ TreeSummary TreeService::pin_newest_root() {
 void TreeService::complete_pending_pins() {
   const auto [begin, end] = pending_pins_.equal_range(tree_.get_txid());
   for (auto pin = begin; pin != end; ++pin) pin->second.set_value(pin_newest_root());
-}
-
-Result<btree::PinnedRoot> TreeService::find_root(Txid txid) {
-  if (btree::PinnedRoot snapshot = tree_.pin_snapshot(txid)) {
-    pinned_roots_.retain_root(std::move(snapshot));
-  }
-  if (btree::PinnedRoot root = pinned_roots_.find_root(txid)) return root;
-  return make_error(ErrorCode::txid_not_covered, "root is not pinned: txid={}", txid);
 }
 
 }  // namespace quorumfs::replication

@@ -5,8 +5,8 @@
 #include "base/semaphore.h"
 #include "replication/cache/fill_messages.h"
 #include "replication/feed/change_feed.h"
+#include "replication/pins/pin_service.h"
 #include "replication/resync/diff_messages.h"
-#include "replication/resync/root_leases.h"
 
 namespace quorumfs::replication {
 
@@ -18,7 +18,7 @@ using ReportDamage = std::function<void(const Error&)>;
 class TreeService {
  public:
   TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree, ChangeFeed& feed,
-              ReportDamage report_damage);
+              PinService& pins, ReportDamage report_damage);
   ~TreeService() { feed_.set_publish_observer({}); }
 
   void append_metrics(std::vector<Metric>& metrics) const;
@@ -30,16 +30,15 @@ class TreeService {
   Task<Result<DiffResponse>> handle_request(DiffRequest request);
   Task<Result<std::vector<btree::RangeDigest>>> handle_request(SplitRangeRequest request);
   Task<Result<FillResponse>> handle_request(FillRequest request);
-  TreeSummary pin_newest_root();
+  Result<TreeSummary> pin_newest_root();
   void complete_pending_pins();
-  Result<btree::PinnedRoot> find_root(Txid txid);
 
   Runtime& runtime_;
   btree::Tree& tree_;
   ChangeFeed& feed_;
+  PinService& pins_;
   const ReportDamage report_damage_;
-  RootLeases pinned_roots_;
-  std::multimap<Txid, Future<TreeSummary>> pending_pins_;
+  std::multimap<Txid, Future<Result<TreeSummary>>> pending_pins_;
   Semaphore diff_turn_{1};
   uint64_t diff_bytes_ = 0;
   uint64_t fill_count_ = 0;
