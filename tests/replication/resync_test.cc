@@ -208,15 +208,17 @@ TEST_F(ResyncTest, SendsNoRecordTwiceWhileSnapshotsRotate) {
 }
 
 TEST_F(ResyncTest, ResumesAStageAfterAllSourcesWereUnreachable) {
-  create_records(sources, 100'000);
-  simulation.set_network_latency({1s, 1s});
+  create_records(sources, 500'000);
   run_half_of_resync();
+  simulation.set_network_latency({1s, 1s});
+  simulation.run_for(10s);
+  ASSERT_LT(receiver.get_metric("resync_records_total"), 500'000);
   simulation.isolate_machines({&receiver.machine});
   simulation.run_for(6s);
   simulation.unblock_all_links();
   simulation.set_network_latency({1ms, 1ms});
   finish_resync(first);
-  EXPECT_EQ(receiver.get_metric("resync_records_total"), 100'000);
+  EXPECT_EQ(receiver.get_metric("resync_records_total"), 500'000);
 }
 
 TEST_F(ResyncTest, ContinuesWithoutRepeatingWorkWhenOneSourceFreezes) {

@@ -1,26 +1,32 @@
 """`quorumfs watch`."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
 import shutil
 import subprocess
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from harness import BINARY, Cluster, wait_until
+from harness import BINARY, Cluster, ClusterFactory, wait_until
+from harness.disk import erase_disk
+from harness.resync import NumberedTree
 from snapshot_support import change_tree
 
 Event = dict[str, Any]
 
 
 @contextlib.contextmanager
-def start_watch(cluster: Cluster, path: str) -> Iterator[Iterator[Event]]:
-    command = [str(BINARY), "watch", path, "--interval=100ms", f"--config={cluster.config_path}"]
+def start_watch(cluster: Cluster, path: str, interval: str = "100ms") -> Iterator[Iterator[Event]]:
+    options = ["--interval", interval, f"--config={cluster.config_path}"]
+    command = [str(BINARY), "watch", path, *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.stdout
         try:
@@ -206,3 +212,48 @@ def test_resumed_watch_skips_no_change_and_releases_old_cursors(cluster: Cluster
         report = cluster.run_client_command("diff", "--json", *list_cursor_names()[-2:]).stdout
         assert changes == {(each["event"], each["path"]) for each in json.loads(report)["changes"]}
     assert len(list_cursor_names()) == 16
+
+
+def read_until_added(events: Iterator[Event], path: str) -> None:
+    assert any(event["event"] == "added" and event["path"] == path for event in events)
+
+
+@pytest.mark.slow
+def test_hundreds_of_watchers_share_their_cursors(start_cluster: ClusterFactory) -> None:
+    """Unshared, the 17 cursors of each watcher would exceed the limit of snapshots."""
+    cluster = start_cluster(masters=3, slaves=0, caches=0)
+    root = cluster.mount_node().path
+    cluster.run_client_command("snapshot", "create", "base")
+    with contextlib.ExitStack() as stack:
+        watchers = [stack.enter_context(start_watch(cluster, "/", "500ms")) for _ in range(260)]
+        assert all(next(events)["event"] == "cursor" for events in watchers)
+        for index in range(17):
+            (root / str(index)).touch()
+            for events in watchers:
+                read_until_added(events, f"/{index}")
+        assert "/16" in cluster.run_client_command("diff", "base").stdout
+
+
+def test_resync_loses_no_progress_while_cursors_rotate(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(log_size="2MiB", checkpoint_interval="1s")
+    NumberedTree(cluster).grow_to(50_000)
+    root = cluster.mount_node().path
+    is_finished = threading.Event()
+
+    def change_root() -> None:
+        while not is_finished.wait(0.02):
+            os.utime(root)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(max_workers=1) as executor:
+        watchers = [stack.enter_context(start_watch(cluster, "/")) for _ in range(24)]
+        executor.submit(change_root)
+        try:
+            for events in watchers:
+                assert len(list(itertools.islice(events, 2 * 17))) == 2 * 17
+            cluster.kill_nodes("slave-1")
+            erase_disk(cluster, "slave-1")
+            cluster.recover_nodes("slave-1")
+        finally:
+            is_finished.set()
+    assert "resync pass failed" not in cluster.get_log_path("slave-1").read_text()
+    cluster.wait_for_equal_digests()

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/task_scope.h"
 #include "client/pins/pin_holder.h"
 
 namespace quorumfs::client {
