@@ -40,6 +40,11 @@ DiskState AvailabilityTracker::get_disk_state() const {
 }
 
 AvailabilityTracker::Assessment AvailabilityTracker::assess_availability() const {
+  if (state_.is_superseded) {
+    return {Availability::no_quorum,
+            "it was superseded by another process with its name, and counts for nothing; stop it, "
+            "or restart it if that other process is gone for good"};
+  }
   if (const auto reason = find_quorum_problem()) return {Availability::no_quorum, *reason};
   if (const auto reason = find_local_problem()) return {Availability::catching_up, *reason};
   if (sequencer_ == NodeId{}) return {Availability::electing, "a takeover is in progress"};

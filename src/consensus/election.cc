@@ -80,7 +80,9 @@ void Election::count_votes() {
   if (!state_.is_healthy()) next_handover_time_ = state_.now + kHandoverRetryInterval;
   // Entries of earlier terms commit only through an entry of this one.
   if (campaign_->last.txid == 0) {
-    state_.create_entry(membership, state_.initial_commands);
+    Membership first_membership = membership;
+    first_membership.volume = draw_new_volume_id(state_.random);
+    state_.create_entry(std::move(first_membership), state_.initial_commands);
   } else {
     state_.create_entry(std::nullopt, {});
   }

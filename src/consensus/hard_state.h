@@ -1,20 +1,11 @@
 #pragma once
 
 #include <compare>
+#include <vector>
 
 #include "consensus/log_status.h"
 
 namespace quorumfs::consensus {
-
-// What a master persists besides its entries. It needs no record of its vote, because it never
-// votes in the term that it finds at start.
-struct HardState {
-  Term term = 0;
-  DiskState disk_state = DiskState::stale;
-  uint64_t incarnation = 0;
-
-  bool operator==(const HardState&) const = default;
-};
 
 // Rises with every durable write of one master, unless its disk is replaced by an older copy.
 struct DiskVersion {
@@ -22,6 +13,28 @@ struct DiskVersion {
   uint64_t write_sequence = 0;
 
   auto operator<=>(const DiskVersion&) const = default;
+};
+
+// The highest version that a peer has reported for a verified disk.
+struct PeerDiskVersion {
+  NodeId node{};
+  DiskVersion version;
+
+  bool operator==(const PeerDiskVersion&) const = default;
+};
+
+// What a master persists besides its entries. It needs no record of its vote, because it never
+// votes in the term that it finds at start.
+struct HardState {
+  Term term = 0;
+  DiskState disk_state = DiskState::stale;
+  uint64_t incarnation = 0;
+  // Random, and nonzero from before this disk first requests an incarnation until it has caught up.
+  // It tells an incarnation that an earlier start obtained from one that another disk obtained.
+  uint64_t claim_id = 0;
+  std::vector<PeerDiskVersion> peer_disk_versions;
+
+  bool operator==(const HardState&) const = default;
 };
 
 }  // namespace quorumfs::consensus

@@ -11,18 +11,24 @@
 namespace quorumfs::consensus {
 
 struct Member {
+  static constexpr size_t kMinFieldCount = 5;
+
   NodeDescriptor node;
   uint64_t incarnation = 0;  // Rises each time the master rejoins with a disk that is not verified.
   bool is_voter = true;      // False while a new master catches up, and while one leaves.
   bool is_leaving = false;   // It remains a source of chunks until the voters hold them.
-  uint64_t run_id = 0;       // Identifies the process that requested `incarnation`.
+  uint64_t request_id = 0;   // Identifies the request for `incarnation`.
+  uint64_t claim_id = 0;     // Identifies the disk that made it; see HardState.
 
   bool operator==(const Member&) const = default;
 };
 
 struct Membership {
+  static constexpr size_t kMinFieldCount = 2;
+
   uint64_t epoch = 0;  // Rises with every change of the members or of an incarnation.
   std::vector<Member> members;
+  VolumeId volume{};  // Zero in a volume from the first release, until its upgrade is finalized.
 
   bool operator==(const Membership&) const = default;
 };
@@ -38,7 +44,7 @@ struct LogPosition {
 // One transaction.
 struct LogEntry {
   LogPosition position;
-  WallTime timestamp;                    // From the sequencer's clock.
+  WallTime timestamp;                    // From the voters' clocks; see ClusterClock.
   std::optional<Membership> membership;  // Set if it changes, and in the entry with txid 1.
   std::vector<Buffer> commands;          // Opaque to this layer.
 };

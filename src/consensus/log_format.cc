@@ -7,7 +7,8 @@ namespace quorumfs::consensus {
 namespace {
 
 constexpr uint64_t kMagic = 0x0a47'4f4c'2d53'4651;  // "QFS-LOG\n"
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kMinFormatVersion = 1;  // Its hard state lacks the last two fields.
 
 struct SuperblockHeader {
   uint64_t magic = kMagic;
@@ -61,7 +62,7 @@ Result<Superblock> decode_superblock(std::string_view block) {
     return make_error(ErrorCode::corruption, "log superblock checksum mismatch: expected={:#x}",
                       header->payload_checksum);
   }
-  if (header->version != kFormatVersion) {
+  if (header->version < kMinFormatVersion || header->version > kFormatVersion) {
     return make_error(ErrorCode::version_mismatch, "unsupported log format: version={} expected={}",
                       header->version, kFormatVersion);
   }

@@ -31,6 +31,7 @@ struct LogStatus {
   Txid durable_txid = 0;
   Duration disk_latency{};
   uint64_t takeover_count = 0;  // Changes of sequencer seen since this master started.
+  Duration clock_error{};       // How far the local clock is ahead, or zero if it agrees.
   Membership membership;
 };
 

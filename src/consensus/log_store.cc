@@ -122,6 +122,7 @@ Task<DiskState> LogStore::determine_disk_state(bool is_intact) {
   if (is_intact && !counter && highest_sequence <= recovered_sequence + 1) {
     co_return DiskState::unverified;
   }
+  if (superblock_.hard_state.disk_state == DiskState::stale) co_return DiskState::stale;
   QFS_LOG(warning,
           "the log is damaged or an older copy: write_sequence={} highest_sequence={} "
           "runtime_counter={} end_offset={}",
@@ -138,7 +139,11 @@ Task<> LogStore::write_batch(const EntryBatch& batch) {
              blocks.size(), get_used_size());
   co_await file_->write_ring(end_.offset, blocks);
   record_batch(*decode_batch_header(blocks.view(), superblock_.salt), batch);
-  counter_.store(write_sequence_);
+  advance_counter();
+}
+
+void LogStore::advance_counter() {
+  if (superblock_.hard_state.disk_state != DiskState::stale) counter_.store(write_sequence_);
 }
 
 void LogStore::record_batch(const BatchHeader& header, const EntryBatch& batch) {
@@ -159,13 +164,17 @@ Task<> LogStore::write_superblock(HardState hard_state, CommitHistory commit_his
     superblock_.start = start_points_.front().cursor;
     start_points_.pop_front();
   }
+  QFS_ASSERT(hard_state.term >= superblock_.hard_state.term, "term={} stored_term={}",
+             hard_state.term, superblock_.hard_state.term);
+  const bool was_stale = superblock_.hard_state.disk_state == DiskState::stale;
+  superblock_.hard_state = std::move(hard_state);
+  if (was_stale) advance_counter();
   superblock_.write_sequence = ++write_sequence_;
-  superblock_.hard_state = hard_state;
   superblock_.commit_history = std::move(commit_history);
   superblock_.end_offset = end_.offset;
   slot_index_ = (slot_index_ + 1) % LogFile::kSlotCount;
   co_await file_->write_slot(slot_index_, encode_superblock(superblock_));
-  counter_.store(write_sequence_);
+  advance_counter();
 }
 
 bool LogStore::can_release_space(Txid checkpoint_txid) const {

@@ -2,7 +2,8 @@
 //
 // Writes run one at a time and carry consecutive sequence numbers, so only the newest can be torn.
 // The runtime counter follows the sequence, which exposes an older copy of the disk and damage to
-// the newest acknowledged write.
+// the newest acknowledged write. A stale disk leaves the counter alone: it needs no evidence
+// against itself, and may be an empty mount point in place of the disk that the counter describes.
 #pragma once
 
 #include "consensus/log_file.h"
@@ -44,6 +45,7 @@ class LogStore {
   Status replay_batch(const BatchHeader& header, const Buffer& blocks, MemoryLog& log);
   Task<uint64_t> find_highest_sequence();
   Task<DiskState> determine_disk_state(bool is_intact);
+  void advance_counter();
   void record_batch(const BatchHeader& header, const EntryBatch& batch);
   uint64_t get_used_size() const { return end_.offset - superblock_.start.offset; }
   uint64_t get_max_batch_size() const;

@@ -85,8 +85,9 @@ std::optional<Status> MembershipManager::advance_change(NodeId requester,
   if (const auto* removal = std::get_if<RemoveMember>(&change)) {
     return advance_removal(removal->name);
   }
+  if (std::holds_alternative<AssignVolumeId>(change)) return advance_volume_assignment();
   // The requester sees its new incarnation in its applied state, and needs no response.
-  renew_incarnation(requester, std::get<RenewIncarnation>(change).run_id);
+  renew_incarnation(requester, std::get<RenewIncarnation>(change));
   return std::nullopt;
 }
 
@@ -120,13 +121,22 @@ std::optional<Status> MembershipManager::advance_removal(const std::string& name
   return std::nullopt;
 }
 
-void MembershipManager::renew_incarnation(NodeId id, uint64_t run_id) {
+std::optional<Status> MembershipManager::advance_volume_assignment() {
+  Membership membership = state_.log.get_membership();
+  if (membership.volume != kNoVolume) return Status();
+  membership.volume = draw_upgraded_volume_id(state_.random);
+  append_membership(std::move(membership));
+  return std::nullopt;
+}
+
+void MembershipManager::renew_incarnation(NodeId id, const RenewIncarnation& renewal) {
   const Member* member = find_member(state_.log.get_membership(), id);
-  if (member != nullptr && member->run_id != run_id) {
+  if (member != nullptr && member->request_id != renewal.request_id) {
     Member renewed = *member;
     // Unlike a count, the epoch also rises across a removal and a new addition.
     renewed.incarnation = state_.log.get_membership().epoch + 1;
-    renewed.run_id = run_id;
+    renewed.request_id = renewal.request_id;
+    renewed.claim_id = renewal.claim_id;
     append_membership(replace_member(renewed));
   }
 }

@@ -38,7 +38,8 @@ class MembershipManager {
   std::optional<Status> advance_change(NodeId requester, const MembershipChange& change);
   std::optional<Status> advance_addition(const NodeDescriptor& node);
   std::optional<Status> advance_removal(const std::string& name);
-  void renew_incarnation(NodeId id, uint64_t run_id);
+  std::optional<Status> advance_volume_assignment();
+  void renew_incarnation(NodeId id, const RenewIncarnation& renewal);
   void advance_non_voters();
   bool can_change_membership() const;
   bool does_quorum_hold_data() const;

@@ -42,6 +42,7 @@ class MemoryLog {
 
   // The newest membership. It has no members if it is unknown, as it is after reset.
   const Membership& get_membership() const { return memberships_.back().membership; }
+  const Membership& get_committed_membership() const { return memberships_.front().membership; }
   bool is_membership_committed() const { return memberships_.back().txid <= commit_txid_; }
   // Rises whenever get_membership changes, also through a truncation.
   uint64_t get_membership_version() const { return membership_version_; }

@@ -11,7 +11,6 @@ namespace quorumfs::consensus {
 
 // What each master tells all others about itself.
 struct PeerReport {
-  uint64_t run_id = 0;
   NodeId sequencer{};  // Zero if it has no responsive sequencer, which is its pre-vote.
   DiskState disk_state = DiskState::stale;
   bool is_healthy = false;
@@ -29,7 +28,11 @@ struct Heartbeat {
   std::optional<Duration> echo_time;   // The probe_time that this heartbeat replies to.
   bool is_stalled = false;             // Asks the receiver to probe its peers now.
   bool is_receiver_member = false;
-  DiskVersion receiver_disk_version;  // The highest that earlier runs of the receiver reported.
+  WallTime local_time;  // On the sender's own wall clock.
+  // What the sender knows of the receiver.
+  DiskVersion receiver_disk_version;
+  uint64_t receiver_incarnation = 0;
+  uint64_t receiver_claim_id = 0;
 };
 
 struct VoteRequest {
@@ -107,10 +110,13 @@ struct RemoveMember {
 };
 
 struct RenewIncarnation {
-  uint64_t run_id = 0;
+  uint64_t request_id = 0;
+  uint64_t claim_id = 0;
 };
 
-using MembershipChange = std::variant<AddMember, RemoveMember, RenewIncarnation>;
+struct AssignVolumeId {};
+
+using MembershipChange = std::variant<AddMember, RemoveMember, RenewIncarnation, AssignVolumeId>;
 
 // Repeated until the sequencer responds, which it does once the change is complete or refused.
 struct ChangeRequest {
@@ -133,6 +139,7 @@ struct Envelope {
   NodeId sender{};
   Term term = 0;
   Message message;
+  uint64_t run_id = 0;  // Tells the processes of one incarnation apart.
 };
 
 }  // namespace quorumfs::consensus

@@ -11,6 +11,14 @@ constexpr Duration kStallDuration = 5ms;
 constexpr Duration kTimeoutCheckInterval = 5ms;
 constexpr Duration kReconnectInterval = 3s;
 constexpr Duration kContactLifetime = 10s;
+// Keeps the write that saves a silent peer's disk version from delaying a takeover.
+constexpr Duration kVersionSaveDelay = 250ms;
+constexpr Duration kMaxClockSampleDelay = 500ms;
+
+DiskVersion find_saved_version(const HardState& hard_state, NodeId id) {
+  const auto saved = std::ranges::find(hard_state.peer_disk_versions, id, &PeerDiskVersion::node);
+  return saved == hard_state.peer_disk_versions.end() ? DiskVersion() : saved->version;
+}
 
 // Returns whether peers act on the difference between two reports, so that it must not wait.
 bool is_urgent_change(const PeerReport& before, const PeerReport& after) {
@@ -36,7 +44,10 @@ void PeerMonitor::add_members() {
 
 void PeerMonitor::replace_peer(const NodeDescriptor& node) {
   state_.transport.close_connection(node.id);
-  Peer& peer = state_.peers[node.id] = {.node = node, .connection_check_time = state_.now};
+  Peer& peer =
+      state_.peers[node.id] = {.node = node,
+                               .disk_version = find_saved_version(state_.hard_state, node.id),
+                               .connection_check_time = state_.now};
   peer.detector.record_message(state_.now);
 }
 
@@ -66,6 +77,11 @@ bool PeerMonitor::is_expired(const Peer& peer) const {
 void PeerMonitor::check_connection(Peer& peer) {
   peer.detector.check_timeouts(state_.now);
   if (!peer.detector.is_reachable()) {
+    if (state_.now - peer.connection_check_time >= kVersionSaveDelay &&
+        peer.disk_version > find_saved_version(state_.hard_state, peer.node.id) &&
+        find_member(state_.log.get_membership(), peer.node.id) != nullptr) {
+      save_disk_versions();
+    }
     if (state_.now - peer.connection_check_time < kReconnectInterval) return;
     // After a partition, a new connection recovers sooner than TCP's retransmission back-off.
     state_.transport.close_connection(peer.node.id);
@@ -73,15 +89,41 @@ void PeerMonitor::check_connection(Peer& peer) {
   peer.connection_check_time = state_.now;
 }
 
-void PeerMonitor::handle_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
-  if (heartbeat.report.run_id != peer.report.run_id) {
-    peer.earlier_disk_version = std::max(peer.earlier_disk_version, peer.report.disk_version);
-    peer.progress = {};
+void PeerMonitor::save_disk_versions() {
+  const Membership& membership = state_.log.get_membership();
+  if (membership.members.empty()) return;
+  std::vector<PeerDiskVersion> versions;
+  for (const auto& [id, peer] : state_.peers) {
+    if (find_member(membership, id) != nullptr) versions.push_back({id, peer.disk_version});
   }
+  state_.hard_state.peer_disk_versions = std::move(versions);
+}
+
+bool PeerMonitor::accept_process(Peer& peer, uint64_t run_id) {
+  if (run_id == peer.run_id) return true;
+  if (peer.detector.is_responsive()) {
+    // After a restart, a probe shows that the earlier process has ended.
+    fast_probe_end_time_ = state_.now + kFastProbeDuration;
+    return false;
+  }
+  peer.run_id = run_id;
+  peer.progress = {};
+  return true;
+}
+
+void PeerMonitor::handle_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   peer.report = heartbeat.report;
+  // Any other disk may be a temporary one, whose version says nothing about the real disk.
+  if (peer.report.disk_state == DiskState::verified) {
+    peer.disk_version = std::max(peer.disk_version, peer.report.disk_version);
+  }
   peer.lists_self_as_member = heartbeat.is_receiver_member;
   if (heartbeat.echo_time) {
     peer.detector.record_reply(MonotonicTime(*heartbeat.echo_time), state_.now);
+    const Duration now = state_.now.time_since_epoch();
+    if (!peer.clock_offset || now - *heartbeat.echo_time <= kMaxClockSampleDelay) {
+      peer.clock_offset = heartbeat.local_time.time_since_epoch() - now;
+    }
   }
   if (heartbeat.is_stalled) fast_probe_end_time_ = state_.now + kFastProbeDuration;
   if (heartbeat.probe_time) send_heartbeat(peer, false, heartbeat.probe_time);
@@ -121,8 +163,7 @@ MonotonicTime PeerMonitor::get_next_probe_time(const Peer& peer) const {
 }
 
 PeerReport PeerMonitor::make_report() const {
-  return {.run_id = state_.run_id,
-          .sequencer = state_.get_responsive_sequencer(),
+  return {.sequencer = state_.get_responsive_sequencer(),
           .disk_state = state_.get_disk_state(),
           .is_healthy = state_.is_healthy(),
           .last = state_.log.get_last(),
@@ -133,13 +174,16 @@ PeerReport PeerMonitor::make_report() const {
 }
 
 void PeerMonitor::send_heartbeat(Peer& peer, bool is_probe, std::optional<Duration> echo_time) {
-  Heartbeat heartbeat{
-      .sender = state_.self,
-      .report = make_report(),
-      .echo_time = echo_time,
-      .is_stalled = is_stalled_,
-      .is_receiver_member = find_member(state_.log.get_membership(), peer.node.id) != nullptr,
-      .receiver_disk_version = peer.earlier_disk_version};
+  const Member* member = find_member(state_.log.get_membership(), peer.node.id);
+  Heartbeat heartbeat{.sender = state_.self,
+                      .report = make_report(),
+                      .echo_time = echo_time,
+                      .is_stalled = is_stalled_,
+                      .is_receiver_member = member != nullptr,
+                      .local_time = WallTime(state_.now.time_since_epoch() + state_.clock_offset),
+                      .receiver_disk_version = peer.disk_version,
+                      .receiver_incarnation = member == nullptr ? 0 : member->incarnation,
+                      .receiver_claim_id = member == nullptr ? 0 : member->claim_id};
   if (is_probe) {
     heartbeat.probe_time = state_.now.time_since_epoch();
     peer.probe_time = state_.now;

@@ -16,6 +16,13 @@ class PeerMonitor {
   // Adds the new members, removes silent contacts, and applies the failure detectors' timeouts.
   void update_peers();
 
+  // Returns whether to accept a message from the process `run_id`. While one process of a peer
+  // answers the probes, any other is a clone or a predecessor.
+  bool accept_process(Peer& peer, uint64_t run_id);
+
+  // Copies the peers' disk versions to the hard state, so that they outlive this process.
+  void save_disk_versions();
+
   void handle_heartbeat(Peer& peer, const Heartbeat& heartbeat);
 
   // Sends the probes that are due, and this master's report if it has changed. `wait_time` is when

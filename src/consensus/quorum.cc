@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/volume_id.h"
+
 namespace quorumfs::consensus {
 
 const Member* find_member(const Membership& membership, NodeId id) {
@@ -9,6 +11,10 @@ const Member* find_member(const Membership& membership, NodeId id) {
     if (member.node.id == id) return &member;
   }
   return nullptr;
+}
+
+VolumeId get_volume(const Membership& membership) {
+  return membership.volume == kNoVolume ? kUnnamedVolume : membership.volume;
 }
 
 bool is_voter(const Membership& membership, NodeId id) {

@@ -9,6 +9,9 @@ namespace quorumfs::consensus {
 // Returns nullptr if `id` is not a member.
 const Member* find_member(const Membership& membership, NodeId id);
 
+// Returns the volume of a membership from a log entry.
+VolumeId get_volume(const Membership& membership);
+
 bool is_voter(const Membership& membership, NodeId id);
 size_t count_voters(const Membership& membership);
 

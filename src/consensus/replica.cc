@@ -24,11 +24,12 @@ Membership make_first_membership(std::vector<NodeDescriptor> seeds) {
 }  // namespace
 
 Replica::Replica(const LogOptions& options, RecoveredLog recovered, const AppliedState& applied,
-                 Transport& transport, Random random, MonotonicTime now)
+                 Transport& transport, ProcessIdentity& identity, Random random, MonotonicTime now)
     : state_{.self = options.self,
              .limits = LogLimits(recovered.log_size),
              .initial_commands = options.initial_commands,
              .transport = transport,
+             .identity = identity,
              .random = random,
              .now = now,
              .hard_state = recovered.hard_state,
@@ -44,6 +45,7 @@ Replica::Replica(const LogOptions& options, RecoveredLog recovered, const Applie
   state_.observe_term(state_.log.get_last().term);
   state_.has_voted = true;
   for (const NodeDescriptor& node : options.seeds) peer_monitor_.add_contact(node);
+  update_identity();
 }
 
 void Replica::set_time(MonotonicTime now) {
@@ -54,15 +56,21 @@ void Replica::set_time(MonotonicTime now) {
   state_.now = now;
 }
 
-void Replica::run_step(WallTime wall_time) {
-  state_.wall_time = wall_time;
+void Replica::run_step(WallTime local_time) {
   state_.next_step_time = state_.now + kMaxStepInterval;
   peer_monitor_.update_peers();
+  clock_.run_step(local_time);
   count_acknowledgements(state_);
   recovery_.run_step();
+  update_identity();
   election_.run_step();
   if (availability_.update_availability()) command_queue_.report_loss();
+  if (availability_.can_read()) {
+    state_.has_served = true;
+    state_.identity.confirm_volume();
+  }
   membership_manager_.run_step();
+  update_identity();
   command_queue_.run_step();
   entry_replicator_.send_entries();
   send_acknowledgements(state_);
@@ -96,24 +104,57 @@ std::optional<MonotonicTime> Replica::update_wait_time() {
   return wait_time == kNever ? std::nullopt : std::optional(wait_time);
 }
 
-void Replica::handle_envelope(std::string_view certificate_name, Envelope envelope) {
+void Replica::handle_envelope(const PeerIdentity& certificate, Envelope envelope) {
   const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
-  if (heartbeat != nullptr && heartbeat->sender.name == certificate_name) {
+  if (heartbeat != nullptr && heartbeat->sender.name == certificate.name) {
     peer_monitor_.add_contact(heartbeat->sender);
   }
   Peer* peer = state_.find_peer(envelope.sender);
-  if (peer == nullptr || peer->node.name != certificate_name) return;
+  if (peer == nullptr || peer->node.name != certificate.name) return;
+  if (!peer_monitor_.accept_process(*peer, envelope.run_id)) {
+    return state_.identity.record_refusal(
+        certificate,
+        make_error(ErrorCode::superseded,
+                   "that process is a clone or a replacement of a master that still runs, so stop "
+                   "one of the two"),
+        state_.now);
+  }
+  recovery_.check_volume();
   peer->detector.record_message(state_.now);
   state_.observe_term(envelope.term);
   handle_any_term_message(*peer, envelope.message);
   if (envelope.term == state_.get_term()) handle_current_term_message(*peer, envelope.message);
+  update_identity();
+}
+
+// Must follow each change of the membership or the hard state, before the next message is sent or
+// received.
+void Replica::update_identity() {
+  const Membership& membership = state_.log.get_membership();
+  if (const Member* member = find_member(membership, state_.self.id)) {
+    recovery_.check_incarnation(member->incarnation, member->claim_id);
+  }
+  if (state_.identity.get_stamp().incarnation != state_.hard_state.incarnation) {
+    command_queue_.report_loss();  // The sequencer may have refused the earlier stamp.
+  }
+  state_.identity.set_own_incarnation(state_.hard_state.incarnation);
+
+  const uint64_t version = state_.log.get_membership_version();
+  if (std::exchange(membership_version_, version) == version || membership.members.empty()) return;
+  ProcessIdentity::Incarnations incarnations;
+  for (const Member& member : membership.members) {
+    incarnations.emplace(member.node.name, member.incarnation);
+  }
+  state_.identity.set_member_incarnations(std::move(incarnations));
 }
 
 void Replica::handle_any_term_message(Peer& peer, Message& message) {
   const Overloads handlers{
       [&](Heartbeat& heartbeat) {
-        peer_monitor_.handle_heartbeat(peer, heartbeat);
         recovery_.check_disk_version(peer, heartbeat.receiver_disk_version);
+        recovery_.check_incarnation(heartbeat.receiver_incarnation, heartbeat.receiver_claim_id);
+        update_identity();
+        peer_monitor_.handle_heartbeat(peer, heartbeat);
         // A peer may need this master's state at that position before anything more can commit.
         const LogPosition& commit = heartbeat.report.commit;
         if (state_.log.contains(commit)) state_.log.advance_commit(commit.txid);
@@ -158,6 +199,11 @@ bool Replica::has_unwritten_entries() const {
   return !state_.has_log_gap() && !state_.log.is_durable(state_.log.get_last().txid);
 }
 
+HardState Replica::prepare_hard_state() {
+  peer_monitor_.save_disk_versions();
+  return state_.hard_state;
+}
+
 EntryBatch Replica::get_unwritten_batch() const {
   return state_.log.read_batch(state_.log.get_durable_txid(), state_.limits.batch_size);
 }
@@ -189,6 +235,7 @@ void Replica::report_resync(const AppliedState& applied) {
   state_.observe_term(applied.position.term);
   report_applied(applied);
   if (!state_.has_log_gap()) state_.log.install_state(applied);
+  update_identity();
 }
 
 std::vector<NodeDescriptor> Replica::find_resync_sources(Txid minimum_txid) const {
@@ -208,6 +255,7 @@ std::vector<NodeDescriptor> Replica::find_resync_sources(Txid minimum_txid) cons
 LogStatus Replica::get_status() const {
   LogStatus status = availability_.make_status();
   status.takeover_count = election_.get_takeover_count();
+  status.clock_error = clock_.get_local_error();
   return status;
 }
 

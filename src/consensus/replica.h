@@ -8,6 +8,7 @@
 #pragma once
 
 #include "consensus/availability.h"
+#include "consensus/cluster_clock.h"
 #include "consensus/command_queue.h"
 #include "consensus/election.h"
 #include "consensus/entry_replicator.h"
@@ -22,17 +23,18 @@ namespace quorumfs::consensus {
 class Replica {
  public:
   Replica(const LogOptions& options, RecoveredLog recovered, const AppliedState& applied,
-          Transport& transport, Random random, MonotonicTime now);
+          Transport& transport, ProcessIdentity& identity, Random random, MonotonicTime now);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
   void set_time(MonotonicTime now);
 
   // Acts on the events since the last step.
-  void run_step(WallTime wall_time);
+  void run_step(WallTime local_time);
 
-  // Ignores the message unless its sender is the master that `certificate_name` identifies.
-  void handle_envelope(std::string_view certificate_name, Envelope envelope);
+  // Ignores the message unless its sender is the master that `certificate` identifies. Requires
+  // that ProcessIdentity::check_sender has accepted it.
+  void handle_envelope(const PeerIdentity& certificate, Envelope envelope);
 
   // See ReplicatedLog::propose.
   Status propose(Buffer command);
@@ -40,6 +42,7 @@ class Replica {
 
   bool has_unwritten_hard_state() const { return state_.hard_state != state_.durable_hard_state; }
   bool has_unwritten_entries() const;
+  HardState prepare_hard_state();
   EntryBatch get_unwritten_batch() const;
   void report_hard_state_written(const HardState& hard_state, uint64_t write_sequence);
   void report_batch_written(const LogPosition& last, uint64_t write_sequence);
@@ -55,6 +58,7 @@ class Replica {
 
   const ReplicaState& get_state() const { return state_; }
   const AvailabilityTracker& get_availability_tracker() const { return availability_; }
+  const ClusterClock& get_clock() const { return clock_; }
   ReadBarrier& get_read_barrier() { return read_barrier_; }
   MembershipManager& get_membership_manager() { return membership_manager_; }
   uint64_t get_loss_count() const { return command_queue_.get_loss_count(); }
@@ -63,6 +67,7 @@ class Replica {
  private:
   void handle_any_term_message(Peer& peer, Message& message);
   void handle_current_term_message(Peer& peer, Message& message);
+  void update_identity();
   void finish_write(uint64_t write_sequence);
   std::optional<MonotonicTime> update_wait_time();
 
@@ -74,8 +79,10 @@ class Replica {
   ReadBarrier read_barrier_{state_};
   MembershipManager membership_manager_{state_};
   AvailabilityTracker availability_{state_};
+  ClusterClock clock_{state_};
   Recovery recovery_;
-  Txid awaited_txid_ = 0;  // The first uncommitted entry, if there is one.
+  uint64_t membership_version_ = 0;  // That `identity` holds.
+  Txid awaited_txid_ = 0;            // The first uncommitted entry, if there is one.
   MonotonicTime commit_wait_time_;
 };
 

@@ -62,7 +62,7 @@ bool ReplicaState::is_healthy() const {
 }
 
 void ReplicaState::send_message(Peer& peer, Message message) {
-  if (transport.send_envelope(peer.node, {self.id, get_term(), std::move(message)})) return;
+  if (transport.send_envelope(peer.node, {self.id, get_term(), std::move(message), run_id})) return;
   if (peer.detector.is_reachable()) schedule_step(now);
   peer.detector.record_disconnection();
 }

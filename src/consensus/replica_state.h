@@ -8,6 +8,7 @@
 #include "consensus/memory_log.h"
 #include "consensus/quorum.h"
 #include "consensus/transport.h"
+#include "io/process_identity.h"
 
 namespace quorumfs::consensus {
 
@@ -27,11 +28,13 @@ struct PeerProgress {
 
 struct Peer {
   NodeDescriptor node;
+  uint64_t run_id = 0;  // Of the one process whose messages are accepted.
   FailureDetector detector;
   PeerReport report;
   PeerProgress progress;
-  bool lists_self_as_member = true;  // Whether the peer's membership includes this master.
-  DiskVersion earlier_disk_version;  // The highest that its earlier runs reported.
+  bool lists_self_as_member = true;      // Whether the peer's membership includes this master.
+  DiskVersion disk_version;              // The highest that it has reported for a verified disk.
+  std::optional<Duration> clock_offset;  // Its wall clock minus the local monotonic clock.
   MonotonicTime probe_time;
   MonotonicTime connection_check_time;  // When it was last reachable, or its connection replaced.
 };
@@ -103,11 +106,13 @@ struct ReplicaState {
   const LogLimits limits;
   const std::vector<Buffer> initial_commands;  // See LogOptions.
   Transport& transport;
+  ProcessIdentity& identity;
   Random random;
   const uint64_t run_id = random();  // Differs with each start of the process.
 
   MonotonicTime now;
-  WallTime wall_time;
+  Duration clock_offset{};  // The local wall clock minus `now`.
+  WallTime wall_time;       // See ClusterClock.
   MonotonicTime next_step_time = now;
 
   HardState hard_state;
@@ -115,6 +120,9 @@ struct ReplicaState {
   uint64_t write_sequence = 0;
   std::optional<MonotonicTime> write_wait_time;  // Since when a write has been due.
   Duration disk_latency{};                       // Smoothed over the completed writes.
+
+  bool has_served = false;
+  bool is_superseded = false;  // See Recovery::check_incarnation.
 
   MemoryLog log;
   LogPosition applied;

@@ -20,6 +20,11 @@ constexpr size_t kRoundNotifierCount = 64;
 constexpr Txid kMaxPrefetchDistance = 128;
 constexpr size_t kMaxStepPrefetchCount = 256;  // In commands.
 
+// `membership` must be committed.
+Status bind_volume(ProcessIdentity& identity, const Membership& membership) {
+  return membership.members.empty() ? Status() : identity.bind_volume(get_volume(membership));
+}
+
 class LogDriver final : public ReplicatedLog {
  public:
   LogDriver(const LogEnvironment& environment, const LogOptions& options,
@@ -29,11 +34,12 @@ class LogDriver final : public ReplicatedLog {
         store_(std::move(store)),
         transport_(runtime_, environment.network),
         replica_(options, std::move(recovered), state_machine_.get_applied_state(), transport_,
-                 Random(runtime_.get_random()()), runtime_.get_time()) {
+                 environment.network.get_process_identity(), Random(runtime_.get_random()()),
+                 runtime_.get_time()) {
     environment.server.add_message_handler<Envelope>(
         kMasterRoles, [this](const PeerIdentity& peer, Envelope envelope) {
           replica_.set_time(runtime_.get_time());
-          replica_.handle_envelope(peer.name, std::move(envelope));
+          replica_.handle_envelope(peer, std::move(envelope));
           request_step();
         });
     tasks_.spawn(run_steps());
@@ -90,6 +96,10 @@ class LogDriver final : public ReplicatedLog {
     return change_membership(RemoveMember{std::move(name)}, deadline);
   }
 
+  Task<Status> assign_volume_id(MonotonicTime deadline) override {
+    return change_membership(AssignVolumeId{}, deadline);
+  }
+
   Task<Status> trust_disk() override {
     QFS_CO_TRY(replica_.trust_disk());
     request_step();
@@ -104,6 +114,9 @@ class LogDriver final : public ReplicatedLog {
     return replica_.get_availability_tracker().get_availability();
   }
   bool is_sequencer() const override { return state_.is_sequencer(); }
+  WallTime get_cluster_time() const override {
+    return replica_.get_clock().get_time(runtime_.get_time());
+  }
   LogStatus get_status() const override { return replica_.get_status(); }
 
  private:
@@ -119,11 +132,10 @@ class LogDriver final : public ReplicatedLog {
   }
 
   void run_step() {
-    const uint64_t loss_count = get_loss_count();
     replica_.set_time(runtime_.get_time());
     replica_.run_step(runtime_.get_wall_time());
 
-    if (get_loss_count() != loss_count) {
+    if (std::exchange(notified_loss_count_, get_loss_count()) != get_loss_count()) {
       loss_notifier_.notify_all();
       for (Notifier& notifier : round_notifiers_) notifier.notify_all();
     }
@@ -170,7 +182,7 @@ class LogDriver final : public ReplicatedLog {
   Task<> run_writes() {
     while (true) {
       if (replica_.has_unwritten_hard_state() || store_->can_release_space(checkpoint_txid_)) {
-        const HardState hard_state = state_.hard_state;
+        const HardState hard_state = replica_.prepare_hard_state();
         co_await store_->write_superblock(hard_state, state_.log.get_commit_history(),
                                           checkpoint_txid_);
         replica_.set_time(runtime_.get_time());
@@ -206,6 +218,10 @@ class LogDriver final : public ReplicatedLog {
     const MonotonicTime end_time = runtime_.get_time() + kMaxApplyDuration;
     while (state_.can_apply_entry()) {
       const EntryPointer entry = state_.log.get_entry(state_.applied.txid + 1);
+      if (entry->membership) {
+        const Status status = bind_volume(state_.identity, *entry->membership);
+        if (!status) co_await runtime_.abort_process(status.error());
+      }
       if (const Status status = co_await state_machine_.apply_entry(*entry); !status) {
         QFS_LOG(error, "cannot apply txid={}: {}", entry->position.txid, status.error());
         request_resync();
@@ -286,6 +302,7 @@ class LogDriver final : public ReplicatedLog {
   const ReplicaState& state_ = replica_.get_state();
   Txid checkpoint_txid_ = 0;
   Txid prefetched_txid_ = 0;
+  uint64_t notified_loss_count_ = 0;
   Notifier step_needed_;
   Notifier step_finished_;
   Notifier write_needed_;
@@ -304,8 +321,12 @@ class LogDriver final : public ReplicatedLog {
 Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment environment,
                                                                  LogOptions options) {
   auto store = std::make_unique<LogStore>(environment.runtime, environment.runtime_counter);
+  ProcessIdentity& identity = environment.network.get_process_identity();
+  QFS_CO_TRY(bind_volume(identity, environment.state_machine.get_applied_state().membership));
+  const bool bootstraps = options.bootstraps && identity.get_volume() == kNoVolume;
   RecoveredLog recovered = QFS_CO_TRY(co_await store->recover_log(
-      environment.disk, options.log_size, options.bootstraps, options.has_new_data_disk));
+      environment.disk, options.log_size, bootstraps, options.has_new_data_disk));
+  QFS_CO_TRY(bind_volume(identity, recovered.log.get_committed_membership()));
   co_return std::make_unique<LogDriver>(environment, options, std::move(store),
                                         std::move(recovered));
 }

@@ -60,6 +60,10 @@ class ReplicatedLog {
   virtual Task<Status> add_member(NodeDescriptor node, MonotonicTime deadline) = 0;
   virtual Task<Status> remove_member(std::string name, MonotonicTime deadline) = 0;
 
+  // Gives a volume from the first release its random ID. Works like add_member, and has no effect
+  // on a volume that has one.
+  virtual Task<Status> assign_volume_id(MonotonicTime deadline) = 0;
+
   // Makes an unverified disk verified, durably. Fails with invalid_argument if it is stale.
   virtual Task<Status> trust_disk() = 0;
 
@@ -68,11 +72,14 @@ class ReplicatedLog {
   virtual const Membership& get_membership() const = 0;
   virtual Availability get_availability() const = 0;
   virtual bool is_sequencer() const = 0;
+  // Returns the timestamp that an entry would get now.
+  virtual WallTime get_cluster_time() const = 0;
   virtual LogStatus get_status() const = 0;
 };
 
 // Recovers the log and registers its message handlers. The state machine must be open at its last
-// checkpoint, which may lie before the log's start or after its end.
+// checkpoint, which may lie before the log's start or after its end. Fails with
+// volume_mismatch if the log, the state and the ProcessIdentity do not hold one volume.
 Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment environment,
                                                                  LogOptions options);
 

@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/future.h"
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -26,6 +27,15 @@ struct PeerIdentity {
   uint64_t serial_number = 0;
   std::string host;  // The remote IP address, for display only.
 };
+
+// What the sender of a frame says about itself, beyond its certificate.
+struct SenderStamp {
+  VolumeId volume{};
+  bool is_volume_confirmed = false;  // A quorum has served `volume` since the sender started.
+  uint64_t incarnation = 0;          // Of a master.
+};
+
+class ProcessIdentity;
 
 // Bulk connections do their socket I/O and TLS on I/O threads. Control connections do both on the
 // event loop, with no thread hand-off, except that a busy server moves those of its clients to an
@@ -78,7 +88,11 @@ class Network {
  public:
   using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
 
-  virtual ~Network() = default;
+  Network();
+  virtual ~Network();
+
+  // That of the one process that uses this network.
+  ProcessIdentity& get_process_identity() const { return *process_identity_; }
 
   // Calls `on_accept` for each authenticated connection, which has the class that its client chose.
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
@@ -101,6 +115,7 @@ class Network {
   }
 
  private:
+  const std::unique_ptr<ProcessIdentity> process_identity_;
   absl::flat_hash_set<uint64_t> revoked_serial_numbers_;
 };
 

@@ -106,9 +106,9 @@ Task<> RpcChannel::run_connection() {
             if (!is_connected()) return;
             ++received_frame_count_;
             if (!std::exchange(is_first, false)) return handle_frame(std::move(frame));
-            if (const Status versions = check_peer_versions(frame); !versions) {
-              return close_connection(versions.error());
-            }
+            const Status versions =
+                check_peer_versions(runtime_, network_, connection_->get_peer(), frame);
+            if (!versions) return close_connection(versions.error());
             backoff_ = {};
           },
       .on_close = [this](const Error& reason) { close_connection(reason); },
@@ -128,6 +128,11 @@ void RpcChannel::handle_frame(Buffer frame) {
   if (iterator == pending_calls_.end()) return;
   const size_t body_size = decoder.get_remaining_size();
   iterator->second->response = frame.slice(frame.size() - body_size, body_size);
+  if (const Status status = check_sender(runtime_, network_, connection_->get_peer(), header);
+      !status) {
+    iterator->second->response = make_error(status.error().code, "refused the response of {}: {}",
+                                            node_.name, status.error().message);
+  }
   if (Status status = network_.check_not_revoked(connection_->get_peer()); !status) {
     iterator->second->response = Error{ErrorCode::disconnected, std::move(status.error().message)};
   }

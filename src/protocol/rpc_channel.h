@@ -26,24 +26,22 @@ class RpcChannel {
 
   // Returns the handler's result, or fails with:
   // - unreachable, unauthorized or version_mismatch if the request was never sent;
-  // - disconnected or timeout if it may have run.
+  // - disconnected or timeout if it may have run;
+  // - volume_mismatch or superseded if either process refuses the other (ProcessIdentity).
   // Waits for a connection attempt in progress, and fails at once during the back-off after one.
   template <typename Request>
   Task<Result<typename Request::Response>> call(const Request& request, Duration timeout) {
     const uint64_t call_id = next_call_id_++;
-    return decode_response<Result<typename Request::Response>>(
-        exchange_frames(call_id, encode_frame({Request::kType, call_id}, request), timeout));
+    return decode_response<Result<typename Request::Response>>(exchange_frames(
+        call_id, encode_frame(network_, Request::kType, call_id, request), timeout));
   }
 
   // Sends a one-way message. Returns false if it was dropped, because the channel is not connected
   // yet or its queue is full. Messages arrive in order, but a reconnection may leave a gap.
   template <typename Message>
   bool send(const Message& message) {
-    return send_frame(encode_frame({Message::kType, 0}, message));
+    return send_frame(encode_frame(network_, Message::kType, 0, message));
   }
-
-  // Like send, for a message that was encoded once for several channels.
-  bool send_frame(BufferChain frame);
 
   // Starts to connect, unless the channel is connected, connecting or backing off.
   void start_connecting();
@@ -70,6 +68,7 @@ class RpcChannel {
     co_return response;
   }
 
+  bool send_frame(BufferChain frame);
   Task<Result<Buffer>> exchange_frames(uint64_t call_id, BufferChain frame, Duration timeout);
   void send_call(PendingCall& call);
   Task<> run_connection();

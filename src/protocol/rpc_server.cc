@@ -22,7 +22,7 @@ struct RpcServer::ServerConnection {
 
   void send_error(uint64_t call_id, Error error) const {
     if (call_id == 0) return;
-    transport->send_frame(encode_frame({.call_id = call_id}, Status(std::move(error))));
+    transport->send_frame(encode_frame(network, {}, call_id, Status(std::move(error))));
   }
 
   void mark_closed() {
@@ -30,6 +30,7 @@ struct RpcServer::ServerConnection {
     state_changed.notify_all();
   }
 
+  const Network& network;
   PeerIdentity peer;
   std::unique_ptr<Connection> transport;
   PeerActivity& activity;
@@ -100,8 +101,10 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
   const PeerIdentity peer = transport->get_peer();
   const auto activity =
       peer_activity_.try_emplace({peer.name, peer.host}, peer.name, peer.host, peer.role).first;
-  ServerConnection connection{
-      .peer = peer, .transport = std::move(transport), .activity = activity->second};
+  ServerConnection connection{.network = network_,
+                              .peer = peer,
+                              .transport = std::move(transport),
+                              .activity = activity->second};
   ++connection.activity.connection_count;
   connection.transport->start_receiving({
       .on_frame =
@@ -134,7 +137,13 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
 }
 
 Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& frame) {
-  if (!std::exchange(connection.has_versions, true)) return check_peer_versions(frame);
+  if (!std::exchange(connection.has_versions, true)) {
+    // check_peer_versions has logged a mismatch, and the peer repeats its attempt.
+    const Status status = check_peer_versions(runtime_, network_, connection.peer, frame);
+    if (!status.has_error(ErrorCode::version_mismatch)) return status;
+    connection.mark_closed();
+    return {};
+  }
 
   Decoder decoder(frame);
   const auto header = decoder.read_value<FrameHeader>();
@@ -144,6 +153,12 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
   connection.activity.request_bytes += frame.size();
   if (Status status = network_.check_not_revoked(connection.peer); !status) {
     connection.send_error(header.call_id, std::move(status.error()));
+    return {};
+  }
+
+  if (const Status status = check_sender(runtime_, network_, connection.peer, header); !status) {
+    connection.send_error(header.call_id, make_error(status.error().code, "the node refuses {}: {}",
+                                                     connection.peer.name, status.error().message));
     return {};
   }
 

@@ -37,8 +37,8 @@ constexpr RoleSet kAllRoles{CredentialRole::master, CredentialRole::read_node,
                             CredentialRole::admin, CredentialRole::read_write,
                             CredentialRole::read_only};
 
-// Dispatches the requests of all connections to handlers, after checking the peer's role. A
-// malformed frame closes its connection. A connection with too many requests in progress or too
+// Dispatches the requests of all connections to handlers, after checking the peer's role and stamp.
+// A malformed frame closes its connection. A connection with too many requests in progress or too
 // many unsent response bytes is not read until it has drained.
 class RpcServer {
  public:
@@ -95,7 +95,7 @@ class RpcServer {
   Task<> run_handler(ServerConnection& connection, uint64_t call_id, size_t request_size,
                      Task<Response> task) {
     const Response response = co_await task;
-    finish_call(connection, call_id, request_size, encode_frame({.call_id = call_id}, response));
+    finish_call(connection, call_id, request_size, encode_frame(network_, {}, call_id, response));
   }
 
   static const PeerIdentity& get_peer(const ServerConnection& connection);

@@ -123,6 +123,10 @@ TEST_F(CommitTest, IdleClusterSendsFewMessages) {
 
 TEST_F(CommitTest, IgnoresASenderThatDiffersFromItsCertificate) {
   const Term term = get_status(*sequencer).term;
+  // While their processes answer, any other process is refused as a clone.
+  followers[0]->kill_process();
+  followers[1]->kill_process();
+  simulation.run_for(1s);
   SimulatedMachine& machine = followers[0]->machine;
   RpcChannel channel(machine, machine.get_network(), sequencer->node, TrafficClass::control);
   channel.start_connecting();

@@ -20,6 +20,7 @@ class FaultRun : TestCluster {
     for (TestMaster& master : masters) {
       master.machine.get_disk().set_latency({50us, draw_scaled_duration(100us, 20ms)});
       start_load(master);
+      damaged_.push_back(&master);
     }
   }
 
@@ -118,7 +119,8 @@ class FaultRun : TestCluster {
     images_[master.node.id] = master.machine.get_disk().save_image();
   }
 
-  // The promises hold while at most a minority of the masters has lost something.
+  // The promises hold while at most a minority of the masters has lost something. One that
+  // missed the start of the volume cannot be told from one that was reinstalled since.
   void damage_disk(TestMaster& master) {
     std::erase_if(damaged_, [](const TestMaster* other) { return other->is_serving(); });
     if (damaged_.size() >= founder_count_ / 2 || !was_opened_.contains(master.node.id)) return;
@@ -262,7 +264,7 @@ class FaultRun : TestCluster {
   const double large_command_probability_ = random_.draw_bool(0.5) ? 0.1 : 0;
   std::set<NodeId> was_opened_;
   std::set<NodeId> removed_;
-  std::vector<TestMaster*> damaged_;
+  std::vector<TestMaster*> damaged_;  // Includes the founders that have not served yet.
   std::map<NodeId, SimulatedDisk::Image> images_;
 };
 

@@ -111,6 +111,7 @@ void TestCluster::record_applied_entry(const LogEntry& entry) {
   }
   EXPECT_TRUE(txid > 1 || entry.membership);
   history_.push_back(entry.position);
+  last_timestamp_ = entry.timestamp;
   if (entry.membership) membership_ = *entry.membership;
   for (const Buffer& command : entry.commands) {
     command_txids_.try_emplace(Decoder(command).read_varint(), txid);

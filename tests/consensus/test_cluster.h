@@ -43,6 +43,7 @@ class TestCluster {
 
   Txid get_highest_applied_txid() const { return history_.size(); }
   size_t get_applied_command_count() const { return command_txids_.size(); }
+  WallTime get_last_timestamp() const { return last_timestamp_; }
   const Membership& get_applied_membership() const { return membership_; }
 
   Simulation simulation;
@@ -52,6 +53,7 @@ class TestCluster {
   TestMaster& add_machine();
 
   std::vector<LogPosition> history_;
+  WallTime last_timestamp_;
   Membership membership_;
   uint64_t last_command_id_ = 0;
   std::map<uint64_t, Txid> command_txids_;

@@ -1,5 +1,6 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "io/process_identity.h"
 #include "protocol/rpc_channel.h"
 #include "protocol/rpc_server.h"
 #include "support/simulation.h"
@@ -63,6 +64,8 @@ class Rpc : public testing::Test {
   Simulation simulation;
   SimulatedMachine& server_machine = simulation.add_machine({"server", CredentialRole::master});
   SimulatedMachine& client_machine = simulation.add_machine({"client", CredentialRole::read_write});
+  ProcessIdentity& server_identity = server_machine.get_network().get_process_identity();
+  ProcessIdentity& client_identity = client_machine.get_network().get_process_identity();
   int handled_count = 0;
   std::unique_ptr<RpcServer> server;
   std::unique_ptr<RpcChannel> channel = create_channel("server");
@@ -115,10 +118,51 @@ TEST_F(Rpc, DestroyingChannelFailsCallInProgress) {
   EXPECT_TRUE(call_server(EchoRequest{.delay = 2s}).has_error(ErrorCode::disconnected));
 }
 
-TEST(RpcFrame, RefusesPeerWithoutCommonVersion) {
+TEST_F(Rpc, RefusesPeerWithoutCommonVersionAndSaysWhatToDo) {
+  const auto check_versions = [&](VersionRange versions) {
+    return check_peer_versions(server_machine, server_machine.get_network(),
+                               {"master-2", CredentialRole::master}, encode_to_buffer(versions));
+  };
   const VersionRange newer{kWireVersions.maximum + 1, kWireVersions.maximum + 2};
-  EXPECT_TRUE(check_peer_versions(encode_to_buffer(newer)).has_error(ErrorCode::version_mismatch));
-  EXPECT_TRUE(check_peer_versions(encode_to_buffer(VersionRange{1, newer.maximum})));
+  EXPECT_TRUE(check_versions({1, newer.maximum}));
+  EXPECT_TRUE(check_versions(newer).has_error(ErrorCode::version_mismatch));
+  EXPECT_TRUE(check_versions({1, 1}).has_error(ErrorCode::version_mismatch));
+  EXPECT_THAT(server_identity.list_refusals(simulation.get_time()),
+              testing::ElementsAre(testing::ContainsRegex("master-2.*older.*upgrade finalize")));
+}
+
+TEST_F(Rpc, RunsNoRequestFromAnotherVolume) {
+  ASSERT_TRUE(server_identity.bind_volume(draw_new_volume_id(simulation.get_random())));
+  ASSERT_TRUE(client_identity.bind_volume(draw_new_volume_id(simulation.get_random())));
+  EXPECT_TRUE(call_server(EchoRequest{}).has_error(ErrorCode::volume_mismatch));
+  EXPECT_EQ(handled_count, 0);
+}
+
+TEST_F(Rpc, ClientAdoptsOnlyAVolumeThatAQuorumServes) {
+  ASSERT_TRUE(server_identity.bind_volume(draw_new_volume_id(simulation.get_random())));
+  ASSERT_TRUE(call_server(EchoRequest{}));
+  EXPECT_EQ(client_identity.get_volume(), kNoVolume);
+  server_identity.confirm_volume();
+  ASSERT_TRUE(call_server(EchoRequest{}));
+  EXPECT_EQ(client_identity.get_volume(), server_identity.get_volume());
+}
+
+TEST_F(Rpc, UnnamedVolumeMatchesAnUpgradedOneButNoNewOne) {
+  ASSERT_TRUE(client_identity.bind_volume(kUnnamedVolume));
+  ASSERT_TRUE(server_identity.bind_volume(draw_new_volume_id(simulation.get_random())));
+  EXPECT_TRUE(call_server(EchoRequest{}).has_error(ErrorCode::volume_mismatch));
+  server_identity.reset();
+  ASSERT_TRUE(server_identity.bind_volume(draw_upgraded_volume_id(simulation.get_random())));
+  EXPECT_TRUE(call_server(EchoRequest{}));
+}
+
+TEST_F(Rpc, MasterRefusesTheResponseOfAnEarlierIncarnation) {
+  client_identity.set_own_incarnation(0);
+  client_identity.set_member_incarnations({{"server", 5}});
+  server_identity.set_own_incarnation(4);
+  EXPECT_TRUE(call_server(EchoRequest{}).has_error(ErrorCode::superseded));
+  server_identity.set_own_incarnation(5);
+  EXPECT_TRUE(call_server(EchoRequest{}));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "support/simulated_machine.h"
 
 #include "base/log.h"
+#include "io/process_identity.h"
 #include "support/simulation.h"
 
 namespace quorumfs {
@@ -38,6 +39,7 @@ void SimulatedMachine::crash_process() {
   tasks_.cancel_all();
   deferred_events_.clear();
   network_.close_all_sockets();
+  network_.get_process_identity().reset();
   disk_.abandon_operations();
   ++process_number_;
   is_paused_ = false;

@@ -164,19 +164,17 @@ Future<Result<std::unique_ptr<Connection>>> SimulatedNetwork::connect(std::strin
 void SimulatedNetwork::attempt_connection(const std::string& address, MonotonicTime deadline,
                                           const ConnectFuture& future) {
   const Simulation& simulation = machine_.get_simulation();
-  for (const auto& server : simulation.get_machines()) {
+  bool has_silent_server = false;
+  for (size_t index = simulation.get_machines().size(); index-- > 0;) {
+    const auto& server = simulation.get_machines()[index];
     SimulatedNetwork& network = server->get_network();
     if (!network.listeners_.contains(address)) continue;
 
     // A paused server cannot complete the TLS handshake.
     if (server->is_paused() || simulation.is_link_blocked(machine_, *server) ||
         simulation.is_link_blocked(*server, machine_)) {
-      const Duration remaining = deadline - machine_.get_time();
-      if (remaining <= Duration()) {
-        return future.set_value(make_error(ErrorCode::unreachable, "connection timed out"));
-      }
-      return machine_.post_event(std::min(remaining, kConnectRetryInterval),
-                                 [=, this] { attempt_connection(address, deadline, future); });
+      has_silent_server = true;
+      continue;
     }
     const std::weak_ptr<AcceptHandler> listener = network.listeners_[address];
     if (listener.expired()) continue;
@@ -191,7 +189,13 @@ void SimulatedNetwork::attempt_connection(const std::string& address, MonotonicT
         });
     return future.set_value(std::make_unique<SocketConnection>(client_socket));
   }
-  future.set_value(make_error(ErrorCode::unreachable, "connection refused"));
+  const Duration remaining = deadline - machine_.get_time();
+  if (!has_silent_server || remaining <= Duration()) {
+    return future.set_value(make_error(ErrorCode::unreachable, "connection {}",
+                                       has_silent_server ? "timed out" : "refused"));
+  }
+  machine_.post_event(std::min(remaining, kConnectRetryInterval),
+                      [=, this] { attempt_connection(address, deadline, future); });
 }
 
 std::shared_ptr<SimulatedNetwork::Socket> SimulatedNetwork::create_socket(

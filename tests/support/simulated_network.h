@@ -10,6 +10,7 @@ namespace quorumfs {
 class SimulatedMachine;
 
 // The sockets of one machine. Like TCP, a connection never loses or reorders a frame silently.
+// If several machines listen on one address, a connection reaches the newest one that answers.
 class SimulatedNetwork : public Network {
  public:
   explicit SimulatedNetwork(SimulatedMachine& machine) : machine_(machine) {}

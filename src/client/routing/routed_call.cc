@@ -33,6 +33,7 @@ FailureKind classify_failure(ErrorCode code, bool is_mutation) {
   switch (code) {
     case ErrorCode::unreachable:
     case ErrorCode::disconnected:
+    case ErrorCode::volume_mismatch:
       return FailureKind::transport;
     case ErrorCode::timeout:
     case ErrorCode::no_quorum:

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "io/network.h"
+#include "io/volume_id.h"
+
+namespace quorumfs {
+
+// Who this process is, and whose frames it accepts. A certificate proves only a name, which a
+// replacement, a clone and a reinstalled cluster share with the original. So the RPC layer stamps
+// every frame, and passes every frame that it receives to check_sender. See journal/identity.md.
+class ProcessIdentity {
+ public:
+  // The incarnation of each master, by name.
+  using Incarnations = std::map<std::string, uint64_t, std::less<>>;
+
+  const SenderStamp& get_stamp() const { return stamp_; }
+  VolumeId get_volume() const { return stamp_.volume; }
+  Notifier& get_volume_notifier() { return volume_changed_; }
+
+  // Records that this process holds data of `volume`. Fails with volume_mismatch.
+  Status bind_volume(VolumeId volume);
+
+  // Records that a quorum of the masters serves this process's volume.
+  void confirm_volume() { stamp_.is_volume_confirmed = true; }
+
+  // Only a master calls these.
+  void set_own_incarnation(uint64_t incarnation);
+  void set_member_incarnations(Incarnations incarnations) {
+    member_incarnations_ = std::move(incarnations);
+  }
+
+  // Fails with volume_mismatch or superseded. A process without a volume
+  // adopts the sender's: a master that of any master, and others only a confirmed one.
+  Status check_sender(const PeerIdentity& peer, const SenderStamp& stamp);
+
+  // Logs the refusal of `peer`, unless it was logged recently, and keeps it for list_refusals.
+  void record_refusal(const PeerIdentity& peer, const Error& error, MonotonicTime now);
+
+  // Describes the nodes that are being refused, each as "refuses NAME at HOST: REASON".
+  std::vector<std::string> list_refusals(MonotonicTime now) const;
+
+  // Returns to the state of a new process.
+  void reset();
+
+ private:
+  struct Refusal {
+    bool is_current(MonotonicTime now) const;
+    bool is_reportable() const;
+
+    Error error;
+    bool is_node = false;
+    MonotonicTime first_time;
+    MonotonicTime last_time;
+    MonotonicTime next_log_time;
+  };
+
+  Status check_incarnation(const PeerIdentity& peer, uint64_t incarnation) const;
+  void adopt_volume(VolumeId volume);
+
+  SenderStamp stamp_;
+  bool is_master_ = false;
+  Incarnations member_incarnations_;
+  std::map<std::tuple<std::string, std::string, ErrorCode>, Refusal>
+      refusals_;  // By name and host.
+  Notifier volume_changed_;
+};
+
+}  // namespace quorumfs
