@@ -14,6 +14,7 @@ const Member* find_member(const Membership& membership, NodeId id) {
 }
 
 VolumeId get_volume(const Membership& membership) {
+  if (membership.members.empty()) return kNoVolume;
   return membership.volume == kNoVolume ? kUnnamedVolume : membership.volume;
 }
 

@@ -9,7 +9,7 @@ namespace quorumfs::consensus {
 // Returns nullptr if `id` is not a member.
 const Member* find_member(const Membership& membership, NodeId id);
 
-// Returns the volume of a membership from a log entry.
+// Returns the volume of a membership from a log entry, or kNoVolume for an unknown membership.
 VolumeId get_volume(const Membership& membership);
 
 bool is_voter(const Membership& membership, NodeId id);

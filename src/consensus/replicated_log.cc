@@ -20,11 +20,6 @@ constexpr size_t kRoundNotifierCount = 64;
 constexpr Txid kMaxPrefetchDistance = 128;
 constexpr size_t kMaxStepPrefetchCount = 256;  // In commands.
 
-// `membership` must be committed.
-Status bind_volume(ProcessIdentity& identity, const Membership& membership) {
-  return membership.members.empty() ? Status() : identity.bind_volume(get_volume(membership));
-}
-
 class LogDriver final : public ReplicatedLog {
  public:
   LogDriver(const LogEnvironment& environment, const LogOptions& options,
@@ -219,7 +214,7 @@ class LogDriver final : public ReplicatedLog {
     while (state_.can_apply_entry()) {
       const EntryPointer entry = state_.log.get_entry(state_.applied.txid + 1);
       if (entry->membership) {
-        const Status status = bind_volume(state_.identity, *entry->membership);
+        const Status status = state_.identity.bind_volume(get_volume(*entry->membership));
         if (!status) co_await runtime_.abort_process(status.error());
       }
       if (const Status status = co_await state_machine_.apply_entry(*entry); !status) {
@@ -322,11 +317,12 @@ Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment 
                                                                  LogOptions options) {
   auto store = std::make_unique<LogStore>(environment.runtime, environment.runtime_counter);
   ProcessIdentity& identity = environment.network.get_process_identity();
-  QFS_CO_TRY(bind_volume(identity, environment.state_machine.get_applied_state().membership));
+  QFS_CO_TRY(
+      identity.bind_volume(get_volume(environment.state_machine.get_applied_state().membership)));
   const bool bootstraps = options.bootstraps && identity.get_volume() == kNoVolume;
   RecoveredLog recovered = QFS_CO_TRY(co_await store->recover_log(
       environment.disk, options.log_size, bootstraps, options.has_new_data_disk));
-  QFS_CO_TRY(bind_volume(identity, recovered.log.get_committed_membership()));
+  QFS_CO_TRY(identity.bind_volume(get_volume(recovered.log.get_committed_membership())));
   co_return std::make_unique<LogDriver>(environment, options, std::move(store),
                                         std::move(recovered));
 }

@@ -47,6 +47,7 @@ NodeStatus ReadNode::get_status() {
   }
   const Txid highest_txid = std::max(upstream_.get_highest_txid().value_or(0), feed_.get_txid());
   status.metrics.emplace_back("lag_transactions", highest_txid - feed_.get_txid());
+  append_refusals(environment_, status);
   upstream_.append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
   return status;
@@ -127,6 +128,7 @@ replication::FeedRoute ReadNode::get_route() const {
 
 Task<> ReadNode::follow_upstream() {
   const Txid start_txid = co_await upstream_.wait_for_live_node();
+  co_await volume_marker_.wait_until_stored();
   while (true) {
     co_await run_catch_up();
     // The tree has no root directory before the first transaction.

@@ -2,6 +2,7 @@
 
 #include "base/semaphore.h"
 #include "node/node.h"
+#include "node/volume_marker.h"
 #include "protocol/client_messages.h"
 #include "replication/chunks/chunk_service.h"
 #include "replication/feed/change_feed.h"
@@ -27,7 +28,7 @@ class ReadNode : public Node {
   // is called at start and after a gap or damage, and again after an error.
   virtual Task<Status> catch_up() = 0;
 
-  // Listens and starts to follow.
+  // Listens and starts to follow. The volume marker must be loaded.
   Status start_serving();
 
   // Cancels all handlers and the follower. The destructor of a subclass must call it.
@@ -46,6 +47,7 @@ class ReadNode : public Node {
 
   const Environment& get_environment() const { return environment_; }
   const NodeOptions& get_options() const { return options_; }
+  VolumeMarker& get_volume_marker() { return volume_marker_; }
   RpcServer& get_server() { return server_; }
   replication::Upstream& get_upstream() { return upstream_; }
   replication::ChangeFeed& get_feed() { return feed_; }
@@ -65,6 +67,7 @@ class ReadNode : public Node {
   const Environment environment_;
   const NodeOptions options_;
   std::vector<NodeDescriptor> topology_;
+  VolumeMarker volume_marker_{environment_};
   RpcServer server_;
   replication::Upstream upstream_;
   replication::ChangeFeed feed_;

@@ -1,5 +1,8 @@
 #include "node/slave.h"
 
+#include "btree/tree_reader.h"
+#include "consensus/quorum.h"
+#include "fs/queries/query.h"
 #include "node/full_copy.h"
 #include "node/offline_read.h"
 #include "node/open_tree.h"
@@ -9,6 +12,13 @@
 
 namespace quorumfs::node {
 namespace {
+
+Task<Status> bind_tree_volume(ProcessIdentity& identity, btree::Tree& tree) {
+  btree::TreeReader reader(tree);
+  const consensus::AppliedState state =
+      QFS_CO_TRY(co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); }));
+  co_return identity.bind_volume(consensus::get_volume(state.membership));
+}
 
 class Slave final : public ReadNode {
  public:
@@ -38,6 +48,8 @@ class Slave final : public ReadNode {
 
 Task<Status> Slave::open_and_serve() {
   Runtime& runtime = get_environment().runtime;
+  QFS_CO_TRY(co_await get_volume_marker().load_volume());
+  QFS_CO_TRY(co_await bind_tree_volume(get_environment().network.get_process_identity(), *tree_));
   chunks_ = QFS_CO_TRY(co_await replication::open_slave_chunks(get_chunk_environment(),
                                                                get_chunk_options(), *tree_));
   full_copy_.emplace(get_environment(), FullCopy::Parts{get_server(), *tree_, *chunks_, get_feed()},

@@ -22,6 +22,7 @@ UpgradeService::UpgradeService(Runtime& runtime, RpcServer& server, consensus::R
 Task<Result<EmptyResponse>> UpgradeService::finalize_upgrade(FinalizeUpgradeRequest request) {
   QFS_CO_TRY(fs::check_semantics_version(request.semantics_version));
   const MonotonicTime deadline = runtime_.get_time() + kFinalizeTimeout;
+  QFS_CO_TRY(co_await log_.assign_volume_id(deadline));
   const fs::Command raise{.body = fs::RaiseSemanticsVersion{request.semantics_version}};
   while (semantics_version_ < request.semantics_version) {
     if (runtime_.get_time() >= deadline) {

@@ -26,19 +26,6 @@ std::string encode_marker(VolumeId volume) {
   return std::string(bytes);
 }
 
-// Returns kNoVolume if the marker is missing or damaged.
-Task<Result<VolumeId>> read_marker(Disk& disk) {
-  const auto file = co_await disk.open_file(kPath, {});
-  if (file.has_error(ErrorCode::not_found)) co_return kNoVolume;
-  if (!file) co_return file.error();
-  const Buffer bytes = QFS_CO_TRY(co_await (*file)->read(0, sizeof(MarkerFile)));
-  MarkerFile marker;
-  bytes.view().copy(reinterpret_cast<char*>(&marker), sizeof marker);
-  if (bytes.view() == encode_marker(marker.volume)) co_return marker.volume;
-  QFS_LOG(warning, "ignoring the damaged volume marker: path={}", kPath);
-  co_return kNoVolume;
-}
-
 Task<Status> write_marker(Disk& disk, VolumeId volume) {
   const auto file = QFS_CO_TRY(co_await disk.open_file(kTemporaryPath, {.create = true}));
   QFS_CO_TRY(co_await file->write_durably(0, {Buffer::copy_from(encode_marker(volume))}));
@@ -62,6 +49,20 @@ Task<Status> VolumeMarker::load_volume() {
   }
   tasks_.spawn(store_changes());
   co_return {};
+}
+
+// Returns kNoVolume if the marker is missing or damaged.
+Task<Result<VolumeId>> VolumeMarker::read_marker(Disk& disk) {
+  const auto file = co_await disk.open_file(kPath, {});
+  if (file.has_error(ErrorCode::not_found)) co_return kNoVolume;
+  if (!file) co_return file.error();
+  was_found_ = true;
+  const Buffer bytes = QFS_CO_TRY(co_await (*file)->read(0, sizeof(MarkerFile)));
+  MarkerFile marker;
+  bytes.view().copy(reinterpret_cast<char*>(&marker), sizeof marker);
+  if (bytes.view() == encode_marker(marker.volume)) co_return marker.volume;
+  QFS_LOG(warning, "ignoring the damaged volume marker: path={}", kPath);
+  co_return kNoVolume;
 }
 
 Task<> VolumeMarker::wait_until_stored() {

@@ -17,15 +17,20 @@ class VolumeMarker {
   // directory and the log directory differ.
   Task<Status> load_volume();
 
+  // False if load_volume found no marker, not even a damaged one.
+  bool was_found() const { return was_found_; }
+
   Task<> wait_until_stored();
 
  private:
+  Task<Result<VolumeId>> read_marker(Disk& disk);
   Task<> store_changes();
 
   Runtime& runtime_;
   ProcessIdentity& identity_;
   std::vector<Disk*> disks_;
   VolumeId stored_volume_ = kNoVolume;  // On all disks.
+  bool was_found_ = false;
   Notifier volume_stored_;
   TaskScope tasks_;
 };
