@@ -5,7 +5,10 @@
 #include <tuple>
 #include <vector>
 
-#include "io/network.h"
+#include "base/notifier.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "io/peer_identity.h"
 #include "io/volume_id.h"
 
 namespace quorumfs {
