@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <limits.h>
+#include <sys/prctl.h>
 #include <unistd.h>
+
+#include <csignal>
 
 namespace quorumfs::cli {
 namespace {
@@ -27,11 +30,16 @@ Status run_as_daemon(
     const std::function<Status(const std::function<void()>& report_ready)>& serve) {
   int status_pipe[2];
   if (pipe2(status_pipe, O_CLOEXEC) != 0) return make_system_error(errno, "pipe2");
+  const pid_t parent_pid = getpid();
   const pid_t pid = fork();
   if (pid < 0) return make_system_error(errno, "fork");
   if (pid == 0) {
     setsid();
+    // Interrupting a command that still waits must cancel it.
+    prctl(PR_SET_PDEATHSIG, SIGTERM);
+    if (getppid() != parent_pid) _exit(1);
     const Status status = serve([&] {
+      prctl(PR_SET_PDEATHSIG, 0);
       detach_from_caller();
       std::ignore = write(status_pipe[1], &kReadyByte, 1);
     });

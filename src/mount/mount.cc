@@ -1,14 +1,17 @@
 #include "mount/mount.h"
 
-#include <absl/algorithm/container.h>
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
+#include <absl/cleanup/cleanup.h>
+#include <sys/eventfd.h>
 
 #include <filesystem>
 
+#include "base/log.h"
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
+#include "mount/kernel/fuse_mount.h"
 #include "mount/operations/snapshot_list.h"
+#include "mount/supervisor/descriptor_events.h"
+#include "mount/supervisor/supervisor_link.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -20,59 +23,147 @@ Result<std::string> resolve_mount_point(const std::string& mount_point) {
   return make_system_error(error ? error.value() : ENOTDIR, "cannot mount on " + mount_point);
 }
 
-std::string format_fuse_options(const MountOptions& options, bool is_writable) {
-  std::vector<std::string> list = options.fuse_options;
-  list.emplace_back("subtype=quorumfs");
-  list.push_back("fsname=" +
-                 absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}));
-  if (geteuid() == 0) list.emplace_back("allow_other");
-  if (!is_writable) list.emplace_back("ro");
-  return absl::StrJoin(list, ",");
-}
-
 Task<Result<Node>> find_root(client::Client& client, const std::string& snapshot_name) {
+  QFS_CO_TRY(co_await client.connect());
   Node root{kRootInode};
-  if (snapshot_name.empty()) co_return root;
-  root.view_txid = QFS_CO_TRY(co_await find_snapshot(client, snapshot_name));
+  if (!snapshot_name.empty()) {
+    root.view_txid = QFS_CO_TRY(co_await find_snapshot(client, snapshot_name));
+  }
   const Attributes attributes =
       QFS_CO_TRY(co_await client.query({}, query::GetAttributes{}, root.view_txid));
-  co_return make_node(root, attributes);
+  co_return root.is_live() ? root : make_node(root, attributes);
 }
 
-Task<> finish_on_signal(TerminationSignal& signal, Future<Status> outcome) {
+Task<Result<Node>> wait_for_root(client::Client& client, const MountOptions& options) {
+  while (true) {
+    Result<Node> root = co_await find_root(client, options.snapshot_name);
+    const bool is_down = root.has_error(ErrorCode::timeout) || root.has_error(ErrorCode::no_quorum);
+    if (!is_down || !options.waits_for_cluster) co_return root;
+    // The log of a background mount is syslog, where the waiting user would not look.
+    fmt::print(stderr, "quorumfs: waiting for the cluster: {}\n", root.error());
+  }
+}
+
+FenceGroups create_fence_groups() {
+  Result<FenceGroups> groups = FenceGroups::create();
+  if (groups) return groups.take_value();
+  if (!groups.has_error(ErrorCode::not_permitted)) {
+    QFS_LOG(warning, "the mount has no fence, as if it lacked CAP_SYS_ADMIN: {}", groups.error());
+  }
+  return FenceGroups();
+}
+
+Task<> forward_signal(TerminationSignal& signal, int stop_event) {
   co_await signal.wait();
+  eventfd_write(stop_event, 1);
+}
+
+Task<> finish_on_stop(EventLoop& loop, int stop_event, Future<Status> outcome) {
+  co_await wait_for_input(loop, {stop_event});
   outcome.set_value({});
 }
 
-Task<Status> connect_and_serve(EventLoop& loop, client::Client& client, const MountOptions& options,
-                               EventLoop::Callback on_ready) {
-  const std::string mount_point = QFS_CO_TRY(resolve_mount_point(options.mount_point));
-  QFS_CO_TRY(co_await client.connect());
-  const Node root = QFS_CO_TRY(co_await find_root(client, options.snapshot_name));
-  MountState state{loop,
-                   client,
-                   NodeTable(root),
-                   InodeRefresher(loop, mount_point),
-                   absl::c_linear_search(options.fuse_options, "default_permissions") ||
-                       !can_identify_all_callers(),
-                   (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
-                   options.buffers_writes};
-
+// `attach` runs on another thread while requests are answered, and `on_ready` after it.
+Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOptions& options,
+                        MountResources& resources, absl::AnyInvocable<Status()> attach,
+                        absl::AnyInvocable<void()> on_ready) {
   TerminationSignal signal(loop);
-  FuseSession session(loop, state, std::move(on_ready));
-  QFS_CO_TRY(session.mount_filesystem(
-      mount_point, format_fuse_options(options, client.is_writable() && root.is_live())));
+  SupervisorLink supervisor(loop, resources, options.logs_to_stderr);
+  std::optional<RequestRejecter> rejecter;  // Outlives every thread that uses the mount.
+  WorkerPool attach_thread("attach", 1);
+  FanotifyFence fence(loop, resources);
+  fence.lower_fence();
+  SharedRestartState restart_state(*resources.state);
+  MountState state{
+      loop,
+      client,
+      fence,
+      restart_state,
+      NodeTable(resources.state->root, &resources.state->node_slots),
+      InodeRefresher(loop, options.mount_point),
+      options.flags.has_parameter("default_permissions") || !can_identify_all_callers(),
+      (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
+      options.buffers_writes};
+  FuseSession session(loop, state, resources, fence);
+  const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
+
+  QFS_CO_TRY(session.start_serving());
+  QFS_CO_TRY(co_await supervisor.start_supervision());
+  QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
+  on_ready();
+
   TaskScope scope;
-  scope.spawn(finish_on_signal(signal, session.get_outcome()));
-  co_return co_await session.get_outcome();
+  scope.spawn(forward_signal(signal, resources.stop_event.get()));
+  scope.spawn(finish_on_stop(loop, resources.stop_event.get(), session.get_outcome()));
+  const Status status = co_await session.get_outcome();
+  fence.raise_fence();  // Files may stay open, and their leases are about to end.
+  co_return status;
+}
+
+// After a failure of a mount that was usable, the supervisor starts another daemon instead.
+void unmount_if_ended(const MountResources& resources, const MountOptions& options) {
+  const bool has_ended = !resources.state->is_attached || has_input(resources.stop_event.get());
+  if (has_ended && resources.get_device().is_connected()) {
+    detach_mount(options.mount_point, resources.state->device_number);
+  }
+}
+
+Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptions options,
+                             absl::AnyInvocable<void(Txid)> on_ready) {
+  options.mount_point = QFS_CO_TRY(resolve_mount_point(options.mount_point));
+  const Node root = QFS_CO_TRY(co_await wait_for_root(client, options));
+  const Txid root_txid = client.get_observed_txid();
+  if (geteuid() == 0) options.flags.apply_option("allow_other");
+  if (!client.is_writable() || !root.is_live()) options.flags.apply_option("ro");
+
+  MountResources resources = QFS_CO_TRY(MountResources::create(options.restart_command));
+  FuseMount mount =
+      QFS_CO_TRY(create_mount(options.source_name, options.mount_point, options.flags));
+  resources.device = std::move(mount.device);
+  if (mount.detached_root.is_open()) resources.fence = create_fence_groups();
+  SharedState& shared = *resources.state;
+  shared.has_fence = resources.fence.is_open();
+  shared.device_number = mount.device_number;
+  shared.root = root;
+  std::ranges::copy(options.mount_point, shared.mount_point.begin());
+
+  // No file can be opened before the fence's mark exists.
+  const auto attach = [&]() -> Status {
+    if (const FileDescriptor root_directory = std::move(mount.detached_root);
+        root_directory.is_open()) {
+      QFS_TRY(resources.fence.mark_filesystem(root_directory));
+      QFS_TRY(attach_mount(root_directory, options.mount_point));
+    }
+    shared.is_attached = true;
+    return {};
+  };
+  const Status status =
+      co_await run_daemon(loop, client, options, resources, attach, [&] { on_ready(root_txid); });
+  unmount_if_ended(resources, options);
+  co_return status;
 }
 
 }  // namespace
 
-Task<Status> serve_mount(EventLoop& loop, client::Client& client, MountOptions options,
-                         absl::AnyInvocable<void()> on_ready) {
-  const Status status = co_await connect_and_serve(loop, client, options, std::move(on_ready));
-  co_await client.close_session();
+Task<Status> serve_mount(EventLoop& loop, Network& network, client::ClientOptions client_options,
+                         MountOptions options, absl::AnyInvocable<void(Txid)> on_ready) {
+  const auto client = QFS_CO_TRY(client::Client::create(loop, network, std::move(client_options)));
+  const Status status =
+      co_await mount_and_serve(loop, *client, std::move(options), std::move(on_ready));
+  co_await client->close_session();
+  co_return status;
+}
+
+Task<Status> resume_mount(EventLoop& loop, Network& network, client::ClientOptions client_options,
+                          MountOptions options) {
+  MountResources resources = QFS_CO_TRY(MountResources::inherit());
+  options.mount_point = resources.state->mount_point.data();
+  const auto client = QFS_CO_TRY(client::Client::create(loop, network, std::move(client_options)));
+  ++resources.state->generation;
+  const Status status =
+      co_await run_daemon(loop, *client, options, resources, [] { return Status(); }, [] {});
+  unmount_if_ended(resources, options);
+  co_await client->close_session();
   co_return status;
 }
 

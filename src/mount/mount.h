@@ -5,6 +5,7 @@
 
 #include "client/client.h"
 #include "io/event_loop.h"
+#include "mount/kernel/mount_flags.h"
 
 namespace quorumfs::mount {
 
@@ -12,9 +13,13 @@ struct MountOptions {
   std::string mount_point;
   std::string source_name = "quorumfs";  // The first column of /proc/mounts.
   std::string snapshot_name;             // Mounts this snapshot instead of the live tree.
-  // Passed to libfuse, such as "ro", "noexec" and "allow_other". A mount by root always has
-  // allow_other, because the servers check each caller's permissions.
-  std::vector<std::string> fuse_options;
+  // A mount by root always has allow_other, because the servers check each caller's permissions.
+  MountFlags flags;
+  // Retries until the cluster answers, instead of failing after the client's timeout.
+  bool waits_for_cluster = false;
+  // The supervisor runs it after the daemon's death. It must call resume_mount with these options.
+  std::vector<std::string> restart_command;
+  bool logs_to_stderr = false;  // Tells the supervisor to do the same.
   // Lets the kernel cache leased subdirectory entries, as it always does on a lagging mount, which
   // saves an upcall for each path component. Off, because a pause of the daemon can extend an entry
   // beyond its lease and so break P2 and P3. Turn it on for deep trees whose directories are not
@@ -26,9 +31,15 @@ struct MountOptions {
   bool buffers_writes = false;
 };
 
-// Connects `client`, mounts the filesystem, calls `on_ready` once it is usable, and serves it until
-// it is unmounted or SIGINT or SIGTERM arrives. Then unmounts it and closes the client's session.
-Task<Status> serve_mount(EventLoop& loop, client::Client& client, MountOptions options,
-                         absl::AnyInvocable<void()> on_ready);
+// Connects to the cluster, mounts the filesystem and starts its supervisor. Calls `on_ready` with
+// the txid of the root's attributes once the mount is usable, and serves it until it is unmounted
+// or SIGINT or SIGTERM arrives. Then unmounts it and closes the client's session.
+Task<Status> serve_mount(EventLoop& loop, Network& network, client::ClientOptions client_options,
+                         MountOptions options, absl::AnyInvocable<void(Txid)> on_ready);
+
+// Serves the mount of a dead daemon in the same way, in a process that the supervisor has started.
+// It needs no cluster to begin.
+Task<Status> resume_mount(EventLoop& loop, Network& network, client::ClientOptions client_options,
+                          MountOptions options);
 
 }  // namespace quorumfs::mount

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <memory>
 #include <set>
 
 namespace quorumfs::mount {
@@ -33,6 +34,27 @@ TEST(NodeTableTest, KeepsASlotUntilItsLastNodeIsForgotten) {
   EXPECT_EQ(table.get_node(second_id), second);
   table.release_id(second_id, 1);
   EXPECT_NE(table.acquire_id(first), first_id);
+}
+
+TEST(NodeTableTest, ResolvesTheIdsOfADeadDaemon) {
+  const auto saved = std::make_unique<SavedNodeSlots>();
+  const Node in_snapshot{InodeId{7}, 5, kRootInode};
+  const Node alias{.inode = InodeId{8}, .alias_number = 1};
+  NodeTable old_table({kRootInode}, saved.get());
+  const uint64_t forgotten_id = old_table.acquire_id({InodeId{9}, 6, kRootInode});
+  const uint64_t snapshot_id = old_table.acquire_id(in_snapshot);
+  const uint64_t alias_id = old_table.acquire_id(alias);
+  old_table.release_id(forgotten_id, 1);
+
+  NodeTable table({kRootInode}, saved.get());
+  EXPECT_EQ(table.get_node(snapshot_id), in_snapshot);
+  EXPECT_EQ(table.get_node(alias_id), alias);
+  EXPECT_EQ(table.acquire_id(in_snapshot), snapshot_id);
+  const uint64_t new_alias_id = table.acquire_id(alias);
+  EXPECT_NE(new_alias_id, alias_id);
+  EXPECT_NE(new_alias_id >> 32, forgotten_id >> 32);
+  table.release_id(alias_id, 1);
+  EXPECT_EQ(table.acquire_id(alias), new_alias_id);
 }
 
 }  // namespace

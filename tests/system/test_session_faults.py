@@ -45,7 +45,7 @@ def test_paused_and_killed_daemons_lose_their_locks(cluster: Cluster) -> None:
     fcntl.flock(shared_lock, fcntl.LOCK_SH)
     killed.daemon.kill()
     killed.daemon.wait()
-    with expect_errno(errno.ENOTCONN):
+    with expect_errno(errno.EIO):
         os.close(shared_lock)
 
     with open_descriptor(paused.path / "exclusive") as fenced:

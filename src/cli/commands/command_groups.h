@@ -29,4 +29,7 @@ void add_bench_command(CLI::App& program);
 // Makes `program` accept the arguments that mount(8) passes to mount.quorumfs.
 void configure_mount_helper(CLI::App& program);
 
+// Makes `program` the supervisor of the mount that has started it.
+void configure_mount_supervisor(CLI::App& program);
+
 }  // namespace quorumfs::cli

@@ -4,6 +4,7 @@
 
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
+#include "mount/supervisor/supervisor.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -42,7 +43,11 @@ int run_command_line(std::vector<std::string> arguments) {
   const std::string program_name = std::filesystem::path(arguments.front()).filename();
   CLI::App program("QuorumFS, a clustered filesystem", program_name);
   program.set_version_flag("--version", "quorumfs " QUORUMFS_VERSION);
-  if (program_name == "mount.quorumfs") {
+  // The mount table has the type fuse.quorumfs, for which mount(8) runs "quorumfs CONFIG ...".
+  const bool starts_with_path = arguments.size() > 2 && arguments[1].starts_with('/');
+  if (program_name == mount::kSupervisorName) {
+    configure_mount_supervisor(program);
+  } else if (program_name.starts_with("mount.") || starts_with_path) {
     configure_mount_helper(program);
   } else {
     add_all_commands(program);

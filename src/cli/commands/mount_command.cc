@@ -1,127 +1,121 @@
+#include <sys/prctl.h>
 #include <syslog.h>
 
-#include <algorithm>
-
 #include "base/log.h"
-#include "base/text.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/daemon.h"
-#include "mount/mount.h"
+#include "cli/mount_arguments.h"
+#include "mount/kernel/fuse_mount.h"
+#include "mount/supervisor/supervisor.h"
 
 namespace quorumfs::cli {
 namespace {
-
-constexpr std::string_view kFuseOptions[] = {
-    "ro",   "dev",    "nodev",   "exec",        "noexec",
-    "suid", "nosuid", "noatime", "allow_other", "default_permissions"};
-
-// These address mount(8) or systemd, as do all that start with "x-", or change nothing here.
-constexpr std::string_view kIgnoredOptions[] = {
-    "_netdev",    "async",  "atime",  "auto",  "comment",  "defaults", "dirsync", "group", "noauto",
-    "nodiratime", "nofail", "nouser", "owner", "relatime", "rw",       "sync",    "user",  "users"};
-
-struct MountCommandOptions {
-  std::string config_path;
-  std::string node_name;
-  bool is_writable = false;
-  bool stays_in_foreground = false;
-  bool is_dry_run = false;
-  bool ignores_unknown_options = false;
-  std::vector<std::string> option_list;
-  mount::MountOptions mount;
-};
-
-// Returns `options` with the entries of its option_list applied.
-Result<MountCommandOptions> apply_option_list(MountCommandOptions options) {
-  for (const std::string& option : options.option_list) {
-    const std::string key = option.substr(0, option.find('='));
-    if (option.starts_with("node=")) {
-      options.node_name = option.substr(key.size() + 1);
-    } else if (option.starts_with("snapshot=")) {
-      options.mount.snapshot_name = option.substr(key.size() + 1);
-    } else if (option == "writable") {
-      options.is_writable = true;
-    } else if (option == "cache-directories") {
-      options.mount.caches_directories = true;
-    } else if (option == "writeback") {
-      options.mount.buffers_writes = true;
-    } else if (std::ranges::count(kFuseOptions, option) > 0) {
-      options.mount.fuse_options.push_back(option);
-    } else if (std::ranges::count(kIgnoredOptions, key) == 0 && !key.starts_with("x-") &&
-               !options.ignores_unknown_options) {
-      return make_error(ErrorCode::invalid_argument, R"(unknown mount option "{}")",
-                        escape_bytes(option));
-    }
-  }
-  return options;
-}
-
-Status serve_until_unmounted(const MountCommandOptions& options,
-                             const std::function<void()>& on_ready) {
-  client::ClientConfig config = QFS_TRY(client::load_client_config(options.config_path));
-  if (!options.node_name.empty()) config.options.preferred_node = options.node_name;
-  if (options.is_writable) config.options.is_writable = true;
-  EventLoop loop;
-  const auto network = QFS_TRY(create_client_network(loop, config));
-  const auto client = QFS_TRY(client::Client::create(loop, *network, config.options));
-  return loop.run_task(mount::serve_mount(loop, *client, options.mount, on_ready));
-}
 
 void write_to_syslog(LogLevel level, std::string_view message) {
   syslog(level == LogLevel::warning ? LOG_WARNING : LOG_ERR, "%s", std::string(message).c_str());
 }
 
-Status mount_filesystem(const MountCommandOptions& parsed_options) {
-  MountCommandOptions options = QFS_TRY(apply_option_list(parsed_options));
-  if (options.is_dry_run) return {};
-  std::error_code ignored_error;  // It leaves an empty path, which the mount reports.
-  options.mount.mount_point = std::filesystem::absolute(options.mount.mount_point, ignored_error);
-  // `mount -a` compares the source with the first field in /etc/fstab to skip what is mounted.
-  options.mount.source_name = std::filesystem::absolute(options.config_path, ignored_error);
-  if (options.stays_in_foreground) {
-    start_stderr_logging(LogLevel::info);
-    return serve_until_unmounted(options, [] {});
-  }
-  return run_as_daemon([&](const std::function<void()>& report_ready) {
-    set_log_sink(LogLevel::warning, write_to_syslog);
-    return serve_until_unmounted(options, report_ready);
-  });
+void start_logging(bool logs_to_stderr) {
+  if (logs_to_stderr) return start_stderr_logging(LogLevel::info);
+  openlog("quorumfs", LOG_PID, LOG_DAEMON);
+  set_log_sink(LogLevel::warning, write_to_syslog);
 }
 
-void add_shared_options(CLI::App& parser, MountCommandOptions& options) {
-  parser.add_option("MOUNTPOINT", options.mount.mount_point, "An existing directory")->required();
-  parser.add_option("-o", options.option_list, "Options as in /etc/fstab, such as ro,noexec")
-      ->delimiter(',')
+Status run_daemon(const MountArguments& arguments, const std::function<void()>& report_ready) {
+  client::ClientConfig config = QFS_TRY(client::load_client_config(arguments.config_path));
+  if (!arguments.node_name.empty()) config.options.preferred_node = arguments.node_name;
+  if (arguments.is_writable) config.options.is_writable = true;
+  config.options.is_offline = arguments.is_offline;
+  EventLoop loop;
+  const auto network = QFS_TRY(create_client_network(loop, config));
+  if (arguments.is_restart) {
+    return loop.run_task(mount::resume_mount(loop, *network, config.options, arguments.mount));
+  }
+  const auto on_ready = [&](Txid txid) {
+    if (arguments.is_offline) {
+      fmt::print("Offline read of {} at txid {}\n", config.options.preferred_node, txid);
+      std::fflush(stdout);
+    }
+    report_ready();
+  };
+  return loop.run_task(
+      mount::serve_mount(loop, *network, config.options, arguments.mount, on_ready));
+}
+
+Status restart_daemon(const MountArguments& arguments) {
+  prctl(PR_SET_NAME, "quorumfs");  // The kernel has named it after /proc/self/exe.
+  start_logging(arguments.mount.logs_to_stderr);
+  const Status status = run_daemon(arguments, [] {});
+  if (!status && !arguments.mount.logs_to_stderr) QFS_LOG(error, "{}", status.error());
+  return status;
+}
+
+Status mount_filesystem(const MountArguments& parsed_arguments) {
+  const MountArguments arguments = QFS_TRY(resolve_mount_arguments(parsed_arguments));
+  const mount::MountOptions& options = arguments.mount;
+  if (arguments.is_dry_run) return {};
+  if (arguments.is_remount) return mount::remount_filesystem(options.mount_point, options.flags);
+  if (arguments.is_restart) return restart_daemon(arguments);
+  const auto serve = [&](const std::function<void()>& report_ready) {
+    start_logging(options.logs_to_stderr);
+    return run_daemon(arguments, report_ready);
+  };
+  return options.logs_to_stderr ? serve([] {}) : run_as_daemon(serve);
+}
+
+void add_shared_options(CLI::App& parser, MountArguments& arguments) {
+  parser.add_option("MOUNTPOINT", arguments.mount.mount_point, "An existing directory")->required();
+  parser.add_option("-o", arguments.option_lists, "Options as in /etc/fstab, such as ro,noexec")
       ->allow_extra_args(false);
 }
 
 }  // namespace
 
 void add_mount_command(CLI::App& program) {
-  auto [parser, options] = add_command(program, "mount", "Mount the filesystem", mount_filesystem);
-  add_config_option(parser, options.config_path);
-  parser.add_option("--node", options.node_name,
+  auto [parser, arguments] =
+      add_command(program, "mount", "Mount the filesystem", mount_filesystem);
+  mount::MountOptions& options = arguments.mount;
+  add_config_option(parser, arguments.config_path);
+  parser.add_option("--node", arguments.node_name,
                     "The preferred node; a slave or cache gives a lagging, read-only mount");
-  parser.add_flag("--writable", options.is_writable,
+  parser.add_flag("--writable", arguments.is_writable,
                   "Let a lagging mount write, through the masters");
-  parser.add_option("--snapshot", options.mount.snapshot_name, "Mount this snapshot");
-  parser.add_flag("--cache-directories", options.mount.caches_directories,
+  parser.add_option("--snapshot", options.snapshot_name, "Mount this snapshot");
+  parser.add_flag("--offline", arguments.is_offline,
+                  "Read the last committed state of --node, with no quorum");
+  parser.add_flag("--wait", options.waits_for_cluster,
+                  "Retry until the cluster answers, as a mount from /etc/fstab does");
+  parser.add_flag("--cache-directories", options.caches_directories,
                   "Resolve paths faster on a strict mount; a pause can make them stale for 90 ms");
-  parser.add_flag("--writeback", options.mount.buffers_writes,
+  parser.add_flag("--writeback", options.buffers_writes,
                   "Buffer small writes; they are durable and visible only after fsync or close");
-  parser.add_flag("--foreground", options.stays_in_foreground, "Do not detach; log to stderr");
-  add_shared_options(parser, options);
+  parser.add_flag("--foreground", options.logs_to_stderr, "Do not detach; log to stderr");
+  parser.add_flag("--restart", arguments.is_restart)->group("");  // Hidden.
+  add_shared_options(parser, arguments);
 }
 
 void configure_mount_helper(CLI::App& program) {
-  const auto options = std::make_shared<MountCommandOptions>();
-  set_command_function(program, [options] { return mount_filesystem(*options); });
-  program.add_option("CONFIG", options->config_path, "The client configuration")->required();
-  add_shared_options(program, *options);
-  program.add_flag("-f", options->is_dry_run, "Check the options without mounting");
-  program.add_flag("-s", options->ignores_unknown_options, "Ignore unknown options");
+  const auto arguments = std::make_shared<MountArguments>();
+  arguments->mount.waits_for_cluster = true;
+  set_command_function(program, [arguments] { return mount_filesystem(*arguments); });
+  program.add_option("CONFIG", arguments->config_path, "The client configuration")->required();
+  add_shared_options(program, *arguments);
+  program.add_flag("-f", arguments->is_dry_run, "Check the options without mounting");
+  program.add_flag("-s", arguments->ignores_unknown_options, "Ignore unknown options");
   program.add_flag("-n,-v")->description("Ignored");
+  program.add_option("-t")->description("Ignored");
+}
+
+void configure_mount_supervisor(CLI::App& program) {
+  const auto options = std::make_shared<mount::MountOptions>();
+  set_command_function(program, [options] {
+    prctl(PR_SET_NAME, mount::kSupervisorName);
+    start_logging(options->logs_to_stderr);
+    return mount::run_supervisor();
+  });
+  program.add_option("MOUNTPOINT", options->mount_point, "Identifies the mount in ps");
+  program.add_flag("--foreground", options->logs_to_stderr, "Log to stderr");
 }
 
 }  // namespace quorumfs::cli

@@ -1,5 +1,6 @@
 #include "mount/coherence/directory_table.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace quorumfs::mount {
@@ -11,7 +12,8 @@ void DirectoryTable::add_reference(InodeId directory, const Node& parent) {
 void DirectoryTable::remove_references(InodeId directory, uint64_t reference_count) {
   Directory* entry = find_directory(directory);
   if (entry == nullptr) return;
-  entry->reference_count -= reference_count;
+  // The kernel also returns the references that it got from a dead daemon.
+  entry->reference_count -= std::min<uint64_t>(reference_count, entry->reference_count);
   if (entry->reference_count == 0) get_shard(directory).erase(directory);
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <map>
+#include <vector>
 
 #include "protocol/file_types.h"
 
@@ -36,28 +39,46 @@ struct Node {
   uint32_t alias_number = 0;  // Each other value makes another kernel inode for a live file.
 };
 
+// A copy of a NodeTable's slots in memory that outlives the daemon. It starts as zeros.
+struct SavedNodeSlots {
+  struct Slot {
+    Node base;
+    uint32_t number;
+    std::atomic<uint64_t> reference_count;  // Written last. Zero if the entry is free.
+  };
+
+  std::atomic<uint32_t> next_number;
+  std::atomic<size_t> used_count;  // No later entry has been used.
+  std::array<Slot, 1 << 20> slots;
+};
+
 // Maps nodes to the kernel's node IDs. The ID of a live file is its inode number, which needs no
 // state. Other nodes share a reference-counted slot for each view, so memory does not grow with the
 // number of files that the kernel caches.
 class NodeTable {
  public:
-  explicit NodeTable(const Node& root) : root_(root) {}
+  // Takes over the slots in `saved`, for which the kernel may still have node IDs, and updates it.
+  explicit NodeTable(const Node& root, SavedNodeSlots* saved = nullptr);
 
   // Counts one kernel reference to `node`.
   uint64_t acquire_id(const Node& node);
   void release_id(uint64_t node_id, uint64_t reference_count);
 
+  // For a slot that a dead daemon could not save, returns an inode that does not exist.
   Node get_node(uint64_t node_id) const;
 
  private:
   struct Slot {
     Node base;  // With the low 32 bits of the inode number cleared.
     uint64_t reference_count = 0;
+    SavedNodeSlots::Slot* copy = nullptr;
   };
 
-  uint32_t find_free_slot_number();
+  uint32_t add_slot(const Node& base);
 
   const Node root_;
+  SavedNodeSlots* const saved_;
+  std::vector<SavedNodeSlots::Slot*> free_copies_;
   std::map<uint32_t, Slot> slots_;  // By the high half of the node ID.
   std::map<Node, uint32_t> slot_numbers_;
   uint32_t next_slot_number_ = 0;

@@ -1,12 +1,13 @@
 #include "mount/fuse/fuse_session.h"
 
+#include <cstring>
+
 #include "base/log.h"
 #include "mount/operations/operations.h"
 
 namespace quorumfs::mount {
 namespace {
 
-constexpr size_t kReceiveBufferSize = kMaxChunkSize + 4 * kKiB;  // A write and its headers.
 constexpr size_t kMaxBatchMessageCount = 64;
 constexpr size_t kMaxBatchSize = 2 * kMiB;
 constexpr unsigned kMaxBackgroundRequestCount = 256;
@@ -15,6 +16,10 @@ constexpr unsigned kMaxBackgroundRequestCount = 256;
 constexpr uint32_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
 constexpr uint32_t kAllowMmapFlag2 = 1U << (36 - 32);
 constexpr unsigned kAllowMmapMinorVersion = 39;
+
+// Reading a fence event opens its file. That open must not wait, and must not drop any page.
+constexpr fuse_open_out kFenceOpenReply{
+    .fh = kFenceHandle, .open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
 
 FuseSession& get_session(fuse_req_t handle) {
   return *static_cast<FuseSession*>(fuse_req_userdata(handle));
@@ -37,22 +42,31 @@ auto retain_argument(T argument) {
   }
 }
 
-}  // namespace
-
-void FuseSession::SessionDeleter::operator()(fuse_session* session) const {
-  fuse_session_unmount(session);
-  fuse_session_destroy(session);
+// Returns zero if `argument` names no file handle.
+template <typename T>
+uint64_t get_file_handle(T argument) {
+  if constexpr (std::is_same_v<T, fuse_file_info*>) {
+    if (argument != nullptr) return argument->fh;
+  }
+  return 0;
 }
 
-FuseSession::FuseSession(EventLoop& loop, MountState& state, EventLoop::Callback on_ready)
+}  // namespace
+
+FuseSession::FuseSession(EventLoop& loop, MountState& state, const MountResources& resources,
+                         FanotifyFence& fence)
     : loop_(loop),
       state_(state),
-      on_ready_(std::move(on_ready)),
-      receive_buffer_(Buffer::allocate(kReceiveBufferSize)) {}
+      fence_(fence),
+      device_(resources.get_device()),
+      init_request_(resources.state->init_request),
+      runner_(loop, device_) {}
 
 template <auto kOperation, OperationKind kKind, typename... Arguments>
 void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Arguments... arguments) {
   FuseSession& session = get_session(handle);
+  const uint64_t file_handles[] = {0, get_file_handle(arguments)...};
+  if (session.intercept_request(handle, file_handles)) return;
   auto request = std::make_unique<Request>(session.state_, session.state_.nodes.get_node(node_id),
                                            *fuse_req_ctx(handle),
                                            std::move(session.current_message_), handle, node_id);
@@ -64,7 +78,28 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
     session.state_.cached_entries.confirm_reply(request->context.pid);
   }
   auto operation = kOperation(*request, retain_argument(arguments)...);
-  session.runner_->start_request(std::move(request), kKind, std::move(operation));
+  session.runner_.start_request(std::move(request), kKind, std::move(operation));
+}
+
+bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t> file_handles) {
+  fuse_in_header header{};
+  std::memcpy(&header, current_message_.data(), sizeof(header));
+  if (header.opcode == FUSE_OPEN && fence_.claim_open(fuse_req_ctx(handle)->pid, header.nodeid)) {
+    fuse_reply_buf(handle, reinterpret_cast<const char*>(&kFenceOpenReply),
+                   sizeof(kFenceOpenReply));
+    return true;
+  }
+  const uint64_t handle_base = get_handle_base(state_.restart_state.get_generation());
+  for (const uint64_t file_handle : file_handles) {
+    const bool is_served = file_handle == kFenceHandle
+                               ? header.opcode == FUSE_GETATTR
+                               : file_handle - handle_base < get_handle_base(1);
+    if (file_handle == 0 || is_served) continue;
+    // The kernel ignores the result of a release, and the fence that of its close.
+    fuse_reply_err(handle, EIO);
+    return true;
+  }
+  return false;
 }
 
 fuse_lowlevel_ops FuseSession::make_operation_table() {
@@ -122,32 +157,32 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
   };
 }
 
-Status FuseSession::mount_filesystem(const std::string& mount_point, const std::string& options) {
+Status FuseSession::start_serving() {
   fuse_args arguments{};
-  for (const char* argument : {"quorumfs", "-o", options.c_str()}) {
-    fuse_opt_add_arg(&arguments, argument);
-  }
+  fuse_opt_add_arg(&arguments, "quorumfs");
   fuse_lowlevel_ops operations = make_operation_table();
   // By default a write is durable when it returns. After one ENOSYS the kernel's fsync only writes
   // back mapped pages and reports their errors.
   if (!state_.buffers_writes) operations.fsync = nullptr;
   session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), this));
   fuse_opt_free_args(&arguments);
-  // libfuse writes the cause to stderr.
-  if (!session_ || fuse_session_mount(session_.get(), mount_point.c_str()) != 0) {
-    return make_error(ErrorCode::io_error, "cannot mount: mount_point={} options={}", mount_point,
-                      options);
-  }
-
-  state_.session = session_.get();
-  const int descriptor = fuse_session_fd(session_.get());
   const fuse_custom_io io{
       .writev = write_reply,
       .read = [](int input, void* data, size_t size, void*) { return read(input, data, size); }};
-  QFS_ASSERT(fuse_session_custom_io(session_.get(), &io, descriptor) == 0);
-  QFS_ASSERT(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0, "errno={}", errno);
-  runner_.emplace(loop_, descriptor);
-  watch_.emplace(loop_, descriptor, EPOLLIN, [this](uint32_t) { receive_messages(); });
+  // libfuse closes its descriptor, and writes the cause of a failure to stderr.
+  if (!session_ ||
+      fuse_session_custom_io(session_.get(), &io,
+                             fcntl(device_.get_descriptor(), F_DUPFD_CLOEXEC, 0)) != 0) {
+    return make_error(ErrorCode::io_error, "cannot create a libfuse session");
+  }
+  state_.session = session_.get();
+  if (init_request_.size > 0) {
+    is_replaying_init_ = true;
+    process_message(Buffer::copy_from({init_request_.bytes.data(), init_request_.size}));
+    is_replaying_init_ = false;
+  }
+  watch_.emplace(loop_, device_.get_descriptor(), EPOLLIN,
+                 [this](uint32_t) { receive_messages(); });
   return {};
 }
 
@@ -169,47 +204,49 @@ void FuseSession::configure_connection(void* session, fuse_conn_info* connection
   static_cast<FuseSession*>(session)->is_answering_init_ = true;
 }
 
-ssize_t FuseSession::write_reply(int descriptor, iovec* pieces, int count, void* session) {
-  if (static_cast<FuseSession*>(session)->is_answering_init_ && count == 2) {
+ssize_t FuseSession::write_reply(int /*descriptor*/, iovec* pieces, int count, void* session) {
+  FuseSession& self = *static_cast<FuseSession*>(session);
+  const fuse_out_header& header = *static_cast<fuse_out_header*>(pieces[0].iov_base);
+  if (header.unique != 0 && self.is_replaying_init_) return header.len;
+  if (header.unique != 0 && self.is_answering_init_ && count == 2) {
     auto& reply = *static_cast<fuse_init_out*>(pieces[1].iov_base);
     reply.flags |= kExtraInitFlags;
     reply.flags2 |= kAllowMmapFlag2;
   }
-  return writev(descriptor, pieces, count);
+  return self.device_.write_message({pieces, static_cast<size_t>(count)});
 }
 
 void FuseSession::receive_messages() {
   size_t total_size = 0;
   for (size_t count = 0; count < kMaxBatchMessageCount && total_size < kMaxBatchSize; ++count) {
-    const ssize_t size =
-        read(fuse_session_fd(session_.get()), receive_buffer_.mutable_data(), kReceiveBufferSize);
-    if (size >= 0) {
-      total_size += size;
-      process_message(size);
-      continue;
+    const ssize_t size = device_.read_request({receive_buffer_.mutable_data(), kMaxRequestSize});
+    if (size < 0) {
+      if (errno == EAGAIN || errno == EINTR || errno == ENOENT) return;
+      outcome_.set_value(errno == ENODEV ? Status()
+                                         : make_system_error(errno, "read failed: path=/dev/fuse"));
+      watch_.reset();
+      return;
     }
-    if (errno == EAGAIN || errno == EINTR || errno == ENOENT) return;
-    outcome_.set_value(errno == ENODEV ? Status()
-                                       : make_system_error(errno, "read failed: path=/dev/fuse"));
-    fuse_session_exit(session_.get());
-    watch_.reset();
-    return;
+    total_size += size;
+    Buffer message = receive_buffer_.slice(0, size);
+    if (message.size() < kMaxRequestSize / 2) {
+      message = Buffer::copy_from(message.view());
+    } else {
+      receive_buffer_ = Buffer::allocate(kMaxRequestSize);
+    }
+    if (init_request_.size == 0) {  // The first request is FUSE_INIT.
+      init_request_.size =
+          message.view().copy(init_request_.bytes.data(), init_request_.bytes.size());
+    }
+    process_message(std::move(message));
   }
 }
 
-void FuseSession::process_message(size_t size) {
-  current_message_ = receive_buffer_.slice(0, size);
-  if (size < kReceiveBufferSize / 2) {
-    current_message_ = Buffer::copy_from(current_message_.view());
-  } else {
-    receive_buffer_ = Buffer::allocate(kReceiveBufferSize);
-  }
-  const fuse_buf message{.size = size, .mem = current_message_.mutable_data()};
-  fuse_session_process_buf(session_.get(), &message);
-  if (is_answering_init_) {
-    is_answering_init_ = false;
-    on_ready_();
-  }
+void FuseSession::process_message(Buffer message) {
+  current_message_ = std::move(message);
+  const fuse_buf buffer{.size = current_message_.size(), .mem = current_message_.mutable_data()};
+  fuse_session_process_buf(session_.get(), &buffer);
+  is_answering_init_ = false;
 }
 
 }  // namespace quorumfs::mount

@@ -13,7 +13,7 @@ enum class OperationKind : uint8_t { query, mutation, write };
 // or with an error if it is interrupted or the runner is destroyed.
 class RequestRunner {
  public:
-  RequestRunner(EventLoop& loop, int descriptor) : replies_(loop, descriptor) {}
+  RequestRunner(EventLoop& loop, FuseDevice& device) : replies_(loop, device) {}
 
   // `operation` may refer to `request`.
   template <typename T>

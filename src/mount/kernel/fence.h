@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <sys/types.h>
 
 #include <memory>
 
@@ -10,15 +11,20 @@
 
 namespace quorumfs::mount {
 
+// The FUSE handle of the files that the fence opens.
+constexpr uint64_t kFenceHandle = UINT64_MAX;
+
 // A read, splice or asynchronous read that waits at the fence. Destroying it denies the call,
-// unless it was allowed.
+// which then fails with EPERM, unless it was allowed.
 class BlockedCall {
  public:
   virtual ~BlockedCall() = default;
 
   virtual uint64_t get_node_id() const = 0;  // Of the file, as in a FUSE request.
+  virtual pid_t get_thread_id() const = 0;   // Zero outside the daemon's PID namespace.
 
-  // Makes the kernel request the file's attributes, and returns the size that it has afterwards.
+  // Makes the kernel request the file's attributes with kFenceHandle, while it holds the inode's
+  // lock. Returns the size that it has afterwards.
   virtual Task<Result<uint64_t>> refresh_size() = 0;
 
   virtual void allow_call() = 0;
@@ -35,15 +41,17 @@ class Fence {
   // False without CAP_SYS_ADMIN or the kernel's support. The other methods then have no effect.
   virtual bool is_available() const = 0;
 
-  // The fence is raised before `deadline` passes, even if the daemon is paused or dead, unless this
-  // is called again first. It starts at MonotonicTime::max(). A raised fence stays raised.
+  // The fence is raised 150 ms before `deadline`, even if the daemon is paused or dead, unless this
+  // is called again first. It starts at MonotonicTime::max(). A raised fence stays raised, and a
+  // restarted daemon finds it raised.
   virtual void set_deadline(MonotonicTime deadline) = 0;
 
   virtual void raise_fence() = 0;
   virtual void lower_fence() = 0;  // Has no effect once the deadline has passed.
   virtual bool is_raised() const = 0;
 
-  // `handler` runs on the event loop. Calls wait while there is none.
+  // `handler` runs on the event loop. Calls wait while there is none. It is called only while the
+  // fence is raised, for regular files, and up to twice for one system call.
   virtual void set_call_handler(CallHandler handler) = 0;
 };
 

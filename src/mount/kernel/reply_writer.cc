@@ -20,8 +20,8 @@ constexpr uint64_t kSoleCallerRequestCount = 16;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor)
-    : descriptor_(descriptor),
+ReplyWriter::ReplyWriter(EventLoop& loop, FuseDevice& device)
+    : device_(device),
       batch_write_(loop, [this] { write_batch(); }),
       threads_("fuse-reply", kMaxThreadCount) {}
 
@@ -59,8 +59,7 @@ void ReplyWriter::write_reply(Reply& reply) const {
   absl::InlinedVector<iovec, 8> pieces{{&header, sizeof(header)}};
   for (Buffer& piece : reply.body) pieces.push_back({piece.mutable_data(), piece.size()});
   // ENOENT and ENODEV mean that the kernel has aborted the request or the connection.
-  if (writev(descriptor_, pieces.data(), static_cast<int>(pieces.size())) < 0 && errno != ENOENT &&
-      errno != ENODEV) {
+  if (device_.write_message(pieces) < 0 && errno != ENOENT && errno != ENODEV) {
     QFS_LOG(warning, "{}", make_system_error(errno, "write failed: path=/dev/fuse"));
   }
   if (reply.is_written) *reply.is_written = true;

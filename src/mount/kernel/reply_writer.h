@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "io/event_loop.h"
+#include "mount/kernel/fuse_device.h"
 
 namespace quorumfs::mount {
 
@@ -15,7 +16,7 @@ using WriteFlag = std::atomic<bool>;
 // destructor writes all of them.
 class ReplyWriter {
  public:
-  ReplyWriter(EventLoop& loop, int descriptor);
+  ReplyWriter(EventLoop& loop, FuseDevice& device);
   ~ReplyWriter() { write_batch(); }
 
   // `error_number` is an errno, or zero. Any `is_written` is set once the kernel has the reply.
@@ -39,7 +40,7 @@ class ReplyWriter {
   void write_batch();
   void write_reply(Reply& reply) const;
 
-  const int descriptor_;
+  FuseDevice& device_;
   pid_t last_caller_ = 0;
   uint64_t same_caller_count_ = 0;
   std::vector<Reply> batch_;  // The replies of this iteration of the loop.

@@ -7,6 +7,9 @@
 
 namespace quorumfs::mount {
 
+// A daemon numbers its handles upward from here, which tells them from those of its predecessors.
+constexpr uint64_t get_handle_base(uint32_t generation) { return uint64_t{generation} << 48; }
+
 // What a restarted daemon must know of its predecessors. The supervisor holds the memory, so each
 // call takes effect at once and survives the daemon's death at any instruction.
 class RestartState {

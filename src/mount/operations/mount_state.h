@@ -15,7 +15,9 @@
 #include "mount/coherence/write_buffers.h"
 #include "mount/kernel/caller_reader.h"
 #include "mount/kernel/calling_thread.h"
+#include "mount/kernel/fence.h"
 #include "mount/kernel/libfuse.h"
+#include "mount/kernel/restart_state.h"
 #include "mount/operations/lookup_history.h"
 
 namespace quorumfs::mount {
@@ -31,6 +33,8 @@ struct OpenDirectory {
 template <typename T>
 class HandleTable {
  public:
+  explicit HandleTable(uint32_t generation) : last_handle_(get_handle_base(generation)) {}
+
   // Returns a handle other than zero.
   uint64_t add_object(std::unique_ptr<T> object) {
     objects_.emplace(++last_handle_, std::move(object));
@@ -44,13 +48,15 @@ class HandleTable {
 
  private:
   absl::flat_hash_map<uint64_t, std::unique_ptr<T>> objects_;
-  uint64_t last_handle_ = 0;
+  uint64_t last_handle_;
 };
 
 // What the requests of one mount share.
 struct MountState {
   Runtime& runtime;
   client::Client& client;
+  Fence& fence;
+  RestartState& restart_state;
   NodeTable nodes;
   InodeRefresher refresher;
   bool kernel_checks_permissions = false;  // As with default_permissions.
@@ -64,8 +70,8 @@ struct MountState {
   DirectoryTable cached_directories;
   EntryTable assigned_entries;
   OpenInodeTable open_inodes{refresher, session};
-  HandleTable<OpenFile> files;
-  HandleTable<OpenDirectory> directories;
+  HandleTable<OpenFile> files{restart_state.get_generation()};
+  HandleTable<OpenDirectory> directories{restart_state.get_generation()};
   WriteBuffers write_buffers{runtime, client};
   KernelCacheUpdater updater{client, refresher, open_inodes, write_buffers};
   OpenFileValidator validator{client, refresher, updater};

@@ -1,6 +1,8 @@
-"""A FUSE mount and its daemon."""
+"""A FUSE mount, its daemon and its supervisor."""
 
+import contextlib
 import ctypes
+import os
 import signal
 import subprocess
 from collections.abc import Sequence
@@ -8,6 +10,7 @@ from pathlib import Path
 
 from harness.command import BINARY, run_command
 from harness.polling import wait_until
+from harness.process import has_exited, list_processes
 
 CLONE_NEWNS = 0x20000
 
@@ -26,8 +29,34 @@ def is_mounted(path: Path) -> bool:
     return f" {path} " in Path("/proc/thread-self/mounts").read_text()
 
 
+def find_daemon_pid(path: Path) -> int | None:
+    return next(iter(list_processes("quorumfs", "mount.quorumfs", argument=str(path))), None)
+
+
+def find_supervisor_pid(path: Path) -> int | None:
+    return next(iter(list_processes("qfs-supervisor", argument=str(path))), None)
+
+
+def end_mount(path: Path) -> None:
+    """Ends the mount at `path` and its processes, whatever state they are in."""
+
+    def signal_processes(signal_number: int) -> bool:
+        pids = list_processes("qfs-supervisor", "quorumfs", "mount.quorumfs", argument=str(path))
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+        return bool(pids)
+
+    signal_processes(signal.SIGCONT)
+    if is_mounted(path):
+        run_command("fusermount3", "-uz", path, check=False)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not signal_processes(0), f"the processes of {path} exit", timeout=5)
+    wait_until(lambda: not signal_processes(signal.SIGKILL), f"the processes of {path} are killed")
+
+
 class Mount:
-    """Runs `quorumfs mount --foreground` as the child process `daemon`."""
+    """Runs `quorumfs mount --foreground` as the child process `daemon`, the first daemon."""
 
     def __init__(
         self, path: Path, config_path: Path, options: list[str], command_prefix: Sequence[str] = ()
@@ -59,13 +88,21 @@ class Mount:
         )
         assert self.daemon.poll() is None, self.log_path.read_text()
 
+    def get_daemon_pid(self) -> int:
+        """Returns the current daemon, and waits for one if it is being restarted."""
+        return wait_until(lambda: find_daemon_pid(self.path), f"{self.path} has a daemon")
+
+    def get_supervisor_pid(self) -> int:
+        return wait_until(lambda: find_supervisor_pid(self.path), f"{self.path} has a supervisor")
+
+    def kill_daemon(self, signal_number: int = signal.SIGKILL) -> None:
+        """Returns once the supervisor has started the next daemon."""
+        pid = self.get_daemon_pid()
+        os.kill(pid, signal_number)
+        wait_until(lambda: has_exited(pid), f"the daemon with pid={pid} has exited")
+        self.get_daemon_pid()
+
     def unmount(self) -> None:
-        """Ends the mount and its daemon, whatever state they are in."""
-        self.daemon.send_signal(signal.SIGCONT)
-        if is_mounted(self.path):
-            run_command("fusermount3", "-uz", self.path, check=False)
-        try:
-            self.daemon.wait(timeout=5)
-        except subprocess.TimeoutExpired:
-            self.daemon.kill()
-            self.daemon.wait()
+        end_mount(self.path)
+        self.daemon.kill()  # It may be the command prefix.
+        self.daemon.wait()

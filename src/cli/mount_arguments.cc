@@ -1,0 +1,105 @@
+#include "cli/mount_arguments.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/text.h"
+
+namespace quorumfs::cli {
+namespace {
+
+// These address mount(8) or systemd, as do all that start with "x-" or "X-", or they have no effect
+// on FUSE. mount(8) copies the last three from the mount table when it remounts.
+constexpr std::string_view kIgnoredOptions[] = {
+    "_netdev", "auto",    "comment",    "defaults", "group",    "iversion", "loud",    "noauto",
+    "nofail",  "nogroup", "noiversion", "nomand",   "noowner",  "nouser",   "nousers", "owner",
+    "silent",  "user",    "users",      "group_id", "seclabel", "user_id"};
+
+// A comma between double quotes, as in an SELinux context, separates nothing.
+std::vector<std::string> split_options(std::string_view list) {
+  std::vector<std::string> options(1);
+  bool is_quoted = false;
+  for (const char character : list) {
+    is_quoted ^= character == '"';
+    if (character == ',' && !is_quoted) {
+      options.emplace_back();
+    } else {
+      options.back() += character;
+    }
+  }
+  std::erase(options, "");
+  return options;
+}
+
+// Returns false if `option` is unknown.
+bool apply_option(MountArguments& arguments, const std::string& option) {
+  const std::pair<std::string_view, bool&> switches[] = {
+      {"cache-directories", arguments.mount.caches_directories},
+      {"offline", arguments.is_offline},
+      {"remount", arguments.is_remount},
+      {"wait", arguments.mount.waits_for_cluster},
+      {"writable", arguments.is_writable},
+      {"writeback", arguments.mount.buffers_writes}};
+  for (const auto& [name, value] : switches) {
+    if (option == name) return value = true;
+  }
+  const std::string key = option.substr(0, option.find('='));
+  if (option.starts_with("node=")) {
+    arguments.node_name = option.substr(key.size() + 1);
+  } else if (option.starts_with("snapshot=")) {
+    arguments.mount.snapshot_name = option.substr(key.size() + 1);
+  } else if (option == "nowait") {
+    arguments.mount.waits_for_cluster = false;
+  } else if (!arguments.mount.flags.apply_option(option)) {
+    return std::ranges::count(kIgnoredOptions, key) > 0 || key.starts_with("x-") ||
+           key.starts_with("X-");
+  }
+  return true;
+}
+
+// The snapshot is left out, because a restarted daemon inherits its root.
+std::vector<std::string> make_restart_command(const MountArguments& arguments) {
+  const mount::MountOptions& options = arguments.mount;
+  std::vector<std::string> command = {"quorumfs", "mount", "--restart", "--config",
+                                      arguments.config_path};
+  if (!arguments.node_name.empty()) command.push_back("--node=" + arguments.node_name);
+  const std::pair<const char*, bool> switches[] = {
+      {"--cache-directories", options.caches_directories},
+      {"--foreground", options.logs_to_stderr},
+      {"--offline", arguments.is_offline},
+      {"--writable", arguments.is_writable},
+      {"--writeback", options.buffers_writes},
+      {"-odefault_permissions", options.flags.has_parameter("default_permissions")}};
+  for (const auto& [name, is_set] : switches) {
+    if (is_set) command.emplace_back(name);
+  }
+  command.push_back(options.mount_point);
+  return command;
+}
+
+}  // namespace
+
+Result<MountArguments> resolve_mount_arguments(MountArguments arguments) {
+  for (const std::string& list : arguments.option_lists) {
+    for (const std::string& option : split_options(list)) {
+      if (!apply_option(arguments, option) && !arguments.ignores_unknown_options) {
+        return make_error(ErrorCode::invalid_argument, R"(unknown mount option "{}")",
+                          escape_bytes(option));
+      }
+    }
+  }
+  if (arguments.is_offline && (arguments.is_writable || arguments.mount.buffers_writes)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--offline is read-only, so it excludes --writable and --writeback");
+  }
+  std::error_code ignored_error;  // It leaves an empty path, whose use is then reported.
+  arguments.config_path = std::filesystem::absolute(arguments.config_path, ignored_error);
+  mount::MountOptions& options = arguments.mount;
+  options.mount_point = std::filesystem::absolute(options.mount_point, ignored_error);
+  // `mount -a` compares the source with the first field in /etc/fstab to skip what is mounted.
+  options.source_name = arguments.config_path;
+  options.restart_command = make_restart_command(arguments);
+  return arguments;
+}
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "mount/mount.h"
+
+namespace quorumfs::cli {
+
+// The command line of `quorumfs mount` or of the helper of mount(8).
+struct MountArguments {
+  std::string config_path;
+  std::string node_name;
+  bool is_writable = false;
+  bool is_offline = false;
+  bool is_remount = false;
+  bool is_restart = false;  // Given by the supervisor.
+  bool is_dry_run = false;
+  bool ignores_unknown_options = false;
+  std::vector<std::string> option_lists;  // Each is the value of one -o.
+  mount::MountOptions mount;
+};
+
+// Applies `option_lists` to the other fields, and makes the paths absolute.
+Result<MountArguments> resolve_mount_arguments(MountArguments arguments);
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,33 @@
+// Creates, changes and removes the kernel's mount.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/result.h"
+#include "io/file_descriptor.h"
+#include "mount/kernel/mount_flags.h"
+
+namespace quorumfs::mount {
+
+struct FuseMount {
+  FileDescriptor device;  // Of /dev/fuse, non-blocking.
+  // The mount, which no path reaches until attach_mount. None if fusermount3 has made it, because
+  // it is then attached already.
+  FileDescriptor detached_root;
+  dev_t device_number = 0;
+};
+
+// Uses fusermount3 if the process may not mount by itself. `source_name` becomes the first column
+// of /proc/mounts. It waits for no request.
+Result<FuseMount> create_mount(const std::string& source_name, const std::string& mount_point,
+                               const MountFlags& flags);
+
+Status attach_mount(const FileDescriptor& detached_root, const std::string& mount_point);
+
+// Replaces the flags of the QuorumFS mount at `mount_point`.
+Status remount_filesystem(const std::string& mount_point, const MountFlags& flags);
+
+// Unmounts lazily, unless `mount_point` no longer shows the filesystem with `device_number`.
+void detach_mount(const std::string& mount_point, dev_t device_number);
+
+}  // namespace quorumfs::mount

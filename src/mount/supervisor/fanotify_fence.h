@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "base/semaphore.h"
+#include "io/event_loop.h"
+#include "mount/kernel/fence.h"
+#include "mount/supervisor/mount_resources.h"
+
+namespace quorumfs::mount {
+
+// The daemon's side of the fence. It sets the supervisor's timer, and gives each event a verdict.
+// Every system call on an event's file can wait for the daemon's own loop, so it runs on a thread.
+class FanotifyFence final : public Fence {
+ public:
+  FanotifyFence(EventLoop& loop, const MountResources& resources);
+
+  bool is_available() const override { return groups_.is_open(); }
+  void set_deadline(MonotonicTime deadline) override;
+  void raise_fence() override;
+  void lower_fence() override;
+  bool is_raised() const override;
+  void set_call_handler(CallHandler handler) override;
+
+  // Call it for each OPEN. Returns true if reading an event has caused it, in which case it must
+  // succeed at once and leave the kernel's caches as they are.
+  bool claim_open(pid_t thread_id, uint64_t node_id);
+
+ private:
+  class Call;
+
+  Task<> receive_events();
+  Task<> receive_event(int group);
+  FileDescriptor read_event(int group);
+  void raise_if_expired();
+
+  EventLoop& loop_;
+  const FenceGroups& groups_;
+  PendingEvents& pending_events_;
+  // Each process has its own timer, so that either suffices.
+  const int supervisor_timer_;
+  const FileDescriptor own_timer_;
+  DescriptorWatch own_timer_watch_;
+
+  std::atomic<MonotonicTime> raise_time_ = MonotonicTime::max();
+  std::atomic<bool> is_raised_;
+  std::atomic<pid_t> event_thread_id_ = 0;
+  std::optional<uint64_t> opened_node_id_;
+  CallHandler handler_;
+  Notifier state_changed_;
+
+  Semaphore descriptor_slots_{256};
+  WorkerPool event_thread_{"fence-event", 1};
+  WorkerPool refresh_threads_{"fence-refresh", 16};
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::mount

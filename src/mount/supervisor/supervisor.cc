@@ -1,0 +1,161 @@
+#include "mount/supervisor/supervisor.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/log.h"
+#include "io/posix_time.h"
+#include "mount/kernel/fuse_mount.h"
+#include "mount/supervisor/descriptor_events.h"
+#include "mount/supervisor/mount_resources.h"
+#include "mount/supervisor/restart_backoff.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 1s;
+// Calls wait for the next daemon, unless the last one takes this long to exit or to be replaced.
+constexpr Duration kMaxExitTime = 250ms;
+constexpr Duration kMaxRestartDelay = 1s;
+
+Duration get_uptime() { return read_clock(CLOCK_BOOTTIME); }
+
+// Reaps the daemon. The first one is not a child, so its status is unknown.
+std::string describe_exit(const FileDescriptor& daemon) {
+  siginfo_t exit{};
+  if (waitid(P_PIDFD, daemon.get(), &exit, WEXITED) != 0) return "";
+  return fmt::format(" {}={}", exit.si_code == CLD_EXITED ? "status" : "signal", exit.si_status);
+}
+
+void forward_termination_signals(int stop_event) {
+  static int event = -1;
+  event = stop_event;
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    std::signal(signal_number, [](int) { eventfd_write(event, 1); });
+  }
+}
+
+class Supervisor {
+ public:
+  explicit Supervisor(MountResources resources) : resources_(std::move(resources)) {}
+
+  void run() {
+    forward_termination_signals(resources_.stop_event.get());
+    resources_.fence.raise_fence();  // A predecessor may have consumed the timer's expiry.
+    FileDescriptor daemon = std::move(resources_.parent);
+    RestartBackoff backoff;
+    while (true) {
+      const Duration start_time = get_uptime();
+      if (daemon.is_open()) supervise_daemon(daemon);
+      if (has_mount_ended()) break;
+      const Duration delay = backoff.get_next_delay(get_uptime() - start_time);
+      QFS_LOG(warning, "the daemon has died and is restarted: mount_point={}{} delay={:.2f}s",
+              mount_point_, describe_exit(daemon), to_seconds(delay));
+      wait_before_restart(delay);
+      if (has_mount_ended()) break;
+      daemon = start_daemon();
+    }
+    if (device_.is_connected()) detach_mount(mount_point_, resources_.state->device_number);
+    resources_.device = FileDescriptor();  // Aborts the connection.
+    deny_reads_until_unmounted();
+  }
+
+ private:
+  bool has_mount_ended() const {
+    return !resources_.state->is_attached || has_input(resources_.stop_event.get()) ||
+           !device_.is_connected();
+  }
+
+  // Returns once the daemon has exited, and all that it had started is answered.
+  void supervise_daemon(const FileDescriptor& daemon) {
+    const int timer = resources_.fence_timer.get();
+    const int death_event = resources_.death_event.get();
+    std::thread watcher([&] { report_death(daemon); });
+    while (!has_input(death_event)) {
+      wait_for_input({timer, death_event});
+      if (consume_event(timer)) resources_.fence.raise_fence();
+    }
+    // A thread that waits in the kernel for a caller's lock keeps the process from exiting, until
+    // that caller has its reply.
+    const Duration death_time = get_uptime();
+    for (bool has_exited = false; !has_exited;) {
+      has_exited = has_input(daemon.get());
+      resources_.fence.raise_fence();
+      device_.fail_pending_requests();
+      if (get_uptime() - death_time > kMaxExitTime) device_.fail_queued_requests();
+      wait_for_input({daemon.get()}, kPollInterval);
+    }
+    const PendingEvents& events = resources_.state->pending_events;
+    resources_.fence.deny_read_events(std::max(events.max_descriptor.load(), events.last_event.fd));
+    watcher.join();
+    consume_event(death_event);
+    resources_.reset_daemon_mutex();
+  }
+
+  // A pidfd reports only the exit of the last thread, but the mutex that of the main thread.
+  void report_death(const FileDescriptor& daemon) const {
+    pthread_mutex_t* mutex = &resources_.state->daemon_mutex;
+    while (true) {
+      const bool has_died = pthread_mutex_lock(mutex) == EOWNERDEAD;
+      pthread_mutex_unlock(mutex);
+      // Otherwise the daemon is starting or exiting.
+      if (has_died || wait_for_input({daemon.get()}, kPollInterval)) break;
+    }
+    eventfd_write(resources_.death_event.get(), 1);
+  }
+
+  void wait_before_restart(Duration delay) {
+    const int device = delay > kMaxRestartDelay ? device_.get_descriptor() : -1;
+    const Duration end_time = get_uptime() + delay;
+    for (Duration rest = delay; rest > 0s && !has_mount_ended(); rest = end_time - get_uptime()) {
+      wait_for_input({resources_.stop_event.get(), device}, rest);
+      if (device >= 0) device_.fail_queued_requests();
+    }
+  }
+
+  FileDescriptor start_daemon() const {
+    auto daemon = resources_.start_process(resources_.get_daemon_command(), /*shares_stderr=*/true);
+    if (daemon) return daemon.take_value();
+    QFS_LOG(error, "{}", daemon.error());
+    return FileDescriptor();
+  }
+
+  // Files can stay open after SIGTERM or a forced unmount, and closing the groups would let the
+  // kernel answer from their cached pages. Reading an event denies it, since its open now fails.
+  void deny_reads_until_unmounted() const {
+    const auto& groups = resources_.fence.groups;
+    Duration interval = kPollInterval;
+    while (resources_.fence.has_filesystem()) {
+      wait_for_input({groups[0].get(), groups[1].get()}, interval);
+      interval = std::min(2 * interval, kMaxPollInterval);
+      for (const FileDescriptor& group : groups) {
+        fanotify_event_metadata event{};
+        if (read(group.get(), &event, sizeof(event)) <= 0) continue;
+        const FileDescriptor special_file(event.fd);
+        send_verdict(group.get(), event.fd, /*is_allowed=*/true);
+      }
+    }
+  }
+
+  MountResources resources_;
+  FuseDevice device_ = resources_.get_device();
+  const std::string mount_point_ = resources_.state->mount_point.data();
+};
+
+}  // namespace
+
+Status run_supervisor() {
+  // The fence must rise in time on an overloaded machine. Without the privilege, it has a margin.
+  const sched_param lowest_priority{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &lowest_priority);
+  std::signal(SIGPIPE, SIG_IGN);  // The reader of stderr may exit with the first daemon.
+  Supervisor(QFS_TRY(MountResources::inherit())).run();
+  return {};
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,268 @@
+"""A mount outlives its daemon and its supervisor, and ends without leaving either behind."""
+
+import errno
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, ClusterFactory, run_command, wait_until
+from harness.mount import Mount, find_daemon_pid, find_supervisor_pid, is_mounted
+from harness.process import get_cpu_seconds, has_exited, read_process_counter
+from kernel_cache_support import read_with_sendfile
+from mount_support import expect_errno, open_descriptor
+
+pytestmark = pytest.mark.needs_root
+
+
+@pytest.fixture
+def cluster(start_cluster: ClusterFactory) -> Cluster:
+    return start_cluster(masters=3, slaves=1, caches=0)
+
+
+@pytest.fixture
+def bind_point(cluster: Cluster, scratch_directory: Path) -> Iterator[Path]:
+    path = scratch_directory / "bind"
+    path.mkdir()
+    yield path
+    run_command("umount", "--lazy", "--no-canonicalize", path, check=False)
+
+
+def wait_for_exit(mount: Mount) -> None:
+    wait_until(
+        lambda: not find_daemon_pid(mount.path) and not find_supervisor_pid(mount.path),
+        "the daemon and the supervisor have exited",
+    )
+
+
+def start_blocked_process(*command: str | Path) -> subprocess.Popen[str]:
+    """Returns once the process waits for the reply to a FUSE request."""
+    process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+    wait_channel = Path(f"/proc/{process.pid}/wchan")
+    samples: list[bool] = []
+
+    def stays_blocked() -> bool:
+        samples.append(wait_channel.read_text().startswith(("request_wait", "fuse_", "__fuse")))
+        return samples[-10:] == [True] * 10
+
+    wait_until(stays_blocked, f"{command} waits for the mount")
+    return process
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSEGV])
+def test_dead_daemon_is_replaced_under_the_same_mount(
+    cluster: Cluster, bind_point: Path, signal_number: int
+) -> None:
+    mount = cluster.mount_node()
+    run_command("mount", "--bind", mount.path, bind_point)
+    for round_number in range(3):
+        (mount.path / "file").write_text(f"round {round_number}")
+        mount.kill_daemon(signal_number)
+        assert (bind_point / "file").read_text() == f"round {round_number}"
+    assert mount.daemon.wait() == -signal_number
+
+
+def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(cluster: Cluster) -> None:
+    mount = cluster.mount_node()
+    old_file = os.open(mount.path / "old", os.O_RDWR | os.O_CREAT)
+    old_directory = os.open(mount.path, os.O_RDONLY)
+    os.write(old_file, b"old")
+    mount.kill_daemon()
+    with open_descriptor(mount.path / "new") as new_file, os.scandir(mount.path):
+        os.write(new_file, b"new")
+        for call in (
+            lambda: os.pread(old_file, 3, 0),
+            lambda: os.pwrite(old_file, b"bad", 0),
+            lambda: os.ftruncate(old_file, 0),
+            lambda: os.listdir(old_directory),
+            lambda: os.close(old_file),
+        ):
+            with expect_errno(errno.EIO):
+                call()
+        os.close(old_directory)
+        assert os.pread(new_file, 9, 0) == b"new"
+    assert (mount.path / "old").read_text() == "old"
+
+
+def test_call_in_flight_fails_with_eio(cluster: Cluster) -> None:
+    mount = cluster.mount_node()
+    (mount.path / "lock").touch()
+    with open_descriptor(cluster.mount_node().path / "lock") as holder:
+        os.lockf(holder, os.F_LOCK, 0)
+        script = f"import os; os.lockf(os.open('{mount.path}/lock', os.O_RDWR), os.F_LOCK, 0)"
+        waiter = start_blocked_process("/usr/bin/python3", "-c", script)
+        mount.kill_daemon()
+        assert "Input/output error" in waiter.communicate(timeout=60)[1]
+
+
+def test_working_directories_survive_in_the_tree_and_in_snapshots(cluster: Cluster) -> None:
+    mount = cluster.mount_node()
+    (mount.path / "work").mkdir()
+    for name in ("first", "second"):
+        (mount.path / "work/file").write_text(name)
+        cluster.run_client_command("snapshot", "create", name)
+    (mount.path / "work/file").write_text("live")
+    expected_texts = {mount.path / "work": "live", mount.path / ".snapshots/first/work": "first"}
+    shells = {
+        directory: subprocess.Popen(
+            ["sh", "-c", "read _; cat file; /bin/pwd"],
+            cwd=directory,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for directory in expected_texts
+    }
+    mount.kill_daemon()
+    assert (mount.path / ".snapshots/second/work/file").read_text() == "second"
+    for directory, text in expected_texts.items():
+        assert (directory / "file").read_text() == text
+        assert shells[directory].communicate("\n")[0] == f"{text}{directory}\n"
+
+
+def test_restarted_daemon_keeps_the_kind_of_mount(cluster: Cluster) -> None:
+    path = cluster.mount_node().path / "file"
+    path.write_text("old")
+    cluster.run_client_command("snapshot", "create", "before")
+    path.write_text("new")
+    cluster.wait_for_equal_digests()
+    snapshot, lagging = cluster.mount_node(None, "--snapshot=before"), cluster.mount_node("slave-1")
+    snapshot.kill_daemon()
+    assert (snapshot.path / "file").read_text() == "old"
+    cluster.kill_nodes("master-1", "master-2")
+    lagging.kill_daemon()
+    assert (lagging.path / "file").stat().st_size == 3
+
+
+def test_acknowledged_writes_survive_kills_under_load(cluster: Cluster) -> None:
+    mount = cluster.mount_node()
+    acknowledged_names: list[str] = []
+    is_finished = False
+
+    def write_files(prefix: int) -> None:
+        index = 0
+        while not is_finished:
+            index += 1
+            name = f"{prefix}-{index}"
+            try:
+                (mount.path / name).write_text(name)
+                acknowledged_names.append(name)
+                assert (mount.path / name).read_text() == name
+            except OSError as error:
+                # A read that waits at the fence is denied.
+                assert error.errno in (errno.EIO, errno.EPERM)
+
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(write_files, prefix) for prefix in range(4)]
+        try:
+            for _ in range(5):
+                target_count = len(acknowledged_names) + 20
+                wait_until(lambda: len(acknowledged_names) >= target_count, "the writers go on")
+                mount.kill_daemon()
+        finally:
+            is_finished = True
+        for writer in writers:
+            writer.result()
+    assert all((mount.path / name).read_text() == name for name in acknowledged_names)
+
+
+def test_crash_loop_backs_off_and_fails_calls_until_it_ends(cluster: Cluster) -> None:
+    config_path = cluster.directory / "copy.toml"
+    shutil.copy(cluster.config_path, config_path)
+    mount = cluster.mount_node(config_path=config_path)
+    (mount.path / "file").write_text("contents")
+    config_path.unlink()
+    mount.daemon.kill()
+    mount.daemon.wait()
+    with expect_errno(errno.EIO):
+        (mount.path / "file").read_text()
+    assert 3 < mount.log_path.read_text().count("the daemon has died") < 10
+    shutil.copy(cluster.config_path, config_path)
+    wait_until(lambda: os.access(mount.path / "file", os.R_OK), "a daemon serves again")
+    assert (mount.path / "file").read_text() == "contents"
+
+
+def test_daemon_and_supervisor_replace_each_other(cluster: Cluster) -> None:
+    mount = cluster.mount_node()
+    for _ in range(2):
+        with open_descriptor(mount.path / "file") as descriptor:
+            supervisor_pid = mount.get_supervisor_pid()
+            os.kill(supervisor_pid, signal.SIGKILL)
+            wait_until(lambda: has_exited(supervisor_pid), "the supervisor has exited")
+            mount.get_supervisor_pid()
+            os.write(descriptor, b"contents")
+        mount.kill_daemon()
+        assert (mount.path / "file").read_text() == "contents"
+
+
+def test_processes_exit_when_the_last_bind_mount_goes(cluster: Cluster, bind_point: Path) -> None:
+    mount = cluster.mount_node()
+    run_command("mount", "--bind", mount.path, bind_point)
+    run_command("umount", mount.path)
+    mount.kill_daemon()
+    (bind_point / "file").write_text("contents")
+    assert (bind_point / "file").read_text() == "contents"
+    run_command("umount", bind_point)
+    wait_for_exit(mount)
+
+
+@pytest.mark.parametrize("paused_process", ["daemon", "supervisor"])
+def test_unmount_needs_neither_process(cluster: Cluster, paused_process: str) -> None:
+    mount = cluster.mount_node()
+    (mount.path / "file").write_text("contents")
+    assert (mount.path / "file").read_text() == "contents"
+    pid = mount.daemon.pid if paused_process == "daemon" else mount.get_supervisor_pid()
+    os.kill(pid, signal.SIGSTOP)
+    run_command("umount", "--no-canonicalize", mount.path, timeout=60)  # Without a stat.
+    os.kill(pid, signal.SIGCONT)
+    assert mount.daemon.wait(timeout=60) == 0
+    wait_for_exit(mount)
+
+
+@pytest.mark.parametrize("receiver", ["daemon", "restarted daemon", "supervisor"])
+def test_sigterm_ends_the_mount_and_reads_of_cached_pages(cluster: Cluster, receiver: str) -> None:
+    mount = cluster.mount_node()
+    (mount.path / "file").write_text("contents")
+    if receiver == "restarted daemon":
+        mount.kill_daemon()
+    descriptor = os.open(mount.path / "file", os.O_RDONLY)
+    assert read_with_sendfile(descriptor) == b"contents"
+    pid = mount.get_supervisor_pid() if receiver == "supervisor" else mount.get_daemon_pid()
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_mounted(mount.path), "the mount is gone")
+    wait_until(lambda: not find_daemon_pid(mount.path), "the daemon has exited")
+    with pytest.raises(OSError):
+        read_with_sendfile(descriptor)
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    wait_for_exit(mount)
+    assert mount.daemon.wait() == (-signal.SIGKILL if receiver == "restarted daemon" else 0)
+
+
+def test_sigterm_leaves_another_mount_at_the_same_path(cluster: Cluster, bind_point: Path) -> None:
+    mount = cluster.mount_node()
+    run_command("mount", "--move", mount.path, bind_point)
+    run_command("mount", "-t", "tmpfs", "tmpfs", mount.path)
+    mount.daemon.terminate()
+    assert mount.daemon.wait(timeout=60) == 0
+    run_command("umount", bind_point)
+    wait_for_exit(mount)
+    run_command("umount", mount.path)
+
+
+def test_supervisor_is_small_and_sleeps_while_the_mount_is_used(cluster: Cluster) -> None:
+    mount = cluster.mount_node()
+    pid = mount.get_supervisor_pid()
+    wait_until(lambda: "poll" in Path(f"/proc/{pid}/wchan").read_text(), "the supervisor waits")
+    wake_count = read_process_counter(pid, "status", "voluntary_ctxt_switches")
+    cpu_seconds = get_cpu_seconds(pid)
+    for index in range(100):
+        (mount.path / str(index)).mkdir()
+    assert read_process_counter(pid, "status", "voluntary_ctxt_switches") <= wake_count + 2
+    assert get_cpu_seconds(pid) <= cpu_seconds + 0.02
+    assert read_process_counter(pid, "status", "RssAnon") < 16 * 1024
