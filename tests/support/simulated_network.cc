@@ -15,8 +15,8 @@ constexpr Duration kConnectRetryInterval = 200ms;
 // One end of a connection. It holds the frames that are on their way to it.
 class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
  public:
-  Socket(SimulatedMachine& machine, SimulatedMachine& remote_machine)
-      : machine_(machine), remote_machine_(remote_machine) {}
+  Socket(SimulatedMachine& machine, SimulatedMachine& remote_machine, TrafficClass traffic_class)
+      : machine_(machine), remote_machine_(remote_machine), traffic_class_(traffic_class) {}
 
   void set_remote(const std::shared_ptr<Socket>& remote) { remote_ = remote; }
   const PeerIdentity& get_peer() const { return remote_machine_.get_identity(); }
@@ -83,7 +83,10 @@ class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
   void enqueue_packet(std::optional<Buffer> frame) {
     if (!is_open_) return;
     const Duration latency = machine_.get_simulation().draw_network_latency();
-    packets_.push_back({machine_.get_time() + latency, std::move(frame)});
+    transfer_end_time_ =
+        std::max(transfer_end_time_, machine_.get_time()) +
+        machine_.get_network().get_transfer_duration(frame ? frame->size() : 0, traffic_class_);
+    packets_.push_back({transfer_end_time_ + latency, std::move(frame)});
     schedule_delivery();
   }
 
@@ -104,6 +107,8 @@ class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
 
   SimulatedMachine& machine_;
   SimulatedMachine& remote_machine_;
+  const TrafficClass traffic_class_;
+  MonotonicTime transfer_end_time_;
   std::weak_ptr<Socket> remote_;
   Connection::Handlers handlers_;
   std::deque<Packet> packets_;
@@ -150,18 +155,18 @@ Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(const std::string& ad
 }
 
 Future<Result<std::unique_ptr<Connection>>> SimulatedNetwork::connect(std::string address,
-                                                                      TrafficClass,
+                                                                      TrafficClass traffic_class,
                                                                       Duration timeout) {
   ConnectFuture future;
   const Duration round_trip = 2 * machine_.get_simulation().draw_network_latency();
-  machine_.post_event(round_trip, [this, address = std::move(address), future,
+  machine_.post_event(round_trip, [this, address = std::move(address), traffic_class, future,
                                    deadline = machine_.get_time() + timeout] {
-    attempt_connection(address, deadline, future);
+    attempt_connection(address, traffic_class, deadline, future);
   });
   return future;
 }
 
-void SimulatedNetwork::attempt_connection(const std::string& address, MonotonicTime deadline,
+void SimulatedNetwork::attempt_connection(const std::string& address, TrafficClass traffic_class, MonotonicTime deadline,
                                           const ConnectFuture& future) {
   const Simulation& simulation = machine_.get_simulation();
   bool has_silent_server = false;
@@ -179,8 +184,8 @@ void SimulatedNetwork::attempt_connection(const std::string& address, MonotonicT
     const std::weak_ptr<AcceptHandler> listener = network.listeners_[address];
     if (listener.expired()) continue;
 
-    const std::shared_ptr<Socket> client_socket = create_socket(*server);
-    const std::shared_ptr<Socket> server_socket = network.create_socket(machine_);
+    const std::shared_ptr<Socket> client_socket = create_socket(*server, traffic_class);
+    const std::shared_ptr<Socket> server_socket = network.create_socket(machine_, traffic_class);
     client_socket->set_remote(server_socket);
     server_socket->set_remote(client_socket);
     server->post_event(
@@ -195,13 +200,13 @@ void SimulatedNetwork::attempt_connection(const std::string& address, MonotonicT
                                        has_silent_server ? "timed out" : "refused"));
   }
   machine_.post_event(std::min(remaining, kConnectRetryInterval),
-                      [=, this] { attempt_connection(address, deadline, future); });
+                      [=, this] { attempt_connection(address, traffic_class, deadline, future); });
 }
 
 std::shared_ptr<SimulatedNetwork::Socket> SimulatedNetwork::create_socket(
-    SimulatedMachine& remote_machine) {
+    SimulatedMachine& remote_machine, TrafficClass traffic_class) {
   std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
-  auto socket = std::make_shared<Socket>(machine_, remote_machine);
+  auto socket = std::make_shared<Socket>(machine_, remote_machine, traffic_class);
   sockets_.push_back(socket);
   return socket;
 }
@@ -212,6 +217,16 @@ std::vector<std::shared_ptr<SimulatedNetwork::Socket>> SimulatedNetwork::list_so
     if (!socket.expired()) sockets.push_back(socket.lock());
   }
   return sockets;
+}
+
+void SimulatedNetwork::set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk) {
+  receive_rate_ = bytes_per_second;
+  limits_only_bulk_ = limits_only_bulk;
+}
+
+Duration SimulatedNetwork::get_transfer_duration(size_t size, TrafficClass traffic_class) const {
+  if (receive_rate_ == 0 || (limits_only_bulk_ && traffic_class != TrafficClass::bulk)) return {};
+  return Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(receive_rate_);
 }
 
 void SimulatedNetwork::reset_connections() {

@@ -24,6 +24,9 @@ class SimulatedNetwork : public Network {
   // Breaks every connection of this machine and drops the frames in flight in both directions.
   void reset_connections();
 
+  // Limits each connection toward this machine, or only each bulk connection. Zero is no limit.
+  void set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk = false);
+
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint64_t get_sent_frame_count() const { return sent_frame_count_; }
 
@@ -35,9 +38,10 @@ class SimulatedNetwork : public Network {
   struct SocketListener;
   using ConnectFuture = Future<Result<std::unique_ptr<Connection>>>;
 
-  void attempt_connection(const std::string& address, MonotonicTime deadline,
+  void attempt_connection(const std::string& address, TrafficClass traffic_class, MonotonicTime deadline,
                           const ConnectFuture& future);
-  std::shared_ptr<Socket> create_socket(SimulatedMachine& remote_machine);
+  std::shared_ptr<Socket> create_socket(SimulatedMachine& remote_machine, TrafficClass traffic_class);
+  Duration get_transfer_duration(size_t size, TrafficClass traffic_class) const;
   std::vector<std::shared_ptr<Socket>> list_sockets();
 
   void resume_deliveries();
@@ -50,6 +54,8 @@ class SimulatedNetwork : public Network {
   // An entry outlives its listener, so that the address still routes to this machine.
   std::map<std::string, std::weak_ptr<AcceptHandler>> listeners_;
   std::vector<std::weak_ptr<Socket>> sockets_;
+  uint64_t receive_rate_ = 0;
+  bool limits_only_bulk_ = false;
   uint64_t sent_bytes_ = 0;
   uint64_t sent_frame_count_ = 0;
 };
