@@ -28,6 +28,14 @@ The first version compared each lookup only with the one before it, and still fa
 tests. The kernel looks up a name twice when its cached entry is outdated, and the remote rename can
 commit between those two. The comparison is now with the last lookup of another name.
 
+## Calls that /proc misreports
+
+The rule above took any call that `/proc` showed, and that was not a rename, as proof that no alias was needed. With
+`IORING_OP_RENAMEAT`, several of three mounts succeeded in 30% of the rounds: a worker of io_uring shows the registers of the thread
+that started it. A 32-bit `rename` shows the number of `setitimer`. Now only a call from a list of known ones avoids the alias, and a
+thread without a stack pointer, which is how a worker appears, counts as unknown. So `/proc` only saves work. Since more calls now
+take the safe path, two names that are verified to be hard links at one instant keep their kernel inode, and with it their socket.
+
 ## Callers without a thread ID
 
 The kernel reports thread ID 0 for all callers outside the daemon's PID namespace. A first test of them

@@ -51,7 +51,8 @@ namespace quorumfs {
   X(busy, EBUSY)                                                                              \
   X(no_locks, ENOLCK)                                                                         \
   X(volume_mismatch, EIO) /* The peer or the directory belongs to another volume. */          \
-  X(superseded, EIO)      /* Another process has taken this master's identity. */
+  X(superseded, EIO)      /* Another process has taken this master's identity. */             \
+  X(no_memory, ENOMEM)
 
 enum class ErrorCode : uint8_t {
 #define QFS_DEFINE_ENUMERATOR(name, error_number) name,

@@ -9,6 +9,7 @@
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
 #include "mount/kernel/fuse_mount.h"
+#include "mount/kernel/kernel_version.h"
 #include "mount/operations/snapshot_list.h"
 #include "mount/supervisor/descriptor_events.h"
 #include "mount/supervisor/supervisor_link.h"
@@ -74,16 +75,16 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   FanotifyFence fence(loop, resources);
   fence.lower_fence();
   SharedRestartState restart_state(*resources.state);
-  MountState state{
-      loop,
-      client,
-      fence,
-      restart_state,
-      NodeTable(resources.state->root, &resources.state->node_slots),
-      InodeRefresher(loop, options.mount_point),
-      options.flags.has_parameter("default_permissions") || !can_identify_all_callers(),
-      (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
-      options.buffers_writes};
+  MountState state{loop,
+                   client,
+                   fence,
+                   restart_state,
+                   NodeTable(resources.state->root, &resources.state->node_slots),
+                   InodeRefresher(loop, options.mount_point),
+                   options.flags.has_parameter("default_permissions") ||
+                       !can_identify_all_callers() || !keeps_entry_after_error(),
+                   (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
+                   options.buffers_writes};
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
 

@@ -3,26 +3,53 @@
 import collections
 import concurrent.futures
 import contextlib
+import ctypes
+import multiprocessing
 import os
 import random
+import socket
 import threading
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, run_command
+from harness import REPOSITORY_ROOT, Cluster, run_command
 from mount_support import mount_in_pid_namespace, run_during_calls
 
 ROUND_COUNT = 500
 
 
+def rename_path(method: str, source: Path, destination: Path) -> None:
+    if method == "libc":
+        return os.rename(source, destination)
+    library = ctypes.CDLL(str(REPOSITORY_ROOT / "build/bin/librename_calls.so"))
+    status = getattr(library, f"rename_with_{method}")(bytes(source), bytes(destination))
+    if status != 0:
+        raise OSError(-status, os.strerror(-status))
+
+
+def skip_unless_supported(method: str, directory: Path) -> None:
+    process = multiprocessing.get_context("fork").Process(
+        target=rename_path, args=(method, directory, directory)
+    )
+    process.start()
+    process.join()
+    if process.exitcode != 0:
+        pytest.skip(f"the kernel does not support the method {method}")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("is_directory", [False, True], ids=["file", "directory"])
-@pytest.mark.parametrize("is_anonymous", [False, True], ids=["same_namespace", "other_namespace"])
+@pytest.mark.parametrize(
+    ("method", "is_anonymous"),
+    [("libc", False), ("libc", True), ("io_uring", False), ("32_bit_abi", False)],
+    ids=["same_namespace", "other_namespace", "io_uring", "32_bit_abi"],
+)
 def test_one_of_several_equal_renames_succeeds(
-    cluster: Cluster, is_directory: bool, is_anonymous: bool
+    cluster: Cluster, is_directory: bool, method: str, is_anonymous: bool
 ) -> None:
+    skip_unless_supported(method, cluster.directory)
     roots = [
         mount_in_pid_namespace(cluster, name) if is_anonymous else cluster.mount_node(name).path
         for name in cluster.get_node_names("master")
@@ -36,7 +63,7 @@ def test_one_of_several_equal_renames_succeeds(
             barrier.wait()
             time.sleep(random.uniform(0, 0.003))
             with contextlib.suppress(FileNotFoundError):
-                os.rename(root / str(index), root / str(index + 1))
+                rename_path(method, root / str(index), root / str(index + 1))
                 indexes.append(index)
         return indexes
 
@@ -50,3 +77,19 @@ def test_one_of_several_equal_renames_succeeds(
     # Other threads' lookups arrive between the two lookups of a rename.
     (roots[0] / "other").mkdir()
     run_during_calls(count_successes, *((root / "other").stat for root in roots))
+
+
+@pytest.mark.needs_root
+@pytest.mark.parametrize("method", ["libc", "io_uring", "32_bit_abi"])
+def test_rename_onto_a_hard_link_keeps_both_names_and_their_socket(
+    cluster: Cluster, method: str
+) -> None:
+    skip_unless_supported(method, cluster.directory)
+    root = cluster.mount_node().path
+    with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
+        server.bind(str(root / "first"))
+        server.listen()
+        os.link(root / "first", root / "second")
+        rename_path(method, root / "first", root / "second")
+        assert sorted(os.listdir(root)) == ["first", "second"]
+        client.connect(str(root / "second"))

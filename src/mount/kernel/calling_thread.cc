@@ -53,15 +53,19 @@ constexpr uint64_t kRemoveXattrAtCall = 466;  // Since Linux 6.13.
 constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
                                           kRemoveXattrAtCall};
 
-// The number and the six arguments, or empty if the call is unknown.
+// The number, the six arguments and the stack pointer, or empty if the call is unknown. A 32-bit
+// call shows its own number, and none that opens or renames a file equals one in the lists above.
 using SystemCall = std::vector<uint64_t>;
+constexpr size_t kStackPointerIndex = 7;
 
 Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
   const FileDescriptor file = open_proc_file(thread_id, "syscall");
   for (int read_count = 0; read_count < kMaxSystemCallReadCount; ++read_count) {
     const Buffer text = read_proc_file(file);
     SystemCall call = parse_numbers(text.view(), 10);
-    if (call.size() >= 7) co_return call;
+    // A worker of io_uring shows the last call of the thread that started it, but no stack pointer.
+    if (call.size() > kStackPointerIndex)
+      co_return call[kStackPointerIndex] != 0 ? call : SystemCall();
     if (text.view() != "running\n") break;
     co_await runtime.sleep_for(1ms);  // The thread was preempted before it began to wait.
   }
@@ -142,7 +146,8 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return PathUse::unknown;
   if (absl::c_linear_search(kRenameCalls, call[0])) co_return PathUse::rename;
-  co_return call[0] != SYS_chdir&& get_required_access(call) ? PathUse::access : PathUse::other;
+  if (call[0] == SYS_chdir) co_return PathUse::working_directory;
+  co_return get_required_access(call) ? PathUse::access : PathUse::unknown;
 }
 
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {

@@ -34,10 +34,10 @@ bool has_interrupting_signal(pid_t thread_id);
 Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id);
 
 enum class PathUse : uint8_t {
-  unknown,  // /proc does not show the call.
+  unknown,  // It may be any call, a rename included.
   rename,
   access,  // Another call that queries, changes or opens the file.
-  other,   // It may keep the kernel's entry, as chdir and mount do.
+  working_directory,
 };
 
 // Classifies the system call in which the thread is blocked.

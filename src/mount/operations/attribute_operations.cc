@@ -1,5 +1,6 @@
 #include "io/posix_time.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/path_errors.h"
 #include "mount/operations/snapshot_list.h"
 
 namespace quorumfs::mount {
@@ -31,8 +32,10 @@ bool needs_kernel_size(const Request& request, const fuse_file_info& info) {
 
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
-  const Attributes attributes = QFS_CO_TRY(
-      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid));
+  const auto result =
+      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
+  if (!result) co_return co_await convert_attribute_error(request, result.error());
+  const Attributes& attributes = *result;
   if (needs_kernel_size(request, info)) {
     const Status status = co_await request.mount.open_inodes.synchronize_size(
         node, attributes.size, info.fh != 0 ? DiscardPolicy::retry : DiscardPolicy::fail);

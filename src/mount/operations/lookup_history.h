@@ -6,15 +6,15 @@
 
 #include <utility>
 
-#include "protocol/file_types.h"
+#include "mount/coherence/entry_table.h"
 
 namespace quorumfs::mount {
 
 class LookupHistory {
  public:
   struct Lookup {
-    size_t entry_hash = 0;  // Of the parent and the name.
-    InodeId inode{};        // Zero if the lookup failed or was answered with an alias.
+    EntryTable::Entry entry;
+    InodeId inode{};  // Zero if the lookup failed or was answered with an alias.
   };
 
   // The last results for the last two distinct names.
@@ -31,6 +31,20 @@ class LookupHistory {
     const auto [entry, is_new] = recent_.try_emplace(thread_id);
     if (is_new && older_.contains(thread_id)) entry->second = older_.at(thread_id);
     return entry->second;
+  }
+
+  // Returns the thread's last lookup of another name.
+  const Lookup& record_lookup(pid_t thread_id, InodeId parent, std::string_view name,
+                              InodeId inode) {
+    Lookups& lookups = get_lookups(thread_id);
+    // The kernel repeats a lookup whose result differs from its cached entry.
+    if (lookups.current.entry.parent != parent || lookups.current.entry.name != name) {
+      std::swap(lookups.previous, lookups.current);
+      lookups.current.entry.parent = parent;
+      lookups.current.entry.name = name;
+    }
+    lookups.current.inode = inode;
+    return lookups.previous;
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "mount/operations/entry_timeouts.h"
 #include "mount/operations/node_aliases.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/path_errors.h"
 #include "mount/operations/snapshot_list.h"
 
 namespace quorumfs::mount {
@@ -43,12 +44,10 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
 
 EntryTask look_up_file(Request& request, const char* name) {
   auto result = convert_stale_directory(co_await resolve_name(request, name));
-  if (result.has_error(ErrorCode::timeout) &&
-      co_await is_changing_path(request.mount.runtime, request.context.pid)) {
-    co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", result.error());
+  if (!result && !result.has_error(ErrorCode::not_found)) {
+    co_return co_await convert_lookup_error(request, name, result.error());
   }
-  const bool is_second_name =
-      co_await is_second_rename_name(request, name, result ? result->inode : InodeId{});
+  const bool is_second_name = co_await is_second_rename_name(request, name, result);
   if (result.has_error(ErrorCode::not_found) && request.node.has_cacheable_entries) {
     co_return fuse_entry_out{.nodeid = 0, .entry_valid = kSnapshotCacheSeconds};
   }

@@ -71,7 +71,7 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
   // The kernel repeats a call only once, which an alias as the parent may have used up.
   if (use == PathUse::rename || is_repeated || request.node.alias_number != 0) {
     // Replacing the entry of a working directory would make getcwd fail.
-    if (use == PathUse::other || use == PathUse::unknown) {
+    if (use == PathUse::working_directory || use == PathUse::unknown) {
       request.mount.assigned_entries.assign_node(
           request.node, name, {.inode = directory, .alias_number = move->alias_number});
     }
@@ -89,22 +89,23 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
 // If both names of a rename resolve to one kernel inode, the kernel reports success by itself. That
 // is wrong if another client renamed the file between the two lookups. So the second name gets
 // another kernel inode than the first, and the masters decide.
-Task<bool> is_second_rename_name(Request& request, std::string_view name, InodeId inode) {
+Task<bool> is_second_rename_name(Request& request, std::string_view name,
+                                 const Result<Attributes>& file) {
   const pid_t thread_id = request.context.pid;
   if (thread_id == kAnonymousThreadId) co_return false;  // See assign_node.
   LookupHistory& history = request.mount.lookups;
-  auto& [previous, current, attempted_move, may_be_restarted] = history.get_lookups(thread_id);
-  const size_t entry_hash = absl::HashOf(request.node.inode, name);
-  // The kernel repeats a lookup whose result differs from its cached entry.
-  if (current.entry_hash != entry_hash) previous = current;
-  current = {entry_hash, inode};
+  const InodeId inode = file ? file->inode : InodeId{};
+  const LookupHistory::Lookup& previous =
+      history.record_lookup(thread_id, request.node.inode, name, inode);
   if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;
 
+  const std::vector<EntryTable::Entry> first_names{previous.entry};
   const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);
-  const bool is_renaming = use == PathUse::rename || use == PathUse::unknown;
+  const bool needs_alias = (use == PathUse::rename || use == PathUse::unknown) &&
+                           !co_await are_hard_links(request, first_names, *file);
   LookupHistory::Lookups& lookups = history.get_lookups(thread_id);
-  (is_renaming ? lookups.current : lookups.previous).inode = {};
-  co_return is_renaming;
+  (needs_alias ? lookups.current : lookups.previous).inode = {};
+  co_return needs_alias;
 }
 
 Task<Node> choose_node(Request& request, const char* name, const Attributes& file,

@@ -6,9 +6,10 @@
 
 namespace quorumfs::mount {
 
-// Records that a lookup of `name` found `inode`, and returns whether it may be the second lookup of
+// Records that a lookup of `name` found `file`, and returns whether it may be the second lookup of
 // a rename whose first found the same inode.
-Task<bool> is_second_rename_name(Request& request, std::string_view name, InodeId inode);
+Task<bool> is_second_rename_name(Request& request, std::string_view name,
+                                 const Result<Attributes>& file);
 
 // Returns the node for the reply to a lookup of `name` that found `file`.
 Task<Node> choose_node(Request& request, const char* name, const Attributes& file,
