@@ -16,6 +16,9 @@ class ClusterClock {
 
   explicit ClusterClock(ReplicaState& state) : state_(state) {}
 
+  // Reports the time of a state that replaces entries of the log.
+  void record_state_time(WallTime time) { last_timestamp_ = time; }
+
   // Sets ReplicaState::wall_time.
   void run_step(WallTime local_time);
 

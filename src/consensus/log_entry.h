@@ -53,6 +53,8 @@ struct LogEntry {
 struct AppliedState {
   LogPosition position;
   Membership membership;
+  WallTime
+      time;  // At or after the timestamp of `position`. Needed only at start and after a resync.
 };
 
 }  // namespace quorumfs::consensus

@@ -232,6 +232,7 @@ void Replica::report_applied(const AppliedState& applied) {
 
 void Replica::report_resync(const AppliedState& applied) {
   state_.is_state_damaged = false;
+  clock_.record_state_time(applied.time);
   state_.observe_term(applied.position.term);
   report_applied(applied);
   if (!state_.has_log_gap()) state_.log.install_state(applied);

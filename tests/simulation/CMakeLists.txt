@@ -1,6 +1,6 @@
-add_library(quorumfs_simulation STATIC append_workload.cc capacity_model.cc fault_injector.cc
-            file_workload.cc lease_workload.cc namespace_workload.cc open_file_workload.cc
-            overwrite_workload.cc random_run.cc simulated_cluster.cc workload.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+add_library(quorumfs_simulation STATIC ${sources})
 target_link_libraries(quorumfs_simulation PUBLIC quorumfs_node quorumfs_client
                       quorumfs_test_support)
 

@@ -22,7 +22,7 @@ CapacityModel::CapacityModel(SimulatedCluster& cluster)
 void CapacityModel::set_disk_full(const SimulatedNode& node, bool is_full) {
   SimulatedDisk& disk = node.get_machine().get_disk();
   disk.set_capacity(is_full ? disk.get_allocated_size() : kDiskCapacity);
-  disks_[node.get_descriptor().id] = {is_full, kMeasurementDelay};
+  disks_[node.get_machine().get_index()] = {is_full, kMeasurementDelay};
 }
 
 Task<> CapacityModel::update_periodically() {
@@ -36,7 +36,7 @@ void CapacityModel::update_state() {
   size_t full_count = 0;
   size_t reporting_count = 0;
   for (const SimulatedNode* master : cluster_.get_masters()) {
-    DiskState& disk = disks_[master->get_descriptor().id];
+    DiskState& disk = disks_[master->get_machine().get_index()];
     if (!disk.is_full && can_measure_disk(*master)) disk.time_to_measurement -= kUpdateInterval;
     if (disk.time_to_measurement > 0s) {
       ++full_count;

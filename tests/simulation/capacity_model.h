@@ -31,8 +31,8 @@ class CapacityModel {
 
   SimulatedCluster& cluster_;
   const size_t majority_size_;
-  std::map<NodeId, DiskState> disks_;
-  Duration time_to_update_{};  // Until the replicated capacity has certainly grown.
+  std::map<size_t, DiskState> disks_;  // By machine index.
+  Duration time_to_update_{};          // Until the replicated capacity has certainly grown.
   MonotonicTime last_full_time_ = MonotonicTime::min();
   TaskScope tasks_;
 };

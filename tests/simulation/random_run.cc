@@ -33,38 +33,60 @@ class RandomRun {
  private:
   Status run_phases() {
     QFS_TRY(cluster_.wait_for_convergence());
-    for (const SimulatedNode* node : cluster_.get_nodes()) add_actor(*node);
+    for (const SimulatedNode* node : cluster_.get_nodes()) {
+      running_actors_.push_back(&add_actor(node->get_descriptor().name, actors_.size() % 2 == 0));
+      client_machines_.push_back(&actors_.back().runtime);
+    }
     for (const auto& workload : workloads_) {
       QFS_TRY(simulation_.run_task(workload->create_files(actors_.front())));
     }
     QFS_TRY(cluster_.wait_for_convergence());
 
-    for (Actor& actor : actors_) tasks_.spawn(run_actor(actor));
-    FaultInjector injector(cluster_, capacity_, client_machines_);
+    for (Actor* actor : running_actors_) start_actor(*actor);
+    FaultInjector injector(cluster_, capacity_,
+                           {client_machines_, std::bind_front(&RandomRun::crash_client, this)});
     injector.inject_faults(kFaultDuration);
     is_stopping_ = true;
     QFS_TRY(injector.remove_faults());
-    simulation_.run_task(tasks_.join_all());
+    join_actors();
     QFS_TRY(cluster_.wait_for_convergence());
     QFS_TRY(scrub_nodes());
     simulation_.run_for(kCapacityUpdateDelay);
 
-    for (Actor& actor : actors_) tasks_.spawn(check_progress(actor));
-    simulation_.run_task(tasks_.join_all());
+    for (Actor* actor : running_actors_) tasks_[actor->index].spawn(check_progress(*actor));
+    join_actors();
     QFS_TRY(cluster_.wait_for_convergence());
     for (const SimulatedNode* node : cluster_.get_nodes()) verify_through_node(*node);
     return {};
   }
 
-  Actor& add_actor(const SimulatedNode& node) {
-    SimulatedMachine& machine = *client_machines_.emplace_back(&cluster_.add_client_machine());
-    clients_.push_back(
-        cluster_.create_client(machine, {.preferred_node = node.get_descriptor().name,
-                                         .is_writable = actors_.size() % 2 == 0,
-                                         .timeout = 3s}));
+  Actor& add_actor(const std::string& preferred_node, bool is_writable) {
+    SimulatedMachine& machine = cluster_.add_client_machine();
+    preferred_nodes_.push_back(preferred_node);
+    clients_.push_back(cluster_.create_client(
+        machine, {.preferred_node = preferred_node, .is_writable = is_writable, .timeout = 3s}));
     Actor& actor = actors_.emplace_back(actors_.size(), *clients_.back(), machine, violations_);
     for (const auto& workload : workloads_) workload->prepare_client(actor);
     return actor;
+  }
+
+  void start_actor(Actor& actor) { tasks_[actor.index].spawn(run_actor(actor)); }
+
+  void join_actors() {
+    for (const Actor* actor : running_actors_)
+      simulation_.run_task(tasks_[actor->index].join_all());
+  }
+
+  // The step in progress stays suspended, so that the workloads regard its outcome as open.
+  void crash_client(size_t index) {
+    const Actor& crashed = *running_actors_[index];
+    crashed.runtime.lose_power();
+    crashed.runtime.set_paused(true);
+    Actor& actor =
+        add_actor(std::string(preferred_nodes_[crashed.index]), crashed.client.is_writable());
+    running_actors_[index] = &actor;
+    client_machines_[index] = &actor.runtime;
+    start_actor(actor);
   }
 
   Task<Status> run_step(Actor& actor) {
@@ -112,7 +134,7 @@ class RandomRun {
   }
 
   void verify_through_node(const SimulatedNode& node) {
-    Actor& actor = add_actor(node);
+    Actor& actor = add_actor(node.get_descriptor().name, actors_.size() % 2 == 0);
     for (const auto& workload : workloads_) {
       if (const Status status = simulation_.run_task(workload->verify_final_state(actor));
           !status) {
@@ -126,15 +148,18 @@ class RandomRun {
   SimulatedCluster cluster_;
   CapacityModel capacity_{cluster_};
   ViolationLog violations_;
-  const std::array<std::unique_ptr<Workload>, 6> workloads_{
+  const std::array<std::unique_ptr<Workload>, 8> workloads_{
       create_append_workload(),    create_namespace_workload(), create_file_workload(),
-      create_overwrite_workload(), create_lease_workload(),     create_open_file_workload()};
-  std::vector<SimulatedMachine*> client_machines_;
+      create_overwrite_workload(), create_lease_workload(),     create_open_file_workload(),
+      create_lock_workload(),      create_user_workload()};
   std::vector<std::unique_ptr<client::Client>> clients_;
   std::deque<Actor> actors_;
+  std::vector<std::string> preferred_nodes_;  // By actor index.
+  std::vector<Actor*> running_actors_;
+  std::vector<SimulatedMachine*> client_machines_;  // Of running_actors_.
   uint64_t step_count_ = 0;
   bool is_stopping_ = false;
-  TaskScope tasks_;
+  std::map<size_t, TaskScope> tasks_;  // By actor index.
 };
 
 }  // namespace

@@ -58,6 +58,12 @@ SimulatedNode& SimulatedCluster::start_new_master() {
   return start_node(add_descriptor(NodeRole::master, descriptors_.size() + 1), false);
 }
 
+SimulatedNode& SimulatedCluster::replace_machine(SimulatedNode& node) {
+  SimulatedNode& replacement = add_node(node.get_descriptor(), false);
+  std::ranges::replace(active_nodes_, &node, &replacement);
+  return replacement;
+}
+
 void SimulatedCluster::retire_node(SimulatedNode& node) {
   node.get_machine().lose_power();
   std::erase(active_nodes_, &node);
@@ -112,7 +118,7 @@ NodeDescriptor SimulatedCluster::add_descriptor(NodeRole role, size_t number) {
                                    name + ":7000", fmt::format("rack-{}", number % 3));
 }
 
-SimulatedNode& SimulatedCluster::start_node(const NodeDescriptor& descriptor, bool bootstraps) {
+SimulatedNode& SimulatedCluster::add_node(const NodeDescriptor& descriptor, bool bootstraps) {
   node::NodeOptions options = shape_.node_options;
   options.self = descriptor;
   options.listen_address = descriptor.address;
@@ -120,8 +126,12 @@ SimulatedNode& SimulatedCluster::start_node(const NodeDescriptor& descriptor, bo
   options.bootstraps = bootstraps;
   const CredentialRole role =
       descriptor.role == NodeRole::master ? CredentialRole::master : CredentialRole::read_node;
-  SimulatedNode& node = nodes_.emplace_back(simulation_.add_machine({descriptor.name, role, true}),
-                                            std::move(options));
+  return nodes_.emplace_back(simulation_.add_machine({descriptor.name, role, true}),
+                             std::move(options));
+}
+
+SimulatedNode& SimulatedCluster::start_node(const NodeDescriptor& descriptor, bool bootstraps) {
+  SimulatedNode& node = add_node(descriptor, bootstraps);
   active_nodes_.push_back(&node);
   node.start_process();
   return node;

@@ -60,6 +60,10 @@ class SimulatedCluster {
   // Starts a master with an empty disk that is not a member yet.
   SimulatedNode& start_new_master();
 
+  // Adds a machine with the name and the address of `node`, and does not start its process. It
+  // replaces `node` in get_nodes, but `node` keeps running.
+  SimulatedNode& replace_machine(SimulatedNode& node);
+
   // Stops `node` and omits it from get_nodes.
   void retire_node(SimulatedNode& node);
 
@@ -84,6 +88,7 @@ class SimulatedCluster {
 
  private:
   NodeDescriptor add_descriptor(NodeRole role, size_t number);
+  SimulatedNode& add_node(const NodeDescriptor& descriptor, bool bootstraps);
   SimulatedNode& start_node(const NodeDescriptor& descriptor, bool bootstraps);
   bool is_converged() const;
 

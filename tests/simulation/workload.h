@@ -59,6 +59,11 @@ std::unique_ptr<Workload> create_overwrite_workload();
 std::unique_ptr<Workload> create_lease_workload();
 // The sizes of open files in a cache that leases keep current: P3.
 std::unique_ptr<Workload> create_open_file_workload();
+// A counter that is incremented under a lock: mutual exclusion, and the fencing of expired
+// sessions.
+std::unique_ptr<Workload> create_lock_workload();
+// Callers other than root under a quota: permissions, limits and file times.
+std::unique_ptr<Workload> create_user_workload();
 
 // True for the errors with which a call may end while nodes are failing.
 bool is_fault_error(const Error& error);

@@ -229,7 +229,8 @@ std::vector<InodeChange> find_inode_changes(btree::RecordSource& source, const C
 
 Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source) {
   Reader reader(source);
-  consensus::AppliedState state{reader.read_volume().position};
+  const Volume volume = reader.read_volume();
+  consensus::AppliedState state{.position = volume.position, .time = volume.time};
   QFS_TRY(reader.get_status());
   if (const auto blob = reader.find_blob(Key(KeySpace::membership))) {
     state.membership = QFS_TRY(decode<consensus::Membership>(std::string_view(*blob)));
