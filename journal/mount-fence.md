@@ -1,0 +1,42 @@
+# The fence
+
+**Problem.** `sendfile`, `splice`, `copy_file_range` and asynchronous reads can be answered from the kernel's cached size
+and pages. A paused daemon cannot invalidate those, so after its lease had lapsed they returned old bytes.
+
+A fanotify `FAN_ACCESS_PERM` mark makes each of them wait for a verdict, and an ignore mask switches it off. With
+the mask, `pread` took 145-153 µs, against 149-156 µs without any mark. The question was how a second process
+removes that mask in time. `fanotify_mark` needs a path on the filesystem, and checks read permission on it.
+
+| Path for the supervisor | Result |
+| --- | --- |
+| The mount point | Wrong once it is unmounted, moved or covered while bind mounts remain |
+| A descriptor of the root | `umount` fails with `EBUSY` |
+| A descriptor of a private, detached mount | `umount` succeeds, but the filesystem never ends, and nothing reports that its last other mount is gone |
+| A temporary mount, made by `fsopen` from the `/dev/fuse` descriptor | Needs `s_umount`, which a `sync` can hold while it waits for the paused daemon |
+| Any of them with `default_permissions` | The permission check sends `GETATTR` to the paused daemon |
+| None: `FAN_MARK_FLUSH` | Chosen |
+
+These were rejected from the kernel's source, without being built. `FAN_MARK_FLUSH` removes all marks of one kind and
+takes no path. So the event mask is on the filesystem, and the ignore masks are on mounts. Lowering does
+need a path, and each event supplies one: the first read through each bind mount after a raise takes the slow
+path, and lowers the fence for that mount. Ignore masks on inodes would work too, but would cost every file's
+first read three more upcalls.
+
+## Why there are two groups
+
+The daemon checks its deadline and then adds the ignore mask. If it is paused in between, the supervisor
+flushes first, and the resumed daemon lowers a fence that must be up. Checking again afterwards only shortens
+that window. With two groups, a read passes only if both ignore it, and the daemon checks before each of its two
+marks. A flush after any check has then removed a mark that the daemon will not add without checking again.
+
+The price is two events for each call while the fence is raised, and two of the user's 128 fanotify groups
+for each mount.
+
+## The timer
+
+Both processes share one `CLOCK_BOOTTIME` timerfd, which the daemon moves at each renewal. So the supervisor
+never wakes while the daemon is healthy. It expires 150 ms before the deadline, and a privileged supervisor
+runs with the lowest real-time priority, so that it is scheduled within that time.
+
+After `SIGTERM` or `umount -f`, files can still be open. Closing the groups would let the kernel answer from
+their pages, so the supervisor stays and denies those reads until the filesystem is gone.
