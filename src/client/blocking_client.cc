@@ -7,6 +7,7 @@
 #include "client/client_config.h"
 #include "client/client_thread.h"
 #include "client/path_access.h"
+#include "client/path_resolver.h"
 
 namespace quorumfs::client {
 
@@ -29,27 +30,70 @@ struct BlockingClient::State {
   }
 
   Task<Status> mutate(Operation operation, Buffer data = {}) {
-    QFS_CO_TRY(co_await client->mutate(caller, std::move(operation), std::move(data)));
-    co_return {};
+    return discard_result(client->mutate(caller, std::move(operation), std::move(data)));
   }
 
-  Task<Result<Attributes>> get_attributes(Location location) {
-    co_return co_await client->query(caller, query::GetAttributes{std::move(location)});
+  Task<Result<ResolvedPath>> find_file(std::string_view path, FinalLink final_link) {
+    return resolve_existing_path(make_path_context(*client, caller), std::string(path), final_link);
   }
 
-  Task<Result<std::vector<DirectoryEntry>>> list_directory(Location location) {
-    co_return co_await client->list_directory(caller, std::move(location));
+  // Resolves a path that is to be changed, and need not exist.
+  Task<Result<ResolvedPath>> find_name(std::string_view path, FinalLink final_link) {
+    ResolvedPath name = QFS_CO_TRY(
+        co_await resolve_path(make_path_context(*client, caller), std::string(path), final_link));
+    QFS_CO_TRY(name.check_writable());
+    co_return name;
   }
 
-  Task<Result<BufferChain>> read_file(Location location) {
-    const auto file = QFS_CO_TRY(co_await client->open_file(caller, std::move(location), R_OK));
+  Task<Result<Attributes>> get_attributes(std::string_view path) {
+    co_return QFS_CO_TRY(co_await find_file(path, FinalLink::follow_if_slash)).get_attributes();
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> list_directory(std::string_view path) {
+    const ResolvedPath directory = QFS_CO_TRY(co_await find_file(path, FinalLink::follow));
+    co_return co_await client->list_directory(caller, directory.location, false,
+                                              directory.view_txid);
+  }
+
+  Task<Result<BufferChain>> read_file(std::string_view path) {
+    const ResolvedPath name = QFS_CO_TRY(co_await find_file(path, FinalLink::follow));
+    const auto file =
+        QFS_CO_TRY(co_await client->open_file(caller, name.location, R_OK, name.view_txid));
     co_return co_await client->read_file(*file, 0, kMaxFileSize);
   }
 
-  Task<Status> write_file(operation::Create create, Buffer data) {
+  Task<Status> write_file(std::string_view path, uint32_t mode, Buffer data) {
+    const ResolvedPath name = QFS_CO_TRY(co_await find_name(path, FinalLink::follow));
+    if (name.has_trailing_slash) co_return ErrorCode::is_directory;
+    operation::Create create{.location = name.location,
+                             .mode = S_IFREG | (mode & ALLPERMS),
+                             .is_exclusive = false,
+                             .truncates = true,
+                             .access_mask = W_OK};
     if (data.size() <= kMaxChunkSize) co_return co_await mutate(std::move(create), std::move(data));
     const auto file = QFS_CO_TRY(co_await client->create_file(caller, std::move(create)));
     co_return co_await client->write_file(*file, 0, std::move(data));
+  }
+
+  Task<Status> create_directory(std::string_view path, uint32_t mode) {
+    const ResolvedPath name = QFS_CO_TRY(co_await find_name(path, FinalLink::keep));
+    co_return co_await mutate(operation::Create{name.location, S_IFDIR | (mode & ALLPERMS)});
+  }
+
+  Task<Status> rename_path(std::string_view source, std::string_view destination) {
+    const ResolvedPath old_name = QFS_CO_TRY(co_await find_name(source, FinalLink::keep));
+    const ResolvedPath new_name = QFS_CO_TRY(co_await find_name(destination, FinalLink::keep));
+    if (new_name.has_trailing_slash && !S_ISDIR(QFS_CO_TRY(old_name.get_attributes()).mode)) {
+      co_return ErrorCode::not_directory;
+    }
+    co_return co_await mutate(operation::Rename{old_name.location, new_name.location});
+  }
+
+  Task<Status> remove_path(std::string_view path) {
+    const ResolvedPath name = QFS_CO_TRY(co_await find_name(path, FinalLink::keep));
+    const Status status = co_await mutate(operation::Unlink{name.location});
+    if (!status.has_error(ErrorCode::is_directory)) co_return status;
+    co_return co_await mutate(operation::RemoveDirectory{name.location});
   }
 
   const Caller caller = get_process_caller();
@@ -74,13 +118,13 @@ BlockingClient::~BlockingClient() {
 }
 
 Result<FileStatus> BlockingClient::get_status(std::string_view path) {
-  const Attributes file = QFS_TRY(state_->run_task(state_->get_attributes(make_location(path))));
+  const Attributes file = QFS_TRY(state_->run_task(state_->get_attributes(path)));
   return FileStatus{to_underlying(file.inode), file.mode, file.uid, file.gid, file.size,
                     file.modify_time};
 }
 
 Result<std::vector<std::string>> BlockingClient::list_directory(std::string_view path) {
-  auto entries = QFS_TRY(state_->run_task(state_->list_directory(make_location(path))));
+  auto entries = QFS_TRY(state_->run_task(state_->list_directory(path)));
   std::vector<std::string> names;
   names.reserve(entries.size());
   for (DirectoryEntry& entry : entries) names.push_back(std::move(entry.name));
@@ -89,7 +133,7 @@ Result<std::vector<std::string>> BlockingClient::list_directory(std::string_view
 }
 
 Result<std::string> BlockingClient::read_file(std::string_view path) {
-  const BufferChain pieces = QFS_TRY(state_->run_task(state_->read_file(make_location(path))));
+  const BufferChain pieces = QFS_TRY(state_->run_task(state_->read_file(path)));
   std::string contents;
   contents.reserve(get_total_size(pieces));
   for (const Buffer& piece : pieces) contents += piece.view();
@@ -97,28 +141,19 @@ Result<std::string> BlockingClient::read_file(std::string_view path) {
 }
 
 Status BlockingClient::write_file(std::string_view path, std::string_view contents, uint32_t mode) {
-  return state_->run_task(state_->write_file({.location = make_location(path),
-                                              .mode = S_IFREG | (mode & ALLPERMS),
-                                              .is_exclusive = false,
-                                              .truncates = true,
-                                              .access_mask = W_OK},
-                                             Buffer::copy_from(contents)));
+  return state_->run_task(state_->write_file(path, mode, Buffer::copy_from(contents)));
 }
 
 Status BlockingClient::create_directory(std::string_view path, uint32_t mode) {
-  return state_->run_task(
-      state_->mutate(operation::Create{make_location(path), S_IFDIR | (mode & ALLPERMS)}));
+  return state_->run_task(state_->create_directory(path, mode));
 }
 
 Status BlockingClient::rename_path(std::string_view source, std::string_view destination) {
-  return state_->run_task(
-      state_->mutate(operation::Rename{make_location(source), make_location(destination)}));
+  return state_->run_task(state_->rename_path(source, destination));
 }
 
 Status BlockingClient::remove_path(std::string_view path) {
-  Status status = state_->run_task(state_->mutate(operation::Unlink{make_location(path)}));
-  if (!status.has_error(ErrorCode::is_directory)) return status;
-  return state_->run_task(state_->mutate(operation::RemoveDirectory{make_location(path)}));
+  return state_->run_task(state_->remove_path(path));
 }
 
 }  // namespace quorumfs::client

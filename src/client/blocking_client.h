@@ -20,8 +20,10 @@ struct FileStatus {
 };
 
 // One session with a cluster, under the user and groups of the process. Every call blocks, and any
-// number of threads may call at once. Paths start at the root of the cluster, and symbolic links
-// are not followed. A change is durable when its call returns. A change that fails with
+// number of threads may call at once. Paths start at the root of the volume, as do the absolute
+// targets of symbolic links, and may pass through .snapshots/NAME. Links are followed as in the
+// system calls: the last component only for reading, listing and writing, or by get_status before
+// a trailing slash. A change is durable when its call returns. A change that fails with
 // ErrorCode::timeout or session_expired may or may not have happened.
 class BlockingClient {
  public:

@@ -54,6 +54,24 @@ TEST_F(BlockingClientTest, RenamesAndRemovesPaths) {
   EXPECT_TRUE(client_->get_status("/names").has_error(ErrorCode::not_found));
 }
 
+TEST_F(BlockingClientTest, FollowsSymbolicLinks) {
+  EXPECT_TRUE(S_ISLNK(client_->get_status("/builds/latest").value().mode));
+  EXPECT_TRUE(S_ISDIR(client_->get_status("/builds/latest/").value().mode));
+  EXPECT_EQ(client_->list_directory("/builds/latest").value(),
+            std::vector<std::string>{"game.pak"});
+  ASSERT_TRUE(client_->write_file("/builds/pak", "new"));
+  EXPECT_EQ(client_->read_file("/builds/42/game.pak").value(), "new");
+  EXPECT_EQ(client_->read_file("/builds/.snapshots/before/pak").value(), "old");
+  EXPECT_TRUE(client_->write_file("/.snapshots/before/file", "").has_error(ErrorCode::read_only));
+  EXPECT_TRUE(client_->read_file("/builds/pak/").has_error(ErrorCode::not_directory));
+
+  ASSERT_TRUE(client_->create_directory("/builds/latest/data"));
+  ASSERT_TRUE(client_->rename_path("/builds/latest/game.pak", "/builds/latest/data/game.pak"));
+  EXPECT_TRUE(client_->remove_path("/builds/latest/").has_error(ErrorCode::not_directory));
+  ASSERT_TRUE(client_->remove_path("/builds/latest"));
+  EXPECT_EQ(client_->read_file("/builds/42/data/game.pak").value(), "new");
+}
+
 TEST_F(BlockingClientTest, ReportsErrors) {
   EXPECT_FALSE(BlockingClient::connect("/absent/client.toml"));
   EXPECT_TRUE(client_->read_file("/").has_error(ErrorCode::is_directory));
