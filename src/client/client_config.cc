@@ -30,11 +30,7 @@ Result<ClientConfig> load_client_config(const std::string& path) {
   options.nodes = read_nodes_with_ids(root);
   options.preferred_node = root.find_string("preferred_node").value_or("");
   options.chunk_node = root.find_string("chunk_node").value_or("");
-  options.client_name = root.find_string("client_name").value_or(get_host_name());
-  if (options.client_name.size() > kMaxNameSize) {
-    root.add_error("client_name", fmt::format("{} bytes exceed the limit of {}",
-                                              options.client_name.size(), kMaxNameSize));
-  }
+  options.client_name = root.find_string("client_name", kMaxNameSize).value_or(get_host_name());
   options.is_writable = root.find_boolean("writable").value_or(options.is_writable);
   options.timeout = root.find_duration("timeout", kMinTimeout).value_or(options.timeout);
   options.memory_limit =

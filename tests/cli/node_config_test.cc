@@ -1,5 +1,6 @@
 #include "cli/deployment/node_config.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
@@ -70,6 +71,11 @@ TEST_F(NodeConfigTest, NamesTheLineAndCauseOfEachError) {
       {"[[nodes]]\nname = 'a/b'", R"(:14: name: invalid name "a/b")"},
       {"[[nodes]]\nrole = 'primary'", R"(:14: role: invalid role "primary")"},
       {"[[nodes]]\nupstreams = ['slave-9']", R"(:14: upstreams: no node is named "slave-9")"},
+      {"rack = '" + std::string(300, 'r') + "'", ":13: rack: 300 bytes exceed the limit of 255"},
+      {"http_address = '" + std::string(300, 'h') + ":1'", ":13: http_address: 302 bytes exceed"},
+      {R"(data_directory = "a\u0000b")", ":13: data_directory: the string contains a zero byte"},
+      {absl::StrJoin(std::vector<std::string>(300'000, "a"), ".") + " = 1", ":13: too many dots"},
+      {absl::StrJoin(std::vector<std::string>(16'000, "a"), ".") + " = 1", ":13: a: unknown key"},
   };
   for (const auto& [suffix, expected_error] : cases) {
     EXPECT_THAT(get_load_error(kNodes + suffix), HasSubstr(expected_error));

@@ -1,13 +1,25 @@
 """`quorumfs init` and `credential`."""
 
+import itertools
+import shutil
+import subprocess
 import tomllib
+from collections.abc import Sequence
 from pathlib import Path
 
-from harness import Cluster, run_quorumfs, wait_until
+import pytest
+
+from harness import BINARY, Cluster, run_command, run_quorumfs, wait_until
 from harness.command import CommandResult
+from harness.network import enter_namespace
 
 
-def run_init(directory: Path, racks_by_master: dict[str, str], *options: str) -> CommandResult:
+def run_init(
+    directory: Path,
+    racks_by_master: dict[str, str],
+    *options: str,
+    command_prefix: Sequence[str] = (),
+) -> CommandResult:
     config_path = directory / "cluster.toml"
     config_path.write_text(
         "".join(
@@ -16,7 +28,7 @@ def run_init(directory: Path, racks_by_master: dict[str, str], *options: str) ->
         )
     )
     arguments = [f"--config={config_path}", f"--output-directory={directory / 'output'}", *options]
-    return run_quorumfs("init", *arguments, check=False)
+    return run_command(*command_prefix, BINARY, "init", *arguments, check=False)
 
 
 def test_init_refuses_a_rack_that_holds_a_majority(scratch_directory: Path) -> None:
@@ -38,6 +50,79 @@ def test_second_init_keeps_ids_and_keys_and_creates_no_token(scratch_directory: 
     assert {path: path.read_bytes() for path in credential} == credential
     assert not (nodes / "m1/bootstrap-token").exists()
     assert not (nodes / "m4/bootstrap-token").exists()
+
+
+@pytest.mark.parametrize("fault", ["error=ENOSPC", "signal=KILL"])
+def test_repeated_init_completes_an_unfinished_one(scratch_directory: Path, fault: str) -> None:
+    def list_files() -> set[Path]:
+        return {path for path in output_directory.rglob("*") if path.parent.name != "issued"}
+
+    output_directory, racks = scratch_directory / "output", {"m1": "a", "m2": "b", "m3": "c"}
+    assert run_init(scratch_directory, racks).returncode == 0
+    expected_files = list_files()
+    renames = "?rename,renameat,renameat2"  # Each file is written by one.
+    for call_number in itertools.count(1, 3):
+        shutil.rmtree(output_directory)
+        prefix = ["strace", f"--trace={renames}", f"--inject={renames}:{fault}:when={call_number}"]
+        if run_init(scratch_directory, racks, command_prefix=prefix).returncode == 0:
+            break
+        assert run_init(scratch_directory, racks).returncode == 0
+        assert list_files() == expected_files
+        assert len({path.read_text() for path in output_directory.rglob("ca.pem")}) == 1
+    assert call_number > 30
+
+
+def test_input_past_a_limit_is_refused(scratch_directory: Path) -> None:
+    racks = {f"m{index}": str(index) for index in range(16)}
+    assert "16 masters exceed the limit of 15" in run_init(scratch_directory, racks).stderr
+    assert run_init(scratch_directory, {"m1": "a", "m2": "b", "m3": "c"}).returncode == 0
+    config_path = scratch_directory / "output/clients/admin/client.toml"
+    text = config_path.read_text()
+    for line, expected_message in [
+        (f'client_name = "{"n" * 300}"', "client.toml:1: client_name: 300 bytes exceed the limit"),
+        (".".join(["a"] * 300_000) + " = 1", "client.toml:1: too many dots"),
+        ("[" + ".".join(["a"] * 300_000) + "]", "client.toml:1: too many dots"),
+        ("unknown = " + "[" * 300_000, "client.toml:1: "),
+    ]:
+        config_path.write_text(f"{line}\n{text}")
+        result = run_quorumfs("snapshot", "list", "--config", config_path, check=False)
+        assert (result.returncode, expected_message in result.stderr) == (1, True)
+
+
+@pytest.mark.needs_root
+@pytest.mark.parametrize("peer_host", ["192.0.2.2", "127.0.1.2"])
+def test_name_that_resolves_to_loopback(scratch_directory: Path, peer_host: str) -> None:
+    """Debian maps a machine's own name to 127.0.1.1."""
+    assert run_init(scratch_directory, {"m1": "a", "m2": "b"}, "--skip-rack-check").returncode == 0
+    config_path = scratch_directory / "output/nodes/m1/node.toml"
+    config_path.write_text(
+        'data_directory="data"\nruntime_directory="run"\n' + config_path.read_text()
+    )
+    hosts_path = scratch_directory / "hosts"
+    hosts_path.write_text(f"127.0.1.1 m1\n{peer_host} m2\n")
+    script = 'mount --bind "$1" /etc/hosts && exec "$2" serve --config "$3"'
+    command = [
+        "unshare",
+        "--mount",
+        "sh",
+        "-c",
+        script,
+        "sh",
+        str(hosts_path),
+        str(BINARY),
+        str(config_path),
+    ]
+    with enter_namespace(None):
+        run_command("ip", "link", "set", "lo", "up")
+        run_command("ip", "address", "add", "192.0.2.2/32", "dev", "lo")
+        with subprocess.Popen(command) as process:
+            try:
+                listeners = wait_until(
+                    lambda: run_command("ss", "-Hltn", "sport = 7400").stdout, "the node listens"
+                )
+            finally:
+                process.kill()
+    assert ("0.0.0.0:7400" if peer_host == "192.0.2.2" else "127.0.1.1:7400") in listeners
 
 
 def test_private_keys_are_readable_only_by_their_owner(scratch_directory: Path) -> None:

@@ -5,6 +5,7 @@
 #include "cli/commands/command_groups.h"
 #include "cli/deployment/deployment.h"
 #include "cli/output.h"
+#include "consensus/log_limits.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -14,6 +15,15 @@ struct InitOptions {
   std::string output_directory;
   bool skips_rack_check = false;
 };
+
+Status check_master_count(const ClusterConfig& cluster) {
+  const auto count = static_cast<size_t>(
+      std::ranges::count(cluster.nodes, NodeRole::master,
+                         [](const NodeConfig& node) { return node.options.self.role; }));
+  if (count <= consensus::kMaxMemberCount) return {};
+  return make_error(ErrorCode::invalid_argument, "{} masters exceed the limit of {}", count,
+                    consensus::kMaxMemberCount);
+}
 
 // The masters outside each rack must form a majority.
 Status check_racks(const ClusterConfig& cluster) {
@@ -36,6 +46,7 @@ Status check_racks(const ClusterConfig& cluster) {
 
 Status initialize_deployment(const InitOptions& options) {
   const ClusterConfig cluster = QFS_TRY(load_cluster_config(options.config_path));
+  QFS_TRY(check_master_count(cluster));
   if (!options.skips_rack_check) QFS_TRY(check_racks(cluster));
   const Deployment deployment(options.output_directory);
   const std::vector<NodeDescriptor> nodes = QFS_TRY(deployment.write_files(cluster));

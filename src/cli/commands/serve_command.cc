@@ -3,6 +3,7 @@
 #include "cli/commands/command_groups.h"
 #include "cli/deployment/authority.h"
 #include "cli/deployment/bootstrap_token.h"
+#include "cli/deployment/listen_address.h"
 #include "cli/deployment/node_config.h"
 #include "cli/http/status_server.h"
 #include "io/local_disk.h"
@@ -103,6 +104,13 @@ Status serve_node(const ServeOptions& options) {
   }
 
   start_stderr_logging(options.is_verbose ? LogLevel::debug : LogLevel::info);
+  if (node::NodeOptions& node = config.options; node.listen_address == node.self.address) {
+    node.listen_address = choose_listen_address(node.self, node.nodes);
+    if (node.listen_address != node.self.address) {
+      QFS_LOG(info, "listening on all interfaces, because {} resolves to loopback on this machine",
+              node.self.address);
+    }
+  }
   EventLoop loop;
   const auto network = QFS_TRY(create_tls_network(loop, credential));
   const std::shared_ptr<Disk> data_disk = QFS_TRY(open_local_disk(loop, config.data_directory));

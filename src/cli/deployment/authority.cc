@@ -46,9 +46,10 @@ Status Authority::issue_into_directory(const PeerIdentity& identity, Duration va
   const Credential authority = QFS_TRY(load_credential(directory_));
   const Credential credential = QFS_TRY(issue_credential(authority, identity, validity));
   const uint64_t serial_number = QFS_TRY(inspect_credential(credential)).identity.serial_number;
-  QFS_TRY(write_text_file(directory_ / fmt::format("issued/{:016x}.pem", serial_number),
-                          credential.certificate));
-  return save_credential(credential, credential_directory);
+  QFS_TRY(save_credential(credential, credential_directory));
+  // The record comes last, so that a repeated command does not skip a credential that is missing.
+  return write_text_file(directory_ / fmt::format("issued/{:016x}.pem", serial_number),
+                         credential.certificate);
 }
 
 Result<std::vector<CertificateInfo>> Authority::list_certificates() const {

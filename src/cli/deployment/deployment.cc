@@ -1,11 +1,15 @@
 #include "cli/deployment/deployment.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 
 #include "base/text.h"
 #include "cli/deployment/bootstrap_token.h"
 #include "cli/deployment/text_file.h"
 #include "client/config/node_list.h"
+#include "io/blocking_io.h"
 #include "protocol/enum_names.h"
 #include "protocol/rpc_server.h"
 
@@ -18,6 +22,14 @@ Result<std::vector<NodeDescriptor>> read_registry(const std::filesystem::path& p
   std::vector<NodeDescriptor> nodes = client::read_nodes_with_ids(file.get_root());
   QFS_TRY(file.check_complete());
   return nodes;
+}
+
+// Two runs at once could give the nodes credentials of different authorities.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
+  QFS_TRY(create_durable_directory(directory));
+  FileDescriptor lock = QFS_TRY(open_descriptor(directory, O_RDONLY | O_DIRECTORY));
+  QFS_TRY(check_system_call(flock(lock.get(), LOCK_EX), "flock", directory.native()));
+  return lock;
 }
 
 std::vector<PeerIdentity> list_identities(std::span<const NodeDescriptor> nodes) {
@@ -34,9 +46,10 @@ std::vector<PeerIdentity> list_identities(std::span<const NodeDescriptor> nodes)
 }  // namespace
 
 Result<std::vector<NodeDescriptor>> Deployment::write_files(const ClusterConfig& cluster) const {
-  const bool is_new = !has_file(get_registry_path());
-  if (is_new) QFS_TRY(create_authority_directory());
-  std::vector<NodeDescriptor> nodes = QFS_TRY(assign_node_ids(cluster));
+  const FileDescriptor lock = QFS_TRY(lock_directory(directory_));
+  if (!has_file(get_registry_path())) QFS_TRY(begin_creation());
+  const bool is_new = has_file(get_marker_path());
+  std::vector<NodeDescriptor> nodes = QFS_TRY(assign_node_ids(cluster, is_new));
   QFS_TRY(issue_missing_credentials(nodes));
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeConfig config = cluster.nodes[index];
@@ -50,22 +63,30 @@ Result<std::vector<NodeDescriptor>> Deployment::write_files(const ClusterConfig&
   }
   QFS_TRY(write_client_configs(format_client_config("credential", cluster.client_timeout, nodes)));
   QFS_TRY(distribute_revocation_list());
+  if (is_new) {
+    QFS_TRY(
+        check_system_call(unlink(get_marker_path().c_str()), "unlink", get_marker_path().native()));
+    QFS_TRY(sync_directory(directory_));
+  }
   return nodes;
 }
 
-Status Deployment::create_authority_directory() const {
+// No credential is issued before the registry exists, so an unfinished attempt's key is replaced.
+Status Deployment::begin_creation() const {
   for (const char* name : {"authority", "nodes", "clients"}) {
-    if (!has_file(directory_ / name)) continue;
+    if (!has_file(directory_ / name) || has_file(get_marker_path())) continue;
     return make_error(ErrorCode::already_exists,
                       "{} exists but {} does not: restore that file, or use an empty directory",
                       (directory_ / name).native(), get_registry_path().native());
   }
+  QFS_TRY(
+      write_text_file(get_marker_path(), "quorumfs init has not finished here. Run it again.\n"));
   return authority_.create_key();
 }
 
 // The registry keeps removed nodes, so that no ID is reused.
-Result<std::vector<NodeDescriptor>> Deployment::assign_node_ids(
-    const ClusterConfig& cluster) const {
+Result<std::vector<NodeDescriptor>> Deployment::assign_node_ids(const ClusterConfig& cluster,
+                                                                bool is_new) const {
   std::vector<NodeDescriptor> registry = QFS_TRY(read_registry(get_registry_path()));
   std::vector<NodeDescriptor> nodes;
   for (const NodeConfig& config : cluster.nodes) {
@@ -74,6 +95,9 @@ Result<std::vector<NodeDescriptor>> Deployment::assign_node_ids(
     if (known == registry.end()) {
       node.id = NodeId(registry.size() + 1);
       registry.push_back(node);
+    } else if (is_new) {
+      node.id = known->id;
+      *known = node;
     } else if (known->role == NodeRole::master && known->address != node.address) {
       return make_error(ErrorCode::invalid_argument,
                         "the address of master {} cannot change from {} to {}: replace it by a "

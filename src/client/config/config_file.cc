@@ -3,11 +3,28 @@
 #include <fmt/ostream.h>
 
 #include "base/text.h"
+#include "io/blocking_io.h"
 
 namespace quorumfs::client {
 namespace {
 
 constexpr size_t kMaxReportedErrorCount = 10;
+constexpr size_t kMaxAddressSize = 261;  // A DNS name and a port.
+constexpr size_t kMaxDotCount = 16384;
+
+// toml++ recurses over the components of dotted keys, with no limit of its own.
+Status check_key_depth(const std::filesystem::path& path, std::string_view text) {
+  size_t line_number = 1;
+  size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') ++line_number;
+    if (character != '.' || ++dot_count <= kMaxDotCount) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "{}:{}: too many dots or key components: a file may have {}",
+                      escape_bytes(path.native()), line_number, kMaxDotCount);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -36,8 +53,14 @@ void ConfigTable::require_keys(std::initializer_list<std::string_view> keys) con
   }
 }
 
-std::optional<std::string> ConfigTable::find_string(std::string_view key) const {
-  return find_value<std::string>(key, "a quoted string");
+std::optional<std::string> ConfigTable::find_string(std::string_view key, size_t max_size) const {
+  std::optional<std::string> text = find_value<std::string>(key, "a quoted string");
+  if (text && text->size() > max_size) {
+    add_error(key, fmt::format("{} bytes exceed the limit of {}", text->size(), max_size));
+  } else if (text && text->find('\0') != std::string::npos) {
+    add_error(key, "the string contains a zero byte");
+  }
+  return text;
 }
 
 std::optional<std::vector<std::string>> ConfigTable::find_strings(std::string_view key) const {
@@ -91,7 +114,7 @@ std::optional<Duration> ConfigTable::find_duration(std::string_view key, Duratio
 }
 
 std::optional<std::string> ConfigTable::find_address(std::string_view key) const {
-  std::optional<std::string> address = find_string(key);
+  std::optional<std::string> address = find_string(key, kMaxAddressSize);
   if (!address) return std::nullopt;
   if (const auto parsed = parse_address(*address); !parsed) add_error(key, parsed.error().message);
   return address;
@@ -126,8 +149,10 @@ Result<ConfigFile> ConfigFile::parse_file(const std::filesystem::path& path) {
     return make_error(ErrorCode::invalid_argument, "{}: size {} exceeds the limit of {}",
                       escape_bytes(path.native()), format_size(size), format_size(kMaxSize));
   }
+  const std::string text = QFS_TRY(read_small_file(path, kMaxSize));
+  QFS_TRY(check_key_depth(path, text));
   try {
-    return ConfigFile(std::filesystem::absolute(path, error), toml::parse_file(path.native()));
+    return ConfigFile(std::filesystem::absolute(path, error), toml::parse(text));
   } catch (const toml::parse_error& parse_error) {
     return make_error(ErrorCode::invalid_argument, "{}:{}: {}", escape_bytes(path.native()),
                       parse_error.source().begin.line, parse_error.description());

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "protocol/file_types.h"
 
 namespace quorumfs::client {
 
@@ -24,7 +25,8 @@ class ConfigTable {
 
   void require_keys(std::initializer_list<std::string_view> keys) const;
 
-  std::optional<std::string> find_string(std::string_view key) const;
+  std::optional<std::string> find_string(std::string_view key,
+                                         size_t max_size = kMaxPathSize) const;
   std::optional<std::vector<std::string>> find_strings(std::string_view key) const;
   std::optional<bool> find_boolean(std::string_view key) const;
   std::optional<int64_t> find_integer(std::string_view key, int64_t minimum, int64_t maximum) const;

@@ -15,7 +15,7 @@ constexpr size_t kMaxNodeNameSize = 63;
 NodeDescriptor read_node(const ConfigTable& table) {
   table.require_keys({"name", "role", "address"});
   NodeDescriptor node{.address = table.find_address("address").value_or(""),
-                      .rack = table.find_string("rack").value_or("")};
+                      .rack = table.find_string("rack", kMaxNameSize).value_or("")};
   if (const auto name = table.find_string("name")) {
     if (const Status status = check_name(*name); !status) {
       table.add_error("name", status.error().message);
