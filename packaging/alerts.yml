@@ -41,6 +41,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.node }} is over 90% full."}
+      - alert: QuorumFSDiskOutOfInodes
+        expr: quorumfs_disk_available_inodes < 256
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.node }} has almost no free inodes."}
       - alert: QuorumFSCredentialExpires
         expr: quorumfs_credential_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: ticket}

@@ -64,6 +64,7 @@ struct OpenOptions {
 struct DiskSpace {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
+  std::optional<uint64_t> available_inode_count;  // Absent if the filesystem has no fixed number.
 };
 
 // One directory tree that belongs to one node. Paths are relative to it.

@@ -237,7 +237,9 @@ class LocalDisk final : public Disk {
       QFS_TRY(check_system_call(fstatvfs(lock_.get(), &status), "statvfs", root_.native()));
       // Like the percentage of df, the total excludes the free blocks that are reserved for root.
       const uint64_t block_count = status.f_blocks - status.f_bfree + status.f_bavail;
-      return DiskSpace{block_count * status.f_frsize, status.f_bavail * status.f_frsize};
+      DiskSpace space{block_count * status.f_frsize, status.f_bavail * status.f_frsize};
+      if (status.f_files > 0) space.available_inode_count = status.f_favail;
+      return space;
     });
   }
 

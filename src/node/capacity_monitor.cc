@@ -13,6 +13,9 @@ constexpr Duration kInitialUpdateInterval = 20ms;
 // Left for the log, checkpoints, and space that was freed but is not released yet.
 constexpr uint64_t kReserveDivisor = 50;
 
+// Left for the files that a node replaces, and for the segments of writes in progress.
+constexpr uint64_t kReservedInodeCount = 32;
+
 struct GetCapacityRequest {
   static constexpr MessageType kType{101};
   using Response = uint64_t;
@@ -20,6 +23,12 @@ struct GetCapacityRequest {
 
 uint64_t get_used_bytes(const VolumeUsage& usage) {
   return usage.live_bytes + usage.snapshot_bytes + usage.reclaimable_bytes;
+}
+
+// New data needs new segment files, so a disk without inodes is as full as one without blocks.
+uint64_t get_writable_bytes(const DiskSpace& space) {
+  const bool has_inodes = space.available_inode_count.value_or(UINT64_MAX) > kReservedInodeCount;
+  return has_inodes ? space.available_bytes : 0;
 }
 
 }  // namespace
@@ -43,6 +52,9 @@ CapacityMonitor::CapacityMonitor(Environment environment, RpcServer& server, Pee
 void CapacityMonitor::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("disk_total_bytes", disk_space_.total_bytes);
   metrics.emplace_back("disk_available_bytes", disk_space_.available_bytes);
+  if (const auto count = disk_space_.available_inode_count) {
+    metrics.emplace_back("disk_available_inodes", *count);
+  }
 }
 
 Task<Result<VolumeUsage>> CapacityMonitor::read_usage() {
@@ -58,7 +70,7 @@ Task<Status> CapacityMonitor::measure_local_capacity() {
     co_return ErrorCode::unavailable;
   }
   const uint64_t usable_bytes =
-      get_used_bytes(QFS_CO_TRY(co_await read_usage())) + disk_space_.available_bytes;
+      get_used_bytes(QFS_CO_TRY(co_await read_usage())) + get_writable_bytes(disk_space_);
   const uint64_t reserved_bytes = disk_space_.total_bytes / kReserveDivisor;
   // A replicated capacity of zero would mean no limit.
   local_capacity_ =
@@ -70,6 +82,9 @@ Task<Status> CapacityMonitor::measure_local_capacity() {
 Task<Status> CapacityMonitor::update_capacity() {
   QFS_CO_TRY(co_await measure_local_capacity());
   const VolumeUsage usage = QFS_CO_TRY(co_await read_usage());
+  if (usage.capacity_bytes != 0) {
+    free_bytes_ = usage.capacity_bytes - std::min(usage.capacity_bytes, get_used_bytes(usage));
+  }
   if (log_.is_sequencer()) {
     std::vector<uint64_t> capacities{*local_capacity_};
     const auto responses = co_await peers_.call_all(GetCapacityRequest(), kUpdateInterval / 2);

@@ -16,6 +16,9 @@ class CapacityMonitor {
                   consensus::ReplicatedLog& log, QueryExecutor& executor,
                   uint64_t configured_capacity);
 
+  // False if the volume had no room for `size` more bytes when it was last looked at.
+  bool has_space(uint64_t size) const { return size <= free_bytes_; }
+
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
@@ -30,6 +33,7 @@ class CapacityMonitor {
   QueryExecutor& executor_;
   const uint64_t configured_capacity_;
   DiskSpace disk_space_;
+  uint64_t free_bytes_ = UINT64_MAX;  // Of the volume.
   std::optional<uint64_t> local_capacity_;
   TaskScope tasks_;
 };

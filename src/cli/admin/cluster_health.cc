@@ -13,6 +13,7 @@ constexpr Txid kMaxNormalLag = 10'000;
 constexpr double kMaxNormalLogWriteSeconds = 0.1;
 constexpr double kMaxNormalCongestionSeconds = 3;  // A burst or a failover causes less.
 constexpr double kMaxNormalFillRatio = 0.9;
+constexpr double kMinNormalInodeCount = 256;
 
 bool is_voting_master(const NodeStatus& status) {
   return status.node.role == NodeRole::master && status.is_voter;
@@ -57,6 +58,11 @@ std::vector<std::string> find_node_problems(const NodeStatus& status, Txid lag) 
       available_bytes < get_metric("disk_total_bytes") * (1 - kMaxNormalFillRatio)) {
     problems.push_back(
         fmt::format("has a nearly full disk: {} free", format_size(available_bytes)));
+  }
+  if (const auto count = find_metric(status, "disk_available_inodes");
+      count && *count < kMinNormalInodeCount) {
+    problems.push_back(
+        fmt::format("has a disk that is running out of inodes: {:.0f} free", *count));
   }
   return problems;
 }

@@ -99,6 +99,10 @@ Result<uint64_t> write_data(Transaction& transaction, Inode& file, uint64_t offs
                             const MutationData& data) {
   const auto* encoded = std::get_if<Buffer>(&data);
   if (encoded != nullptr && encoded->empty()) return 0;
+  if (const auto* unstored = std::get_if<UnstoredChunk>(&data)) {
+    QFS_TRY(transaction.get_volume().check_space(unstored->stored_size));
+    return ErrorCode::retry;
+  }
   const ChunkReference chunk = QFS_TRY(describe_data(transaction, data));
   QFS_TRY(check_file_range(offset, chunk.logical_size));
   QFS_TRY(transaction.get_volume().check_space(chunk.stored_size));

@@ -17,8 +17,14 @@ struct StoredChunk {
   uint64_t membership_epoch = 0;
 };
 
+// Data that the master did not store because the volume was full, so that its disks may be too. The
+// command gets the request's earlier result if there is one, and else no_space or `retry`.
+struct UnstoredChunk {
+  uint32_t stored_size = 0;
+};
+
 // The data of a Create or Write. A Buffer is empty or has passed chunk::validate_chunk.
-using MutationData = std::variant<Buffer, StoredChunk>;
+using MutationData = std::variant<Buffer, StoredChunk, UnstoredChunk>;
 
 struct ClientMutation {
   RequestId id;
