@@ -36,12 +36,6 @@ Status PosixFile::write_at(uint64_t offset, Buffer data) const {
   return write_fully(descriptor_, path_, offset, {std::move(data)}, /*flags=*/0);
 }
 
-Result<uint64_t> PosixFile::seek_from(uint64_t offset, int whence) const {
-  const off_t position = lseek(descriptor_.get(), static_cast<off_t>(offset), whence);
-  QFS_TRY(check_system_call(position, "lseek", path_));
-  return position;
-}
-
 Status PosixFile::sync() const {
   return check_system_call(fsync(descriptor_.get()), "fsync", path_);
 }

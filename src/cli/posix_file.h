@@ -19,7 +19,6 @@ class PosixFile {
   // Returns fewer than `size` bytes only at the end of the file.
   Result<Buffer> read_at(uint64_t offset, size_t size) const;
   Status write_at(uint64_t offset, Buffer data) const;
-  Result<uint64_t> seek_from(uint64_t offset, int whence) const;
   Status sync() const;
 
   // Reports the write errors that some filesystems defer until here.

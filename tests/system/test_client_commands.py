@@ -84,3 +84,21 @@ def test_top_lists_the_busiest_client_first(cluster: Cluster) -> None:
         finally:
             writer.kill()
     assert "read-write" in report.splitlines()[1]
+
+
+def test_full_stdout_fails_the_command(cluster: Cluster) -> None:
+    cluster.run_client_command("snapshot", "create", "first")
+    environment = os.environ | {"QUORUMFS_CONFIG": str(cluster.config_path)}
+    for arguments in [
+        ["du", "--json", *["/"] * 100],
+        ["du", *["/"] * 200],
+        ["status", "--json"],
+        ["snapshot", "list"],
+        ["diff", "first", "--json"],
+        ["watch", "/", "--once"],
+        ["backup", "send", "first"],
+        ["scrub"],
+    ]:
+        command = ["sh", "-c", 'exec "$@" >/dev/full', "sh", str(BINARY), *arguments]
+        result = run_command(*command, check=False, env=environment)
+        assert (result.returncode, "write" in result.stderr) == (1, True), arguments[:2]

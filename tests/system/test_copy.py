@@ -1,26 +1,14 @@
 """`quorumfs cp` and `quorumfs clone`."""
 
+import concurrent.futures
+import functools
 import os
-import stat
 from pathlib import Path
 
 import pytest
 
+from copy_support import MIB, describe_tree
 from harness import Cluster
-from snapshot_support import read_xattrs
-
-MIB = 1 << 20
-
-
-def describe_tree(root: Path) -> dict[Path, tuple[object, ...]]:
-    def describe_file(path: Path) -> tuple[object, ...]:
-        status = path.lstat()
-        contents = path.read_bytes() if stat.S_ISREG(status.st_mode) else None
-        target = path.readlink() if path.is_symlink() else None
-        xattrs = read_xattrs(path)
-        return status.st_mode, status.st_mtime_ns, status.st_nlink, contents, target, xattrs
-
-    return {path.relative_to(root): describe_file(path) for path in [root, *root.rglob("*")]}
 
 
 @pytest.fixture
@@ -104,3 +92,16 @@ def test_refusals_name_the_cause(cluster: Cluster, source: Path) -> None:
         result = cluster.run_client_command(*arguments, check=False)
         assert result.returncode == 1
         assert expected_message in result.stderr
+
+
+@pytest.mark.slow
+def test_hole_after_many_extents_stays_a_hole(cluster: Cluster, scratch_directory: Path) -> None:
+    extent_count, copy = 8300, scratch_directory / "copy"
+    with (cluster.mount_node().path / "file").open("wb", buffering=0) as file:
+        with concurrent.futures.ThreadPoolExecutor(16) as pool:
+            offsets = range(0, extent_count * 512, 512)
+            list(pool.map(functools.partial(os.pwrite, file.fileno(), b"x" * 512), offsets))
+        file.truncate(256 * MIB)
+    cluster.run_client_command("cp", "quorumfs:/file", copy)
+    assert copy.stat().st_size == 256 * MIB
+    assert copy.stat().st_blocks * 512 <= 8 * MIB

@@ -102,6 +102,23 @@ def test_released_chunks_refill_each_master_in_turn(golden_cluster: Cluster) -> 
     check_recorded_trees(cluster, cluster.mount_node().path, "live", *SNAPSHOTS)
 
 
+def test_copier_works_before_finalization(golden_cluster: Cluster, scratch_directory: Path) -> None:
+    golden_cluster.start_all_nodes()
+    root, source = golden_cluster.mount_node().path, scratch_directory / "source"
+    source.mkdir()
+    (source / "link").touch()
+    (source / "large").hardlink_to(source / "link")
+    for _ in range(2):  # The second round replaces the files of the first.
+        for name, size in [("small", 10), ("large", 2_000_000)]:
+            (source / name).write_bytes(os.urandom(size))
+        golden_cluster.run_client_command("cp", f"{source}/.", "quorumfs:/copy")
+        golden_cluster.run_client_command("clone", "/copy/.", "/clone")
+        golden_cluster.run_client_command("cp", "quorumfs:/clone/.", scratch_directory / "fetched")
+        for copy in [root / "copy", root / "clone", scratch_directory / "fetched"]:
+            run_command("diff", "-r", source, copy)
+            assert (copy / "link").samefile(copy / "large")
+
+
 def test_finalize_waits_for_every_master(golden_cluster: Cluster) -> None:
     cluster = golden_cluster
     cluster.start_all_nodes()

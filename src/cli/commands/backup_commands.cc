@@ -1,4 +1,3 @@
-#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -7,6 +6,8 @@
 #include "cli/backup/backup_sender.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
+#include "cli/copy/local_files.h"
+#include "cli/copy/staged_file.h"
 #include "cli/posix_file.h"
 #include "cli/progress_line.h"
 #include "cli/snapshot_access.h"
@@ -37,10 +38,20 @@ Task<Result<backup::SnapshotIdentity>> identify_snapshot(client::Client& client,
   co_return backup::SnapshotIdentity{snapshot.name, snapshot.txid, snapshot.create_time};
 }
 
-// False for stdout, a device, a FIFO, and a symbolic link such as /dev/stdout.
-bool is_replaceable(const std::string& path) {
+// Returns the regular file that `path` leads to or would create. Returns nothing for a device, a
+// FIFO, and stdout under any name.
+std::optional<std::filesystem::path> find_replaceable_path(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path target =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
+  if (path.empty() || error) return std::nullopt;
   struct stat status{};
-  return !path.empty() && (lstat(path.c_str(), &status) != 0 || S_ISREG(status.st_mode));
+  if (lstat(target.c_str(), &status) != 0) return target;
+  struct stat output{};
+  const bool is_stdout = fstat(STDOUT_FILENO, &output) == 0 && output.st_dev == status.st_dev &&
+                         output.st_ino == status.st_ino;
+  if (!S_ISREG(status.st_mode) || is_stdout) return std::nullopt;
+  return target;
 }
 
 Task<Status> write_stream(client::Client& client, const backup::Header& header, std::string path) {
@@ -52,6 +63,26 @@ Task<Status> write_stream(client::Client& client, const backup::Header& header, 
   co_return make_system_error(errno, "write to the backup stream");
 }
 
+Task<Status> write_staged_stream(client::Client& client, const backup::Header& header,
+                                 StagedFile& staged) {
+  const TreeFile file = QFS_CO_TRY(co_await staged.create({.mode = S_IFREG}, {}));
+  QFS_CO_TRY(co_await write_stream(client, header, local::get_access_path(file)));
+  QFS_CO_TRY(co_await staged.publish(file));
+  co_return {};
+}
+
+// A failure must not damage an earlier backup at `path`.
+Task<Status> replace_with_stream(client::Client& client, const backup::Header& header,
+                                 std::filesystem::path path) {
+  const auto tree = make_local_tree(client.get_runtime(), client.get_cluster_id());
+  const TreeFile directory = QFS_CO_TRY(co_await tree->find_file(path.parent_path()));
+  StagedFile staged(*tree, client.get_runtime().get_random(), directory, path.filename());
+  const Status status = co_await write_staged_stream(client, header, staged);
+  co_await staged.discard();
+  QFS_CO_TRY(status);
+  co_return sync_directory(directory.path);
+}
+
 Task<Status> run_send(client::Client& client, const BackupOptions& options) {
   backup::Header header;
   header.snapshot = QFS_CO_TRY(co_await identify_snapshot(client, options.snapshot_name));
@@ -59,14 +90,9 @@ Task<Status> run_send(client::Client& client, const BackupOptions& options) {
     header.base = QFS_CO_TRY(co_await identify_snapshot(client, options.base_name));
   }
   umask(S_IRWXG | S_IRWXO);  // The stream holds the files of all users.
-  const std::string& path = options.stream_path;
-  if (!is_replaceable(path)) co_return co_await write_stream(client, header, path);
-  // A failure must not damage an earlier backup at `path`.
-  const std::string temporary_path =
-      fmt::format("{}.partial-{:016x}", path, client.get_runtime().get_random()());
-  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
-  QFS_CO_TRY(co_await write_stream(client, header, temporary_path));
-  co_return rename_durably(temporary_path, path);
+  const auto path = find_replaceable_path(options.stream_path);
+  co_return co_await (path ? replace_with_stream(client, header, *path)
+                           : write_stream(client, header, options.stream_path));
 }
 
 Result<backup::Header> verify_input() {
@@ -102,8 +128,11 @@ Task<Status> run_receive(client::Client& client, const BackupOptions& options) {
   const backup::Header header = QFS_CO_TRY(stream.read_header());
   const std::string& name =
       options.snapshot_name.empty() ? header.snapshot.name : options.snapshot_name;
-  const Status status =
-      co_await receive_backup(client, header, stream, parse_location(options.destination), name);
+  const auto destination =
+      co_await resolve_path(make_path_context(client, {}),
+                            remove_cluster_prefix(options.destination), client::FinalLink::follow);
+  Status status = destination ? destination->check_writable() : destination.error();
+  if (status) status = co_await receive_backup(client, header, stream, destination->location, name);
   if (!status) co_return add_path_to_error(status.error(), options.destination);
   fmt::print("Received {} and created snapshot \"{}\"\n", format_size(stream.get_offset()),
              escape_bytes(name));

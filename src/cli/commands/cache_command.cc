@@ -38,7 +38,7 @@ class CacheWarmer {
   // Prints the result.
   Task<Status> warm_path(const std::string& path) {
     const std::string& name = channel_.get_node().name;
-    const Status status = co_await warm_tree(parse_location(path));
+    const Status status = co_await warm_tree(path);
     fmt::print("{}: {}: {} files, {}\n", name, status ? "warmed" : "FAILED", file_count_,
                format_size(byte_count_));
     if (status) co_return {};
@@ -47,16 +47,24 @@ class CacheWarmer {
   }
 
  private:
-  template <typename TypedQuery>
-  Task<Result<typename TypedQuery::Answer>> run_query(TypedQuery typed_query) {
-    const QueryRequest request{caller_, std::move(typed_query), minimum_txid_};
-    co_return client::take_answer<typename TypedQuery::Answer>(
-        co_await channel_.call(request, kRequestTimeout));
+  Task<Result<QueryResponse>> send_query(QueryRequest request) {
+    if (request.view_txid != 0) {
+      co_return make_error(ErrorCode::not_supported, "a cache holds no snapshots");
+    }
+    request.minimum_txid = minimum_txid_;
+    co_return co_await channel_.call(request, kRequestTimeout);
   }
 
-  Task<Status> warm_tree(Location location) {
+  template <typename TypedQuery>
+  Task<Result<typename TypedQuery::Answer>> run_query(TypedQuery typed_query) {
+    co_return client::take_answer<typename TypedQuery::Answer>(
+        co_await send_query({caller_, std::move(typed_query)}));
+  }
+
+  Task<Status> warm_tree(std::string path) {
+    const client::PathContext context{std::bind_front(&CacheWarmer::send_query, this), caller_};
     const Attributes root =
-        QFS_CO_TRY(co_await run_query(query::GetAttributes{std::move(location)}));
+        *QFS_CO_TRY(co_await resolve_existing_operand(context, path)).attributes;
     QFS_CO_TRY(co_await warm_file(root.inode, root.mode));
     while (!directories_.empty()) {
       std::vector<Task<Status>> tasks;
@@ -65,6 +73,10 @@ class CacheWarmer {
         tasks.push_back(ignore_removal(warm_directory(directories_.back())));
       }
       QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+    }
+    const auto current = co_await run_query(query::GetAttributes{{root.inode}});
+    if (current.has_error(ErrorCode::stale_inode) || QFS_CO_TRY(current).link_count == 0) {
+      co_return make_error(ErrorCode::not_found, "it was removed meanwhile");
     }
     co_return {};
   }

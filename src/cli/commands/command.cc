@@ -26,6 +26,8 @@ void set_command_function(CLI::App& parser, std::function<Status()> run) {
   parser.callback([run = std::move(run)] {
     Status status = run();
     if (std::fflush(stdout) != 0 && status) status = make_system_error(errno, "write to stdout");
+    if (std::ferror(stdout) != 0 && status)
+      status = make_error(ErrorCode::io_error, "an earlier write to stdout failed");
     if (status) return;
     fmt::print(stderr, "quorumfs: {}\n", status.error());
     throw CLI::RuntimeError(1);

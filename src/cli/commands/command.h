@@ -13,9 +13,6 @@
 
 namespace quorumfs::cli {
 
-// Marks a path on the command line as one in the cluster.
-constexpr std::string_view kClusterPrefix = "quorumfs:";
-
 template <typename Options>
 struct Command {
   CLI::App& parser;

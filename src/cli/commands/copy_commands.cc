@@ -1,15 +1,12 @@
-#include <sys/stat.h>
-
 #include "base/task_scope.h"
 #include "base/text.h"
-#include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/copy/tree_copier.h"
 #include "cli/progress_line.h"
-#include "cli/snapshot_access.h"
-#include "client/client_config.h"
-#include "client/client_thread.h"
 #include "client/path_access.h"
+#include "client/pins/tree_pin.h"
+#include "io/termination_signal.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -19,73 +16,37 @@ struct CopyOptions {
   std::string node_name;
   std::string source;
   std::string destination;
+  bool is_offline = false;
 };
 
 struct Operand {
   bool is_in_cluster = false;
   std::string path;
-  std::string snapshot_name;  // From a ".snapshots/NAME" that was removed from the path.
-};
-
-struct Placement {
-  TreeFile directory;
-  std::string name;
 };
 
 Operand parse_operand(const std::string& text) {
   if (!text.starts_with(kClusterPrefix)) return {.path = text};
-  Operand operand{true, "/" + client::make_location(text.substr(kClusterPrefix.size())).path};
-  const std::string marker = fmt::format("/{}/", kSnapshotDirectoryName);
-  if (const size_t begin = operand.path.find(marker); begin != std::string::npos) {
-    const std::string rest = operand.path.substr(begin + marker.size());
-    operand.snapshot_name = rest.substr(0, rest.find('/'));
-    operand.path.erase(begin, marker.size() + operand.snapshot_name.size());
-  }
-  if (text.ends_with('/') || operand.path.empty()) operand.path = join_path(operand.path, "");
-  return operand;
+  const std::string path = remove_cluster_prefix(text);
+  return {true, path.starts_with('/') ? path : "/" + path};
 }
 
-// Returns the directory part of `path`, and its last component.
-std::pair<std::string, std::string> split_path(std::string path) {
-  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
-  const size_t name_offset = path.rfind('/') + 1;
-  return {path.substr(0, name_offset) + ".", path.substr(name_offset)};
-}
-
-// As with cp, an existing directory receives the source under the source's own name.
-Task<Result<Placement>> find_placement(FileTree& tree, const std::string& path,
-                                       const TreeFile& source) {
-  auto directory = co_await tree.find_file(join_path(path, "."));
-  if (directory && S_ISDIR(directory->attributes.mode)) {
-    const std::string name = split_path(source.path).second;
-    co_return Placement{std::move(*directory), name.empty() || name == ".." ? "." : name};
-  }
-  if (directory.has_error(ErrorCode::timeout)) co_return directory.error();
-  if (path.ends_with('/') && !S_ISDIR(source.attributes.mode)) co_return ErrorCode::not_directory;
-  auto [parent_path, name] = split_path(path);
-  TreeFile parent = QFS_CO_TRY(co_await tree.find_file(parent_path));
-  co_return Placement{std::move(parent), std::move(name)};
-}
-
-Task<Status> check_outside_source(FileTree& tree, TreeFile directory, const TreeFile& source) {
-  while (directory.attributes.inode != source.attributes.inode) {
-    if (directory.attributes.inode == kRootInode) co_return {};
-    directory = QFS_CO_TRY(co_await tree.find_file(join_path(directory.path, "..")));
-  }
-  co_return make_error(ErrorCode::invalid_argument, "cannot copy {} into itself",
-                       escape_bytes(source.path));
-}
-
-Task<Result<uint64_t>> clone_data(client::Client& client, const Caller& caller, Txid snapshot_txid,
+// A master can clone only from a snapshot or the live tree. If `source.view_txid` is neither, the
+// live file must still be the one in that view.
+Task<Result<uint64_t>> clone_data(client::Client& client, const Caller& caller, bool is_in_snapshot,
                                   const TreeFile& source, const TreeFile& copy, uint64_t offset) {
-  const auto result = co_await client.mutate(
-      caller, operation::CloneRange{.source = {source.attributes.inode},
-                                    .source_snapshot = snapshot_txid,
+  const Location location{source.attributes.inode};
+  const MutationResult result = QFS_CO_TRY(co_await client.mutate(
+      caller, operation::CloneRange{.source = location,
+                                    .source_snapshot = is_in_snapshot ? source.view_txid : 0,
                                     .source_offset = offset,
                                     .destination = {copy.attributes.inode},
                                     .destination_offset = offset,
-                                    .size = source.attributes.size - offset});
-  co_return QFS_CO_TRY(result).size;
+                                    .size = source.attributes.size - offset}));
+  if (!is_in_snapshot && QFS_CO_TRY(co_await client.query(
+                             caller, query::GetAttributes{location})) != source.attributes) {
+    co_return make_error(ErrorCode::io_error, "the file changed during the copy");
+  }
+  co_return result.size;
 }
 
 std::string format_totals(const CopyTotals& totals, Duration elapsed) {
@@ -94,18 +55,27 @@ std::string format_totals(const CopyTotals& totals, Duration elapsed) {
                      format_duration(elapsed), format_size(static_cast<uint64_t>(rate)));
 }
 
-Task<Status> run_copier(Runtime& runtime, TreeCopier& copier, TreeFile source,
-                        Placement placement) {
+Task<> stop_on_signal(TerminationSignal& signal, TreeCopier& copier) {
+  co_await signal.wait();
+  copier.stop(make_error(ErrorCode::interrupted, "interrupted; the copy is incomplete"));
+}
+
+Task<Status> run_copier(Runtime& runtime, TerminationSignal& signal, TreeCopier& copier,
+                        TreeFile source, Placement placement) {
   const MonotonicTime start_time = runtime.get_time();
   const CopyTotals& totals = copier.get_totals();
-  TaskScope progress;
-  progress.spawn(show_progress(runtime, [&] {
+  TaskScope tasks;
+  tasks.spawn(stop_on_signal(signal, copier));
+  tasks.spawn(show_progress(runtime, [&] {
     return "Copying: " + format_totals(totals, runtime.get_time() - start_time);
   }));
-  QFS_CO_TRY(co_await copier.copy_tree(std::move(source), std::move(placement.directory),
-                                       std::move(placement.name)));
-  progress.cancel_all();
+  QFS_CO_TRY(co_await copier.copy_tree(std::move(source), std::move(placement)));
+  tasks.cancel_all();
   fmt::print("Copied {}\n", format_totals(totals, runtime.get_time() - start_time));
+  if (totals.other_owner_count > 0) {
+    fmt::print(stderr, "quorumfs: only root can keep another user's ownership: file_count={}\n",
+               totals.other_owner_count);
+  }
   if (totals.failure_count == 0) co_return {};
   co_return make_error(ErrorCode::io_error, "the copy is incomplete: failure_count={}",
                        totals.failure_count);
@@ -118,44 +88,50 @@ Result<T> add_operand_to_error(Result<T> result, const std::string& operand) {
                     result.error());
 }
 
-Task<Status> copy_operands(Runtime& runtime, client::Client& client, const CopyOptions& options) {
+// `pin` is null unless the source is in the cluster.
+Task<Status> copy_operands(client::Client& client, const client::TreePin* pin,
+                           TerminationSignal& signal, const CopyOptions& options) {
+  Runtime& runtime = client.get_runtime();
   const Operand from = parse_operand(options.source);
   const Operand to = parse_operand(options.destination);
-  Txid snapshot_txid = 0;
-  if (!from.snapshot_name.empty()) {
-    snapshot_txid = QFS_CO_TRY(co_await find_snapshot(client, from.snapshot_name)).txid;
-  }
-  const auto source_tree =
-      from.is_in_cluster ? make_cluster_tree(client, snapshot_txid) : make_local_tree(runtime);
-  const auto destination_tree =
-      to.is_in_cluster ? make_cluster_tree(client, 0) : make_local_tree(runtime);
+  const auto local_tree = make_local_tree(runtime, client.get_cluster_id());
+  const auto live_tree = make_cluster_tree(client, 0);
+  const auto pinned_tree = pin != nullptr ? make_cluster_tree(client, pin->get_txid()) : nullptr;
+  FileTree& source_tree = from.is_in_cluster ? *pinned_tree : *local_tree;
+  FileTree& destination_tree = to.is_in_cluster ? *live_tree : *local_tree;
+
   const TreeFile source =
-      QFS_CO_TRY(add_operand_to_error(co_await source_tree->find_file(from.path), options.source));
+      QFS_CO_TRY(add_operand_to_error(co_await source_tree.find_file(from.path), options.source));
   const Placement placement = QFS_CO_TRY(add_operand_to_error(
-      co_await find_placement(*destination_tree, to.path, source), options.destination));
+      co_await find_placement(destination_tree, to.path, source), options.destination));
+  QFS_CO_TRY(co_await check_outside_source(*live_tree, placement.directory, source));
 
   TreeCopier::CloneFunction clone;
   if (from.is_in_cluster && to.is_in_cluster) {
-    clone =
-        std::bind_front(clone_data, std::ref(client), client::get_process_caller(), snapshot_txid);
-    if (snapshot_txid == 0) {
-      QFS_CO_TRY(co_await check_outside_source(*destination_tree, placement.directory, source));
-    }
+    clone = std::bind_front(clone_data, std::ref(client), client::get_process_caller(),
+                            pin->is_replicated() || source.view_txid != pin->get_txid());
   }
-  TreeCopier copier(*source_tree, *destination_tree, std::move(clone));
-  co_return co_await run_copier(runtime, copier, source, placement);
+  TreeCopier copier(runtime.get_random(), source_tree, destination_tree, std::move(clone));
+  co_return co_await run_copier(runtime, signal, copier, source, placement);
 }
 
-Task<Status> connect_and_copy(client::ClientThread& thread, client::ClientOptions client_options,
-                              const CopyOptions& options) {
-  const auto client = QFS_CO_TRY(client::Client::create(thread.get_runtime(), thread.get_network(),
-                                                        std::move(client_options)));
-  const Status status = co_await copy_operands(thread.get_runtime(), *client, options);
-  co_await client->close_session();
+// A source in the cluster is read at one transaction, whatever happens to it meanwhile.
+Task<Status> pin_and_copy(client::Client& client, TerminationSignal& signal,
+                          const CopyOptions& options) {
+  if (!parse_operand(options.source).is_in_cluster) {
+    co_return co_await copy_operands(client, nullptr, signal, options);
+  }
+  const auto pin = QFS_CO_TRY(co_await client::TreePin::acquire(client));
+  if (options.is_offline) {
+    fmt::print("Offline read of {} at txid {}\n", options.node_name, pin->get_txid());
+    std::ignore = std::fflush(stdout);  // An error remains, for the end of the command.
+  }
+  const Status status = co_await copy_operands(client, pin.get(), signal, options);
+  co_await pin->release();
   co_return status;
 }
 
-Status run_copy(const CopyOptions& options) {
+Status check_operands(const CopyOptions& options) {
   const Operand destination = parse_operand(options.destination);
   if (destination.path.empty()) {
     return make_error(ErrorCode::invalid_argument, "DESTINATION is empty");
@@ -164,16 +140,30 @@ Status run_copy(const CopyOptions& options) {
     return make_error(ErrorCode::invalid_argument,
                       "neither path is in the cluster; write cluster paths as quorumfs:/path");
   }
-  if (!destination.snapshot_name.empty()) {
-    return make_error(ErrorCode::read_only, R"(cannot copy into snapshot "{}")",
-                      escape_bytes(destination.snapshot_name));
+  if (destination.is_in_cluster && options.is_offline) {
+    return make_error(ErrorCode::read_only,
+                      "--offline only reads: DESTINATION must be a local path");
   }
+  return {};
+}
+
+Status run_copy(const CopyOptions& parsed_options) {
+  CopyOptions options = parsed_options;
+  QFS_TRY(check_operands(options));
   client::ClientConfig config = QFS_TRY(client::load_client_config(options.config_path));
-  if (!options.node_name.empty()) config.options.preferred_node = options.node_name;
+  if (options.node_name.empty()) options.node_name = config.options.preferred_node;
+  config.options.preferred_node = options.node_name;
+  config.options.is_offline = options.is_offline;
   config.options.is_writable = true;
   config.options.uses_leases = false;
-  const auto thread = QFS_TRY(client::ClientThread::start(config.credential_directory));
-  return thread->submit_task(connect_and_copy(*thread, std::move(config.options), options)).get();
+  EventLoop loop;
+  const auto network = QFS_TRY(create_client_network(loop, config));
+  const auto client = QFS_TRY(client::Client::create(loop, *network, config.options));
+  TerminationSignal signal(loop);
+  Status status = loop.run_task(pin_and_copy(*client, signal, options));
+  loop.run_task(client->close_session());
+  signal.raise_if_arrived();
+  return status;
 }
 
 Status run_clone(const CopyOptions& options) {
@@ -202,9 +192,12 @@ void add_copy_options(Command<CopyOptions> command) {
 }  // namespace
 
 void add_copy_commands(CLI::App& program) {
-  add_copy_options(add_command(
+  const auto copy = add_command(
       program, "cp", "Copy a tree like cp -a, without a mount; cluster paths are quorumfs:/path",
-      run_copy));
+      run_copy);
+  add_copy_options(copy);
+  copy.parser.add_flag("--offline", copy.options.is_offline,
+                       "Read the last committed state of the preferred node, without a quorum");
   add_copy_options(add_command(
       program, "clone",
       "Copy a tree within the cluster, or restore it from a snapshot, without moving data",

@@ -21,6 +21,11 @@ struct DiffOptions {
 
 Task<Status> print_diff(client::Client& client, const DiffOptions& options, Txid base_txid,
                         Txid target_txid) {
+  const auto resolved =
+      co_await resolve_changed_operand(client, options.path, base_txid, target_txid);
+  if (const auto file = resolved ? resolved->get_attributes() : resolved.error(); !file) {
+    co_return add_path_to_error(file.error(), options.path);
+  }
   // The JSON object is printed page by page, because a diff can exceed the memory.
   std::string text;
   if (options.prints_json) {
@@ -28,7 +33,7 @@ Task<Status> print_diff(client::Client& client, const DiffOptions& options, Txid
   }
   const char* separator = "\n";
   QFS_CO_TRY(co_await visit_changes(
-      client, {base_txid, normalize_path(options.path)}, target_txid, [&](const auto& changes) {
+      client, {base_txid, resolved->path}, target_txid, [&](const auto& changes) {
         for (const PathChange& change : changes) {
           text += options.prints_json
                       ? std::exchange(separator, ",\n") + convert_change_to_json(change).dump()

@@ -1,22 +1,9 @@
 #include "cli/commands/remote_command.h"
 
-#include <filesystem>
-
 #include "base/text.h"
-#include "client/path_access.h"
 #include "io/tls_network.h"
 
 namespace quorumfs::cli {
-
-Location parse_location(std::string_view path) {
-  if (path.starts_with(kClusterPrefix)) path.remove_prefix(kClusterPrefix.size());
-  return client::make_location(path);
-}
-
-std::string normalize_path(std::string_view path) {
-  const std::filesystem::path absolute_path = "/" + parse_location(path).path;
-  return "/" + parse_location(absolute_path.lexically_normal().native()).path;
-}
 
 Task<Status> print_text(client::Client& client, std::string text) {
   co_return co_await client.get_runtime().offload([text = std::move(text)]() -> Status {

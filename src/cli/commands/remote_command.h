@@ -2,18 +2,13 @@
 #pragma once
 
 #include "cli/admin/admin_client.h"
+#include "cli/cluster_path.h"
 #include "cli/commands/command.h"
 #include "client/client.h"
 #include "client/client_config.h"
 #include "io/event_loop.h"
 
 namespace quorumfs::cli {
-
-// Parses an operand that can only be a cluster path, so that kClusterPrefix is optional.
-Location parse_location(std::string_view path);
-
-// Like parse_location, but returns an absolute path without "." and "..".
-std::string normalize_path(std::string_view path);
 
 // Writes to stdout on a worker thread, so that a full pipe does not delay the session's heartbeats.
 Task<Status> print_text(client::Client& client, std::string text);

@@ -22,13 +22,20 @@ struct QuotaOptions {
   uint64_t max_file_count = 0;
 };
 
+Task<Result<DirectoryTotals>> read_totals(client::Client& client, std::string path) {
+  const Caller caller = client::get_process_caller();
+  const auto directory =
+      QFS_CO_TRY(co_await resolve_existing_operand(make_path_context(client, caller), path));
+  co_return co_await client.query(caller, query::GetDirectoryTotals{directory.location},
+                                  directory.view_txid);
+}
+
 Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
   Json objects = Json::array();
   std::vector<TableRow> rows = {
       {"SIZE", "FILES", "DIRECTORIES", "LAST CHANGE", "SIZE QUOTA", "FILE QUOTA", "PATH"}};
   for (const std::string& path : options.paths) {
-    const Result<DirectoryTotals> totals = co_await client.query(
-        client::get_process_caller(), query::GetDirectoryTotals{parse_location(path)});
+    const Result<DirectoryTotals> totals = co_await read_totals(client, path);
     if (!totals) co_return add_path_to_error(totals.error(), path);
     objects.push_back({{"path", escape_bytes(path)},
                        {"byte_count", totals->byte_count},
@@ -52,12 +59,17 @@ Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
   co_return {};
 }
 
+Task<Status> replace_limits(client::Client& client, const QuotaOptions& options) {
+  const auto directory =
+      QFS_CO_TRY(co_await resolve_existing_operand(make_path_context(client, {}), options.path));
+  QFS_CO_TRY(directory.check_writable());
+  co_return co_await client::discard_result(client.mutate(
+      {}, operation::SetQuota{directory.location, options.max_bytes, options.max_file_count}));
+}
+
 Task<Status> set_quota(client::Client& client, const QuotaOptions& options) {
-  const auto result = co_await client.mutate(
-      {},
-      operation::SetQuota{parse_location(options.path), options.max_bytes, options.max_file_count});
-  if (!result) co_return add_path_to_error(result.error(), options.path);
-  co_return {};
+  const Status status = co_await replace_limits(client, options);
+  co_return status ? status : add_path_to_error(status.error(), options.path);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/snapshot_access.h"
+#include "client/path_access.h"
 #include "client/pins/pin_holder.h"
 
 namespace quorumfs::cli {
@@ -33,11 +34,11 @@ struct WatchOptions {
 class Watcher {
  public:
   Watcher(client::Client& client, const WatchOptions& options)
-      : client_(client), options_(options), path_(normalize_path(options.path)) {}
+      : client_(client), options_(options) {}
 
   Task<Status> print_events() {
     Runtime& runtime = client_.get_runtime();
-    QFS_CO_TRY(co_await check_start());
+    QFS_CO_TRY(co_await resolve_watched_path());
     for (Txid minimum_txid = UINT64_MAX;;) {
       const MonotonicTime deadline =
           runtime.get_time() + std::min(kMaxCursorAge, options_.retention / 4);
@@ -55,15 +56,19 @@ class Watcher {
   }
 
  private:
-  Task<Status> check_start() {
-    if (options_.since_txid) co_return {};
-    const auto file = co_await client_.query({}, query::GetAttributes{parse_location(path_)});
-    co_return file ? Status() : add_path_to_error(file.error(), path_);
+  // A consumer that resumes must also learn that its path was removed.
+  Task<Status> resolve_watched_path() {
+    const auto resolved = co_await resolve_changed_operand(client_, options_.path, cursor_, 0);
+    if (!resolved) co_return add_path_to_error(resolved.error(), options_.path);
+    path_ = resolved->path;
+    const Result<Attributes> file = resolved->get_attributes();
+    co_return file || options_.since_txid ? Status()
+                                          : add_path_to_error(file.error(), options_.path);
   }
 
   // Decides from the directory's totals, with no diff. A zero `view_txid` selects the live tree.
   Task<bool> may_have_changes(Txid view_txid) {
-    const query::GetAttributes lookup{parse_location(path_)};
+    const query::GetAttributes lookup{client::make_location(path_)};
     const auto base = co_await client_.query({}, lookup, cursor_);
     const auto target = co_await client_.query({}, lookup, view_txid);
     if (base.has_error(ErrorCode::not_found)) co_return !target.has_error(ErrorCode::not_found);
@@ -118,7 +123,7 @@ class Watcher {
 
   client::Client& client_;
   const WatchOptions& options_;
-  const std::string path_;
+  std::string path_;  // Without symbolic links.
   Txid cursor_ = options_.since_txid.value_or(0);
   bool is_cursor_pinned_ = false;
   client::PinHolder pins_{client_, options_.retention, compute_checksum(path_), cursor_};

@@ -1,0 +1,244 @@
+#include "cli/copy/local_files.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <linux/limits.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+
+#include "cli/posix_file.h"
+#include "io/posix_time.h"
+
+namespace quorumfs::cli::local {
+namespace {
+
+// Without privileges, linkat(2) accepts a file from O_TMPFILE only by its path in here.
+constexpr const char* kDescriptorDirectory = "/proc/self/fd";
+
+TreeFile make_file(std::string path, const struct stat& status) {
+  return {.path = std::move(path),
+          .attributes = {.inode = InodeId{status.st_ino},
+                         .mode = status.st_mode,
+                         .link_count = static_cast<uint32_t>(status.st_nlink),
+                         .uid = status.st_uid,
+                         .gid = status.st_gid,
+                         .size = static_cast<uint64_t>(status.st_size),
+                         .allocated_size = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE,
+                         .device = status.st_rdev,
+                         .access_time = to_wall_time(status.st_atim),
+                         .modify_time = to_wall_time(status.st_mtim),
+                         .has_xattrs = true},  // It would take another call to know.
+          .device = status.st_dev};
+}
+
+Result<TreeFile> describe_descriptor(const FileDescriptor& descriptor, const std::string& path) {
+  struct stat status{};
+  QFS_TRY(check_system_call(fstat(descriptor.get(), &status), "fstat", path));
+  return make_file(path, status);
+}
+
+// Without this, a file that is replaced or rewritten between two reads would be copied as a
+// mixture.
+Status check_unchanged(const TreeFile& file, const FileDescriptor& descriptor) {
+  const Attributes& listed = file.attributes;
+  const Attributes current = QFS_TRY(describe_descriptor(descriptor, file.path)).attributes;
+  if (current.inode == listed.inode && current.size == listed.size &&
+      current.modify_time == listed.modify_time) {
+    return {};
+  }
+  return make_error(ErrorCode::io_error, "the file changed during the copy");
+}
+
+// The file may have become a FIFO or a symbolic link since it was listed.
+Result<FileDescriptor> open_source(const TreeFile& file) {
+  return open_descriptor(file.path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+}
+
+Status write_path(const std::string& path, int flags, uint64_t offset, const Buffer& data) {
+  PosixFile file = QFS_TRY(PosixFile::open(path, O_WRONLY | O_NOFOLLOW | flags, 0600));
+  QFS_TRY(file.write_at(offset, data));
+  return file.close();
+}
+
+}  // namespace
+
+Result<TreeFile> find_file(const std::string& path) {
+  struct stat status{};
+  QFS_TRY(check_system_call(lstat(path.c_str(), &status), "lstat", path));
+  return make_file(path, status);
+}
+
+Result<TreeFile> find_target(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::canonical(path, error);
+  if (error) return make_system_error(error.value(), "realpath");
+  return find_file(target);
+}
+
+Result<std::vector<TreeFile>> list_directory(const std::string& path) {
+  std::vector<TreeFile> files;
+  const std::vector<DirectoryEntry> entries = QFS_TRY(list_posix_directory(path));
+  files.reserve(entries.size());
+  for (const DirectoryEntry& entry : entries) {
+    files.push_back(QFS_TRY(find_file(join_path(path, entry.name))));
+  }
+  return files;
+}
+
+Result<std::string> read_symlink(const std::string& path) {
+  std::error_code error;
+  std::string target = std::filesystem::read_symlink(path, error);
+  if (error) return make_system_error(error.value(), "readlink");
+  return target;
+}
+
+Result<std::vector<Xattr>> read_xattrs(const std::string& path) {
+  char names[XATTR_LIST_MAX];
+  char value[XATTR_SIZE_MAX];
+  const ssize_t list_size = llistxattr(path.c_str(), names, sizeof names);
+  if (list_size < 0 && errno == ENOTSUP) return {};
+  QFS_TRY(check_system_call(list_size, "llistxattr", path));
+  std::vector<Xattr> xattrs;
+  for (const char* name = names; name < names + list_size; name += std::strlen(name) + 1) {
+    const ssize_t size = lgetxattr(path.c_str(), name, value, sizeof value);
+    QFS_TRY(check_system_call(size, "lgetxattr", path));
+    xattrs.push_back({name, std::string(value, size)});
+  }
+  return xattrs;
+}
+
+Result<Buffer> read_range(const TreeFile& file, ByteRange range) {
+  const FileDescriptor descriptor = QFS_TRY(open_source(file));
+  const uint64_t size = range.end - range.begin;
+  Buffer data = QFS_TRY(read_fully(descriptor, file.path, range.begin, Buffer::allocate(size)));
+  QFS_TRY(check_unchanged(file, descriptor));
+  if (data.size() == size) return data;
+  return make_error(ErrorCode::io_error, "the file ends early: offset={}",
+                    range.begin + data.size());
+}
+
+Result<ByteRange> find_data(const TreeFile& file, uint64_t offset) {
+  const FileDescriptor descriptor = QFS_TRY(open_source(file));
+  const off_t begin = lseek(descriptor.get(), static_cast<off_t>(offset), SEEK_DATA);
+  const off_t end = begin < 0 ? begin : lseek(descriptor.get(), begin, SEEK_HOLE);
+  const Status status = check_system_call(end, "lseek", file.path);
+  QFS_TRY(check_unchanged(file, descriptor));
+  QFS_TRY(status);
+  return ByteRange{static_cast<uint64_t>(begin), static_cast<uint64_t>(end)};
+}
+
+Result<uint64_t> read_cluster_id(const std::string& path) {
+  char text[32];
+  const ssize_t size = lgetxattr(path.c_str(), kClusterIdXattrName, text, sizeof text);
+  if (size < 0 && (errno == ENOTSUP || errno == ENODATA)) return 0;
+  QFS_TRY(check_system_call(size, "lgetxattr", path));
+  uint64_t cluster_id = 0;
+  return absl::SimpleAtoi(absl::string_view(text, size), &cluster_id) ? cluster_id : 0;
+}
+
+std::string get_access_path(const TreeFile& file) {
+  if (!file.descriptor) return file.path;
+  return fmt::format("{}/{}", kDescriptorDirectory, file.descriptor->get());
+}
+
+Result<TreeFile> create_file(const std::string& path, const Attributes& original,
+                             const Buffer& data) {
+  if (S_ISREG(original.mode)) {
+    QFS_TRY(write_path(path, O_CREAT | O_EXCL, 0, data));
+  } else if (S_ISDIR(original.mode)) {
+    QFS_TRY(check_system_call(mkdir(path.c_str(), 0700), "mkdir", path));
+  } else if (S_ISLNK(original.mode)) {
+    const std::string target(data.view());
+    QFS_TRY(check_system_call(symlink(target.c_str(), path.c_str()), "symlink", path));
+  } else {
+    const mode_t mode = (original.mode & S_IFMT) | 0600;
+    QFS_TRY(check_system_call(mknod(path.c_str(), mode, original.device), "mknod", path));
+  }
+  TreeFile file = QFS_TRY(find_file(path));
+  file.attributes.has_xattrs = llistxattr(path.c_str(), nullptr, 0) > 0;
+  return file;
+}
+
+Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
+                                     const Buffer& data) {
+  static const bool has_descriptor_directory = access(kDescriptorDirectory, X_OK) == 0;
+  if (!has_descriptor_directory) return ErrorCode::not_supported;
+  const std::string path = join_path(directory_path, name);
+  FileDescriptor descriptor = QFS_TRY(open_descriptor(directory_path, O_TMPFILE | O_WRONLY));
+  QFS_TRY(write_fully(descriptor, path, 0, {data}, /*flags=*/0));
+  TreeFile file = QFS_TRY(describe_descriptor(descriptor, path));
+  file.attributes.has_xattrs = flistxattr(descriptor.get(), nullptr, 0) > 0;
+  file.descriptor = std::make_shared<FileDescriptor>(std::move(descriptor));
+  return file;
+}
+
+Status link_file(const TreeFile& file, const std::string& path) {
+  const int flags = file.descriptor ? AT_SYMLINK_FOLLOW : 0;
+  return check_system_call(
+      linkat(AT_FDCWD, get_access_path(file).c_str(), AT_FDCWD, path.c_str(), flags), "link", path);
+}
+
+Status rename_file(const std::string& path, const std::string& new_path) {
+  return check_system_call(rename(path.c_str(), new_path.c_str()), "rename", new_path);
+}
+
+Status unlink_file(const std::string& path) {
+  return check_system_call(unlink(path.c_str()), "unlink", path);
+}
+
+Status write_data(const TreeFile& file, uint64_t offset, const Buffer& data) {
+  if (!file.descriptor) return write_path(file.path, 0, offset, data);
+  return write_fully(*file.descriptor, file.path, offset, {data}, /*flags=*/0);
+}
+
+Status set_size(const TreeFile& file, uint64_t size) {
+  const auto length = static_cast<off_t>(size);
+  const int result = file.descriptor ? ftruncate(file.descriptor->get(), length)
+                                     : truncate(file.path.c_str(), length);
+  return check_system_call(result, "truncate", file.path);
+}
+
+Status set_owner(const TreeFile& file, uint32_t uid, uint32_t gid) {
+  const int result = file.descriptor ? fchown(file.descriptor->get(), uid, gid)
+                                     : lchown(file.path.c_str(), uid, gid);
+  return check_system_call(result, "chown", file.path);
+}
+
+Status set_xattr(const TreeFile& file, const Xattr& xattr) {
+  const auto& [name, value] = xattr;
+  const int result =
+      file.descriptor
+          ? fsetxattr(file.descriptor->get(), name.c_str(), value.data(), value.size(), 0)
+          : lsetxattr(file.path.c_str(), name.c_str(), value.data(), value.size(), 0);
+  Status status = check_system_call(result, "setxattr", file.path);
+  // ext4 reports a large value as ENOSPC, which must not end the whole copy.
+  if (status.has_error(ErrorCode::no_space)) status.error().code = ErrorCode::value_too_large;
+  return status;
+}
+
+Status remove_xattr(const TreeFile& file, const std::string& name) {
+  const int result = file.descriptor ? fremovexattr(file.descriptor->get(), name.c_str())
+                                     : lremovexattr(file.path.c_str(), name.c_str());
+  return check_system_call(result, "removexattr", file.path);
+}
+
+Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& model) {
+  const std::string& path = file.path;
+  const mode_t mode = model.mode & ALLPERMS;
+  const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
+  if (file.descriptor) {
+    QFS_TRY(check_system_call(fchmod(file.descriptor->get(), mode), "chmod", path));
+    QFS_TRY(check_system_call(futimens(file.descriptor->get(), times), "futimens", path));
+    return QFS_TRY(describe_descriptor(*file.descriptor, path)).attributes.mode;
+  }
+  if (!S_ISLNK(model.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
+  QFS_TRY(check_system_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW),
+                            "utimensat", path));
+  return QFS_TRY(find_file(path)).attributes.mode;
+}
+
+}  // namespace quorumfs::cli::local

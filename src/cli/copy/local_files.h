@@ -1,0 +1,38 @@
+// The blocking system calls behind the local FileTree. Each has the contract of the FileTree
+// function of the same name.
+#pragma once
+
+#include "cli/copy/file_tree.h"
+
+namespace quorumfs::cli::local {
+
+Result<TreeFile> find_file(const std::string& path);
+Result<TreeFile> find_target(const std::string& path);
+Result<std::vector<TreeFile>> list_directory(const std::string& path);
+Result<std::string> read_symlink(const std::string& path);
+Result<std::vector<Xattr>> read_xattrs(const std::string& path);
+Result<Buffer> read_range(const TreeFile& file, ByteRange range);
+Result<ByteRange> find_data(const TreeFile& file, uint64_t offset);
+
+// Returns the ID of the cluster whose mount holds `path`, or zero for another filesystem.
+Result<uint64_t> read_cluster_id(const std::string& path);
+
+// Returns a path by which this process can open `file`, even if that is unnamed.
+std::string get_access_path(const TreeFile& file);
+
+Result<TreeFile> create_file(const std::string& path, const Attributes& original,
+                             const Buffer& data);
+Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
+                                     const Buffer& data);
+Status link_file(const TreeFile& file, const std::string& path);
+Status rename_file(const std::string& path, const std::string& new_path);
+Status unlink_file(const std::string& path);
+
+Status write_data(const TreeFile& file, uint64_t offset, const Buffer& data);
+Status set_size(const TreeFile& file, uint64_t size);
+Status set_owner(const TreeFile& file, uint32_t uid, uint32_t gid);
+Status set_xattr(const TreeFile& file, const Xattr& xattr);
+Status remove_xattr(const TreeFile& file, const std::string& name);
+Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& model);
+
+}  // namespace quorumfs::cli::local
