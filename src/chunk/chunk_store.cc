@@ -17,8 +17,9 @@ struct Extent {
 bool is_hole(const Buffer& prefix) { return prefix.view().starts_with('\0'); }
 
 Status check_location(const ChunkReference& chunk) {
-  if (!is_aligned_segment(chunk.id.segment) ||
-      (chunk.id.offset % kDiskBlockSize == 0 && get_next_id(chunk).offset <= kAlignedSegmentSize)) {
+  const uint64_t segment_size = get_segment_size(chunk.id.segment);
+  if (chunk.id.offset % get_alignment(chunk.id.segment) == 0 && chunk.id.offset < segment_size &&
+      get_next_id(chunk).offset <= segment_size) {
     return {};
   }
   return make_error(ErrorCode::invalid_argument, "invalid chunk location: {} stored_size={}",
@@ -120,21 +121,23 @@ Task<Result<ChunkSlice>> ChunkStore::read_slice(ChunkRange range) {
   if (is_hole(prefix)) co_return ErrorCode::not_found;
   const SliceBounds bounds = QFS_CO_TRY(locate_slice(prefix.view(), range));
   ChunkSlice slice{.header = prefix.slice(0, bounds.header_size)};
-  slice.blocks = QFS_CO_TRY(co_await files_.read_range(
-      {chunk.id.segment, chunk.id.offset + bounds.blocks_offset}, bounds.blocks_size));
+  slice.blocks = QFS_CO_TRY(
+      co_await files_.read_range({chunk.id.segment, chunk.id.offset + bounds.blocks_offset},
+                                 bounds.blocks_size, ReadPath::cached));
   QFS_CO_TRY(co_await process_bytes(runtime_, bounds.blocks_size,
                                     [slice, range] { return verify_slice(slice, range); }));
   co_return slice;
 }
 
-Task<std::vector<Result<Buffer>>> ChunkStore::read_chunks(std::span<const ChunkReference> chunks) {
+Task<std::vector<Result<Buffer>>> ChunkStore::read_chunks(std::span<const ChunkReference> chunks,
+                                                          ReadPath path) {
   std::vector<Result<Buffer>> copies(chunks.size());
   size_t size = 0;
   for (size_t begin = 0, end = 1; end <= chunks.size(); ++end) {
     size += chunks[end - 1].stored_size;
     if (end < chunks.size() && chunks[end].id == get_next_id(chunks[end - 1])) continue;
     co_await read_adjacent_chunks(chunks.subspan(begin, end - begin),
-                                  std::span(copies).subspan(begin, end - begin));
+                                  std::span(copies).subspan(begin, end - begin), path);
     begin = end;
   }
   co_return co_await process_bytes(
@@ -155,11 +158,12 @@ Task<bool> ChunkStore::has_header(ChunkReference chunk) {
 }
 
 Task<Result<Buffer>> ChunkStore::read_prefix(const ChunkReference& chunk) {
-  return files_.read_range(chunk.id, std::min<size_t>(kMaxHeaderSize, chunk.stored_size));
+  return files_.read_range(chunk.id, std::min<size_t>(kMaxHeaderSize, chunk.stored_size),
+                           ReadPath::cached);
 }
 
 Task<> ChunkStore::read_adjacent_chunks(std::span<const ChunkReference> chunks,
-                                        std::span<Result<Buffer>> copies) {
+                                        std::span<Result<Buffer>> copies, ReadPath path) {
   const ChunkId begin = chunks.front().id;
   const uint32_t size = chunks.back().id.offset + chunks.back().stored_size - begin.offset;
   Result<Buffer> data = ErrorCode::not_found;
@@ -168,7 +172,7 @@ Task<> ChunkStore::read_adjacent_chunks(std::span<const ChunkReference> chunks,
   } else if (std::ranges::none_of(chunks, [&](const auto& chunk) {
                return buffer_.find_chunk(chunk).has_value();
              })) {
-    data = co_await files_.read_range(begin, size);
+    data = co_await files_.read_range(begin, size, path);
   }
   if (data) {
     for (size_t index = 0; index < chunks.size(); ++index) {
@@ -180,8 +184,8 @@ Task<> ChunkStore::read_adjacent_chunks(std::span<const ChunkReference> chunks,
   } else {
     // A part is buffered, unreadable or beyond the end of the file. The rest may be good.
     const size_t middle = chunks.size() / 2;
-    co_await read_adjacent_chunks(chunks.first(middle), copies.first(middle));
-    co_await read_adjacent_chunks(chunks.subspan(middle), copies.subspan(middle));
+    co_await read_adjacent_chunks(chunks.first(middle), copies.first(middle), path);
+    co_await read_adjacent_chunks(chunks.subspan(middle), copies.subspan(middle), path);
   }
 }
 

@@ -11,11 +11,14 @@ namespace quorumfs::chunk {
 // chunk. A write covers only the bytes of its own chunks, so tearing it cannot damage another one.
 class ChunkStore : public ChunkSource {
  public:
-  ChunkStore(Runtime& runtime, Disk& disk, std::string directory)
-      : runtime_(runtime), files_(runtime, disk, std::move(directory)), buffer_(runtime, files_) {}
+  ChunkStore(Runtime& runtime, Disk& disk, std::string directory,
+             SegmentLayout layout = SegmentLayout::framed)
+      : runtime_(runtime),
+        files_(runtime, disk, std::move(directory), layout),
+        buffer_(runtime, files_) {}
 
   // Call it first.
-  Task<Status> open_store() { return files_.load_segment_ids(); }
+  Task<Status> open_store() { return files_.load_segments(); }
 
   // Verifies `chunks`, which are sorted by ID, and returns once they are durable. Fails, having
   // written nothing, if one is damaged or its ID is invalid. Waits while the disk is full.
@@ -33,7 +36,8 @@ class ChunkStore : public ChunkSource {
   Task<Result<ChunkSlice>> read_slice(ChunkRange range) override;
 
   // Like read_chunk for each of `chunks`, with one disk read for adjacent ones.
-  Task<std::vector<Result<Buffer>>> read_chunks(std::span<const ChunkReference> chunks);
+  Task<std::vector<Result<Buffer>>> read_chunks(std::span<const ChunkReference> chunks,
+                                                ReadPath path = ReadPath::cached);
 
   // A cheap test for the presence of `chunk`, which does not read its blocks.
   Task<bool> has_header(ChunkReference chunk);
@@ -43,7 +47,7 @@ class ChunkStore : public ChunkSource {
  private:
   Task<Result<Buffer>> read_prefix(const ChunkReference& chunk);
   Task<> read_adjacent_chunks(std::span<const ChunkReference> chunks,
-                              std::span<Result<Buffer>> copies);
+                              std::span<Result<Buffer>> copies, ReadPath path);
 
   Runtime& runtime_;
   SegmentFiles files_;

@@ -19,7 +19,9 @@ constexpr Duration kSpacePollInterval = 5ms;
 constexpr const char* kSegmentDirectory = "chunk_cache/segments";
 constexpr const char* kIndexDirectory = "chunk_cache/indexes";
 
-std::string get_index_path(SegmentId id) { return get_segment_path(kIndexDirectory, id); }
+std::string get_index_path(SegmentId id) {
+  return get_segment_path(kIndexDirectory, id, SegmentLayout::bare);
+}
 
 SegmentId get_successor(SegmentId id) { return SegmentId{to_underlying(id) + 1}; }
 
@@ -30,13 +32,13 @@ DiskCache::DiskCache(Runtime& runtime, Disk& disk, uint64_t capacity)
       disk_(disk),
       capacity_(capacity),
       segment_size_(std::min(capacity / kMinSegmentCount, kMaxSegmentSize)),
-      store_(runtime, disk, kSegmentDirectory) {}
+      store_(runtime, disk, kSegmentDirectory, SegmentLayout::bare) {}
 
 Task<Status> DiskCache::open_cache() {
   QFS_CO_TRY(co_await store_.open_store());
   // A power loss can undo the removal of either file of a segment.
-  auto ids = QFS_CO_TRY(co_await list_segment_ids(disk_, kIndexDirectory));
-  ids.merge(absl::btree_set<SegmentId>(store_.get_files().get_segment_ids()));
+  auto ids = QFS_CO_TRY(co_await list_segment_ids(disk_, kIndexDirectory, SegmentLayout::bare));
+  for (const auto& [id, segment] : store_.get_files().get_segments()) ids.insert(id);
   for (const SegmentId id : ids) {
     if (is_aligned_segment(id)) continue;
     if (!co_await load_segment(id)) co_await remove_files(id);

@@ -9,9 +9,14 @@ namespace quorumfs::chunk {
 
 constexpr uint64_t kAlignedSegmentBit = uint64_t{1} << 63;
 constexpr uint64_t kAlignedSegmentSize = 256 * kMiB;
+constexpr uint64_t kPackedSegmentSize = 64 * kMiB;
 
 constexpr bool is_aligned_segment(SegmentId id) {
   return (to_underlying(id) & kAlignedSegmentBit) != 0;
+}
+
+constexpr uint64_t get_segment_size(SegmentId id) {
+  return is_aligned_segment(id) ? kAlignedSegmentSize : kPackedSegmentSize;
 }
 
 constexpr uint64_t get_alignment(SegmentId id) {

@@ -2,6 +2,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/log.h"
+#include "base/task_scope.h"
+#include "io/read_retry.h"
 #include "io/write_retry.h"
 
 namespace quorumfs::chunk {
@@ -13,32 +16,102 @@ constexpr uint64_t kReserveDivisor = 64;
 constexpr uint64_t kMaxReservedSize = kGiB;
 constexpr uint64_t kSpaceCheckInterval = 64 * kMiB;
 
-}  // namespace
+constexpr size_t kConcurrentStampReadCount = 32;
 
-std::string get_segment_path(std::string_view directory, SegmentId id) {
-  return fmt::format("{}/{:016x}", directory, to_underlying(id));
+std::string_view get_name_suffix(SegmentLayout layout) {
+  return layout == SegmentLayout::framed ? ".segment" : "";
 }
 
-Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::string directory) {
-  const auto names = QFS_CO_TRY(co_await disk.list_directory(std::move(directory)));
+}  // namespace
+
+std::string get_segment_path(std::string_view directory, SegmentId id, SegmentLayout layout) {
+  return fmt::format("{}/{:016x}{}", directory, to_underlying(id), get_name_suffix(layout));
+}
+
+Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::string directory,
+                                                          SegmentLayout layout) {
+  const auto names = QFS_CO_TRY(co_await disk.list_directory(directory));
   absl::btree_set<SegmentId> ids;
   for (const std::string& name : names) {
-    if (uint64_t id = 0; absl::SimpleHexAtoi(name, &id)) ids.insert(SegmentId{id});
+    uint64_t id = 0;
+    if (absl::SimpleHexAtoi(name.substr(0, name.find('.')), &id) &&
+        get_segment_path(directory, SegmentId{id}, layout) == directory + "/" + name) {
+      ids.insert(SegmentId{id});
+    }
   }
   co_return ids;
 }
 
-Task<Status> SegmentFiles::load_segment_ids() {
-  segment_ids_ = QFS_CO_TRY(co_await list_segment_ids(disk_, directory_));
+Task<Status> SegmentFiles::load_segments() {
+  std::vector<SegmentId> ids;
+  for (const SegmentLayout layout : {SegmentLayout::framed, SegmentLayout::bare}) {
+    const auto listed_ids = QFS_CO_TRY(co_await list_segment_ids(disk_, directory_, layout));
+    for (const SegmentId id : listed_ids) {
+      if (segments_.try_emplace(id, Segment{layout}).second) ids.push_back(id);
+    }
+  }
+  if (layout_ == SegmentLayout::bare) co_return {};
+  const auto load_stamps = [&](size_t first_index) -> Task<Status> {
+    for (size_t index = first_index; index < ids.size(); index += kConcurrentStampReadCount) {
+      const auto opened = co_await open_uncached_file(ids[index]);
+      if (opened.has_error(ErrorCode::not_found)) continue;
+      QFS_CO_TRY(opened);
+      const auto stamp = co_await read_segment_stamp(*opened->file, ids[index], opened->layout);
+      segments_.at(ids[index]).stamp = stamp;
+    }
+    co_return {};
+  };
+  std::vector<Task<Status>> readers;
+  for (size_t index = 0; index < kConcurrentStampReadCount; ++index) {
+    readers.push_back(load_stamps(index));
+  }
+  co_return co_await run_concurrently(std::move(readers));
+}
+
+std::string SegmentFiles::get_path(SegmentId id) const {
+  const auto segment = segments_.find(id);
+  return get_segment_path(directory_, id,
+                          segment == segments_.end() ? layout_ : segment->second.layout);
+}
+
+Task<> SegmentFiles::check_stamps(std::span<const SegmentId> ids) {
+  const auto check_some_stamps = [&](size_t first_index) -> Task<> {
+    for (size_t index = first_index; index < ids.size(); index += kConcurrentStampReadCount) {
+      const auto segment = acquire_segment(ids[index]);
+      const auto lock = co_await segment->stamp_mutex.acquire();
+      co_await check_stamp(ids[index]);
+    }
+  };
+  TaskScope readers;
+  for (size_t index = 0; index < std::min(kConcurrentStampReadCount, ids.size()); ++index) {
+    readers.spawn(check_some_stamps(index));
+  }
+  co_await readers.join_all();
+}
+
+Task<Status> SegmentFiles::write_stamp(SegmentId id, SegmentStamp stamp, uint64_t loss_count) {
+  const auto segment = acquire_segment(id);
+  const auto lock = co_await segment->stamp_mutex.acquire();
+  // Otherwise the new stamp would vouch for whatever has taken the place of the file.
+  co_await check_stamp(id);
+  const auto [file, layout] = QFS_CO_TRY(co_await open_file(id, Access::sync));
+  if (loss_count_ != loss_count) co_return ErrorCode::retry;
+  QFS_CO_TRY(co_await write_segment_stamp(*file, id, layout, stamp));
+  co_await sync_segment(id);
+  if (loss_count_ != loss_count) co_return ErrorCode::retry;
+  if (segments_.contains(id)) segments_.at(id).stamp = stamp;
   co_return {};
 }
 
-Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size) {
-  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::read));
-  const uint64_t alignment = get_alignment(begin.segment);
+Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size, ReadPath path) {
+  const bool is_cached = path == ReadPath::cached;
+  const auto [file, layout] = QFS_CO_TRY(co_await (
+      is_cached ? open_file(begin.segment, Access::read) : open_uncached_file(begin.segment)));
+  const uint64_t alignment = is_cached ? get_alignment(begin.segment) : kDiskBlockSize;
   const uint64_t prefix_size = begin.offset % alignment;
-  const Buffer data = QFS_CO_TRY(
-      co_await file->read(begin.offset - prefix_size, align_up(prefix_size + size, alignment)));
+  const Buffer data =
+      QFS_CO_TRY(co_await file->read(get_data_offset(layout) + begin.offset - prefix_size,
+                                     align_up(prefix_size + size, alignment)));
   if (data.size() < prefix_size + size) co_return ErrorCode::not_found;
   co_return data.slice(prefix_size, size);
 }
@@ -55,79 +128,162 @@ Task<> SegmentFiles::sync_segment(SegmentId id) {
   const auto lock = co_await segment->sync_mutex.acquire();
   if (segment->synced_write_number >= write_number) co_return;
   const uint64_t covered_write_number = segment->write_number;
-  const auto file = co_await open_file(id, Access::sync);
-  const Status status = file ? co_await (*file)->sync() : Status(file.error());
-  if (!status && segment_ids_.contains(id)) co_await runtime_.abort_process(status.error());
+  const auto opened = co_await open_file(id, Access::sync);
+  const Status status = opened ? co_await opened->file->sync() : Status(opened.error());
+  if (!status && segments_.contains(id)) co_await runtime_.abort_process(status.error());
   segment->synced_write_number = covered_write_number;
 }
 
 Task<> SegmentFiles::sync_written_segments() {
   std::vector<SegmentId> ids;
-  for (const auto& [id, segment] : open_segments_) {
+  for (const auto& [id, segment] : active_segments_) {
     if (segment->synced_write_number < segment->write_number) ids.push_back(id);
   }
   for (const SegmentId id : ids) co_await sync_segment(id);
 }
 
 Task<Status> SegmentFiles::punch_hole(ChunkId begin, uint64_t size) {
-  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::sync));
-  co_return co_await file->punch_hole(begin.offset, size);
+  const auto [file, layout] = QFS_CO_TRY(co_await open_file(begin.segment, Access::sync));
+  co_return co_await file->punch_hole(get_data_offset(layout) + begin.offset, size);
 }
 
 Task<Status> SegmentFiles::remove_segment(SegmentId id) {
   const auto segment = acquire_segment(id);
-  const auto lock = co_await segment->name_mutex.acquire();
-  if (segment_ids_.erase(id) == 0) co_return {};
+  const auto stamp_lock = co_await segment->stamp_mutex.acquire();
+  const auto name_lock = co_await segment->name_mutex.acquire();
+  if (segments_.erase(id) == 0) co_return {};
   // The blocks are freed when the last descriptor closes, so close ours first.
-  segment->file.reset();
-  segment->access = Access::none;
-  co_return co_await disk_.remove_file(get_path(id));
+  close_file(id);
+  // A restore from a backup can leave a file of each layout.
+  for (const SegmentLayout layout : {SegmentLayout::framed, SegmentLayout::bare}) {
+    const Status status = co_await disk_.remove_file(get_segment_path(directory_, id, layout));
+    if (!status.has_error(ErrorCode::not_found)) QFS_CO_TRY(status);
+  }
+  co_return {};
 }
 
-std::shared_ptr<SegmentFiles::Segment> SegmentFiles::acquire_segment(SegmentId id) {
-  if (!open_segments_.contains(id)) {
+void SegmentFiles::close_file(SegmentId id) {
+  const auto segment = acquire_segment(id);
+  segment->open_file = {};
+  segment->access = Access::none;
+}
+
+std::shared_ptr<SegmentFiles::ActiveSegment> SegmentFiles::acquire_segment(SegmentId id) {
+  if (!active_segments_.contains(id)) {
     close_idle_files();
-    open_segments_.emplace(id, std::make_shared<Segment>());
+    active_segments_.emplace(id, std::make_shared<ActiveSegment>());
   }
-  const auto& segment = open_segments_.at(id);
+  const auto& segment = active_segments_.at(id);
   segment->last_use_number = ++use_count_;
   return segment;
 }
 
 // Closes in bulk the files that are not among the recently used, which amortizes the scan.
 void SegmentFiles::close_idle_files() {
-  if (open_segments_.size() < kMaxIdleFileCount) return;
-  absl::erase_if(open_segments_, [this](const auto& entry) {
+  if (active_segments_.size() < kMaxIdleFileCount) return;
+  absl::erase_if(active_segments_, [this](const auto& entry) {
     const auto& segment = entry.second;
     return segment.use_count() == 1 && segment->synced_write_number == segment->write_number &&
            use_count_ - segment->last_use_number > kMaxIdleFileCount * 3 / 4;
   });
 }
 
-Task<Result<std::shared_ptr<File>>> SegmentFiles::open_file(SegmentId id, Access access) {
+Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_file(SegmentId id, Access access) {
   const auto segment = acquire_segment(id);
-  if (segment->access >= access) co_return segment->file;
+  if (segment->access >= access) co_return segment->open_file;
   const auto lock = co_await segment->name_mutex.acquire();
-  if (segment->access >= access) co_return segment->file;
-  if (access != Access::write && !segment_ids_.contains(id)) co_return ErrorCode::not_found;
-  // `create` also makes a name durable that a crashed process left unsynced.
-  const OpenOptions options{.create = access >= Access::sync, .direct = is_aligned_segment(id)};
-  segment->file = QFS_CO_TRY(co_await disk_.open_file(get_path(id), options));
-  segment_ids_.insert(id);
-  // ext4 runs direct writes that extend a file one at a time. See journal/chunk-io.md.
-  if (access == Access::write && options.direct) {
-    QFS_CO_TRY(co_await segment->file->truncate(kAlignedSegmentSize));
+  if (segment->access >= access) co_return segment->open_file;
+  Result<OpenFile> opened = co_await open_existing_file(id, is_aligned_segment(id));
+  if (opened.has_error(ErrorCode::not_found) && access == Access::write) {
+    opened = co_await create_file(id);
+  } else if (opened && access >= Access::sync && segment->access < Access::sync) {
+    // `create` also makes a name durable that a crashed process left unsynced.
+    QFS_CO_TRY(co_await disk_.open_file(get_path(id), {.create = true}));
   }
+  segment->open_file = QFS_CO_TRY(std::move(opened));
   segment->access = access;
-  co_return segment->file;
+  co_return segment->open_file;
+}
+
+Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_uncached_file(SegmentId id) {
+  const auto segment = acquire_segment(id);
+  const auto lock = co_await segment->name_mutex.acquire();
+  co_return co_await open_existing_file(id, /*is_direct=*/true);
+}
+
+// Requires `name_mutex`.
+Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_existing_file(SegmentId id,
+                                                                      bool is_direct) {
+  if (!segments_.contains(id)) co_return ErrorCode::not_found;
+  auto file = co_await disk_.open_file(get_path(id), {.direct = is_direct});
+  if (file) co_return OpenFile{file.take_value(), segments_.at(id).layout};
+  if (file.has_error(ErrorCode::not_found)) {
+    record_loss(id, "it was removed");
+    segments_.erase(id);
+  }
+  co_return file.error();
+}
+
+// Requires `name_mutex`. The second stamp gives the file its final size, which matters because ext4
+// runs direct writes that extend a file one at a time. See journal/chunk-io.md.
+Task<Result<SegmentFiles::OpenFile>> SegmentFiles::create_file(SegmentId id) {
+  auto file = QFS_CO_TRY(
+      co_await disk_.open_file(get_path(id), {.create = true, .direct = is_aligned_segment(id)}));
+  Segment segment{layout_};
+  if (layout_ == SegmentLayout::framed) {
+    QFS_CO_TRY(co_await write_segment_stamp(*file, id, layout_, segment.stamp.emplace()));
+  }
+  segments_[id] = segment;
+  co_return OpenFile{std::move(file), layout_};
+}
+
+// Requires `stamp_mutex`.
+Task<> SegmentFiles::check_stamp(SegmentId id) {
+  const auto opened = co_await open_uncached_file(id);
+  if (!opened) co_return;
+  const auto actual = co_await read_segment_stamp(*opened->file, id, opened->layout);
+  const auto segment = segments_.find(id);
+  if (segment == segments_.end() || !segment->second.stamp) co_return;
+  const SegmentStamp expected = *segment->second.stamp;
+  if (!actual) {
+    record_loss(id, "it was truncated, overwritten or damaged");
+  } else if (actual->txid < expected.txid ||
+             (expected.txid > 0 && actual->volume != expected.volume)) {
+    record_loss(id, "it was replaced by an older or foreign file");
+  }
+}
+
+void SegmentFiles::record_loss(SegmentId id, std::string_view cause) {
+  QFS_LOG(warning, "a segment file may have lost chunks, because {}: path={}", cause, get_path(id));
+  if (segments_.contains(id)) segments_.at(id).stamp.reset();
+  close_file(id);
+  ++loss_count_;
+  if (on_loss_) on_loss_();
 }
 
 Task<Status> SegmentFiles::try_write(ChunkId begin, BufferChain data) {
-  if (is_aligned_segment(begin.segment)) {
-    QFS_CO_TRY(co_await check_free_space(get_total_size(data)));
+  const uint64_t size = get_total_size(data);
+  if (is_aligned_segment(begin.segment)) QFS_CO_TRY(co_await check_free_space(size));
+  const auto [file, layout] = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
+  const uint64_t offset = get_data_offset(layout) + begin.offset;
+  const Status status = co_await file->write(offset, data);
+  if (!status.has_error(ErrorCode::io_error)) co_return status;
+
+  // The kernel reads a block before it changes a part of it. Only a whole write heals the sector.
+  for (const uint64_t boundary : {offset, offset + size}) {
+    if (boundary % kDiskBlockSize == 0) continue;
+    if (!co_await clear_unreadable_block(*file, align_down(boundary, kDiskBlockSize))) continue;
+    record_loss(begin.segment, "one of its blocks is unreadable");
+    co_return co_await try_write(begin, std::move(data));
   }
-  const auto file = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
-  co_return co_await file->write(begin.offset, std::move(data));
+  co_return status;
+}
+
+// Returns true if the block was unreadable and now holds zeros.
+Task<bool> SegmentFiles::clear_unreadable_block(File& file, uint64_t offset) {
+  if (co_await read_with_retries(file, offset, kDiskBlockSize)) co_return false;
+  const Buffer zeros = Buffer::copy_from(std::string(kDiskBlockSize, '\0'));
+  co_return (co_await file.write(offset, {zeros})).has_value();
 }
 
 Task<Status> SegmentFiles::check_free_space(uint64_t write_size) {

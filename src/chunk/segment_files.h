@@ -3,15 +3,25 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <functional>
+#include <span>
+
 #include "base/semaphore.h"
-#include "chunk/segment.h"
-#include "io/disk.h"
+#include "chunk/segment_stamp.h"
 #include "io/runtime.h"
 
 namespace quorumfs::chunk {
 
-std::string get_segment_path(std::string_view directory, SegmentId id);
-Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::string directory);
+std::string get_segment_path(std::string_view directory, SegmentId id, SegmentLayout layout);
+Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::string directory,
+                                                          SegmentLayout layout);
+
+enum class ReadPath : uint8_t {
+  cached,
+  // Opens the file by its name and bypasses the page cache, which may hold pages that a failed sync
+  // dropped. Only such a read shows what a restart would find.
+  uncached,
+};
 
 // The segment files in one directory, of which a bounded number stays open. A write waits while the
 // disk is full. Any other failure of a write or a sync aborts the process.
@@ -20,16 +30,34 @@ class SegmentFiles {
   // Files that are in use or have unsynced writes are not closed.
   static constexpr size_t kMaxIdleFileCount = 256;
 
-  SegmentFiles(Runtime& runtime, Disk& disk, std::string directory)
-      : runtime_(runtime), disk_(disk), directory_(std::move(directory)) {}
+  struct Segment {
+    SegmentLayout layout = SegmentLayout::framed;
+    std::optional<SegmentStamp> stamp;
+  };
 
-  // Finds the existing files. Call it first.
-  Task<Status> load_segment_ids();
-  const absl::btree_set<SegmentId>& get_segment_ids() const { return segment_ids_; }
-  std::string get_path(SegmentId id) const { return get_segment_path(directory_, id); }
+  // `layout` is that of new files. With `bare`, no stamp is read or written.
+  SegmentFiles(Runtime& runtime, Disk& disk, std::string directory, SegmentLayout layout)
+      : runtime_(runtime), disk_(disk), directory_(std::move(directory)), layout_(layout) {}
+
+  // Finds the existing files and reads their stamps. Call it first.
+  Task<Status> load_segments();
+  const absl::btree_map<SegmentId, Segment>& get_segments() const { return segments_; }
+  std::string get_path(SegmentId id) const;
+
+  // A loss is the discovery that a file may no longer hold what was written to it: it was removed,
+  // replaced, truncated or damaged. Its stamp is forgotten before the handler runs.
+  void set_loss_handler(std::function<void()> handler) { on_loss_ = std::move(handler); }
+  uint64_t get_loss_count() const { return loss_count_; }
+
+  // Reads the stamps of the named files again, and records a loss for each that has regressed.
+  Task<> check_stamps(std::span<const SegmentId> ids);
+
+  // Replaces the stamp durably. The chunks that it covers must be durable. Fails with `retry` if
+  // get_loss_count no longer returns `loss_count`, at which the caller knew that.
+  Task<Status> write_stamp(SegmentId id, SegmentStamp stamp, uint64_t loss_count);
 
   // Fails with not_found if the file is missing or too short. The range need not be aligned.
-  Task<Result<Buffer>> read_range(ChunkId begin, size_t size);
+  Task<Result<Buffer>> read_range(ChunkId begin, size_t size, ReadPath path);
 
   // Creates the file if necessary. `begin` and `data` have the segment's alignment.
   Task<> write_range(ChunkId begin, BufferChain data);
@@ -46,31 +74,49 @@ class SegmentFiles {
   // Concurrent writes to the segment are discarded or create it again.
   Task<Status> remove_segment(SegmentId id);
 
+  // Makes later operations open the file by its name again.
+  void close_file(SegmentId id);
+
  private:
   // Each includes the ones before it.
   enum class Access : uint8_t { none, read, sync, write };
 
-  struct Segment {
+  struct OpenFile {
     std::shared_ptr<File> file;
+    SegmentLayout layout = SegmentLayout::framed;
+  };
+
+  struct ActiveSegment {
+    OpenFile open_file;
     Access access = Access::none;
     uint64_t last_use_number = 0;
     uint64_t write_number = 0;
     uint64_t synced_write_number = 0;
     Semaphore name_mutex{1};
     Semaphore sync_mutex{1};
+    Semaphore stamp_mutex{1};
   };
 
-  std::shared_ptr<Segment> acquire_segment(SegmentId id);
+  std::shared_ptr<ActiveSegment> acquire_segment(SegmentId id);
   void close_idle_files();
-  Task<Result<std::shared_ptr<File>>> open_file(SegmentId id, Access access);
+  Task<Result<OpenFile>> open_file(SegmentId id, Access access);
+  Task<Result<OpenFile>> open_uncached_file(SegmentId id);
+  Task<Result<OpenFile>> open_existing_file(SegmentId id, bool is_direct);
+  Task<Result<OpenFile>> create_file(SegmentId id);
+  Task<> check_stamp(SegmentId id);
+  void record_loss(SegmentId id, std::string_view cause);
   Task<Status> try_write(ChunkId begin, BufferChain data);
+  Task<bool> clear_unreadable_block(File& file, uint64_t offset);
   Task<Status> check_free_space(uint64_t write_size);
 
   Runtime& runtime_;
   Disk& disk_;
   const std::string directory_;
-  absl::btree_set<SegmentId> segment_ids_;
-  absl::btree_map<SegmentId, std::shared_ptr<Segment>> open_segments_;
+  const SegmentLayout layout_;
+  absl::btree_map<SegmentId, Segment> segments_;
+  absl::btree_map<SegmentId, std::shared_ptr<ActiveSegment>> active_segments_;
+  std::function<void()> on_loss_;
+  uint64_t loss_count_ = 0;
   uint64_t use_count_ = 0;
   uint64_t writable_size_ = 0;  // Until the free space is measured again.
 };

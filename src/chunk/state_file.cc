@@ -18,25 +18,32 @@ struct StateFile {
 
 }  // namespace
 
+Buffer encode_state_record(Buffer payload) {
+  return encode_to_buffer(StateFile{kMagic, kVersion, compute_checksum(payload.view()), payload});
+}
+
+Result<Buffer> decode_state_record(const Buffer& bytes) {
+  const auto state = Decoder(bytes).read_value<StateFile>();
+  if (state.magic != kMagic || state.version != kVersion ||
+      state.checksum != compute_checksum(state.payload.view())) {
+    return make_error(ErrorCode::corruption, "invalid state record: version={}", state.version);
+  }
+  return state.payload;
+}
+
 Task<Status> write_state_file(Disk& disk, std::string path, Buffer payload) {
-  const Buffer contents =
-      encode_to_buffer(StateFile{kMagic, kVersion, compute_checksum(payload.view()), payload});
+  const Buffer contents = encode_state_record(std::move(payload));
   QFS_ASSERT(contents.size() <= kMaxStateFileSize, "path={} size={}", path, contents.size());
   const auto file = QFS_CO_TRY(co_await disk.open_file(std::move(path), {.create = true}));
+  if (co_await file->write_durably(0, {contents})) co_return {};
+  // Changing a part of a block fails while that block is unreadable.
+  QFS_CO_TRY(co_await file->truncate(0));
   co_return co_await file->write_durably(0, {contents});
 }
 
 Task<Result<Buffer>> read_state_file(Disk& disk, std::string path) {
-  const auto file = QFS_CO_TRY(co_await disk.open_file(path, {}));
-  const Buffer contents = QFS_CO_TRY(co_await file->read(0, kMaxStateFileSize));
-  // The remains of a longer version may follow the record.
-  const auto state = Decoder(contents).read_value<StateFile>();
-  if (state.magic != kMagic || state.version != kVersion ||
-      state.checksum != compute_checksum(state.payload.view())) {
-    co_return make_error(ErrorCode::corruption, "invalid state file: path={} version={}", path,
-                         state.version);
-  }
-  co_return state.payload;
+  const auto file = QFS_CO_TRY(co_await disk.open_file(std::move(path), {}));
+  co_return decode_state_record(QFS_CO_TRY(co_await file->read(0, kMaxStateFileSize)));
 }
 
 }  // namespace quorumfs::chunk

@@ -8,6 +8,10 @@
 
 namespace quorumfs::chunk {
 
+// The checksummed record that a state file or a segment stamp holds. Other bytes may follow it.
+Buffer encode_state_record(Buffer payload);
+Result<Buffer> decode_state_record(const Buffer& bytes);
+
 // Creates or overwrites the file durably.
 Task<Status> write_state_file(Disk& disk, std::string path, Buffer payload);
 

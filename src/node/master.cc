@@ -48,7 +48,9 @@ class Master final : public Node, private consensus::StateMachine {
   }
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
   Task<> wait_for_data(Txid txid) override { return chunks_->wait_for_data(txid); }
-  Task<> wait_for_acknowledged_data(Txid txid) override { return chunks_->wait_for_data(txid); }
+  Task<> wait_for_acknowledged_data(Txid txid) override {
+    return chunks_->wait_for_acknowledged_data(txid);
+  }
 
   Task<Status> open_full_copy();
   Task<Status> open_log();
@@ -225,9 +227,15 @@ Task<Status> Master::open_full_copy() {
     }
     return masters;
   };
+  std::vector<NodeDescriptor> slaves = options_.nodes;
+  std::erase_if(slaves, [](const NodeDescriptor& node) { return node.role != NodeRole::slave; });
   chunks_ = QFS_CO_TRY(co_await replication::open_master_chunks(
       {runtime_, environment_.network, server_, environment_.data_disk},
-      {.self = options_.self.id, .get_sources = list_masters}, *tree_,
+      {.self = options_.self.id,
+       .get_sources = list_masters,
+       .fallback_sources = std::move(slaves),
+       .is_live = [this] { return is_live(); }},
+      *tree_,
       {.get_membership = [this]() -> const consensus::Membership& {
          return applied_state_.membership;
        },

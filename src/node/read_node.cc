@@ -112,7 +112,9 @@ replication::ChunkEnvironment ReadNode::get_chunk_environment() {
 }
 
 replication::ChunkOptions ReadNode::get_chunk_options() {
-  return {.self = options_.self.id, .get_sources = [this] { return upstream_.list_nodes(); }};
+  return {.self = options_.self.id,
+          .get_sources = [this] { return upstream_.list_nodes(); },
+          .is_live = [this] { return upstream_.get_route().is_live && is_readable(); }};
 }
 
 bool ReadNode::is_readable() const {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr SegmentId kAlignedSegment{kAlignedSegmentBit | 1};
 constexpr SegmentId kPackedSegment{1};
+constexpr uint64_t kDataOffset = get_data_offset(SegmentLayout::framed);
 
 class ChunkStoreTest : public testing::Test {
  protected:
@@ -107,7 +108,7 @@ TEST_F(ChunkStoreTest, BufferedChunksAreReadableAtOnceAndWrittenTogether) {
   expect_readable(chunks);
   disk.set_stalled(false);
   simulation.run_task(store->sync_buffered_chunks());
-  EXPECT_LE(disk.get_statistics().write_count, 5U);
+  EXPECT_LE(disk.get_statistics().write_count, 5U + 2);  // The stamps are two of them.
   restart_after_power_loss();
   expect_readable(chunks);
 }
@@ -135,7 +136,7 @@ TEST_F(ChunkStoreTest, TellsMissingFromDamaged) {
       if (is_written) simulation.run_task(write_chunk(chunk));
       chunks.push_back(chunk.chunk);
     }
-    disk.flip_bit(store->get_files().get_path(segment), chunks[1].id.offset + 100);
+    disk.flip_bit(store->get_files().get_path(segment), kDataOffset + chunks[1].id.offset + 100);
     const auto copies = simulation.run_task(store->read_chunks(chunks));
     EXPECT_TRUE(copies[0].has_error(ErrorCode::not_found));
     EXPECT_TRUE(copies[1].has_error(ErrorCode::corruption));
@@ -147,7 +148,7 @@ TEST_F(ChunkStoreTest, TellsMissingFromDamaged) {
 TEST_F(ChunkStoreTest, PartialReadTouchesOnlyItsBlocks) {
   const EncodedChunk written = make_next_chunk(kAlignedSegment, kMiB);
   simulation.run_task(write_chunk(written));
-  disk.flip_bit(store->get_files().get_path(kAlignedSegment), 1000);
+  disk.flip_bit(store->get_files().get_path(kAlignedSegment), kDataOffset + 1000);
   const ChunkRange range{written.chunk, 500'000, 100};
   const ChunkSlice slice = simulation.run_task(store->read_slice(range)).value();
   EXPECT_EQ(*decode_slice(slice, range), decode_chunk(written.encoded)->slice(500'000, 100));

@@ -9,12 +9,17 @@ namespace quorumfs::replication {
 namespace {
 
 constexpr Duration kCheckpointInterval = 2s;
-
-std::string get_path(const ChunkReference& chunk) {
-  return chunk::get_segment_path("chunks", chunk.id.segment);
-}
+constexpr uint64_t kStampSize = 2 * kDiskBlockSize;  // In each segment file.
 
 }  // namespace
+
+std::string ChunkCluster::get_path(const ChunkReference& chunk) {
+  return chunk::get_segment_path("chunks", chunk.id.segment, chunk::SegmentLayout::framed);
+}
+
+uint64_t ChunkCluster::get_file_offset(const ChunkReference& chunk) {
+  return chunk::get_data_offset(chunk::SegmentLayout::framed) + chunk.id.offset;
+}
 
 ChunkCluster::ChunkCluster(uint64_t seed) : simulation(seed) {
   for (uint32_t index = 0; index < kCacheIndex + 2; ++index) {
@@ -79,7 +84,7 @@ ChunkReference ChunkCluster::write_embedded_chunk(size_t size) {
 }
 
 void ChunkCluster::free_chunk(ChunkId id) {
-  chunks.erase(id);
+  segments[id.segment].stored_bytes -= chunks.extract(id).mapped().stored_size;
   --segments[id.segment].chunk_count;
   add_transaction(id.segment).changes[fs::encode_chunk_key(id)] = std::nullopt;
 }
@@ -97,15 +102,28 @@ void ChunkCluster::wait_for_data(Node& node) {
   simulation.run_task(node.replica->wait_for_data(transactions_.size()), 20s);
 }
 
+double ChunkCluster::get_metric(const Node& node, std::string_view name) {
+  std::vector<Metric> metrics;
+  node.service->append_metrics(metrics);
+  const auto metric = std::ranges::find(metrics, name, &Metric::name);
+  QFS_ASSERT(metric != metrics.end(), "name={}", name);
+  return metric->value;
+}
+
 void ChunkCluster::damage_chunk(Node& node, const ChunkReference& chunk) {
-  node.disk.flip_bit(get_path(chunk), chunk.id.offset + chunk.stored_size / 2);
+  node.disk.flip_bit(get_path(chunk), get_file_offset(chunk) + chunk.stored_size / 2);
 }
 
 bool ChunkCluster::has_durable_copy(const SimulatedDisk::Image& image,
                                     const ChunkReference& chunk) {
-  const auto file = image.find(get_path(chunk));
-  return file != image.end() &&
-         chunk::verify_chunk(file->second.read(chunk.id.offset, chunk.stored_size).view(), chunk);
+  for (const auto layout : {chunk::SegmentLayout::framed, chunk::SegmentLayout::bare}) {
+    const auto file = image.find(chunk::get_segment_path("chunks", chunk.id.segment, layout));
+    if (file == image.end()) continue;
+    const uint64_t offset = chunk::get_data_offset(layout) + chunk.id.offset;
+    return chunk::verify_chunk(file->second.read(offset, chunk.stored_size).view(), chunk)
+        .has_value();
+  }
+  return false;
 }
 
 size_t ChunkCluster::count_durable_copies(const ChunkReference& chunk) const {
@@ -124,7 +142,7 @@ uint64_t ChunkCluster::get_segment_disk_usage(const Node& node) {
   uint64_t size = 0;
   for (const std::string& path : node.disk.list_paths()) {
     if (!path.starts_with("chunks/") || path.ends_with(".state")) continue;
-    size += node.disk.get_contents(path).get_allocated_size();
+    size += node.disk.get_contents(path).get_allocated_size() - kStampSize;
   }
   return size;
 }
@@ -146,6 +164,7 @@ ChunkCluster::Transaction& ChunkCluster::add_chunk(const ChunkReference& chunk) 
   chunks[chunk.id] = chunk;
   fs::SegmentRecord& segment = segments[chunk.id.segment];
   ++segment.chunk_count;
+  segment.stored_bytes += chunk.stored_size;
   segment.end_offset = std::max(segment.end_offset, chunk.id.offset + chunk.stored_size);
   Transaction& transaction = add_transaction(chunk.id.segment);
   transaction.changes[fs::encode_chunk_key(chunk.id)] =
@@ -160,7 +179,11 @@ Task<> ChunkCluster::run_process(Node& node) {
                                   {.page_size = btree::kMinPageSize, .reserve_size = 0}))
           .value();
   const ChunkEnvironment environment{node.machine, node.machine.get_network(), server, node.disk};
-  const ChunkOptions options{node.descriptor.id, [&] { return node.sources; }, 4 * kMiB};
+  const ChunkOptions options{.self = node.descriptor.id,
+                             .get_sources = [&] { return node.sources; },
+                             .memory_cache_size = 4 * kMiB,
+                             .fallback_sources = node.fallback_sources,
+                             .is_live = [&] { return node.is_live; }};
   std::unique_ptr<ChunkService> service;
   if (node.descriptor.role == NodeRole::cache) {
     service = (co_await open_cache_chunks(environment, options, 64 * kMiB)).value();

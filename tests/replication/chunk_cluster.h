@@ -25,6 +25,8 @@ class ChunkCluster : public testing::Test {
     SimulatedMachine& machine;
     SimulatedDisk& disk;
     std::vector<NodeDescriptor> sources;
+    std::vector<NodeDescriptor> fallback_sources;
+    bool is_live = true;
     bool is_stale = false;
     bool applies_transactions = true;
     bool writes_checkpoints = true;
@@ -51,6 +53,9 @@ class ChunkCluster : public testing::Test {
 
   Status read_chunk(Node& node, const ChunkReference& chunk);
   void wait_for_data(Node& node);
+  static std::string get_path(const ChunkReference& chunk);
+  static uint64_t get_file_offset(const ChunkReference& chunk);
+  static double get_metric(const Node& node, std::string_view name);
   static void damage_chunk(Node& node, const ChunkReference& chunk);
   static bool has_durable_copy(const SimulatedDisk::Image& image, const ChunkReference& chunk);
   size_t count_durable_copies(const ChunkReference& chunk) const;

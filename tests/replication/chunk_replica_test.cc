@@ -72,9 +72,10 @@ TEST_F(ChunkBackfill, SyncsCopyThatCrashedProcessLeftUnsynced) {
   slave.machine.crash_process();
   const ChunkReference chunk = write_embedded_chunk(5000);
   simulation.run_for(1s);
-  chunk::SegmentFiles files(slave.machine, slave.disk, "chunks");
+  chunk::SegmentFiles files(slave.machine, slave.disk, "chunks", chunk::SegmentLayout::framed);
   const SparseBytes& contents = nodes[0].disk.get_contents(files.get_path(chunk.id.segment));
-  simulation.run_task(files.write_range(chunk.id, {contents.read(0, chunk.stored_size)}));
+  simulation.run_task(
+      files.write_range(chunk.id, {contents.read(get_file_offset(chunk), chunk.stored_size)}));
   start_node(slave);
   wait_for_data(slave);
   EXPECT_EQ(count_missing_chunks(slave), 0U);

@@ -8,6 +8,7 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kSocketBufferSize = 256 * kKiB;
+constexpr size_t kMaxOvertakingFrameSize = 16 * kKiB;
 constexpr Duration kConnectRetryInterval = 200ms;
 
 }  // namespace
@@ -83,10 +84,8 @@ class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
   void enqueue_packet(std::optional<Buffer> frame) {
     if (!is_open_) return;
     const Duration latency = machine_.get_simulation().draw_network_latency();
-    transfer_end_time_ =
-        std::max(transfer_end_time_, machine_.get_time()) +
-        machine_.get_network().get_transfer_duration(frame ? frame->size() : 0, traffic_class_);
-    packets_.push_back({transfer_end_time_ + latency, std::move(frame)});
+    const MonotonicTime link_time = machine_.get_network().reserve_link(frame ? frame->size() : 0, traffic_class_);
+    packets_.push_back({link_time + latency, std::move(frame)});
     schedule_delivery();
   }
 
@@ -108,7 +107,6 @@ class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
   SimulatedMachine& machine_;
   SimulatedMachine& remote_machine_;
   const TrafficClass traffic_class_;
-  MonotonicTime transfer_end_time_;
   std::weak_ptr<Socket> remote_;
   Connection::Handlers handlers_;
   std::deque<Packet> packets_;
@@ -222,11 +220,16 @@ std::vector<std::shared_ptr<SimulatedNetwork::Socket>> SimulatedNetwork::list_so
 void SimulatedNetwork::set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk) {
   receive_rate_ = bytes_per_second;
   limits_only_bulk_ = limits_only_bulk;
+  link_idle_time_ = {};
 }
 
-Duration SimulatedNetwork::get_transfer_duration(size_t size, TrafficClass traffic_class) const {
-  if (receive_rate_ == 0 || (limits_only_bulk_ && traffic_class != TrafficClass::bulk)) return {};
-  return Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(receive_rate_);
+MonotonicTime SimulatedNetwork::reserve_link(size_t size, TrafficClass traffic_class) {
+  const MonotonicTime now = machine_.get_time();
+  received_bytes_ += size;
+  if (receive_rate_ == 0 || (limits_only_bulk_ && traffic_class != TrafficClass::bulk)) return now;
+  const Duration duration = Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(receive_rate_);
+  link_idle_time_ = std::max(link_idle_time_, now) + duration;
+  return size <= kMaxOvertakingFrameSize ? now + duration : link_idle_time_;
 }
 
 void SimulatedNetwork::reset_connections() {

@@ -24,9 +24,12 @@ class SimulatedNetwork : public Network {
   // Breaks every connection of this machine and drops the frames in flight in both directions.
   void reset_connections();
 
-  // Limits each connection toward this machine, or only each bulk connection. Zero is no limit.
+  // Makes all connections toward this machine, or only the bulk ones, share one link. Zero is no
+  // limit. Small frames overtake the large ones of other connections, as with fair queueing.
   void set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk = false);
 
+  // Includes the frames that are on their way, and those that a reset discarded.
+  uint64_t get_received_bytes() const { return received_bytes_; }
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint64_t get_sent_frame_count() const { return sent_frame_count_; }
 
@@ -41,7 +44,8 @@ class SimulatedNetwork : public Network {
   void attempt_connection(const std::string& address, TrafficClass traffic_class, MonotonicTime deadline,
                           const ConnectFuture& future);
   std::shared_ptr<Socket> create_socket(SimulatedMachine& remote_machine, TrafficClass traffic_class);
-  Duration get_transfer_duration(size_t size, TrafficClass traffic_class) const;
+  // Returns when a frame that is sent to this machine now has passed its link.
+  MonotonicTime reserve_link(size_t size, TrafficClass traffic_class);
   std::vector<std::shared_ptr<Socket>> list_sockets();
 
   void resume_deliveries();
@@ -56,6 +60,8 @@ class SimulatedNetwork : public Network {
   std::vector<std::weak_ptr<Socket>> sockets_;
   uint64_t receive_rate_ = 0;
   bool limits_only_bulk_ = false;
+  MonotonicTime link_idle_time_;
+  uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t sent_frame_count_ = 0;
 };

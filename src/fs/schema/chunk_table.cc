@@ -7,6 +7,10 @@ namespace quorumfs::fs {
 
 btree::KeyRange get_chunk_key_range() { return make_key_range(KeySpace::chunk, KeySpace::chunk); }
 
+btree::KeyRange get_segment_key_range() {
+  return make_key_range(KeySpace::segment, KeySpace::segment);
+}
+
 std::string encode_chunk_key(ChunkId id) {
   return std::string(Key(KeySpace::chunk, id.segment, id.offset));
 }

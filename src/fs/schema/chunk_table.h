@@ -32,6 +32,7 @@ struct SegmentRecord {
 
 // Chunk keys sort like their IDs, and so do segment keys.
 btree::KeyRange get_chunk_key_range();
+btree::KeyRange get_segment_key_range();
 std::string encode_chunk_key(ChunkId id);
 std::string encode_segment_key(SegmentId id);
 Result<ChunkId> decode_chunk_key(std::string_view key);

@@ -4,19 +4,14 @@
 
 #include "base/log.h"
 #include "chunk/chunk_codec.h"
-#include "chunk/state_file.h"
 
 namespace quorumfs::replication {
 namespace {
 
-constexpr const char* kWatermarkPath = "chunks/backfill.state";
-constexpr Duration kWatermarkInterval = 2s;
-
-constexpr size_t kMaxPushedIdCount = 28'000;
 constexpr size_t kMaxQueueSize = 65'536;
-constexpr size_t kMaxUnavailableCount = 65'536;
-constexpr size_t kMaxSuspectCount = 1024;
+constexpr size_t kMaxAwaitedCount = 65'536;
 constexpr size_t kPageSize = 4096;
+constexpr size_t kAnyCopyCount = SIZE_MAX;
 
 // A round of up to this size ends so soon that its order is not worth a probe of the sources.
 constexpr uint64_t kMaxUnorderedSize = 8 * kMiB;
@@ -29,42 +24,44 @@ constexpr Duration kMaxPushDelay = 1s;
 // A chunk can wait for one round and then take another.
 constexpr Duration kMaxHealthyLag = 3 * kMaxPushDelay;
 
+// A check that is late shows that the process was not running. After an absence, the transactions
+// that it missed take a moment to arrive.
+constexpr Duration kLivenessCheckInterval = 100ms;
+constexpr Duration kMaxLivenessCheckGap = 1s;
+constexpr Duration kRejoinDuration = 200ms;
+
 constexpr Duration kRetryInterval = 500ms;
 
 }  // namespace
 
-ChunkBackfiller::ChunkBackfiller(ChunkEnvironment environment, ChunkTableReader& table,
-                                 chunk::ChunkStore& store, ChunkRestorer& restorer,
-                                 GetChunkSources get_sources)
-    : runtime_(environment.runtime),
-      disk_(environment.disk),
-      table_(table),
-      store_(store),
-      restorer_(restorer),
-      copy_counter_(environment, store, std::move(get_sources), [this](const auto& record) {
-        return record.birth_txid <= get_complete_txid() || was_pushed(record.chunk.id);
-      }) {}
+ChunkBackfiller::ChunkBackfiller(Runtime& runtime, Parts parts, std::function<bool()> is_live)
+    : runtime_(runtime),
+      table_(parts.table),
+      store_(parts.store),
+      inventory_(parts.inventory),
+      restorer_(parts.restorer),
+      copy_counter_(parts.copy_counter),
+      is_live_(std::move(is_live)) {}
 
-Task<> ChunkBackfiller::start_backfill() {
-  examined_txid_ = (co_await chunk::decode_state_file<Txid>(disk_, kWatermarkPath)).value_or(0);
+void ChunkBackfiller::start_backfill() {
+  liveness_check_time_ = runtime_.get_time();
   request_diff();
-  tasks_.spawn(save_watermarks());
+  tasks_.spawn(detect_absences());
   tasks_.spawn(run_rounds());
-  tasks_.spawn(run_repairs());
 }
 
 Task<Status> ChunkBackfiller::track_push(ChunkId id, Task<Status> write) {
   ++active_push_count_;
   const absl::Cleanup finish_push = [this] { --active_push_count_; };
+  const uint64_t reset_count = inventory_.get_reset_count();
   QFS_CO_TRY(co_await write);
   last_push_time_ = runtime_.get_time();
-  if (pushed_ids_.size() == kMaxPushedIdCount) older_pushed_ids_ = std::exchange(pushed_ids_, {});
-  pushed_ids_.insert(id);
+  inventory_.record_held(id, reset_count);
   co_return {};
 }
 
 void ChunkBackfiller::record_birth(const fs::ChunkRecord& record) {
-  if (needs_diff_ || record.birth_txid <= examined_txid_ || was_pushed(record.chunk.id)) return;
+  if (needs_diff_ || inventory_.is_held(record)) return;
   if (queue_.size() == kMaxQueueSize) return request_diff();
   if (queue_.empty()) queue_start_time_ = runtime_.get_time();
   queue_.push_back(record);
@@ -73,217 +70,191 @@ void ChunkBackfiller::record_birth(const fs::ChunkRecord& record) {
 
 void ChunkBackfiller::record_transaction() {
   recorded_txid_ = table_.observe_txid();
-  if (round_ || has_new_births()) return;
-  examined_txid_ = std::max(examined_txid_, recorded_txid_);
-  progress_made_.notify_all();
+  if (was_recently_absent()) missed_txid_ = recorded_txid_;
+  if (!round_ && !has_new_births()) inventory_.record_examined(recorded_txid_);
 }
 
 void ChunkBackfiller::request_diff() {
-  recorded_txid_ = table_.observe_txid();
+  missed_txid_ = recorded_txid_ = table_.observe_txid();
   needs_diff_ = true;
   queue_.clear();
   birth_recorded_.notify_all();
 }
 
-void ChunkBackfiller::request_repair(ChunkId id) {
-  if (suspect_ids_.size() < kMaxSuspectCount) suspect_ids_.insert(id);
-  repair_requested_.notify_all();
+bool ChunkBackfiller::is_up_to_date() const {
+  if (needs_diff_ || was_recently_absent() || inventory_.get_examined_txid() < missed_txid_) {
+    return false;
+  }
+  return !round_ || runtime_.get_time() - round_->start_time < kMaxHealthyLag;
 }
 
-Task<> ChunkBackfiller::wait_until_examined(Txid txid) {
-  while (examined_txid_ < txid) co_await progress_made_.wait();
+ChunkBackfiller::Backlog ChunkBackfiller::get_backlog() const {
+  Backlog backlog = round_ ? round_->backlog : Backlog{};
+  backlog.chunk_count += queue_.size();
+  backlog.size += sum_stored_sizes(queue_);
+  if (round_ && round_->examined_size > 0) {
+    const double ratio = static_cast<double>(backlog.size) / round_->examined_size;
+    backlog.remaining_time =
+        std::chrono::duration_cast<Duration>((runtime_.get_time() - round_->start_time) * ratio);
+  }
+  return backlog;
 }
 
-Task<> ChunkBackfiller::wait_for_data(Txid txid) {
-  while (get_complete_txid() < txid) co_await progress_made_.wait();
-  co_await store_.sync_buffered_chunks();
+bool ChunkBackfiller::was_recently_absent() const {
+  const MonotonicTime now = runtime_.get_time();
+  return !is_live_() || now > liveness_check_time_ + kMaxLivenessCheckGap ||
+         now < absence_time_ + kRejoinDuration;
 }
 
-bool ChunkBackfiller::is_data_complete() const {
-  if (needs_diff_ || !unavailable_.empty()) return false;
-  return !round_ || (!round_->is_diff && runtime_.get_time() - round_->birth_time < kMaxHealthyLag);
-}
-
-uint64_t ChunkBackfiller::get_missing_count() const {
-  return queue_.size() + (round_ ? round_->chunk_count : 0) + unavailable_.size();
-}
-
-bool ChunkBackfiller::was_pushed(ChunkId id) const {
-  return pushed_ids_.contains(id) || older_pushed_ids_.contains(id);
-}
-
-Txid ChunkBackfiller::get_complete_txid() const {
-  if (unavailable_.empty()) return examined_txid_;
-  return std::min(examined_txid_, *unavailable_birth_txids_.begin() - 1);
+Task<> ChunkBackfiller::detect_absences() {
+  while (true) {
+    const MonotonicTime now = runtime_.get_time();
+    if (!is_live_() || now > liveness_check_time_ + kMaxLivenessCheckGap) absence_time_ = now;
+    liveness_check_time_ = now;
+    co_await runtime_.sleep_for(kLivenessCheckInterval);
+  }
 }
 
 Task<> ChunkBackfiller::run_rounds() {
   while (true) {
     while (!has_new_births()) co_await birth_recorded_.wait();
-    const Txid target_txid = recorded_txid_;
-    round_ = Round{.is_diff = std::exchange(needs_diff_, false), .birth_time = queue_start_time_};
-    if (!round_->is_diff) {
+    const bool is_diff = std::exchange(needs_diff_, false);
+    round_ = Round{recorded_txid_, is_diff ? runtime_.get_time() : queue_start_time_};
+    if (!is_diff) {
       co_await restore_queued_chunks();
-    } else if (const Status status = co_await restore_changed_chunks(target_txid); !status) {
+    } else if (const Status status = co_await restore_changed_segments(); !status) {
       QFS_LOG(warning, "cannot diff the chunk table: {}", status.error());
       request_diff();
       co_await runtime_.sleep_for(kRetryInterval);
       continue;
     }
+    inventory_.record_examined(has_new_births() ? round_->target_txid : recorded_txid_);
     round_.reset();
-    examined_txid_ = std::max(examined_txid_, has_new_births() ? target_txid : recorded_txid_);
-    progress_made_.notify_all();
   }
 }
 
 Task<> ChunkBackfiller::restore_queued_chunks() {
   Records records = std::exchange(queue_, {});
   co_await wait_for_pushes(records);
-  co_await restore_in_order(records, ChunkRestorer::Priority::foreground);
+  co_await restore_page(std::move(records), Priority::foreground, kAnyCopyCount);
 }
 
 // Removes from `records` the chunks that arrive while pushes keep arriving.
 Task<> ChunkBackfiller::wait_for_pushes(Records& records) {
   const MonotonicTime deadline = runtime_.get_time() + kMaxPushDelay;
-  while (!records.empty() && runtime_.get_time() < deadline) {
-    round_->chunk_count = records.size();
+  for (bool are_pushes_arriving = true;;) {
+    std::erase_if(records, [&](const auto& record) { return inventory_.is_held(record); });
+    round_->backlog = {records.size(), sum_stored_sizes(records)};
     const MonotonicTime poll_time = runtime_.get_time();
+    if (records.empty() || !are_pushes_arriving || poll_time >= deadline) break;
     co_await runtime_.sleep_for(kPushPollInterval);
-    std::erase_if(records,
-                  [&](const fs::ChunkRecord& record) { return was_pushed(record.chunk.id); });
-    if (active_push_count_ == 0 && last_push_time_ < poll_time) break;
+    are_pushes_arriving = active_push_count_ > 0 || last_push_time_ >= poll_time;
   }
 }
 
-// Calls `visit_page(records, is_only_page)` for the unexamined chunks born up to `target_txid`.
-template <typename Visitor>
-Task<Status> ChunkBackfiller::visit_changed_chunks(Txid target_txid, Visitor visit_page) {
-  std::optional<std::string> key = fs::get_chunk_key_range().begin;
-  for (bool is_first_page = true; key; is_first_page = false) {
-    Records page;
-    while (key && page.size() < kPageSize) {
-      auto changed = QFS_CO_TRY(co_await table_.diff_chunks(examined_txid_, *key));
-      key = std::move(changed.resume_key);
-      std::ranges::copy_if(changed.records, std::back_inserter(page), [&](const auto& record) {
-        return record.birth_txid > examined_txid_ && record.birth_txid <= target_txid;
-      });
+// The chunks need not fit in memory, so it takes one pass over the segments for each copy count
+// that occurs. The limit rises with each pass, so a count that changes affects only the order.
+Task<Status> ChunkBackfiller::restore_changed_segments() {
+  inventory_.begin_examination();
+  // A buffered chunk reads as present, although it may be on its way to a file that was removed.
+  co_await store_.get_buffer().wait_until_written();
+  for (size_t max_copy_count = 1; max_copy_count != kAnyCopyCount;) {
+    const std::vector<SegmentId> ids = QFS_CO_TRY(co_await find_unexamined_segments());
+    size_t next_copy_count = kAnyCopyCount;
+    for (auto id = ids.begin(); id != ids.end() && !inventory_.is_reset();) {
+      const bool is_first_page = id == ids.begin();
+      Records page;
+      for (; id != ids.end() && page.size() < kPageSize; ++id) {
+        std::ranges::copy(QFS_CO_TRY(co_await list_unexamined_chunks(*id)),
+                          std::back_inserter(page));
+      }
+      const size_t limit = is_first_page && id == ids.end() ? kAnyCopyCount : max_copy_count;
+      next_copy_count = std::min(
+          next_copy_count, co_await restore_page(std::move(page), Priority::background, limit));
     }
-    round_->chunk_count = page.size();
-    co_await visit_page(page, is_first_page && !key);
+    max_copy_count = next_copy_count;
   }
   co_return {};
 }
 
-// A diff need not fit in memory, so it takes one pass for each copy count that occurs. Counts
-// change between passes, so the last pass takes every chunk.
-Task<Status> ChunkBackfiller::restore_changed_chunks(Txid target_txid) {
-  constexpr auto kPriority = ChunkRestorer::Priority::background;
-  size_t min_count = 1;
-  size_t max_count = 1;
-  absl::btree_set<size_t> higher_counts;
-  bool is_finished = false;
-  const auto restore_selected = [&](const Records& page, bool is_only_page) -> Task<> {
-    is_finished = is_only_page;
-    if (is_only_page) co_return co_await restore_in_order(page, kPriority);
-    for (const auto& [count, records] : co_await copy_counter_.group_by_copy_count(page)) {
-      if (count > max_count) higher_counts.insert(count);
-      if (count >= min_count && count <= max_count) co_await restore_page(records, kPriority);
-    }
-  };
-  while (true) {
-    QFS_CO_TRY(co_await visit_changed_chunks(target_txid, restore_selected));
-    if (is_finished) co_return {};
-    if (higher_counts.size() <= 1) break;
-    min_count = std::exchange(max_count, *higher_counts.begin()) + 1;
-    higher_counts.clear();
-  }
-  co_return co_await visit_changed_chunks(
-      target_txid, [&](const Records& page, bool) { return restore_page(page, kPriority); });
-}
-
-Task<> ChunkBackfiller::restore_in_order(const Records& records, ChunkRestorer::Priority priority) {
-  uint64_t size = 0;
-  for (const fs::ChunkRecord& record : records) size += record.chunk.stored_size;
-  round_->chunk_count = records.size();
-  auto groups = size > kMaxUnorderedSize ? co_await copy_counter_.group_by_copy_count(records)
-                                         : ChunkCopyCounter::RecordsByCopyCount{{0, records}};
-  for (auto& [copy_count, group] : groups) {
-    for (std::span remaining(group); !remaining.empty();) {
-      const std::span page = remaining.first(std::min(remaining.size(), kPageSize));
-      std::ranges::sort(page, {}, [](const fs::ChunkRecord& record) { return record.chunk.id; });
-      co_await restore_page(page, priority);
-      round_->chunk_count -= page.size();
-      remaining = remaining.subspan(page.size());
-    }
-  }
-}
-
-Task<> ChunkBackfiller::restore_page(std::span<const fs::ChunkRecord> records,
-                                     ChunkRestorer::Priority priority) {
-  while (unavailable_.size() >= kMaxUnavailableCount) co_await progress_made_.wait();
-  const auto outcome = co_await restorer_.restore_chunks(records, priority);
-  if (outcome.unavailable.empty()) co_return;
-  QFS_LOG(warning, "no source has some missing chunks: chunk_count={} first: {}",
-          outcome.unavailable.size(), chunk::format_chunk_id(outcome.unavailable.front().chunk.id));
-  record_unavailable_chunks(outcome.unavailable);
-}
-
-void ChunkBackfiller::record_unavailable_chunks(const Records& records) {
-  for (const fs::ChunkRecord& record : records) {
-    if (unavailable_.emplace(record.chunk.id, record.birth_txid).second) {
-      unavailable_birth_txids_.insert(record.birth_txid);
-    }
-  }
-  repair_requested_.notify_all();
-}
-
-Task<> ChunkBackfiller::run_repairs() {
-  while (true) {
-    while (suspect_ids_.empty() && unavailable_.empty()) co_await repair_requested_.wait();
-    // Most suspects were read just before they arrived, and the delay lets them arrive.
-    const auto suspect_ids = std::exchange(suspect_ids_, {});
-    co_await runtime_.sleep_for(kRetryInterval);
-    co_await repair_chunks({suspect_ids.begin(), suspect_ids.end()});
-    for (auto position = unavailable_.begin(); position != unavailable_.end();) {
-      std::vector<ChunkId> ids;
-      for (; position != unavailable_.end() && ids.size() < kMaxSuspectCount; ++position) {
-        ids.push_back(position->first);
+// Also measures the backlog. A segment whose stamp is up to date costs no read of its chunk
+// records.
+Task<Result<std::vector<SegmentId>>> ChunkBackfiller::find_unexamined_segments() {
+  std::vector<SegmentId> ids;
+  Backlog backlog;
+  const Txid base_txid = inventory_.get_examined_txid();
+  for (std::optional<std::string> key = fs::get_segment_key_range().begin; key;) {
+    auto changed = QFS_CO_TRY(co_await table_.diff_segments(base_txid, *key));
+    key = std::move(changed.resume_key);
+    for (const auto& [segment, change_txid] : changed.segments) {
+      if (segment.chunk_count == 0) continue;
+      inventory_.record_segment_change(segment.id, change_txid);
+      const Txid examined_txid = inventory_.get_examined_txid(segment.id);
+      if (examined_txid >= std::min(change_txid, round_->target_txid)) continue;
+      Backlog part{segment.chunk_count, segment.stored_bytes};
+      if (examined_txid > 0) {
+        const Records records = QFS_CO_TRY(co_await list_unexamined_chunks(segment.id));
+        part = {records.size(), sum_stored_sizes(records)};
       }
-      co_await repair_chunks(ids);
-      position = unavailable_.upper_bound(ids.back());
+      if (part.chunk_count > 0) ids.push_back(segment.id);
+      backlog.chunk_count += part.chunk_count;
+      backlog.size += part.size;
     }
   }
+  round_->backlog = backlog;
+  co_return ids;
 }
 
-// Takes each reference from the table, so a request with a forged one cannot overwrite anything.
-Task<> ChunkBackfiller::repair_chunks(std::vector<ChunkId> ids) {
-  const auto records = co_await table_.find_chunks(ids);
-  if (!records) {
-    QFS_LOG(warning, "cannot read the chunk table: {}", records.error());
-    co_return;
-  }
-  // An ID that a round adds to `unavailable_` from here on may be newer than `records`.
-  std::erase_if(ids, [this](ChunkId id) { return !unavailable_.contains(id); });
-  const auto outcome =
-      co_await restorer_.restore_chunks(*records, ChunkRestorer::Priority::foreground);
-  for (const ChunkId id : ids) {
-    if (const auto node = unavailable_.extract(id)) {
-      unavailable_birth_txids_.erase(unavailable_birth_txids_.find(node.mapped()));
-    }
-  }
-  record_unavailable_chunks(outcome.unavailable);
-  progress_made_.notify_all();
+Task<Result<ChunkBackfiller::Records>> ChunkBackfiller::list_unexamined_chunks(SegmentId id) {
+  Records records = QFS_CO_TRY(co_await table_.list_segment_chunks(
+      id, inventory_.get_examined_txid(id), round_->target_txid));
+  std::erase_if(records, [&](const auto& record) { return inventory_.is_held(record); });
+  if (records.empty()) inventory_.record_examined(id, round_->target_txid);
+  co_return records;
 }
 
-Task<> ChunkBackfiller::save_watermarks() {
-  for (Txid saved_txid = examined_txid_;; co_await runtime_.sleep_for(kWatermarkInterval)) {
-    const Txid txid = std::max(saved_txid + 1, get_complete_txid());
-    co_await wait_for_data(txid);
-    // After a failure the file is old or invalid, and either only lengthens the next diff.
-    if (co_await chunk::write_state_file(disk_, kWatermarkPath, encode_to_buffer(txid))) {
-      saved_txid = txid;
-    }
+// `records` are all the unexamined chunks of their segments, up to the round's target. Restores
+// those with at most `max_copy_count` copies, and returns the lowest count among the others.
+Task<size_t> ChunkBackfiller::restore_page(Records records, Priority priority,
+                                           size_t max_copy_count) {
+  // A segment is examined up to the first birth among its remaining chunks, which lets a restart
+  // resume in the middle of it.
+  absl::btree_multiset<std::pair<SegmentId, Txid>> births;
+  for (const fs::ChunkRecord& record : records) {
+    births.insert({record.chunk.id.segment, record.birth_txid});
   }
+  const auto record_progress = [&](const fs::ChunkRecord& record) {
+    const SegmentId id = record.chunk.id.segment;
+    births.erase(births.find({id, record.birth_txid}));
+    const auto next = births.lower_bound({id, 0});
+    const bool is_finished = next == births.end() || next->first != id;
+    inventory_.record_examined(id, is_finished ? round_->target_txid : next->second - 1);
+    Backlog& backlog = round_->backlog;
+    backlog.chunk_count -= std::min<uint64_t>(backlog.chunk_count, 1);
+    backlog.size -= std::min<uint64_t>(backlog.size, record.chunk.stored_size);
+    round_->examined_size += record.chunk.stored_size;
+  };
+
+  ChunkCopyCounter::RecordsByCopyCount groups;
+  if (max_copy_count != kAnyCopyCount || sum_stored_sizes(records) > kMaxUnorderedSize) {
+    groups = co_await copy_counter_.group_by_copy_count(records);
+  } else {
+    groups[0] = std::move(records);
+  }
+  for (auto& [copy_count, group] : groups) {
+    if (copy_count > max_copy_count) co_return copy_count;
+    while (inventory_.get_unavailable_chunks().size() - inventory_.get_lost_count() >=
+           kMaxAwaitedCount) {
+      co_await inventory_.get_progress_notifier().wait();
+    }
+    std::ranges::sort(group, {}, [](const fs::ChunkRecord& record) { return record.chunk.id; });
+    const auto outcome = co_await restorer_.restore_chunks(group, priority, record_progress);
+    if (outcome.unavailable.empty()) continue;
+    QFS_LOG(warning, "no source has some missing chunks: chunk_count={} first: {}",
+            outcome.unavailable.size(),
+            chunk::format_chunk_id(outcome.unavailable.front().chunk.id));
+  }
+  co_return kAnyCopyCount;
 }
 
 }  // namespace quorumfs::replication

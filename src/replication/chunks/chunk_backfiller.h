@@ -1,26 +1,38 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "replication/chunks/chunk_copy_counter.h"
 #include "replication/chunks/chunk_restorer.h"
-#include "replication/chunks/chunk_table_reader.h"
 
 namespace quorumfs::replication {
 
-// Tracks which listed chunks the local store may lack, and restores them.
+// Restores the listed chunks that the inventory has not examined.
 //
 // It works in rounds. A round takes the chunks born since the previous one from a queue that apply
-// fills or, after a restart, a resync or an overflow of that queue, from a diff of the chunk table.
-// Within a round, the chunks that the fewest sources have come first.
-// A persistent watermark holds a txid up to which every chunk is durable.
+// fills or, after a restart, a resync, a reset of the inventory or an overflow of that queue, from
+// the segments that changed after their stamps. The chunks that the fewest sources have come first.
 class ChunkBackfiller {
  public:
-  ChunkBackfiller(ChunkEnvironment environment, ChunkTableReader& table, chunk::ChunkStore& store,
-                  ChunkRestorer& restorer, GetChunkSources get_sources);
+  // What is left to examine. A restart's first round counts some chunks that turn out to be here.
+  struct Backlog {
+    uint64_t chunk_count = 0;
+    uint64_t size = 0;
+    std::optional<Duration> remaining_time;  // At the rate of the current round.
+  };
 
-  // Loads the watermark. Call it first.
-  Task<> start_backfill();
+  // Everything in it outlives the backfiller.
+  struct Parts {
+    ChunkTableReader& table;
+    chunk::ChunkStore& store;
+    ChunkInventory& inventory;
+    ChunkRestorer& restorer;
+    ChunkCopyCounter& copy_counter;
+  };
+
+  // See ChunkOptions for `is_live`.
+  ChunkBackfiller(Runtime& runtime, Parts parts, std::function<bool()> is_live);
+
+  // Call it once the inventory is open.
+  void start_backfill();
 
   // Runs the durable `write` of a chunk that a master sent ahead of its transaction.
   Task<Status> track_push(ChunkId id, Task<Status> write);
@@ -32,70 +44,55 @@ class ChunkBackfiller {
   // Called after the tree has advanced by transactions whose births were not all recorded.
   void request_diff();
 
-  // Verifies the chunk soon if the table lists it, and restores it if necessary.
-  void request_repair(ChunkId id);
+  // True if every chunk is examined, other than those that may still be on their way to a node
+  // that has followed the cluster without a break.
+  bool is_up_to_date() const;
 
-  // Returns once there was an attempt to restore each chunk born at or before `txid`.
-  Task<> wait_until_examined(Txid txid);
-
-  // See ChunkReplica.
-  Task<> wait_for_data(Txid txid);
-  bool is_data_complete() const;
-
-  // Does not count the chunks that a diff has yet to find.
-  uint64_t get_missing_count() const;
+  Backlog get_backlog() const;
 
  private:
   using Records = std::vector<fs::ChunkRecord>;
+  using Priority = ChunkRestorer::Priority;
 
   struct Round {
-    bool is_diff = false;
-    MonotonicTime birth_time;  // Unless `is_diff`: when its oldest chunk was recorded.
-    uint64_t chunk_count = 0;  // Those that are not restored yet.
+    Txid target_txid = 0;
+    MonotonicTime start_time;  // For a queue: when its oldest chunk was recorded.
+    Backlog backlog;
+    uint64_t examined_size = 0;
   };
 
-  bool was_pushed(ChunkId id) const;
   bool has_new_births() const { return needs_diff_ || !queue_.empty(); }
-  Txid get_complete_txid() const;
+  bool was_recently_absent() const;
+  Task<> detect_absences();
   Task<> run_rounds();
   Task<> restore_queued_chunks();
   Task<> wait_for_pushes(Records& records);
-  Task<Status> restore_changed_chunks(Txid target_txid);
-  template <typename Visitor>
-  Task<Status> visit_changed_chunks(Txid target_txid, Visitor visit_page);
-  Task<> restore_in_order(const Records& records, ChunkRestorer::Priority priority);
-  Task<> restore_page(std::span<const fs::ChunkRecord> records, ChunkRestorer::Priority priority);
-  void record_unavailable_chunks(const Records& records);
-  Task<> run_repairs();
-  Task<> repair_chunks(std::vector<ChunkId> ids);
-  Task<> save_watermarks();
+  Task<Status> restore_changed_segments();
+  Task<Result<std::vector<SegmentId>>> find_unexamined_segments();
+  Task<Result<Records>> list_unexamined_chunks(SegmentId id);
+  Task<size_t> restore_page(Records records, Priority priority, size_t max_copy_count);
 
   Runtime& runtime_;
-  Disk& disk_;
   ChunkTableReader& table_;
   chunk::ChunkStore& store_;
+  ChunkInventory& inventory_;
   ChunkRestorer& restorer_;
-  ChunkCopyCounter copy_counter_;
+  ChunkCopyCounter& copy_counter_;
+  const std::function<bool()> is_live_;
 
   Txid recorded_txid_ = 0;
-  Txid examined_txid_ = 0;  // Each chunk born up to it is in the store or in `unavailable_`.
-  Notifier progress_made_;
-
-  absl::flat_hash_set<ChunkId> pushed_ids_;
-  absl::flat_hash_set<ChunkId> older_pushed_ids_;
   size_t active_push_count_ = 0;
   MonotonicTime last_push_time_;
+
+  MonotonicTime liveness_check_time_;
+  MonotonicTime absence_time_;
+  Txid missed_txid_ = 0;  // No chunk born up to it is on its way.
 
   Records queue_;
   MonotonicTime queue_start_time_;
   bool needs_diff_ = true;
   Notifier birth_recorded_;
   std::optional<Round> round_;
-
-  absl::btree_set<ChunkId> suspect_ids_;
-  absl::btree_map<ChunkId, Txid> unavailable_;  // With their birth txids.
-  absl::btree_multiset<Txid> unavailable_birth_txids_;
-  Notifier repair_requested_;
   TaskScope tasks_;
 };
 

@@ -15,11 +15,11 @@ constexpr uint64_t kMaxServingSize = 16 * kMaxProbeChunkCount * kDiskBlockSize;
 }  // namespace
 
 ChunkCopyCounter::ChunkCopyCounter(ChunkEnvironment environment, chunk::ChunkStore& store,
-                                   GetChunkSources get_sources, IsKnownPresent is_known_present)
+                                   const ChunkInventory& inventory, ChunkFetcher& fetcher)
     : runtime_(environment.runtime),
       store_(store),
-      get_sources_(std::move(get_sources)),
-      is_known_present_(std::move(is_known_present)),
+      inventory_(inventory),
+      fetcher_(fetcher),
       peers_(runtime_, environment.network),
       disk_monitor_(runtime_, kMaxServingSize) {
   environment.server.add_request_handler<ProbeChunksRequest>(
@@ -32,8 +32,9 @@ ChunkCopyCounter::ChunkCopyCounter(ChunkEnvironment environment, chunk::ChunkSto
 Task<ChunkCopyCounter::RecordsByCopyCount> ChunkCopyCounter::group_by_copy_count(
     std::span<const fs::ChunkRecord> records) {
   std::vector<size_t> copy_counts(records.size());
+  const std::vector<NodeDescriptor> sources = co_await fetcher_.wait_for_sources();
   TaskScope probes;
-  for (const NodeDescriptor& source : get_sources_()) {
+  for (const NodeDescriptor& source : sources) {
     probes.spawn(add_copies(source, records, copy_counts));
   }
   co_await probes.join_all();
@@ -77,7 +78,7 @@ Task<Result<ProbeChunksRequest::Response>> ChunkCopyCounter::serve_probe(
   const auto probe_chunks = [&](size_t first_index) -> Task<> {
     for (size_t index = first_index; index < records.size(); index += kConcurrentReadCount) {
       presence[index] =
-          is_known_present_(records[index]) || co_await store_.has_header(records[index].chunk);
+          inventory_.is_held(records[index]) || co_await store_.has_header(records[index].chunk);
     }
   };
   TaskScope readers;

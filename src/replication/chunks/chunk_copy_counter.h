@@ -1,9 +1,7 @@
 #pragma once
 
-#include "chunk/chunk_store.h"
-#include "replication/chunks/chunk_messages.h"
-#include "replication/chunks/chunk_peers.h"
-#include "replication/chunks/chunk_service.h"
+#include "replication/chunks/chunk_fetcher.h"
+#include "replication/chunks/chunk_inventory.h"
 
 namespace quorumfs::replication {
 
@@ -14,11 +12,8 @@ class ChunkCopyCounter {
   using Records = std::vector<fs::ChunkRecord>;
   using RecordsByCopyCount = absl::btree_map<size_t, Records>;
 
-  // Returns true if this node has the chunk, or false if only its disk can tell.
-  using IsKnownPresent = std::function<bool(const fs::ChunkRecord&)>;
-
   ChunkCopyCounter(ChunkEnvironment environment, chunk::ChunkStore& store,
-                   GetChunkSources get_sources, IsKnownPresent is_known_present);
+                   const ChunkInventory& inventory, ChunkFetcher& fetcher);
 
   // Keeps the order of `records` within each group. A source that fails counts as empty.
   Task<RecordsByCopyCount> group_by_copy_count(std::span<const fs::ChunkRecord> records);
@@ -30,8 +25,8 @@ class ChunkCopyCounter {
 
   Runtime& runtime_;
   chunk::ChunkStore& store_;
-  const GetChunkSources get_sources_;
-  const IsKnownPresent is_known_present_;
+  const ChunkInventory& inventory_;
+  ChunkFetcher& fetcher_;
   ChunkPeers peers_;
   absl::btree_map<NodeId, MonotonicTime> retry_times_;  // Of the sources that timed out.
   RequestMonitor disk_monitor_;

@@ -40,6 +40,9 @@ struct FetchChunkBatchRequest {
   using Response = std::vector<Buffer>;
 
   std::vector<ChunkReference> chunks;
+  // The highest. A node that has none and is behind it fails with `unavailable`, since the chunks
+  // may be in log entries that it has yet to apply.
+  Txid birth_txid = 0;
 };
 
 constexpr size_t kMaxProbeChunkCount = 512;
@@ -50,6 +53,12 @@ struct ProbeChunksRequest {
   using Response = std::vector<uint8_t>;
 
   std::vector<fs::ChunkRecord> records;
+};
+
+// Masters only. Returns a txid up to which the master holds every chunk that is not lost.
+struct GetProvenTxidRequest {
+  static constexpr MessageType kType{66};
+  using Response = Txid;
 };
 
 }  // namespace quorumfs::replication

@@ -131,6 +131,7 @@ Task<Result<Buffer>> ChunkReader::read_local_copy(ChunkReference chunk) {
       co_await disk_monitor_.run_request(chunk.stored_size, local_source_.read_chunk(chunk));
   if (result || result.has_error(ErrorCode::overloaded)) co_return result;
   if (!result.has_error(ErrorCode::not_found)) {
+    if (co_await options_.is_freed(chunk.id)) co_return ErrorCode::not_found;
     ++damaged_count_;
     QFS_LOG(warning, "cannot read chunk: {} error={}", chunk::format_chunk_id(chunk.id),
             result.error());

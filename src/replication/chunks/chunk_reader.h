@@ -23,6 +23,8 @@ class ChunkReader {
     uint64_t memory_cache_size = 0;
     Duration minimum_hedge_delay{};
     bool sources_may_forward = false;
+    // Released space looks like damage if a neighbor keeps the block with the chunk's header.
+    std::function<Task<bool>(ChunkId)> is_freed = [](ChunkId) -> Task<bool> { co_return false; };
     std::function<void(ChunkId)> on_local_failure = [](ChunkId) {};
     std::function<void(const chunk::EncodedChunk&)> on_fetch = [](const chunk::EncodedChunk&) {};
   };

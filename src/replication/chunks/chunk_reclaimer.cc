@@ -17,9 +17,6 @@ constexpr size_t kMaxDirtyOffsetCount = 1'000'000;
 constexpr size_t kMaxSavedSegmentCount = 10'000;
 constexpr size_t kMaxGarbageRangeCount = 1'000'000;
 
-// A client may still read a chunk whose reference it received just before the chunk was freed.
-constexpr Duration kReaderGracePeriod = 2s;
-
 constexpr Duration kWatchInterval = 5s;
 constexpr Duration kAbandonedSegmentTimeout = 20s;
 constexpr Duration kRetryInterval = 1s;
@@ -247,14 +244,14 @@ Task<Status> ChunkReclaimer::run_round(DirtySegments& dirty_segments,
 }
 
 Task<Status> ChunkReclaimer::scan_segments(Txid base_txid, DirtySegments& dirty_segments) {
-  const auto& ids = store_.get_files().get_segment_ids();
-  for (auto position = ids.begin(); position != ids.end();) {
-    const SegmentId id = *position;
+  const auto& segments = store_.get_files().get_segments();
+  for (auto position = segments.begin(); position != segments.end();) {
+    const SegmentId id = position->first;
     const auto state = QFS_CO_TRY(co_await table_.find_segment(id));
     if (!state.record.is_sealed) record_write(id);
     // A power loss can undo the removal of an empty segment after the watermark has passed it.
     if (state.change_txid > base_txid || state.record.chunk_count == 0) dirty_segments[id].clear();
-    position = ids.upper_bound(id);
+    position = segments.upper_bound(id);
   }
   co_return {};
 }
@@ -283,11 +280,10 @@ Task<Result<ChunkReclaimer::Garbage>> ChunkReclaimer::find_garbage(SegmentId id,
 
 Task<Status> ChunkReclaimer::release_garbage(std::vector<Garbage> garbage) {
   const Txid txid = table_.observe_txid();
-  co_await runtime_.sleep_for(kReaderGracePeriod);
   while (std::min(checkpoint_txid_, retained_txid_) < txid) co_await release_allowed_.wait();
   for (const auto& [segment, is_whole_segment, ranges] : garbage) {
     // Not checked earlier, because buffered chunks can create the file until the checkpoint.
-    if (!store_.get_files().get_segment_ids().contains(segment)) continue;
+    if (!store_.get_files().get_segments().contains(segment)) continue;
     if (is_whole_segment) QFS_CO_TRY(co_await store_.get_files().remove_segment(segment));
     for (const auto [begin, end] : ranges) {
       QFS_CO_TRY(co_await store_.get_files().punch_hole({segment, begin}, end - begin));

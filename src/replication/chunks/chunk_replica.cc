@@ -1,24 +1,27 @@
 #include <algorithm>
 
-#include "chunk/chunk_codec.h"
 #include "fs/schema/key.h"
 #include "replication/chunks/chunk_backfiller.h"
 #include "replication/chunks/chunk_reader.h"
 #include "replication/chunks/chunk_reclaimer.h"
+#include "replication/chunks/chunk_repairer.h"
 #include "replication/chunks/chunk_replicator.h"
 #include "replication/chunks/chunk_service.h"
+#include "replication/chunks/majority_proof.h"
 
 namespace quorumfs::replication {
 namespace {
 
 static_assert(!fs::is_embedded_segment(SegmentId{chunk::kAlignedSegmentBit}) &&
               fs::is_embedded_segment(SegmentId{chunk::kAlignedSegmentBit - 1}));
+static_assert(fs::kEmbeddedSegmentSize == chunk::kPackedSegmentSize);
 
 constexpr Duration kMinHedgeDelay = 10ms;
-constexpr size_t kScrubPageSize = 2048;
-constexpr int kScrubRetryCount = 2;
-constexpr Duration kScrubRetryInterval = 500ms;
-constexpr size_t kMaxProblemCount = 100;
+
+Task<> notify_after(Task<> task, Notifier& finished) {
+  co_await task;
+  finished.notify_all();
+}
 
 // A slave is the same without a replicator, and is exposed only as a ChunkReplica.
 class FullChunkReplica final : public MasterChunkReplica {
@@ -33,23 +36,33 @@ class FullChunkReplica final : public MasterChunkReplica {
                 {.get_sources = [this] { return list_sources(); },
                  .memory_cache_size = options_.memory_cache_size,
                  .minimum_hedge_delay = kMinHedgeDelay,
-                 .on_local_failure = [this](ChunkId id) { backfiller_.request_repair(id); }}),
+                 .is_freed = std::bind_front(&FullChunkReplica::is_freed, this),
+                 .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         reclaimer_(environment, table_, store_, std::move(propose_seal)),
+        inventory_(environment, table_, store_),
+        fetcher_(environment, table_, store_, reader_.get_memory_cache(),
+                 {.list_sources = [this] { return list_backfill_sources(); },
+                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
+        copy_counter_(environment, store_, inventory_, fetcher_),
         restorer_(
-            environment, store_, reader_.get_memory_cache(),
-            {.get_sources = [this] { return list_sources(); },
-             .get_client_request_count = [this] { return reader_.get_read_count() + write_count_; },
+            environment.runtime, store_, inventory_, fetcher_,
+            {.get_client_request_count = [this] { return reader_.get_read_count() + write_count_; },
              .write_chunks = std::bind_front(&ChunkReclaimer::write_chunks, &reclaimer_)}),
-        backfiller_(environment, table_, store_, restorer_, [this] { return list_sources(); }) {}
+        backfiller_(environment.runtime, {table_, store_, inventory_, restorer_, copy_counter_},
+                    options_.is_live),
+        repairer_(environment.runtime, table_, inventory_, restorer_) {}
 
   Task<Status> open_replica() {
     QFS_CO_TRY(co_await store_.open_store());
+    co_await inventory_.open_inventory([this] { backfiller_.request_diff(); });
     co_await reclaimer_.start_reclaiming();
-    co_await backfiller_.start_backfill();
+    backfiller_.start_backfill();
+    repairer_.start_repairs();
     co_return {};
   }
 
   void start_replicator(MasterChunkCallbacks callbacks) {
+    majority_proof_.emplace(environment_, inventory_, options_.self, callbacks.get_membership);
     replicator_.emplace(environment_, options_.self, std::move(callbacks),
                         std::bind_front(&FullChunkReplica::write_pushed_chunk, this));
   }
@@ -61,8 +74,16 @@ class FullChunkReplica final : public MasterChunkReplica {
   void append_metrics(std::vector<Metric>& metrics) const override {
     reader_.append_metrics(metrics);
     metrics.emplace_back("chunk_writes_total", write_count_);
-    metrics.emplace_back("chunk_backfilled_bytes_total", restorer_.get_fetched_bytes());
-    metrics.emplace_back("missing_chunks", backfiller_.get_missing_count());
+    metrics.emplace_back("chunk_backfilled_bytes_total", fetcher_.get_fetched_bytes());
+    const ChunkBackfiller::Backlog backlog = backfiller_.get_backlog();
+    metrics.emplace_back("missing_chunks",
+                         backlog.chunk_count + inventory_.get_unavailable_chunks().size());
+    metrics.emplace_back("missing_bytes", backlog.size + inventory_.get_unavailable_bytes());
+    metrics.emplace_back("backfill_remaining_seconds",
+                         to_seconds(backlog.remaining_time.value_or(0s)));
+    // To a node that is behind, a chunk that the others have freed looks the same.
+    metrics.emplace_back("lost_chunks", options_.is_live() ? inventory_.get_lost_count() : 0);
+    metrics.emplace_back("unproven_segments", inventory_.get_unproven_segments().size());
   }
 
   void record_transaction(const btree::ChangeSet& changes,
@@ -85,13 +106,30 @@ class FullChunkReplica final : public MasterChunkReplica {
   Task<> sync_embedded_chunks() override { return store_.sync_buffered_chunks(); }
   void report_checkpoint(Txid txid) override { reclaimer_.report_checkpoint(txid); }
   void retain_chunks(Txid txid) override { reclaimer_.retain_chunks(txid); }
-  Task<> wait_for_data(Txid txid) override { return backfiller_.wait_for_data(txid); }
-  bool is_data_complete() const override { return backfiller_.is_data_complete(); }
+
+  Task<> wait_for_data(Txid txid) override {
+    while (inventory_.get_complete_txid() < txid || !inventory_.get_unproven_segments().empty()) {
+      co_await inventory_.get_progress_notifier().wait();
+    }
+    co_await store_.sync_buffered_chunks();
+  }
+
+  Task<> wait_for_acknowledged_data(Txid txid) override {
+    if (inventory_.get_complete_txid() >= txid) co_return;
+    Notifier finished;
+    TaskScope tasks;
+    tasks.spawn(notify_after(wait_until_complete(txid), finished));
+    tasks.spawn(notify_after(majority_proof_->wait_for_proof(txid), finished));
+    co_await finished.wait();
+  }
+
+  bool is_data_complete() const override {
+    return backfiller_.is_up_to_date() && inventory_.get_unavailable_chunks().empty() &&
+           inventory_.get_unproven_segments().empty();
+  }
 
   Task<> scrub_chunks(ScrubProgress& progress) override {
-    if (const Status status = co_await scrub_table(progress); !status) {
-      add_problem(progress, fmt::format("cannot read the chunk table: {}", status.error()));
-    }
+    co_await repairer_.scrub_chunks(progress);
     reclaimer_.request_full_scan();
   }
 
@@ -100,10 +138,21 @@ class FullChunkReplica final : public MasterChunkReplica {
   }
 
  private:
-  static void add_problem(ScrubProgress& progress, std::string problem) {
-    if (progress.problems.size() < kMaxProblemCount) {
-      progress.problems.push_back(std::move(problem));
-    }
+  Task<> wait_until_complete(Txid txid) {
+    while (inventory_.get_complete_txid() < txid)
+      co_await inventory_.get_progress_notifier().wait();
+  }
+
+  Task<bool> is_freed(ChunkId id) {
+    const auto records = co_await table_.find_chunks({&id, 1});
+    co_return records && records->empty();
+  }
+
+  std::optional<std::vector<NodeDescriptor>> list_backfill_sources() {
+    if (options_.get_sources().empty()) return std::nullopt;
+    std::vector<NodeDescriptor> sources = list_sources();
+    std::ranges::copy(options_.fallback_sources, std::back_inserter(sources));
+    return sources;
   }
 
   std::vector<NodeDescriptor> list_sources() {
@@ -142,6 +191,7 @@ class FullChunkReplica final : public MasterChunkReplica {
       const ChunkId id = QFS_TRY(fs::decode_chunk_key(key));
       if (!value) {
         reclaimer_.record_free(id);
+        inventory_.forget_unavailable(id);
       } else if (!std::ranges::binary_search(embedded_chunks, id, {}, get_id)) {
         const fs::ChunkRecord record = QFS_TRY(fs::decode_chunk_record(key, *value));
         if (record.birth_txid == changes.txid) backfiller_.record_birth(record);
@@ -153,6 +203,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   Status record_segment_changes(const btree::ChangeSet& changes) {
     for (const auto& [key, value] : fs::select_changes(changes, fs::KeySpace::segment)) {
       const fs::SegmentRecord segment = QFS_TRY(fs::decode_segment_record(value.value_or("")));
+      inventory_.record_segment_change(segment.id, changes.txid);
       if (!segment.is_sealed) continue;
       reclaimer_.record_sealed_segment(segment.id);
       if (replicator_ && replicator_->get_open_segment() == segment.id) {
@@ -162,42 +213,6 @@ class FullChunkReplica final : public MasterChunkReplica {
     return {};
   }
 
-  // A source that has just restarted or is briefly busy does not make a chunk lost.
-  Task<ChunkRestorer::Outcome> restore_with_retries(std::span<const fs::ChunkRecord> records) {
-    constexpr auto kPriority = ChunkRestorer::Priority::background;
-    auto outcome = co_await restorer_.restore_chunks(records, kPriority);
-    for (int count = 0; count < kScrubRetryCount && !outcome.unavailable.empty(); ++count) {
-      co_await environment_.runtime.sleep_for(kScrubRetryInterval);
-      auto retried = co_await restorer_.restore_chunks(outcome.unavailable, kPriority);
-      retried.fetched_count += outcome.fetched_count;
-      outcome = std::move(retried);
-    }
-    co_return outcome;
-  }
-
-  Task<Status> scrub_table(ScrubProgress& progress) {
-    const Txid txid = table_.observe_txid();
-    co_await backfiller_.wait_until_examined(txid);
-    for (ChunkId first;;) {
-      auto records = QFS_CO_TRY(co_await table_.list_chunks(first, kScrubPageSize));
-      if (records.empty()) co_return {};
-      first = chunk::get_next_id(records.back().chunk);
-      std::erase_if(records, [&](const auto& record) { return record.birth_txid > txid; });
-      const auto outcome = co_await restore_with_retries(records);
-      progress.chunk_count += records.size();
-      for (const fs::ChunkRecord& record : records) {
-        progress.chunk_bytes += record.chunk.stored_size;
-      }
-      progress.repaired_count += outcome.fetched_count;
-      for (const fs::ChunkRecord& record : outcome.unavailable) {
-        const ChunkId id = record.chunk.id;
-        const auto listed = QFS_CO_TRY(co_await table_.find_chunks({&id, 1}));
-        if (listed.empty()) continue;  // It was freed meanwhile.
-        add_problem(progress, "no good copy of chunk: " + chunk::format_chunk_id(id));
-      }
-    }
-  }
-
   const ChunkEnvironment environment_;
   const ChunkOptions options_;
   uint64_t write_count_ = 0;
@@ -205,8 +220,13 @@ class FullChunkReplica final : public MasterChunkReplica {
   chunk::ChunkStore store_;
   ChunkReader reader_;
   ChunkReclaimer reclaimer_;
+  ChunkInventory inventory_;
+  ChunkFetcher fetcher_;
+  ChunkCopyCounter copy_counter_;
   ChunkRestorer restorer_;
   ChunkBackfiller backfiller_;
+  ChunkRepairer repairer_;
+  std::optional<MajorityProof> majority_proof_;
   std::optional<ChunkReplicator> replicator_;
 };
 

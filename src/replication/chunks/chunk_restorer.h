@@ -1,18 +1,16 @@
 #pragma once
 
-#include "chunk/chunk_store.h"
-#include "chunk/memory_cache.h"
-#include "fs/schema/chunk_table.h"
-#include "replication/chunks/chunk_messages.h"
-#include "replication/chunks/chunk_peers.h"
-#include "replication/chunks/chunk_service.h"
+#include "replication/chunks/chunk_fetcher.h"
+#include "replication/chunks/chunk_inventory.h"
 
 namespace quorumfs::replication {
 
-// Makes chunks durable in the local store: verifies the copy that is there, or else fetches one.
-// Backfill, repair and scrub all use it. Serves FetchChunkBatchRequest.
+// Makes chunks durable in the local store: verifies the copy that is on the disk, or else fetches
+// one. Backfill, repair and scrub all use it, and it records each result in the inventory.
 class ChunkRestorer {
  public:
+  using RecordSpan = std::span<const fs::ChunkRecord>;
+
   // Background work leaves most of the disk and the network to clients while they are active.
   enum class Priority : uint8_t { foreground, background };
 
@@ -22,37 +20,49 @@ class ChunkRestorer {
   };
 
   struct Callbacks {
-    GetChunkSources get_sources;
     std::function<uint64_t()> get_client_request_count;
     std::function<Task<Status>(std::vector<chunk::EncodedChunk>)> write_chunks;
   };
 
-  ChunkRestorer(ChunkEnvironment environment, chunk::ChunkStore& store,
-                chunk::MemoryCache& memory_cache, Callbacks callbacks);
+  // Called for each chunk as soon as the inventory has its result.
+  using OnExamined = std::function<void(const fs::ChunkRecord&)>;
+
+  ChunkRestorer(Runtime& runtime, chunk::ChunkStore& store, ChunkInventory& inventory,
+                ChunkFetcher& fetcher, Callbacks callbacks)
+      : runtime_(runtime),
+        store_(store),
+        inventory_(inventory),
+        fetcher_(fetcher),
+        callbacks_(std::move(callbacks)) {}
 
   // `records` are sorted by ID.
-  Task<Outcome> restore_chunks(std::span<const fs::ChunkRecord> records, Priority priority);
+  Task<Outcome> restore_chunks(RecordSpan records, Priority priority, OnExamined on_examined = {});
 
-  uint64_t get_fetched_bytes() const { return fetched_bytes_; }
+  uint64_t get_fetched_count() const { return fetched_count_; }
 
  private:
   using Records = std::vector<fs::ChunkRecord>;
 
-  Task<> restore_batches(std::span<const fs::ChunkRecord>& records, Priority priority,
-                         Outcome& outcome);
-  Task<Records> find_missing_chunks(std::span<const fs::ChunkRecord> records);
-  Task<Result<Records>> fetch_chunks(const Records& records);
-  Task<Result<std::vector<Buffer>>> serve_batch(FetchChunkBatchRequest request);
-  Task<Result<std::vector<Buffer>>> read_batch(const std::vector<ChunkReference>& chunks);
+  struct Job {
+    RecordSpan remaining;
+    Priority priority = Priority::foreground;
+    OnExamined on_examined;
+    Outcome outcome;
+    Semaphore fetch_order{1};  // Keeps the progress in the order of the records.
+  };
+
+  Task<> restore_batches(Job& job);
+  Task<Records> find_missing_chunks(RecordSpan records, Job& job);
+  Task<> fetch_in_order(const Records& records, Job& job);
+  Task<> fetch_and_write(Records records, Semaphore::Permit space, Job& job);
+  Task<Result<Records>> write_copies(const Records& records, std::vector<Buffer> copies, Job& job);
 
   Runtime& runtime_;
   chunk::ChunkStore& store_;
-  chunk::MemoryCache& memory_cache_;
+  ChunkInventory& inventory_;
+  ChunkFetcher& fetcher_;
   const Callbacks callbacks_;
-  ChunkPeers peers_;
-  RequestMonitor disk_monitor_;
-  uint64_t fetched_bytes_ = 0;
-  TaskScope tasks_;
+  uint64_t fetched_count_ = 0;
 };
 
 }  // namespace quorumfs::replication

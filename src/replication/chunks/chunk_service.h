@@ -29,7 +29,8 @@ struct ChunkEnvironment {
   Disk& disk;
 };
 
-// Returns the nodes from which chunks may be fetched now. Called once per fetch.
+// Returns the nodes from which chunks may be fetched now: every master, or no node while they are
+// unknown. Called once per fetch.
 using GetChunkSources = std::function<std::vector<NodeDescriptor>()>;
 
 struct ChunkOptions {
@@ -38,6 +39,11 @@ struct ChunkOptions {
   // or slaves. Both skip `self`.
   GetChunkSources get_sources;
   uint64_t memory_cache_size = 256 * kMiB;
+
+  // The rest is for replicas.
+  std::vector<NodeDescriptor> fallback_sources;  // Asked for the chunks that no source has.
+  // Returns whether the node follows the cluster's transactions as they commit.
+  std::function<bool()> is_live = [] { return true; };
 };
 
 class ChunkService {
@@ -76,12 +82,12 @@ class ChunkReplica : public ChunkService {
   // the first call nothing extra is kept.
   virtual void retain_chunks(Txid txid) = 0;
 
-  // Returns once every live chunk that was born at or before `txid` is durable on this node. Keep
-  // applying transactions meanwhile: a chunk that the peers have released is awaited until the
-  // local tree frees it too.
+  // Returns once every live chunk that was born at or before `txid` is durable on this node, or
+  // lost: no master has it.
   virtual Task<> wait_for_data(Txid txid) = 0;
 
-  // True if no chunk is missing, other than those of the last 3 s.
+  // True if the node is live and known to hold every chunk. Only those that were born in the last
+  // 3 s, while it was live, may still be on their way.
   virtual bool is_data_complete() const = 0;
 
   // Verifies every chunk and repairs bad copies. Adds to the chunk counts, `repaired_count` and
@@ -96,6 +102,9 @@ class MasterChunkReplica : public ChunkReplica {
   // no_quorum. The chunk must pass chunk::validate_chunk before it is proposed. If apply answers
   // `retry`, call it again.
   virtual Task<Result<fs::StoredChunk>> store_chunk(Buffer encoded, MonotonicTime deadline) = 0;
+
+  // See consensus::StateMachine.
+  virtual Task<> wait_for_acknowledged_data(Txid txid) = 0;
 };
 
 struct MasterChunkCallbacks {

@@ -54,18 +54,36 @@ Task<Result<std::vector<fs::ChunkRecord>>> ChunkTableReader::list_chunks(ChunkId
   });
 }
 
-Task<Result<ChunkTableReader::ChangedChunks>> ChunkTableReader::diff_chunks(Txid base_txid,
-                                                                            std::string begin_key) {
+Task<Result<std::vector<fs::ChunkRecord>>> ChunkTableReader::list_segment_chunks(SegmentId id,
+                                                                                 Txid base_txid,
+                                                                                 Txid last_txid) {
+  constexpr size_t kPageSize = 512;
+  std::vector<fs::ChunkRecord> records;
+  for (ChunkId first{id};;) {
+    const auto page = QFS_CO_TRY(co_await list_chunks(first, kPageSize));
+    for (const fs::ChunkRecord& record : page) {
+      if (record.chunk.id.segment != id) co_return records;
+      if (record.birth_txid > base_txid && record.birth_txid <= last_txid)
+        records.push_back(record);
+    }
+    if (page.size() < kPageSize) co_return records;
+    first.offset = page.back().chunk.id.offset + 1;
+  }
+}
+
+Task<Result<ChunkTableReader::ChangedSegments>> ChunkTableReader::diff_segments(
+    Txid base_txid, std::string begin_key) {
   co_await runtime_.yield();
   QFS_CO_TRY(check_tree_is_current());
   btree::DiffProducer producer(
       tree_, tree_.pin_root(),
-      {.base_txid = base_txid, .range = {std::move(begin_key), fs::get_chunk_key_range().end}});
+      {.base_txid = base_txid, .range = {std::move(begin_key), fs::get_segment_key_range().end}});
   const btree::DiffBatch batch = QFS_CO_TRY(co_await producer.produce_batch());
-  ChangedChunks changed;
+  ChangedSegments changed;
   for (const btree::DiffRange& range : batch.ranges) {
     for (const btree::DiffRecord& record : range.records) {
-      changed.records.push_back(QFS_CO_TRY(fs::decode_chunk_record(record.key, record.value)));
+      const fs::SegmentRecord segment = QFS_CO_TRY(fs::decode_segment_record(record.value));
+      changed.segments.push_back({segment, record.txid});
     }
   }
   if (!batch.is_last) changed.resume_key = batch.covered_range.end;

@@ -22,8 +22,8 @@ class ChunkTableReader {
     Txid change_txid = 0;
   };
 
-  struct ChangedChunks {
-    std::vector<fs::ChunkRecord> records;
+  struct ChangedSegments {
+    std::vector<SegmentState> segments;
     std::optional<std::string> resume_key;  // nullopt at the end of the table.
   };
 
@@ -39,8 +39,12 @@ class ChunkTableReader {
 
   Task<Result<std::vector<fs::ChunkRecord>>> list_chunks(ChunkId first, size_t max_count);
 
-  // Returns a bounded number of the records from `begin_key` on that changed after `base_txid`.
-  Task<Result<ChangedChunks>> diff_chunks(Txid base_txid, std::string begin_key);
+  // Returns the chunks of a segment that were born after `base_txid` and up to `last_txid`.
+  Task<Result<std::vector<fs::ChunkRecord>>> list_segment_chunks(SegmentId id, Txid base_txid,
+                                                                 Txid last_txid);
+
+  // Returns a bounded number of the segments from `begin_key` on that changed after `base_txid`.
+  Task<Result<ChangedSegments>> diff_segments(Txid base_txid, std::string begin_key);
 
  private:
   Status check_tree_is_current();

@@ -1,0 +1,137 @@
+#include "replication/chunks/chunk_fetcher.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "chunk/chunk_codec.h"
+#include "replication/chunks/hedged_read.h"
+
+namespace quorumfs::replication {
+namespace {
+
+constexpr uint64_t kMaxServingSize = 128 * kMiB;
+constexpr Duration kSourcePollInterval = 50ms;
+
+// A timeout discards the response and can reset the connection, so it comes long after the hedge.
+constexpr int kTimeoutFactor = 4;
+
+bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
+
+}  // namespace
+
+std::vector<ChunkReference> list_references(std::span<const fs::ChunkRecord> records) {
+  std::vector<ChunkReference> chunks;
+  chunks.reserve(records.size());
+  for (const fs::ChunkRecord& record : records) chunks.push_back(record.chunk);
+  return chunks;
+}
+
+uint64_t sum_stored_sizes(std::span<const fs::ChunkRecord> records) {
+  uint64_t size = 0;
+  for (const fs::ChunkRecord& record : records) size += record.chunk.stored_size;
+  return size;
+}
+
+ChunkFetcher::ChunkFetcher(ChunkEnvironment environment, ChunkTableReader& table,
+                           chunk::ChunkStore& store, chunk::MemoryCache& memory_cache,
+                           Callbacks callbacks)
+    : runtime_(environment.runtime),
+      table_(table),
+      store_(store),
+      memory_cache_(memory_cache),
+      callbacks_(std::move(callbacks)),
+      peers_(runtime_, environment.network),
+      disk_monitor_(runtime_, kMaxServingSize) {
+  environment.server.add_request_handler<FetchChunkBatchRequest>(
+      kNodeRoles, [this](const PeerIdentity&, FetchChunkBatchRequest request) {
+        return serve_batch(std::move(request));
+      });
+}
+
+Task<Result<std::vector<Buffer>>> ChunkFetcher::fetch_chunks(
+    std::span<const fs::ChunkRecord> records) {
+  const std::vector<NodeDescriptor> sources = co_await wait_for_sources();
+  const auto fetch = std::make_shared<Fetch>();
+  fetch->request = {list_references(records),
+                    std::ranges::max(records, {}, &fs::ChunkRecord::birth_txid).birth_txid};
+  fetch->size = sum_stored_sizes(records);
+  pending_size_ += fetch->size;
+  const absl::Cleanup finish_fetch = [&] { pending_size_ -= fetch->size; };
+
+  HedgedRead<std::vector<Buffer>> read(runtime_, tasks_);
+  for (const auto& peer : peers_.rank_peers(sources, FetchWindow::kMinHedgeDelay)) {
+    const size_t failure_count = fetch->failure_count;
+    co_await read.try_source(ask_source(peer, fetch), window_.get_hedge_delay(pending_size_));
+    if (read.has_succeeded()) break;
+    if (fetch->failure_count == failure_count) window_.record_late_response();
+  }
+  if (auto copies = co_await read.take_result()) co_return copies;
+  const bool is_denied_by_all =
+      std::cmp_equal(fetch->denying_master_count, std::ranges::count_if(sources, is_master));
+  co_return is_denied_by_all ? ErrorCode::not_found : ErrorCode::unavailable;
+}
+
+Task<std::vector<NodeDescriptor>> ChunkFetcher::wait_for_sources() {
+  while (true) {
+    if (auto sources = callbacks_.list_sources()) co_return std::move(*sources);
+    co_await runtime_.sleep_for(kSourcePollInterval);
+  }
+}
+
+Task<Result<std::vector<Buffer>>> ChunkFetcher::ask_source(std::shared_ptr<ChunkPeer> peer,
+                                                           std::shared_ptr<Fetch> fetch) {
+  const MonotonicTime start_time = runtime_.get_time();
+  const uint64_t pending_size = pending_size_;
+  const Duration timeout =
+      std::max(ChunkPeer::kCallTimeout, kTimeoutFactor * window_.get_hedge_delay(pending_size));
+  auto copies = co_await peer->send_request(fetch->request, fetch->size, timeout);
+  if (copies && copies->size() == fetch->request.chunks.size()) {
+    uint64_t size = 0;
+    for (const Buffer& copy : *copies) size += copy.size();
+    fetched_bytes_ += size;
+    if (size == fetch->size)
+      window_.record_response(pending_size, runtime_.get_time() - start_time);
+    if (size > 0) co_return copies;
+    if (is_master(peer->get_node())) ++fetch->denying_master_count;
+  }
+  ++fetch->failure_count;
+  co_return ErrorCode::unavailable;
+}
+
+Task<Result<std::vector<Buffer>>> ChunkFetcher::serve_batch(FetchChunkBatchRequest request) {
+  uint64_t size = 0;
+  for (const ChunkReference& chunk : request.chunks) {
+    QFS_CO_TRY(chunk::check_range({chunk, 0, chunk.logical_size}));
+    size += chunk.stored_size;
+  }
+  if (request.chunks.size() > kMaxFetchChunkCount || size > kMaxFetchSize) {
+    co_return make_error(ErrorCode::invalid_argument, "batch is too large: chunk_count={} size={}",
+                         request.chunks.size(), size);
+  }
+  const Txid txid = table_.observe_txid();
+  auto copies = QFS_CO_TRY(co_await disk_monitor_.run_request(size, read_batch(request.chunks)));
+  if (txid < request.birth_txid && std::ranges::all_of(copies, &Buffer::empty)) {
+    co_return make_error(ErrorCode::unavailable, "the node is behind: txid={} birth_txid={}", txid,
+                         request.birth_txid);
+  }
+  co_return copies;
+}
+
+Task<Result<std::vector<Buffer>>> ChunkFetcher::read_batch(
+    const std::vector<ChunkReference>& chunks) {
+  std::vector<Buffer> copies;
+  std::vector<ChunkReference> uncached_chunks;
+  for (const ChunkReference& chunk : chunks) {
+    copies.push_back(memory_cache_.find_chunk(chunk).value_or(Buffer()));
+    if (copies.back().empty()) uncached_chunks.push_back(chunk);
+  }
+  const auto disk_copies = co_await store_.read_chunks(uncached_chunks);
+  auto disk_copy = disk_copies.begin();
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    if (!copies[index].empty()) continue;
+    copies[index] = (disk_copy++)->value_or(Buffer());
+    if (copies[index].empty()) callbacks_.on_local_failure(chunks[index].id);
+  }
+  co_return copies;
+}
+
+}  // namespace quorumfs::replication

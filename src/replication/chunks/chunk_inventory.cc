@@ -1,0 +1,203 @@
+#include "replication/chunks/chunk_inventory.h"
+
+#include "base/log.h"
+#include "chunk/state_file.h"
+
+namespace quorumfs::replication {
+namespace {
+
+constexpr const char* kLegacyWatermarkPath = "chunks/backfill.state";
+
+// Bounds what a restart reads again.
+constexpr Duration kStampInterval = 2s;
+
+// Finds files that change under a running node: about 400 of them in a minute.
+constexpr Duration kAuditInterval = 5s;
+constexpr size_t kAuditSegmentCount = 32;
+
+constexpr size_t kMaxRecentIdCount = 28'000;
+
+}  // namespace
+
+ChunkInventory::ChunkInventory(ChunkEnvironment environment, ChunkTableReader& table,
+                               chunk::ChunkStore& store)
+    : runtime_(environment.runtime),
+      disk_(environment.disk),
+      table_(table),
+      store_(store),
+      files_(store.get_files()),
+      identity_(environment.network.get_process_identity()) {}
+
+Task<> ChunkInventory::open_inventory(std::function<void()> on_reset) {
+  const auto watermark = co_await chunk::decode_state_file<Txid>(disk_, kLegacyWatermarkPath);
+  legacy_txid_ = std::min(watermark.value_or(0), table_.observe_txid());
+  for (const auto& [id, segment] : files_.get_segments()) {
+    if (legacy_txid_ > 0 && segment.layout == chunk::SegmentLayout::bare && !segment.stamp) {
+      unproven_segments_.insert(id);
+    }
+  }
+  on_reset_ = std::move(on_reset);
+  files_.set_loss_handler([this] { reset_to_stamps(); });
+  tasks_.spawn(save_stamps());
+  tasks_.spawn(audit_stamps());
+}
+
+Txid ChunkInventory::get_examined_txid(SegmentId id) const {
+  const auto segment = examined_segments_.find(id);
+  return std::max(
+      {examined_txid_, get_stamped_txid(id),
+       segment == examined_segments_.end() ? 0 : segment->second,
+       unproven_segments_.contains(id) && files_.get_segments().contains(id) ? legacy_txid_ : 0});
+}
+
+Txid ChunkInventory::get_complete_txid() const {
+  if (awaited_birth_txids_.empty()) return examined_txid_;
+  return std::min(examined_txid_, *awaited_birth_txids_.begin() - 1);
+}
+
+bool ChunkInventory::is_held(const fs::ChunkRecord& record) const {
+  const ChunkId id = record.chunk.id;
+  if (unavailable_.contains(id)) return false;
+  return recent_ids_.contains(id) || older_recent_ids_.contains(id) ||
+         (record.birth_txid <= get_examined_txid(id.segment) &&
+          !unproven_segments_.contains(id.segment));
+}
+
+void ChunkInventory::record_examined(Txid txid) {
+  if (is_reset_) return;
+  examined_txid_ = std::max(examined_txid_, txid);
+  absl::erase_if(examined_segments_, [&](const auto& entry) { return entry.second <= txid; });
+  progress_made_.notify_all();
+}
+
+void ChunkInventory::record_examined(SegmentId id, Txid txid) {
+  if (!is_reset_) examined_segments_[id] = std::max(examined_segments_[id], txid);
+}
+
+void ChunkInventory::record_segment_change(SegmentId id, Txid txid) {
+  if (get_stamped_txid(id) >= txid) return;
+  unstamped_segments_[id] = std::max(unstamped_segments_[id], txid);
+}
+
+void ChunkInventory::record_held(ChunkId id, uint64_t reset_count) {
+  if (reset_count != get_reset_count()) return;
+  forget_unavailable(id);
+  if (recent_ids_.size() == kMaxRecentIdCount) older_recent_ids_ = std::exchange(recent_ids_, {});
+  recent_ids_.insert(id);
+}
+
+void ChunkInventory::record_unavailable(const fs::ChunkRecord& record, bool is_denied_by_all) {
+  const auto [position, is_new] = unavailable_.try_emplace(
+      record.chunk.id, UnavailableChunk{record.birth_txid, record.chunk.stored_size});
+  UnavailableChunk& chunk = position->second;
+  if (is_new) {
+    awaited_birth_txids_.insert(chunk.birth_txid);
+    unavailable_bytes_ += chunk.stored_size;
+    unstamped_segments_.try_emplace(record.chunk.id.segment);
+  }
+  if (chunk.is_lost()) return;
+  chunk.denial_count = is_denied_by_all ? chunk.denial_count + 1 : 0;
+  if (!chunk.is_lost()) return;
+  awaited_birth_txids_.erase(awaited_birth_txids_.find(chunk.birth_txid));
+  progress_made_.notify_all();
+}
+
+void ChunkInventory::forget_unavailable(ChunkId id) {
+  const auto node = unavailable_.extract(id);
+  if (!node) return;
+  const UnavailableChunk& chunk = node.mapped();
+  if (!chunk.is_lost()) awaited_birth_txids_.erase(awaited_birth_txids_.find(chunk.birth_txid));
+  unavailable_bytes_ -= chunk.stored_size;
+  unstamped_segments_[id.segment] = table_.observe_txid();
+  progress_made_.notify_all();
+}
+
+Task<> ChunkInventory::record_proven(SegmentId id) {
+  unproven_segments_.erase(id);
+  record_segment_change(id, table_.observe_txid());
+  progress_made_.notify_all();
+  // If the removal fails or is undone, the watermark applies to no file.
+  if (unproven_segments_.empty()) std::ignore = co_await disk_.remove_file(kLegacyWatermarkPath);
+}
+
+Task<> ChunkInventory::check_all_stamps() {
+  std::vector<SegmentId> ids;
+  for (const auto& [id, segment] : files_.get_segments()) ids.push_back(id);
+  co_await files_.check_stamps(ids);
+}
+
+// The ID of an aligned segment is random, but every volume numbers its packed segments alike.
+Txid ChunkInventory::get_stamped_txid(SegmentId id) const {
+  const auto segment = files_.get_segments().find(id);
+  if (segment == files_.get_segments().end() || !segment->second.stamp) return 0;
+  const auto [txid, volume] = *segment->second.stamp;
+  const bool is_foreign =
+      !chunk::is_aligned_segment(id) && volume != kNoVolume && volume != identity_.get_volume();
+  return is_foreign ? 0 : txid;
+}
+
+Txid ChunkInventory::compute_stamp_txid(SegmentId id) const {
+  Txid txid = get_examined_txid(id);
+  for (auto chunk = unavailable_.lower_bound({id});
+       chunk != unavailable_.end() && chunk->first.segment == id; ++chunk) {
+    txid = std::min(txid, chunk->second.birth_txid - 1);
+  }
+  return txid;
+}
+
+void ChunkInventory::reset_to_stamps() {
+  is_reset_ = true;
+  examined_txid_ = 0;
+  examined_segments_.clear();
+  recent_ids_.clear();
+  older_recent_ids_.clear();
+  on_reset_();
+}
+
+Task<> ChunkInventory::save_stamps() {
+  while (true) {
+    co_await runtime_.sleep_for(kStampInterval);
+    const uint64_t loss_count = files_.get_loss_count();
+    std::vector<std::pair<SegmentId, Txid>> stamps;
+    absl::erase_if(unstamped_segments_, [&](const auto& entry) {
+      const auto [id, change_txid] = entry;
+      if (unproven_segments_.contains(id)) return true;
+      const Txid txid = compute_stamp_txid(id);
+      if (txid != get_stamped_txid(id)) stamps.emplace_back(id, txid);
+      return get_examined_txid(id) >= change_txid;
+    });
+    if (stamps.empty()) continue;
+    co_await store_.sync_buffered_chunks();
+    for (const auto [id, txid] : stamps) {
+      const Status status = co_await save_stamp(id, txid, loss_count);
+      if (status || status.has_error(ErrorCode::not_found)) continue;
+      QFS_LOG(debug, "cannot stamp {}: {}", files_.get_path(id), status.error());
+      unstamped_segments_.try_emplace(id);
+    }
+  }
+}
+
+Task<Status> ChunkInventory::save_stamp(SegmentId id, Txid txid, uint64_t loss_count) {
+  const auto [record, change_txid] = QFS_CO_TRY(co_await table_.find_segment(id));
+  if (record.is_sealed && txid >= change_txid) txid = chunk::SegmentStamp::kFinalTxid;
+  co_return co_await files_.write_stamp(id, {txid, identity_.get_volume()}, loss_count);
+}
+
+Task<> ChunkInventory::audit_stamps() {
+  for (SegmentId last_id{};;) {
+    co_await runtime_.sleep_for(kAuditInterval);
+    const auto& segments = files_.get_segments();
+    std::vector<SegmentId> ids;
+    while (ids.size() < std::min(kAuditSegmentCount, segments.size())) {
+      const auto next = segments.upper_bound(last_id);
+      last_id = ids.emplace_back((next == segments.end() ? segments.begin() : next)->first);
+    }
+    co_await files_.check_stamps(ids);
+    // Whatever changed one file has probably changed others.
+    if (std::exchange(audited_loss_count_, files_.get_loss_count()) != files_.get_loss_count()) {
+      co_await check_all_stamps();
+    }
+  }
+}
+
+}  // namespace quorumfs::replication

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "chunk/chunk_store.h"
+#include "io/process_identity.h"
+#include "replication/chunks/chunk_service.h"
+#include "replication/chunks/chunk_table_reader.h"
+
+namespace quorumfs::replication {
+
+// The one place that knows which of the listed chunks this node holds.
+//
+// A chunk is examined once it is known to be in the store or recorded as unavailable. The knowledge
+// starts from the stamps of the segment files and nothing else, grows as backfill reports progress,
+// and is written back to those stamps. When a file turns out to have changed, it is reset to the
+// stamps again. See journal/segment-stamps.md.
+class ChunkInventory {
+ public:
+  ChunkInventory(ChunkEnvironment environment, ChunkTableReader& table, chunk::ChunkStore& store);
+
+  // Call it first, with the store open and the tree at its checkpoint. After `on_reset`, reports of
+  // examined chunks are ignored until begin_examination.
+  Task<> open_inventory(std::function<void()> on_reset);
+
+  // Every chunk that was born at or before the result is examined: in any segment, or in that one.
+  Txid get_examined_txid() const { return examined_txid_; }
+  Txid get_examined_txid(SegmentId id) const;
+
+  // Every chunk that was born at or before the result is held, unproven or lost.
+  Txid get_complete_txid() const;
+
+  // Returns false if only the disk can tell.
+  bool is_held(const fs::ChunkRecord& record) const;
+
+  // Notified when one of the txids rises, or a chunk stops being unavailable or unproven.
+  Notifier& get_progress_notifier() { return progress_made_; }
+
+  void begin_examination() { is_reset_ = false; }
+  bool is_reset() const { return is_reset_; }
+  uint64_t get_reset_count() const { return files_.get_loss_count(); }
+  void record_examined(Txid txid);
+  void record_examined(SegmentId id, Txid txid);
+
+  // The segment needs a new stamp once it is examined up to `txid`.
+  void record_segment_change(SegmentId id, Txid txid);
+
+  // The chunk is durable. `reset_count` is from before it was read or written.
+  void record_held(ChunkId id, uint64_t reset_count);
+
+  // The chunk is neither here nor on a source that answered. It is lost once every master has
+  // denied having it twice, which a transient read error does not cause.
+  void record_unavailable(const fs::ChunkRecord& record, bool is_denied_by_all);
+
+  // The chunk was freed.
+  void forget_unavailable(ChunkId id);
+
+  struct UnavailableChunk {
+    bool is_lost() const { return denial_count >= 2; }
+
+    Txid birth_txid = 0;
+    uint32_t stored_size = 0;
+    uint32_t denial_count = 0;
+  };
+
+  const absl::btree_map<ChunkId, UnavailableChunk>& get_unavailable_chunks() const {
+    return unavailable_;
+  }
+  uint64_t get_unavailable_bytes() const { return unavailable_bytes_; }
+  uint64_t get_lost_count() const { return unavailable_.size() - awaited_birth_txids_.size(); }
+
+  // Files of directory version 2 have no stamp. Their chunks up to get_legacy_txid count as
+  // examined, so that the node serves, but not as held until they have been read.
+  const absl::btree_set<SegmentId>& get_unproven_segments() const { return unproven_segments_; }
+  Txid get_legacy_txid() const { return legacy_txid_; }
+  Task<> record_proven(SegmentId id);
+
+  // Compares the stamp of every file with the one that it should have.
+  Task<> check_all_stamps();
+
+ private:
+  Txid get_stamped_txid(SegmentId id) const;
+  Txid compute_stamp_txid(SegmentId id) const;
+  void reset_to_stamps();
+  Task<> save_stamps();
+  Task<Status> save_stamp(SegmentId id, Txid txid, uint64_t loss_count);
+  Task<> audit_stamps();
+
+  Runtime& runtime_;
+  Disk& disk_;
+  ChunkTableReader& table_;
+  chunk::ChunkStore& store_;
+  chunk::SegmentFiles& files_;
+  const ProcessIdentity& identity_;
+  std::function<void()> on_reset_;
+
+  bool is_reset_ = true;
+  Txid examined_txid_ = 0;
+  absl::btree_map<SegmentId, Txid> examined_segments_;  // Those that are ahead of examined_txid_.
+  absl::flat_hash_set<ChunkId> recent_ids_;             // Held, whether or not they are listed yet.
+  absl::flat_hash_set<ChunkId> older_recent_ids_;
+  Notifier progress_made_;
+
+  absl::btree_map<ChunkId, UnavailableChunk> unavailable_;
+  absl::btree_multiset<Txid> awaited_birth_txids_;  // Of those that are not lost.
+  uint64_t unavailable_bytes_ = 0;
+
+  absl::btree_set<SegmentId> unproven_segments_;
+  Txid legacy_txid_ = 0;
+
+  absl::btree_map<SegmentId, Txid> unstamped_segments_;  // With the txid of their last change.
+  uint64_t audited_loss_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::replication
