@@ -41,9 +41,10 @@ class SimulatedNetwork : public Network {
   struct SocketListener;
   using ConnectFuture = Future<Result<std::unique_ptr<Connection>>>;
 
-  void attempt_connection(const std::string& address, TrafficClass traffic_class, MonotonicTime deadline,
-                          const ConnectFuture& future);
-  std::shared_ptr<Socket> create_socket(SimulatedMachine& remote_machine, TrafficClass traffic_class);
+  void attempt_connection(const std::string& address, TrafficClass traffic_class,
+                          MonotonicTime deadline, const ConnectFuture& future);
+  std::shared_ptr<Socket> create_socket(SimulatedMachine& remote_machine,
+                                        TrafficClass traffic_class);
   // Returns when a frame that is sent to this machine now has passed its link.
   MonotonicTime reserve_link(size_t size, TrafficClass traffic_class);
   std::vector<std::shared_ptr<Socket>> list_sockets();

@@ -42,6 +42,12 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
 }
 
 Task<Result<ChunkSlice>> ChunkReader::read_slice(ChunkRange range) {
+  ChunkSlice slice = QFS_CO_TRY(co_await find_slice(range));
+  read_bytes_ += range.size;
+  co_return slice;
+}
+
+Task<Result<ChunkSlice>> ChunkReader::find_slice(ChunkRange range) {
   QFS_CO_TRY(chunk::check_range(range));
   if (is_partial_read_cheaper(range) && !memory_cache_.find_chunk(range.chunk)) {
     HedgedRead<ChunkSlice> read(runtime_, tasks_);
@@ -60,6 +66,7 @@ Task<Result<ChunkSlice>> ChunkReader::read_slice(ChunkRange range) {
 
 void ChunkReader::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("chunk_reads_total", read_count_);
+  metrics.emplace_back("chunk_read_bytes_total", read_bytes_);
   metrics.emplace_back("chunk_memory_hits_total", memory_hit_count_);
   metrics.emplace_back("chunk_damaged_reads_total", damaged_count_);
   metrics.emplace_back("chunk_fetched_bytes_total", fetched_bytes_);

@@ -51,6 +51,7 @@ class ChunkReader {
   };
 
   static LoadKey make_load_key(const FetchChunkRequest& request);
+  Task<Result<ChunkSlice>> find_slice(ChunkRange range);
   Task<> run_load(FetchChunkRequest request, std::shared_ptr<Load> load);
   Task<Result<Buffer>> read_any_copy(ChunkReference chunk);
   Task<Result<Buffer>> read_local_copy(ChunkReference chunk);
@@ -65,6 +66,7 @@ class ChunkReader {
   Semaphore load_budget_;
   absl::flat_hash_map<LoadKey, std::shared_ptr<Load>> loads_;
   uint64_t read_count_ = 0;
+  uint64_t read_bytes_ = 0;
   uint64_t memory_hit_count_ = 0;
   uint64_t damaged_count_ = 0;
   uint64_t fetched_bytes_ = 0;
