@@ -47,7 +47,11 @@ class Fence {
   virtual void set_deadline(MonotonicTime deadline) = 0;
 
   virtual void raise_fence() = 0;
-  virtual void lower_fence() = 0;  // Has no effect once the deadline has passed.
+
+  // Takes effect once the calls that are waiting now have reached the handler, unless the fence is
+  // raised again before that. Has no effect once the deadline has passed.
+  virtual void lower_fence() = 0;
+
   virtual bool is_raised() const = 0;
 
   // `handler` runs on the event loop. Calls wait while there is none. It is called only while the

@@ -99,19 +99,20 @@ void FanotifyFence::set_deadline(MonotonicTime deadline) {
 }
 
 void FanotifyFence::raise_fence() {
+  backlog_round_count_ = 0;
   if (groups_.is_open() && !is_raised_.exchange(true)) groups_.raise_fence();
 }
 
 void FanotifyFence::lower_fence() {
-  if (loop_.get_time() >= raise_time_.load()) return;
+  if (!is_raised_ || has_expired() || backlog_round_count_ > 0) return;
+  if (handler_) backlog_round_count_ = groups_.get_max_queue_length() + (is_in_round_ ? 1 : 0);
+  if (backlog_round_count_ > 0) return;
   is_raised_ = false;
   state_changed_.notify_all();
 }
 
 // The event thread calls it too.
-bool FanotifyFence::is_raised() const {
-  return MonotonicTime(read_clock(CLOCK_BOOTTIME)) >= raise_time_.load() || is_raised_;
-}
+bool FanotifyFence::is_raised() const { return has_expired() || is_raised_; }
 
 void FanotifyFence::set_call_handler(CallHandler handler) {
   handler_ = std::move(handler);
@@ -124,15 +125,27 @@ bool FanotifyFence::claim_open(pid_t thread_id, uint64_t node_id) {
   return true;
 }
 
+bool FanotifyFence::has_expired() const {
+  return MonotonicTime(read_clock(CLOCK_BOOTTIME)) >= raise_time_.load();
+}
+
 void FanotifyFence::raise_if_expired() {
-  if (is_raised()) raise_fence();
+  if (has_expired()) raise_fence();
 }
 
 Task<> FanotifyFence::receive_events() {
   while (true) {
     co_await wait_for_input(loop_, {groups_.groups[0].get(), groups_.groups[1].get()});
+    is_in_round_ = true;
     for (const FileDescriptor& group : groups_.groups) {
       if (has_input(group.get())) co_await receive_event(group.get());
+    }
+    is_in_round_ = false;
+    // A killed caller takes its event out of the queue.
+    if (backlog_round_count_ > 0 &&
+        (--backlog_round_count_ == 0 || groups_.get_max_queue_length() == 0)) {
+      backlog_round_count_ = 0;
+      is_raised_ = false;
     }
   }
 }

@@ -32,6 +32,7 @@ class FanotifyFence final : public Fence {
   Task<> receive_events();
   Task<> receive_event(int group);
   FileDescriptor read_event(int group);
+  bool has_expired() const;
   void raise_if_expired();
 
   EventLoop& loop_;
@@ -46,6 +47,9 @@ class FanotifyFence final : public Fence {
   std::atomic<bool> is_raised_;
   std::atomic<pid_t> event_thread_id_ = 0;
   std::optional<uint64_t> opened_node_id_;
+  // A round receives one event from each group. The fence is lowered after this many more.
+  size_t backlog_round_count_ = 0;
+  bool is_in_round_ = false;
   CallHandler handler_;
   Notifier state_changed_;
 
