@@ -81,11 +81,23 @@ bool Client::is_lagging() const { return components_->router.is_lagging(); }
 
 bool Client::is_writable() const { return components_->check_writable().has_value(); }
 
-Txid Client::get_observed_txid() const { return components_->queries.get_observed_txid(); }
+Txid Client::get_observed_txid() const { return components_->view.get_required_txid(); }
 
-WatchedFiles& Client::get_watched_files() { return components_->queries.get_watched_files(); }
+void Client::set_external_cache(ExternalCache* cache) {
+  QFS_ASSERT(
+      cache == nullptr || (components_->options.uses_leases || components_->options.is_offline),
+      "an ExternalCache needs ClientOptions::uses_leases");
+  if (!components_->options.is_offline) components_->readers.set_cache(cache);
+}
 
-Task<Status> Client::check_watched_files() { return components_->queries.check_watched_files(); }
+bool Client::is_view_current() const {
+  return components_->view.is_current() || !components_->view.is_held_by_readers();
+}
+
+Task<Status> Client::wait_for_view() {
+  if (is_view_current()) co_return {};
+  co_return co_await components_->view.wait_until_current();
+}
 
 Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, Buffer data) {
   return components_->run_mutation(
@@ -93,46 +105,48 @@ Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, 
 }
 
 Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
-  return components_->queries.send_query(std::move(request));
+  return components_->view.send_query(std::move(request));
 }
 
 Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::string name,
                                         Txid view_txid) {
   const Location location{parent, std::move(name)};
-  LeaseManager* leases = components_->get_leases(view_txid);
-  if (leases == nullptr) {
-    co_return co_await query(caller, query::GetAttributes{location}, view_txid);
+  if (view_txid != 0) co_return co_await query(caller, query::GetAttributes{location}, view_txid);
+  auto cached = find_cached_entry(caller, parent, location.path);
+  if (!cached && !components_->view.is_current()) {
+    QFS_CO_TRY(co_await components_->view.wait_until_current());
+    cached = find_cached_entry(caller, parent, location.path);
   }
-  if (auto answer = leases->lookup(caller, parent, location.path)) co_return std::move(*answer);
+  if (cached) co_return std::move(*cached);
 
-  const std::shared_ptr<Session> session = components_->session;
-  const uint64_t version = session->get_leases()->get_version();
+  const std::shared_ptr<Session> session =
+      components_->get_leases(0) ? components_->session : nullptr;
+  const uint64_t version = session ? session->get_leases()->get_version() : 0;
   auto response = co_await send_query({.caller = caller, .query = query::GetAttributes{location}});
   const Txid txid = response ? response->txid : 0;
   auto answer = take_answer<Attributes>(std::move(response));
-  if (answer && is_lagging()) {
-    components_->queries.enable_summaries();
-    components_->recent_lookups.add_file(*answer, txid, components_->runtime.get_time());
+  if (session && !session->has_ended()) {
+    components_->leases->record_remote_lookup(caller, location, answer, version, txid);
   }
-  if (!session->has_ended()) leases->record_remote_lookup(caller, location, answer, version, txid);
   co_return answer;
 }
 
 Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                                 Txid view_txid) {
-  if (const auto file = find_leased_file(caller, {inode}, access_mask, view_txid)) co_return *file;
-  const auto recent = components_->recent_lookups.find_file(inode, get_observed_txid(),
-                                                            components_->runtime.get_time());
-  if (recent && view_txid == 0 && is_access_certain(caller, *recent, access_mask)) {
-    co_return *recent;
+  auto cached = find_cached_attributes(caller, {inode}, access_mask, view_txid);
+  if (!cached && view_txid == 0 && !components_->view.is_current()) {
+    QFS_CO_TRY(co_await components_->view.wait_until_current());
+    cached = find_cached_attributes(caller, {inode}, access_mask, view_txid);
   }
+  if (cached) co_return *cached;
   co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 
 Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_mask,
                                   Txid view_txid) {
   LeaseManager* leases = components_->get_leases(view_txid);
-  if (leases != nullptr && leases->grants_directory_access(caller, inode, access_mask)) {
+  if (leases != nullptr && is_view_current() &&
+      leases->grants_directory_access(caller, inode, access_mask)) {
     co_return {};
   }
   QFS_CO_TRY(co_await get_attributes(std::move(caller), inode, access_mask, view_txid));
@@ -142,28 +156,34 @@ Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_
 std::optional<LeaseHold> Client::hold_leased_entry(InodeId parent, std::string_view name,
                                                    InodeId directory) {
   const Caller unrelated_user{.uid = UINT32_MAX, .gid = UINT32_MAX};
-  const auto answer = find_leased_entry(unrelated_user, parent, name);
+  LeaseManager* leases = components_->get_leases(0);
+  const auto answer = leases ? leases->lookup(unrelated_user, parent, name) : std::nullopt;
   if (!answer || !*answer || (*answer)->inode != directory) return std::nullopt;
   return LeaseHold(components_->session, parent, directory);
 }
 
-std::optional<Result<Attributes>> Client::find_leased_entry(const Caller& caller, InodeId parent,
+// A lease shows the own changes at once, which the open files may not show yet.
+std::optional<Result<Attributes>> Client::find_cached_entry(const Caller& caller, InodeId parent,
                                                             std::string_view name) {
-  LeaseManager* leases = components_->get_leases(0);
-  return leases != nullptr ? leases->lookup(caller, parent, name) : std::nullopt;
+  if (LeaseManager* leases = components_->get_leases(0); leases != nullptr && is_view_current()) {
+    if (auto answer = leases->lookup(caller, parent, name)) return answer;
+  }
+  return components_->view.find_entry(caller, parent, name);
 }
 
-void Client::set_contents_cache(ContentsCache* cache) {
-  // Readers behind read nodes must not delay writers.
-  if (is_lagging() || !components_->options.uses_leases) return;
-  components_->contents_cache = cache;
-  components_->reset_leases();
+std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
+                                                         const Location& location,
+                                                         uint32_t access_mask, Txid view_txid) {
+  if (view_txid != 0 || !location.path.empty()) return std::nullopt;
+  if (auto file = find_leased_file(caller, location, access_mask)) return file;
+  return components_->view.find_attributes(caller, location.base, access_mask);
 }
 
 std::optional<Attributes> Client::find_leased_file(const Caller& caller, const Location& location,
-                                                   uint32_t access_mask, Txid view_txid) {
-  LeaseManager* leases = location.path.empty() ? components_->get_leases(view_txid) : nullptr;
-  return leases != nullptr ? leases->find_file(caller, location.base, access_mask) : std::nullopt;
+                                                   uint32_t access_mask) {
+  LeaseManager* leases = components_->get_leases(0);
+  if (leases == nullptr || !location.path.empty() || !is_view_current()) return std::nullopt;
+  return leases->find_file(caller, location.base, access_mask);
 }
 
 Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDirectory page_query,

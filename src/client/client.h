@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "client/config/client_options.h"
-#include "client/leases/contents_cache.h"
 #include "client/routing/query_answer.h"
 #include "client/session/file_handle.h"
 #include "client/session/lease_hold.h"
+#include "client/view/external_cache.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/client_messages.h"
@@ -15,7 +15,8 @@
 namespace quorumfs::client {
 
 struct ClientComponents;
-class WatchedFiles;
+struct ReadOptions;
+class Session;
 
 // Keeps the pages of one directory listing on one transaction. Use one for each open directory.
 struct ListingView {
@@ -32,8 +33,9 @@ struct ListingView {
 // - timeout (EIO) if a mutation may have run, or a query got no answer.
 //
 // Destroying a Task cancels the call; a cancelled mutation may or may not run. If the session
-// expires, its handles and the mutations in progress fail with session_expired, and later calls use
-// a new session. A `view_txid` is zero for the live tree, or the txid of a snapshot.
+// expires, the mutations in progress and the handles that relied on a lock fail with
+// session_expired, and all else continues in a new session. A `view_txid` is zero for the live
+// tree, or the txid of a snapshot.
 class Client {
  public:
   // Does no I/O. Fails with invalid_argument if `options` has no master or names an unknown node.
@@ -59,10 +61,15 @@ class Client {
   // Returns the highest txid that a call has shown. No later call shows a lower one.
   Txid get_observed_txid() const;
 
-  // After check_watched_files, the watched files include every change up to the txid that was
-  // observed before it. It usually needs no round trip, because queries carry the check.
-  WatchedFiles& get_watched_files();
-  Task<Status> check_watched_files();
+  // Makes the client keep `cache` current for each live file that is opened with R_OK. A strict
+  // client then leases those files, which takes a transaction unless the file's directory is
+  // leased. Call it before the first open, and with null before `cache` is destroyed.
+  void set_external_cache(ExternalCache* cache);
+
+  // A mutation of a lagging client does not wait until the ExternalCache shows its transaction, as
+  // reads do. wait_for_view does, and need not be called while is_view_current.
+  bool is_view_current() const;
+  Task<Status> wait_for_view();
 
   // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
   // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.
@@ -81,25 +88,26 @@ class Client {
   // The untyped form of query, which also returns the txid. It raises `request.minimum_txid`.
   Task<Result<QueryResponse>> send_query(QueryRequest request);
 
-  // Resolves one name, with no round trip if leases cover it. For a directory, only `inode`,
+  // Resolves one name, with no round trip if it is cached. For a directory, only `inode`,
   // `mode`, `uid` and `gid` are certain to be current.
   Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
                                   Txid view_txid = 0);
 
-  // Returns the answer of lookup if leases determine it. `caller` may omit any of its groups.
-  std::optional<Result<Attributes>> find_leased_entry(const Caller& caller, InodeId parent,
+  // Returns the answer of lookup if leases or the view determine it. `caller` may omit any of its
+  // groups.
+  std::optional<Result<Attributes>> find_cached_entry(const Caller& caller, InodeId parent,
                                                       std::string_view name);
 
-  // Returns the attributes of the file `location.base` if the path is empty, and leases determine
-  // them and grant `access_mask`.
-  std::optional<Attributes> find_leased_file(const Caller& caller, const Location& location,
-                                             uint32_t access_mask, Txid view_txid);
+  // Likewise for the attributes of `location.base`, if the path is empty and `access_mask` is
+  // granted.
+  std::optional<Attributes> find_cached_attributes(const Caller& caller, const Location& location,
+                                                   uint32_t access_mask, Txid view_txid);
 
   // Returns a hold if leases prove that every user who looks up `name` finds `directory`.
   std::optional<LeaseHold> hold_leased_entry(InodeId parent, std::string_view name,
                                              InodeId directory);
 
-  // Returns current attributes after checking `access_mask`, with no round trip under a lease.
+  // Returns current attributes after checking `access_mask`, with no round trip if they are cached.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,
                                           Txid view_txid = 0);
 
@@ -122,7 +130,7 @@ class Client {
   Task<Result<std::vector<Xattr>>> read_xattrs(Caller caller, Location location,
                                                Txid view_txid = 0);
 
-  // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query. See also set_contents_cache.
+  // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query. See also set_external_cache.
   Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
                                                       uint32_t access_mask, Txid view_txid = 0);
 
@@ -135,15 +143,19 @@ class Client {
   Task<Result<BufferChain>> read_file(Caller caller, Location location, uint64_t offset,
                                       uint64_t size, Txid view_txid = 0);
 
+  // Like the first read_file. A read of up to kMaxChunkSize shows one version of the file.
+  Task<Result<FileData>> read_file_data(FileHandle& file, uint64_t offset, uint64_t size);
+
+  // Like read_file_data, but never waits for the ExternalCache. Returns the bytes of `version`, the
+  // one that this cache holds, for as long as the nodes keep it and the cache may show it.
+  // Otherwise, or if its txid is zero, returns the newest, of which the cache then learns.
+  Task<Result<FileData>> read_version(FileHandle& file, FileVersion version, uint64_t offset,
+                                      uint64_t size);
+
   // Both return once all of `data` is durable, and may have written parts of it if they fail. Each
   // piece of kMaxChunkSize bytes is atomic. append_file returns the offset of the first piece.
   Task<Status> write_file(FileHandle& file, uint64_t offset, Buffer data);
   Task<Result<uint64_t>> append_file(FileHandle& file, Buffer data);
-
-  // Makes a strict client that uses leases keep `cache` current. It then leases each file that it
-  // creates or opens by inode for reading, which takes a transaction unless the file's directory is
-  // leased. Call it before the first open, and with null before `cache` is destroyed.
-  void set_contents_cache(ContentsCache* cache);
 
   // Acquires, changes or releases a lock. On a conflict it fails with would_block or, if `waits`,
   // waits without a time limit. A cancelled call leaves no new lock behind.
@@ -170,15 +182,19 @@ class Client {
   Task<Result<DirectoryPage>> read_first_pages(const Caller& caller,
                                                query::ListDirectory page_query, ListingView& view,
                                                size_t entry_count);
-  Task<Result<std::unique_ptr<FileHandle>>> open_with_lease(const Caller& caller, InodeId inode,
-                                                            uint32_t access_mask);
-  Task<Status> attach_lease(FileHandle& file, std::shared_ptr<FileLease> lease,
-                            std::optional<uint64_t> version);
-  bool needs_file_lease(uint32_t access_mask) const;
-  Task<Result<std::unique_ptr<FileHandle>>> open_at_master(const Caller& caller,
+  std::optional<Attributes> find_leased_file(const Caller& caller, const Location& location,
+                                             uint32_t access_mask);
+  Task<Result<std::unique_ptr<FileHandle>>> open_live_file(Caller caller,
                                                            query::GetAttributes check);
-  Task<Status> acquire_queued_lock(FileHandle& file, FileLock lock);
-  Task<Status> wait_until_lockable(FileHandle& file, const FileLock& lock);
+  Task<Result<FileVersion>> check_open(const Caller& caller, query::GetAttributes check,
+                                       bool needs_lease);
+  bool needs_external_cache(uint32_t access_mask) const;
+  Task<Status> expose_file(FileHandle& file);
+  Task<Result<FileData>> read_through_handle(FileHandle& file, uint64_t offset, uint64_t size,
+                                             const ReadOptions& options);
+  Task<Status> acquire_queued_lock(std::shared_ptr<Session> session, FileHandle& file,
+                                   FileLock lock);
+  Task<Status> wait_until_lockable(const Session& session, FileHandle& file, const FileLock& lock);
   Task<Status> write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
                             uint64_t& started_size);
 

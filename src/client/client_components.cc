@@ -4,14 +4,16 @@
 
 #include "chunk/chunk_codec.h"
 #include "client/routing/query_answer.h"
+#include "client/routing/wait_timer.h"
 
 namespace quorumfs::client {
 namespace {
 
 // Up to this size, encoding takes less time than the hand-off to another thread.
 constexpr size_t kMaxInlineEncodeSize = 128 * kKiB;
-
-Task<> run_session(std::shared_ptr<Session> session) { co_await session->run_heartbeats(); }
+// How long the open of a lagging reader waits for masters that respond, but do not commit.
+constexpr Duration kMaxSessionWait = 2s;
+constexpr Duration kMasterCheckInterval = 10ms;
 
 bool reveals_file_state(ErrorCode code) {
   return code == ErrorCode::already_exists || code == ErrorCode::not_found ||
@@ -39,25 +41,65 @@ ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
     : runtime(client_runtime),
       options(std::move(client_options)),
       router(runtime, network, options),
-      queries(router),
-      reader(router, queries, options),
+      readers(runtime, [this](InodeId inode) { release_file(inode); }),
+      view(router, options, readers),
+      reader(router, view, options),
       write_memory(std::min(options.memory_limit / 4, RpcChannel::kMaxQueuedSize)),
-      locks(router, queries) {
-  queries.set_session_source([this] { return session ? session->get_id() : SessionId{}; });
+      locks(router, view, *open_set) {
+  view.get_sender().set_session_source(
+      [this] { return session ? session->get_id() : SessionId{}; });
 }
 
 const std::shared_ptr<Session>& ClientComponents::get_session() {
   if (session && !session->has_ended()) return session;
   leases.reset();
-  session = std::make_shared<Session>(router, options);
-  reset_leases();
+  session = std::make_shared<Session>(router, options, view, readers, *open_set,
+                                      std::bind_front(&ClientComponents::record_session_end, this));
+  if (session->get_leases() != nullptr) {
+    leases = std::make_unique<LeaseManager>(router, view, *session);
+    if (session->get_file_leases().is_in_use()) leases->start_maintenance();
+  }
   heartbeats.spawn(run_session(session));
   return session;
 }
 
-void ClientComponents::reset_leases() {
-  if (!session || !options.uses_leases) return;
-  leases = std::make_unique<LeaseManager>(router, queries, *session, contents_cache);
+Task<> ClientComponents::run_session(std::shared_ptr<Session> started_session) {
+  co_await started_session->run_heartbeats();
+  // The open files need a session whether or not a call follows.
+  if (started_session->has_expired() && started_session == session && !open_set->is_empty()) {
+    get_session();
+  }
+}
+
+void ClientComponents::record_session_end(const Session& ended_session) {
+  locks.fence_handles(ended_session);
+  if (!router.is_lagging() && readers.has_exposed_files() && readers.get_cache() != nullptr) {
+    readers.get_cache()->set_lease_deadline({});
+  }
+}
+
+void ClientComponents::release_file(InodeId inode) {
+  view.release_inode(inode);
+  if (session) session->get_file_leases().release_file(inode);
+}
+
+Task<bool> ClientComponents::try_to_confirm_session() {
+  const auto may_commit = [&](const NodeLink* master) {
+    return !master->is_silent() && !master->is_demoted(runtime.get_time());
+  };
+  WaitTimer timer(runtime);
+  while (!get_session()->is_confirmed()) {
+    is_session_overdue |= timer.update_elapsed() >= kMaxSessionWait;
+    if (is_session_overdue || session->is_refused() ||
+        std::ranges::none_of(router.get_links(Destination::master), may_commit)) {
+      co_return false;
+    }
+    const std::shared_ptr<Session> candidate = session;
+    co_await timer.wait_until(candidate->get_state_notifier(),
+                              runtime.get_time() + kMasterCheckInterval);
+  }
+  is_session_overdue = false;
+  co_return true;
 }
 
 Task<Result<std::shared_ptr<Session>>> ClientComponents::confirm_session() {
@@ -69,7 +111,7 @@ Task<Result<std::shared_ptr<Session>>> ClientComponents::confirm_session() {
   co_return session;
 }
 
-Task<Result<MutationResult>> ClientComponents::run_mutation(std::shared_ptr<Session> owner,
+Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Reference* file,
                                                             MutateRequest request, Buffer data) {
   QFS_CO_TRY(check_writable());
   if (data.size() > kMaxChunkSize) {
@@ -86,31 +128,28 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(std::shared_ptr<Sess
     request.encoded_chunk = chunk::encode_chunk(data.view());
   }
 
-  if (!owner) {
-    owner = QFS_CO_TRY(co_await confirm_session());
-  } else if (!owner->is_confirmed()) {
-    QFS_CO_TRY(co_await owner->wait_until_confirmed());
-  }
+  const std::shared_ptr<Session> owner = QFS_CO_TRY(co_await confirm_session());
+  QFS_CO_TRY(file != nullptr ? LockManager::check_fence(*file)
+                             : locks.check_fence(request.operation));
   auto* create = std::get_if<operation::Create>(&request.operation);
-  if (create != nullptr && S_ISDIR(create->mode) && leases && owner == session) {
+  if (create != nullptr && S_ISDIR(create->mode) && leases) {
     create->lease_scope = leases->prepare_new_directory(create->location);
   }
-  request.summary_after_txid = queries.get_summary_after_txid();
   auto result = co_await owner->submit(std::move(request));
   if (result) {
-    queries.observe_txid(result->txid);
-    queries.record_summary(result->change_summary);
+    view.record_own_change(result->txid);
     if (result->needs_confirmations) QFS_CO_TRY(co_await wait_for_confirmations(*owner, *result));
   } else if (router.is_lagging() && reveals_file_state(result.error().code)) {
     // An error carries no txid. After EEXIST, for example, the caller must be able to see the file.
-    std::ignore =
-        co_await queries.send_query({.query = query::GetAttributes{}}, Destination::master);
+    const auto response =
+        co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::master);
+    if (response) view.record_own_change(response->txid);
   }
   co_return result;
 }
 
 LeaseManager* ClientComponents::get_leases(Txid view_txid) {
-  if (!options.uses_leases || view_txid != 0) return nullptr;
+  if (!options.uses_leases || view_txid != 0 || !check_writable()) return nullptr;
   get_session();
   return leases.get();
 }

@@ -4,7 +4,6 @@
 #include "client/data/file_reader.h"
 #include "client/session/lease_manager.h"
 #include "client/session/lock_manager.h"
-#include "client/view/recent_lookups.h"
 
 namespace quorumfs::client {
 
@@ -14,19 +13,21 @@ struct ClientComponents {
   // Returns the current session, which may still be opening. Replaces one that has ended.
   const std::shared_ptr<Session>& get_session();
 
-  // Replaces `leases`, which cancels its background work.
-  void reset_leases();
-
   // Returns a confirmed session. A mutation is never moved to another session once it was sent, so
   // a client that was paused must learn the fate of its session before it sends any.
   Task<Result<std::shared_ptr<Session>>> confirm_session();
 
-  // Runs a mutation in `owner`, or in the current session if that is null.
-  Task<Result<MutationResult>> run_mutation(std::shared_ptr<Session> owner, MutateRequest request,
+  // For a lagging reader, which must work without a quorum: waits for a confirmed session only
+  // while the masters seem able to commit. Returns whether there is one.
+  Task<bool> try_to_confirm_session();
+
+  // Runs a mutation in the current session, unless it was fenced. `file` is null unless the
+  // mutation goes through a handle.
+  Task<Result<MutationResult>> run_mutation(const OpenSet::Reference* file, MutateRequest request,
                                             Buffer data);
 
   // Returns the leases of the current session, or null if they do not apply to `view_txid`. The
-  // pointer is valid until that session ends.
+  // pointer is valid until the caller next suspends.
   LeaseManager* get_leases(Txid view_txid);
 
   Status check_writable() const;
@@ -34,15 +35,21 @@ struct ClientComponents {
   Runtime& runtime;
   const ClientOptions options;
   Router router;
-  QuerySender queries;
+  ReaderTable readers;
+  View view;
   FileReader reader;
   Semaphore write_memory;
+  const std::shared_ptr<OpenSet> open_set = std::make_shared<OpenSet>();
   LockManager locks;
-  RecentLookups recent_lookups{queries.get_recent_changes()};
-  ContentsCache* contents_cache = nullptr;  // Null unless open files are leased.
   std::shared_ptr<Session> session;
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
+  bool is_session_overdue = false;       // Since try_to_confirm_session gave up.
   TaskScope heartbeats;
+
+ private:
+  Task<> run_session(std::shared_ptr<Session> started_session);
+  void record_session_end(const Session& ended_session);
+  void release_file(InodeId inode);
 };
 
 }  // namespace quorumfs::client

@@ -14,35 +14,81 @@ Buffer get_piece(const Buffer& data, uint64_t offset) {
 }  // namespace
 
 Task<Result<BufferChain>> Client::read_file(FileHandle& file, uint64_t offset, uint64_t size) {
-  const auto leased_file = find_leased_file(file.caller_, file.get_location(), 0, file.view_txid_);
-  if (leased_file && offset >= leased_file->size && !file.session_->has_ended()) {
-    co_return BufferChain();
+  co_return QFS_CO_TRY(co_await read_file_data(file, offset, size)).bytes;
+}
+
+Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset, uint64_t size) {
+  View& view = components_->view;
+  ReadOptions options{.view_txid = file.view_txid_, .pattern = &file.read_pattern_};
+  if (file.view_txid_ == 0) {
+    if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
+    std::optional<Attributes> current = find_leased_file(file.caller_, file.get_location(), F_OK);
+    options.is_leased = current.has_value();
+    if (!current) current = view.find_attributes(file.caller_, file.get_inode(), F_OK);
+    if (current) options.known_version = {view.get_txid(), *current};
   }
-  auto bytes = co_await components_->reader.read_file(
+  co_return co_await read_through_handle(file, offset, size, options);
+}
+
+Task<Result<FileData>> Client::read_version(FileHandle& file, FileVersion version, uint64_t offset,
+                                            uint64_t size) {
+  ReadOptions options{
+      .view_txid = file.view_txid_, .pattern = &file.read_pattern_, .waits_for_view = false};
+  const bool selects_version = version.txid != 0 && file.view_txid_ == 0;
+  // A strict client must not answer without a quorum.
+  if (selects_version && is_lagging()) options.known_version = version;
+  FileData newest = QFS_CO_TRY(co_await read_through_handle(file, offset, size, options));
+  if (selects_version && newest.version.attributes != version.attributes) {
+    // A file that stays open is usually much older than the pins, but has changed only just now.
+    const std::shared_ptr<Session> session = components_->get_session();
+    const Txid recent_txid =
+        is_lagging() ? components_->view.get_txid() : session->get_recent_txid();
+    options = {.view_txid = std::max(version.txid, recent_txid), .waits_for_view = false};
+    auto past = co_await read_through_handle(file, offset, size, options);
+    if (past && past->version.attributes == version.attributes &&
+        (is_lagging() || session->get_file_leases().is_cache_valid())) {
+      co_return past;
+    }
+  }
+  if (newest.version.attributes != version.attributes) {
+    components_->view.require_txid(newest.version.txid);
+  }
+  co_return newest;
+}
+
+Task<Result<FileData>> Client::read_through_handle(FileHandle& file, uint64_t offset, uint64_t size,
+                                                   const ReadOptions& options) {
+  auto data = co_await components_->reader.read_file(
       file.caller_,
-      {.location = file.get_location(), .offset = offset, .size = size, .is_open = true},
-      file.view_txid_, &file.read_pattern_, leased_file.has_value());
+      {.location = file.get_location(), .offset = offset, .size = size, .is_open = true}, options);
+  if (!file.reference_) co_return data;
   // The check comes last: it proves that the session's locks were still held during the read.
-  if (file.requires_session_ && !file.session_->is_confirmed() &&
-      !bytes.has_error(ErrorCode::timeout)) {
-    const Status status = co_await file.session_->wait_until_confirmed();
-    if (!status) QFS_CO_TRY(convert_session_error_for_read(status.error()));
+  const std::shared_ptr<Session> session = components_->session;
+  if (!data.has_error(ErrorCode::timeout) && !session->is_confirmed() &&
+      components_->locks.has_locks(*session, file.get_inode())) {
+    Status status = co_await session->wait_until_confirmed();
+    // A read is never refused with EROFS.
+    if (status.has_error(ErrorCode::no_quorum)) status.error().code = ErrorCode::timeout;
+    if (!session->has_ended()) QFS_CO_TRY(status);
   }
-  co_return bytes;
+  QFS_CO_TRY(LockManager::check_fence(*file.reference_));
+  co_return data;
 }
 
 Task<Result<BufferChain>> Client::read_file(Caller caller, Location location, uint64_t offset,
                                             uint64_t size, Txid view_txid) {
-  return components_->reader.read_file(
-      std::move(caller), {.location = std::move(location), .offset = offset, .size = size},
-      view_txid, nullptr);
+  const query::ReadFile read{.location = std::move(location), .offset = offset, .size = size};
+  co_return QFS_CO_TRY(
+      co_await components_->reader.read_file(std::move(caller), read, {.view_txid = view_txid}))
+      .bytes;
 }
 
 Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation operation,
                                                  Buffer data) {
-  if (!file.session_) co_return ErrorCode::read_only;
+  if (!file.reference_) co_return ErrorCode::read_only;
   co_return co_await components_->run_mutation(
-      file.session_, {.caller = file.caller_, .operation = std::move(operation)}, std::move(data));
+      &*file.reference_, {.caller = file.caller_, .operation = std::move(operation)},
+      std::move(data));
 }
 
 Task<Status> Client::write_file(FileHandle& file, uint64_t offset, Buffer data) {

@@ -14,47 +14,57 @@ constexpr Duration kMaxLockPollInterval = 100ms;
 
 Task<Status> Client::set_lock(FileHandle& file, FileLock lock, bool waits) {
   // Nothing can change a snapshot, so a lock on it has nothing to exclude.
-  if (!file.session_) co_return {};
+  if (!file.reference_) co_return {};
   LockManager& locks = components_->locks;
   if (lock.type == LockType::unlocked) {
-    if (!locks.has_locks(*file.session_, file.get_inode(), lock)) co_return {};
-    co_return co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
+    const std::shared_ptr<Session> session = components_->session;
+    if (!session || session->has_ended() || !locks.has_locks(*session, file.get_inode(), lock)) {
+      co_return {};
+    }
+    co_return co_await locks.set_lock(session, file.caller_, file.get_inode(), lock);
   }
 
-  Status status = co_await file.session_->wait_until_confirmed();
-  if (status.has_error(ErrorCode::read_only)) status.error().code = ErrorCode::no_locks;
-  QFS_CO_TRY(status);
-  file.requires_session_ = true;
-  if (waits) co_return co_await acquire_queued_lock(file, lock);
-  co_return co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
+  if (lock.family == LockFamily::flock) file.reference_->flock_owner = lock.owner;
+  while (true) {
+    auto session = co_await components_->confirm_session();
+    if (session.has_error(ErrorCode::read_only)) session.error().code = ErrorCode::no_locks;
+    QFS_CO_TRY(session);
+    QFS_CO_TRY(LockManager::check_fence(*file.reference_));
+    auto acquisition = waits ? acquire_queued_lock(*session, file, lock)
+                             : locks.set_lock(*session, file.caller_, file.get_inode(), lock);
+    const Status status = co_await acquisition;
+    // What the ended session may have been granted is gone, so the request is safe to repeat.
+    if (!status.has_error(ErrorCode::session_expired)) co_return status;
+  }
 }
 
-Task<Status> Client::acquire_queued_lock(FileHandle& file, FileLock lock) {
+Task<Status> Client::acquire_queued_lock(std::shared_ptr<Session> session, FileHandle& file,
+                                         FileLock lock) {
   LockManager& locks = components_->locks;
   lock.wait_id = locks.allocate_wait_id();
   absl::Cleanup cancel_wait = [&] {
-    locks.cancel_wait(file.session_, file.caller_, file.get_inode(), lock);
+    if (!session->has_ended()) locks.cancel_wait(session, file.caller_, file.get_inode(), lock);
   };
   while (true) {
-    const Status status =
-        co_await locks.set_lock(file.session_, file.caller_, file.get_inode(), lock);
+    const Status status = co_await locks.set_lock(session, file.caller_, file.get_inode(), lock);
     if (status) break;
     if (!status.has_error(ErrorCode::would_block)) co_return status;
     // As in flock(2), a conversion gives up the old lock, or two upgrades would deadlock.
     if (lock.family == LockFamily::flock) {
       QFS_CO_TRY(co_await release_locks(file, lock.family, lock.owner));
     }
-    QFS_CO_TRY(co_await wait_until_lockable(file, lock));
+    QFS_CO_TRY(co_await wait_until_lockable(*session, file, lock));
   }
   std::move(cancel_wait).Cancel();
   co_return {};
 }
 
 // Polls with queries, so that waiting costs no transactions.
-Task<Status> Client::wait_until_lockable(FileHandle& file, const FileLock& lock) {
+Task<Status> Client::wait_until_lockable(const Session& session, FileHandle& file,
+                                         const FileLock& lock) {
   Runtime& runtime = components_->runtime;
   uint64_t queue_index = 0;
-  for (Duration interval = kMinLockPollInterval; !file.session_->has_ended();
+  for (Duration interval = kMinLockPollInterval; !session.has_ended();
        interval = std::min(interval * 5 / 4, kMaxLockPollInterval)) {
     co_await runtime.sleep_for(runtime.get_random().draw_duration(interval / 2, interval));
     const FileLock conflict = QFS_CO_TRY(co_await test_lock(file, lock));
@@ -68,10 +78,10 @@ Task<Status> Client::wait_until_lockable(FileHandle& file, const FileLock& lock)
 }
 
 Task<Result<FileLock>> Client::test_lock(FileHandle& file, FileLock lock) {
-  if (!file.session_) co_return FileLock{.family = lock.family};
-  co_return take_answer<FileLock>(co_await components_->queries.send_query(
+  if (!file.reference_) co_return FileLock{.family = lock.family};
+  co_return take_answer<FileLock>(co_await components_->view.fetch_answer(
       {.caller = file.caller_,
-       .query = query::TestLock{file.get_inode(), file.session_->get_id(), lock}},
+       .query = query::TestLock{file.get_inode(), components_->get_session()->get_id(), lock}},
       Destination::master));
 }
 

@@ -117,7 +117,7 @@ Task<Status> Master::open_and_serve() {
   QFS_CO_TRY(co_await open_full_copy());
   QFS_CO_TRY(co_await open_log());
 
-  mutations_.emplace(runtime_, server_, *log_, *chunks_, feed_);
+  mutations_.emplace(runtime_, server_, *log_, *chunks_);
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   capacity_.emplace(environment_, server_, peers_, *log_, full_copy_->get_executor(),
@@ -138,7 +138,8 @@ Task<Status> Master::wait_until_readable(const QueryRequest& request) {
     co_return co_await wait_until_readable_offline(request, feed_, log_->get_status().commit_txid,
                                                    has_forked_);
   }
-  if (request.is_leased && log_->get_availability() == Availability::serving &&
+  if ((request.is_leased || request.is_lagging) &&
+      log_->get_availability() == Availability::serving &&
       tree_->get_txid() >= request.minimum_txid) {
     co_return {};
   }

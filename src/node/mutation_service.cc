@@ -5,7 +5,6 @@
 #include "chunk/chunk_codec.h"
 #include "chunk/chunk_source.h"
 #include "fs/operations/mutation_checks.h"
-#include "node/change_summary.h"
 #include "protocol/permissions.h"
 
 namespace quorumfs::node {
@@ -27,13 +26,8 @@ bool is_urgent(const Operation& operation) {
 }  // namespace
 
 MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                                 replication::MasterChunkReplica& chunks,
-                                 const replication::ChangeFeed& feed)
-    : runtime_(runtime),
-      log_(log),
-      chunks_(chunks),
-      feed_(feed),
-      next_tag_(runtime.get_random()()) {
+                                 replication::MasterChunkReplica& chunks)
+    : runtime_(runtime), log_(log), chunks_(chunks), next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
       kAllRoles, std::bind_front(&MutationService::handle_request, this));
   tasks_.spawn(forward_loss_notifications());
@@ -70,10 +64,7 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
   if (is_urgent(request.operation)) ticket.skip_queue();
   co_await ticket;
   Result<MutationResult> result = co_await commit_request(peer, request);
-  if (result) {
-    result->is_congested = ticket.is_congested();
-    result->change_summary = summarize_changes(feed_, request.summary_after_txid, result->txid);
-  }
+  if (result) result->is_congested = ticket.is_congested();
   ++mutation_count_;
   written_bytes_ += data_size;
   total_latency_ += runtime_.get_time() - start_time;

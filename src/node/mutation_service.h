@@ -4,8 +4,9 @@
 
 #include "consensus/replicated_log.h"
 #include "node/admission_queue.h"
+#include "protocol/client_messages.h"
+#include "protocol/rpc_server.h"
 #include "replication/chunks/chunk_service.h"
-#include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
 
@@ -14,7 +15,7 @@ namespace quorumfs::node {
 class MutationService {
  public:
   MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                  replication::MasterChunkReplica& chunks, const replication::ChangeFeed& feed);
+                  replication::MasterChunkReplica& chunks);
 
   // Completes the requests that this master took. Moves their results out of `results`.
   void deliver_results(std::vector<fs::CommandResult>& results);
@@ -37,7 +38,6 @@ class MutationService {
   Runtime& runtime_;
   consensus::ReplicatedLog& log_;
   replication::MasterChunkReplica& chunks_;
-  const replication::ChangeFeed& feed_;
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;

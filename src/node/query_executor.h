@@ -1,9 +1,14 @@
 #pragma once
 
+#include <functional>
+
 #include "fs/queries/query.h"
 #include "protocol/client_messages.h"
 
 namespace quorumfs::node {
+
+// Awaited before each query: a master's read barrier, or a read node's wait for minimum_txid.
+using WaitUntilReadable = std::function<Task<Status>(const QueryRequest&)>;
 
 // Answers queries from a node's records.
 class QueryExecutor {
@@ -15,16 +20,8 @@ class QueryExecutor {
 };
 
 // Answers `request` from `source`. Fails if `source` cannot be read.
-inline Task<Result<QueryResponse>> read_answer(btree::RecordSource& source,
-                                               const QueryRequest& request,
-                                               fs::PathCache* path_cache = nullptr) {
-  return btree::run_read(source, [&source, &request, path_cache]() -> Result<QueryResponse> {
-    return QueryResponse{
-        source.get_txid(),
-        fs::run_query(source, request.caller, request.query, path_cache, request.claim),
-        fs::find_inode_changes(source, request.change_check)};
-  });
-}
+Task<Result<QueryResponse>> read_answer(btree::RecordSource& source, const QueryRequest& request,
+                                        fs::PathCache* path_cache = nullptr);
 
 // True if the client will ask for the rest of a listing or a read at the txid of `response`.
 inline bool needs_retained_view(const QueryRequest& request,

@@ -1,7 +1,6 @@
 #include "node/query_service.h"
 
 #include "fs/operations/mutation_checks.h"
-#include "node/change_summary.h"
 #include "protocol/permissions.h"
 
 namespace quorumfs::node {
@@ -18,22 +17,17 @@ Status authorize_query(const PeerIdentity& peer, const QueryRequest& request) {
                     "listing changes needs an admin credential that allows root");
 }
 
-Status check_inode_count(const ChangeCheck& check) {
-  if (check.inodes.size() <= kMaxCheckedInodeCount) return {};
-  return make_error(ErrorCode::invalid_argument, "limit exceeded: inode_count={} limit={}",
-                    check.inodes.size(), kMaxCheckedInodeCount);
-}
-
 }  // namespace
 
 QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
-                           replication::ChunkService& chunks, const replication::ChangeFeed& feed,
+                           replication::ChunkService& chunks, replication::ChangeFeed& feed,
                            WaitUntilReadable wait_until_readable)
     : runtime_(runtime),
       executor_(executor),
       chunks_(chunks),
       feed_(feed),
-      wait_until_readable_(std::move(wait_until_readable)) {
+      wait_until_readable_(std::move(wait_until_readable)),
+      subscriptions_(runtime, server, executor, feed, wait_until_readable_) {
   server.add_request_handler<QueryRequest>(kAllRoles,
                                            [this](const PeerIdentity& peer, QueryRequest request) {
                                              return handle_request(peer, std::move(request));
@@ -46,6 +40,7 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("pending_queries", admission_.get_request_count());
   metrics.emplace_back("query_congestion_seconds",
                        to_seconds(admission_.get_congestion_duration()));
+  subscriptions_.append_metrics(metrics);
 }
 
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
@@ -60,8 +55,10 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
     request.claim.owner = fs::compute_owner(peer.name);
   }
   QFS_CO_TRY(authorize_query(peer, request));
-  QFS_CO_TRY(check_inode_count(request.change_check));
+  const MonotonicTime admission_time = runtime_.get_time();
+  const bool is_behind = request.is_lagging && feed_.get_txid() < request.minimum_txid;
   QFS_CO_TRY(co_await wait_until_readable_(request));
+  const Duration feed_wait = is_behind ? runtime_.get_time() - admission_time : Duration();
   Result<QueryResponse> response = co_await executor_.run_query(request);
 
   const auto* read = std::get_if<query::ReadFile>(&request.query);
@@ -72,7 +69,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   if (response) {
     response->is_congested = ticket.is_congested();
     response->is_root_allowed = !request.caller.is_squashed;
-    response->change_summary = summarize_changes(feed_, request.summary_after_txid, response->txid);
+    response->feed_wait = feed_wait;
   }
   ++query_count_;
   total_latency_ += runtime_.get_time() - start_time;

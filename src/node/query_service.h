@@ -1,22 +1,17 @@
 #pragma once
 
-#include <functional>
-
 #include "node/admission_queue.h"
-#include "node/query_executor.h"
+#include "node/subscription_service.h"
 #include "replication/chunks/chunk_service.h"
 #include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
 
-// Serves QueryRequest on a master, a slave or a cache.
+// Serves QueryRequest and UpdateSubscriptionRequest on a master, a slave or a cache.
 class QueryService {
  public:
-  // Awaited before each query: a master's read barrier, or a read node's wait for minimum_txid.
-  using WaitUntilReadable = std::function<Task<Status>(const QueryRequest&)>;
-
   QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
-               replication::ChunkService& chunks, const replication::ChangeFeed& feed,
+               replication::ChunkService& chunks, replication::ChangeFeed& feed,
                WaitUntilReadable wait_until_readable);
 
   void append_metrics(std::vector<Metric>& metrics) const;
@@ -31,6 +26,7 @@ class QueryService {
   replication::ChunkService& chunks_;
   const replication::ChangeFeed& feed_;
   const WaitUntilReadable wait_until_readable_;
+  SubscriptionService subscriptions_;
   AdmissionQueue admission_{runtime_};
   uint64_t query_count_ = 0;
   Duration total_latency_{};

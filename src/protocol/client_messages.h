@@ -28,8 +28,7 @@ struct MutateRequest {
   RequestId id;
   Caller caller;
   Operation operation;
-  Buffer encoded_chunk;         // The data of a Write or Create, from chunk::encode_chunk.
-  Txid summary_after_txid = 0;  // See QueryRequest.
+  Buffer encoded_chunk;  // The data of a Write or Create, from chunk::encode_chunk.
 };
 
 // Who holds the descriptor through which a query reads.
@@ -41,11 +40,15 @@ struct SessionClaim {
 struct QueryResponse {
   Txid txid = 0;  // The transaction that `answer` shows, an error included.
   Result<QueryAnswer> answer;
-  std::vector<InodeChange> changes;  // The result of `change_check` at `txid`.
   // The request waited long for admission, so the client must keep fewer in flight.
   bool is_congested = false;
-  std::optional<ChangeSummary> change_summary;  // It ends at `txid`. The node may omit it.
-  bool is_root_allowed = false;                 // By the client's credential.
+  bool is_root_allowed = false;  // By the client's credential.
+
+  // The remaining fields are set only for a request with `is_lagging`.
+  // Unless it is zero, the answer is the same at each txid from this one to `txid`.
+  Txid change_txid = 0;
+  std::optional<Attributes> base;  // Of `location.base`, for a GetAttributes with a path.
+  Duration feed_wait{};            // For how long the node was behind `minimum_txid`.
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot
@@ -66,9 +69,8 @@ struct QueryRequest {
   bool is_leased = false;
   // A master or slave answers from the last transaction that it has applied, without a quorum.
   bool is_offline = false;
-  ChangeCheck change_check;
-  Txid summary_after_txid = 0;  // Unless zero, it requests a ChangeSummary with this after_txid.
-  SessionClaim claim;           // The client's current session, if it has one.
+  bool is_lagging = false;  // A master that has applied `minimum_txid` needs no read barrier.
+  SessionClaim claim;       // The client's current session, if it has one.
 };
 
 // Any node answers, from its peers if it has no good copy. Use a bulk connection.

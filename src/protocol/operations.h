@@ -6,7 +6,6 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/change_summary.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::operation {
@@ -226,6 +225,13 @@ struct RevokeCredentials {
   std::vector<uint64_t> serial_numbers;
 };
 
+// Acquires the contents lease of each of `files` that exists and may be read, for a session that
+// has lost them. The result's lease_scope is `none` if any was refused. It needs semantics
+// version 2.
+struct RestoreLeases {
+  std::vector<InodeId> files;  // At most kMaxRestoredLeaseCount.
+};
+
 }  // namespace quorumfs::operation
 
 namespace quorumfs {
@@ -233,6 +239,7 @@ namespace quorumfs {
 // A holder may rely on its leases for this long after it sent a RenewSession that succeeded with an
 // unchanged lease_epoch, or the OpenSession.
 constexpr Duration kLeaseTerm = 1s;
+constexpr size_t kMaxRestoredLeaseCount = 256;
 
 constexpr Duration kMaxClientPinLifetime = 1min;  // A longer one needs an admin credential.
 constexpr size_t kMaxRevocationCount = 16'384;
@@ -246,7 +253,7 @@ using Operation =
                  operation::CloseSession, operation::AcquireLease, operation::ReleaseLeases,
                  operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule,
                  operation::ConfirmContents, operation::CheckConfirmations, operation::PinTree,
-                 operation::RenewPins, operation::RevokeCredentials>;
+                 operation::RenewPins, operation::RevokeCredentials, operation::RestoreLeases>;
 
 struct SessionGrant {
   SessionId session{};
@@ -272,8 +279,8 @@ struct MutationResult {
   uint64_t membership_epoch = 0;
   bool needs_confirmations = false;  // The change is acknowledged after CheckConfirmations.
   bool is_congested = false;         // Set by the master that replies. See QueryResponse.
-  std::optional<ChangeSummary> change_summary;  // Likewise.
-  Txid pinned_txid = 0;                         // PinTree.
+  std::optional<uint8_t> reserved;   // Never set. Stored results would not decode without it.
+  Txid pinned_txid = 0;              // PinTree.
 };
 
 }  // namespace quorumfs

@@ -85,18 +85,7 @@ struct DirectoryTotals {
   __uint128_t get_byte_count() const { return __uint128_t{byte_count_high} << 64 | byte_count; }
 };
 
-constexpr size_t kMaxCheckedInodeCount = 1024;
-
-// Asks which of `inodes` have changed after `after_txid`. It can accompany any query.
-struct ChangeCheck {
-  std::vector<InodeId> inodes;  // At most kMaxCheckedInodeCount.
-  Txid after_txid = 0;
-};
-
-struct InodeChange {
-  InodeId inode{};
-  Txid txid = 0;  // Of the last change of its contents or attributes.
-};
+constexpr size_t kMaxListedInodeCount = 4096;
 
 namespace query {
 
@@ -105,6 +94,12 @@ struct GetAttributes {
   using Answer = Attributes;
   Location location;
   uint32_t access_mask = 0;  // R_OK, W_OK and X_OK.
+};
+
+// GetAttributes for each of `inodes`, with nullopt for one that no longer exists.
+struct ListAttributes {
+  using Answer = std::vector<std::optional<Attributes>>;
+  std::vector<InodeId> inodes;  // At most kMaxListedInodeCount.
 };
 
 struct ListDirectory {
@@ -211,11 +206,12 @@ using Query =
                  query::SeekExtent, query::GetXattr, query::ListXattrs, query::FindRealName,
                  query::TestLock, query::ListSnapshots, query::GetVolumeUsage,
                  query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
-                 query::ListRevocations>;
+                 query::ListRevocations, query::ListAttributes>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
                  std::vector<std::string>, FileLock, std::vector<SnapshotInfo>, VolumeUsage,
-                 DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>>;
+                 DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>,
+                 std::vector<std::optional<Attributes>>>;
 
 }  // namespace quorumfs

@@ -69,21 +69,6 @@ TEST_F(FileDataTest, CachedChunksNeverHideAnOverwrite) {
   check_sequential_reads();
 }
 
-TEST_F(FileDataTest, ALaggingClientReusesExtentsUntilItSeesANewerTransaction) {
-  options.preferred_node = "cache-1";
-  open_random_file(16 * kMiB);
-  query_count = 0;
-  for (uint64_t index = 0; index < 150; ++index) check_read(index * 100'001, 100'001);
-  EXPECT_LT(query_count, 30);
-
-  for (uint64_t index = 0; index < 20; ++index) {
-    set_contents(contents = make_bytes(kMiB));
-    ++txid;
-    ASSERT_TRUE(run_task(stat_root()));
-    check_read(index * 1000, 1000);
-  }
-}
-
 TEST_F(FileDataTest, RestartsIfAChunkIsFreedDuringTheRead) {
   open_random_file(kMiB);
   chunk_delay = 2ms;

@@ -247,24 +247,6 @@ TEST_F(LeaseTest, AnOwnWriteSuspendsOnlyItsFile) {
   EXPECT_FALSE(is_lookup_local(kRootInode, "file"));
 }
 
-TEST_F(LeaseTest, ALaggingStatReusesALookupOnlyBrieflyAndAtTheSameTxid) {
-  options.preferred_node = "cache-1";
-  start_client();
-  const auto is_stat_local = [&] {
-    const size_t previous_count = query_count;
-    EXPECT_TRUE(run_task(client->get_attributes({}, get_inode("file"))));
-    return query_count == previous_count;
-  };
-  is_lookup_local(kRootInode, "file");
-  EXPECT_TRUE(is_stat_local());
-  ++txid;
-  ASSERT_TRUE(run_task(stat_root()));
-  EXPECT_FALSE(is_stat_local());
-  is_lookup_local(kRootInode, "file");
-  simulation.run_for(2ms);
-  EXPECT_FALSE(is_stat_local());
-}
-
 TEST_F(LeaseTest, AHeldLeaseIsUnusedAfterItsRecallAndReleasedAfterTheHold) {
   acquire_leases();
   auto hold = hold_directory();
@@ -291,18 +273,6 @@ TEST_F(LeaseTest, AHoldIsValidOnlyWithinTheTermAndTheEpoch) {
   ++lease_epoch;
   simulation.run_for(500ms);
   EXPECT_FALSE(is_valid_for(0s));
-}
-
-TEST_F(LeaseTest, ALaggingClientUsesALeaseOnceItsViewIncludesTheGrant) {
-  options.preferred_node = "cache-1";
-  nodes[5].frozen_txid = txid;
-  start_client();
-  acquire_leases();
-  acquire_leases();
-  EXPECT_FALSE(is_lookup_local());
-  nodes[5].frozen_txid.reset();
-  is_lookup_local();
-  EXPECT_TRUE(is_lookup_local());
 }
 
 }  // namespace

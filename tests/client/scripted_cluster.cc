@@ -36,6 +36,9 @@ void ScriptedCluster::add_node(const std::string& name, NodeRole role) {
   server.add_request_handler<WaitForRecallsRequest>(
       kAllRoles,
       [&](const PeerIdentity&, auto request) { return handle_recall_poll(node, request); });
+  server.add_request_handler<UpdateSubscriptionRequest>(
+      kAllRoles,
+      [&](const PeerIdentity&, auto request) { return handle_subscription(node, request); });
   server.add_request_handler<GetTopologyRequest>(
       kAllRoles, [this](const PeerIdentity&, auto) -> Task<Result<std::vector<NodeDescriptor>>> {
         std::vector<NodeDescriptor> descriptors;
@@ -127,12 +130,6 @@ Task<Result<QueryResponse>> ScriptedCluster::handle_query(Node& node, QueryReque
   ++query_count;
   if (node.refusal) co_return *node.refusal;
   QueryResponse response{node.frozen_txid.value_or(txid), answer_query(request.query)};
-  EXPECT_LE(request.change_check.inodes.size(), kMaxCheckedInodeCount);
-  for (const InodeId inode : request.change_check.inodes) {
-    if (change_txids[inode] > request.change_check.after_txid) {
-      response.changes.push_back({inode, change_txids[inode]});
-    }
-  }
   if (response.txid < request.minimum_txid) co_return ErrorCode::unavailable;
   if (request.view_txid != 0 && request.view_txid != response.txid) {
     co_return ErrorCode::txid_not_covered;
@@ -204,6 +201,15 @@ Task<Result<LeaseRecalls>> ScriptedCluster::handle_recall_poll(Node& node,
   co_return LeaseRecalls{txid, recalled_directories};
 }
 
+// It reports no changes. The tests in tests/simulation/view_test.cc use real nodes.
+Task<Result<SubscriptionUpdate>> ScriptedCluster::handle_subscription(
+    Node& node, UpdateSubscriptionRequest request) {
+  if (node.refusal) co_return *node.refusal;
+  if (node.frozen_txid.value_or(txid) < request.minimum_txid) co_return ErrorCode::unavailable;
+  co_await node.machine->sleep_for(request.timeout);
+  co_return SubscriptionUpdate{node.frozen_txid.value_or(txid)};
+}
+
 Result<Attributes> ScriptedCluster::resolve_location(const Location& location) {
   const std::string& name = location.path;
   const bool is_directory = name.empty() || name.starts_with("directory");
@@ -212,7 +218,8 @@ Result<Attributes> ScriptedCluster::resolve_location(const Location& location) {
                     .mode = (is_directory ? S_IFDIR : S_IFREG) | permissions,
                     .link_count = link_count,
                     .uid = 1000,
-                    .gid = 1000};
+                    .gid = 1000,
+                    .size = is_directory ? 0 : file_size_};
 }
 
 }  // namespace quorumfs::client

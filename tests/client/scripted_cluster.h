@@ -8,6 +8,7 @@
 #include "base/semaphore.h"
 #include "client/client.h"
 #include "protocol/rpc_server.h"
+#include "protocol/subscription_messages.h"
 #include "support/simulation.h"
 
 namespace quorumfs::client {
@@ -94,7 +95,6 @@ class ScriptedCluster : public testing::Test {
   Duration chunk_delay{};
   std::vector<std::string> listed_names;  // If not empty, the only page of every listing.
   std::vector<InodeId> recalled_directories;
-  std::map<InodeId, Txid> change_txids;  // Of the last change of each inode.
   std::vector<MutateRequest> mutations;
   size_t query_count = 0;
   size_t chunk_read_count = 0;
@@ -106,6 +106,8 @@ class ScriptedCluster : public testing::Test {
   Result<QueryAnswer> answer_query(const Query& query);
   Task<Result<ChunkSlice>> handle_chunk_read(Node& node, ChunkRange range);
   Task<Result<LeaseRecalls>> handle_recall_poll(Node& node, WaitForRecallsRequest request);
+  Task<Result<SubscriptionUpdate>> handle_subscription(Node& node,
+                                                       UpdateSubscriptionRequest request);
   Result<Attributes> resolve_location(const Location& location);
 
   std::map<std::string, InodeId> inodes_;

@@ -51,18 +51,88 @@ TEST_F(SessionTest, TheFloorPassesOnlyFinishedOrCancelledMutations) {
   EXPECT_EQ(mutations.back().id.sequence_floor, 3);
 }
 
-TEST_F(SessionTest, ExpiryFencesHandlesButNotNewWork) {
-  start_client();
-  const auto file = open_file();
-  client_machine.set_paused(true);
-  simulation.run_for(20s);
-  expired_session_count = session_count;
-  client_machine.set_paused(false);
-  EXPECT_TRUE(run_task(unlink_file()));
-  EXPECT_TRUE(run_task(client->write_file(*file, 0, Buffer::copy_from("text")))
+class ExpiryTest : public ScriptedCluster {
+ public:
+  ExpiryTest() { start_client(); }
+
+  void expire_session() {
+    client_machine.set_paused(true);
+    simulation.run_for(20s);
+    expired_session_count = session_count;
+    client_machine.set_paused(false);
+  }
+
+  // Returns true if both a write and a read fail with session_expired, and false if neither does.
+  bool is_fenced(FileHandle& file) {
+    const size_t write_count = list_operations<operation::Write>().size();
+    const Status status = run_task(client->write_file(file, 0, Buffer::copy_from("text")));
+    const bool has_failed = status.has_error(ErrorCode::session_expired);
+    EXPECT_EQ(list_operations<operation::Write>().size(), write_count + (has_failed ? 0 : 1));
+    EXPECT_EQ(run_task(client->read_file(file, 0, 1)).has_error(ErrorCode::session_expired),
+              has_failed);
+    return has_failed;
+  }
+
+  void lock_file(FileHandle& file, LockFamily family, LockType type = LockType::exclusive) {
+    ASSERT_TRUE(run_task(client->set_lock(file, {family, type, /*owner=*/1}, false)));
+  }
+};
+
+TEST_F(ExpiryTest, FencesOnlyTheHandleThatHeldAFlock) {
+  const auto locked = open_file();
+  const auto sibling = open_file();
+  const auto other = open_file("file-2");
+  lock_file(*locked, LockFamily::flock);
+  expire_session();
+  EXPECT_TRUE(is_fenced(*locked));
+  EXPECT_FALSE(is_fenced(*sibling));
+  EXPECT_FALSE(is_fenced(*other));
+  EXPECT_TRUE(run_task(client->set_lock(*locked, {.type = LockType::shared}, false))
                   .has_error(ErrorCode::session_expired));
-  EXPECT_TRUE(run_task(client->read_file(*file, 0, 1)).has_error(ErrorCode::session_expired));
-  EXPECT_TRUE(list_operations<operation::Write>().empty());
+}
+
+TEST_F(ExpiryTest, FencesEachHandleThatWasOpenUnderAnFcntlLock) {
+  const auto locked = open_file();
+  lock_file(*locked, LockFamily::fcntl);
+  const auto sibling = open_file();
+  expire_session();
+  EXPECT_TRUE(is_fenced(*locked));
+  EXPECT_TRUE(is_fenced(*sibling));
+  EXPECT_FALSE(is_fenced(*open_file()));
+}
+
+TEST_F(ExpiryTest, DoesNotFenceAHandleWhoseLockWasReleased) {
+  const auto file = open_file();
+  lock_file(*file, LockFamily::flock);
+  lock_file(*file, LockFamily::flock, LockType::unlocked);
+  expire_session();
+  EXPECT_FALSE(is_fenced(*file));
+  lock_file(*file, LockFamily::flock);
+}
+
+TEST_F(ExpiryTest, RefusesChangesByInodeUntilTheFencedHandleIsClosed) {
+  auto file = open_file();
+  lock_file(*file, LockFamily::flock);
+  expire_session();
+  const Location location = file->get_location();
+  const Operation changes[] = {operation::SetAttributes{.location = location, .mode = 0600},
+                               operation::SetXattr{location, "user.name"},
+                               operation::RemoveXattr{location, "user.name"}};
+  for (const Operation& change : changes) {
+    EXPECT_TRUE(run_task(client->mutate({}, change)).has_error(ErrorCode::session_expired));
+  }
+  file.reset();
+  for (const Operation& change : changes) EXPECT_TRUE(run_task(client->mutate({}, change)));
+}
+
+TEST_F(ExpiryTest, ReportsTheOpenFilesToANewSessionWithoutACall) {
+  const auto file = open_file();
+  simulation.run_for(4s);
+  expire_session();
+  simulation.run_for(100ms);
+  ASSERT_EQ(session_count, 2);
+  EXPECT_EQ(mutations.back().id.session, SessionId{2});
+  EXPECT_EQ(list_operations<RenewSession>().back().opened_inodes, std::vector{file->get_inode()});
 }
 
 TEST_F(SessionTest, ASentMutationIsNotRepeatedInANewSession) {

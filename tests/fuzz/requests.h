@@ -60,6 +60,7 @@ inline std::vector<Operation> list_example_operations() {
           PinTree{1, 1min},
           RenewPins{1, 1min, 1},
           RevokeCredentials{{12345}},
+          RestoreLeases{{InodeId{2}}},
           RenewSession{{kRootInode}}};
 }
 
@@ -80,7 +81,8 @@ inline std::vector<Query> list_example_queries() {
           GetDirectoryTotals{},
           ListSnapshotSchedules{},
           ListChanges{},
-          ListRevocations{}};
+          ListRevocations{},
+          ListAttributes{{kRootInode}}};
 }
 
 }  // namespace quorumfs

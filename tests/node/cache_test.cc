@@ -33,29 +33,6 @@ TEST_F(CacheTest, FillsThroughParentAndThenAnswersWithoutUpstream) {
   EXPECT_TRUE(run_query(child, listing));
 }
 
-TEST_F(CacheTest, EachNodeReportsOnlyTheInodesThatChangedAfterTheTxid) {
-  const auto get_inode = [&](const std::string& path) {
-    const auto response = run_query(master, query::GetAttributes{{.path = path}});
-    return std::get<Attributes>(*response->answer).inode;
-  };
-  constexpr InodeId kAbsentInode{1'000'000};
-  ChangeCheck check{{get_inode("build/1"), get_inode("build/900"), kAbsentInode},
-                    run_mutation(operation::Write{{.path = "build/1"}}, "old")->txid};
-  const Txid txid = run_mutation(operation::Write{{.path = "build/900"}}, "new")->txid;
-  const auto send_check = [&](Member& member) {
-    return simulation.run_task(
-        send_checked_query(member, {.minimum_txid = txid, .change_check = check}));
-  };
-  for (Member& member : members) {
-    const std::vector<InodeChange> changes = send_check(member).value().changes;
-    ASSERT_EQ(changes.size(), 1);
-    EXPECT_EQ(changes[0].inode, check.inodes[1]);
-    EXPECT_EQ(changes[0].txid, txid);
-  }
-  check.inodes.resize(kMaxCheckedInodeCount + 1);
-  EXPECT_TRUE(send_check(cache).has_error(ErrorCode::invalid_argument));
-}
-
 TEST_F(CacheTest, CoalescesIdenticalMisses) {
   const auto read_file = [&]() -> Task<Status> {
     QFS_CO_TRY(

@@ -14,43 +14,38 @@ constexpr size_t kDirectoryCount = 8;
 constexpr size_t kNameCount = 2;
 constexpr size_t kLookupBurstCount = 8;  // Enough to lease the directory's entries.
 
-class OpenFileCache final : public client::ContentsCache {
+class OpenFileCache final : public client::ExternalCache {
  public:
-  explicit OpenFileCache(Actor& actor) : actor_(actor) { actor.client.set_contents_cache(this); }
+  explicit OpenFileCache(Actor& actor) : actor_(actor) { actor.client.set_external_cache(this); }
 
-  Task<Status> update_file(InodeId inode) override {
-    const uint64_t version = version_;
-    const auto attributes = co_await actor_.client.query({}, query::GetAttributes{{inode}});
-    if (version != version_) co_return ErrorCode::retry;
-    if (is_open(inode)) size_ = QFS_CO_TRY(attributes).size;
+  Task<Status> invalidate_files(std::span<const client::FileVersion> files) override {
+    for (const client::FileVersion& file : files) {
+      if (is_open(file.attributes.inode)) size_ = std::max(size_, file.attributes.size);
+    }
     co_return {};
   }
 
-  void suspend_file(InodeId inode) override {
-    if (!is_open(inode)) return;
-    size_.reset();
-    ++version_;
-  }
+  void record_view(Txid /*txid*/) override {}
+  void set_lease_deadline(MonotonicTime deadline) override { deadline_ = deadline; }
 
   void set_file(std::shared_ptr<client::FileHandle> file) {
     size_ = file->get_attributes_at_open().size;
     file_ = std::move(file);
-    ++version_;
   }
 
   bool is_open(InodeId inode) const { return file_ && file_->get_inode() == inode; }
   const std::shared_ptr<client::FileHandle>& get_file() const { return file_; }
 
-  // Returns nullopt if the size is suspended, or the client cannot run to suspend it.
+  // Returns nullopt if the cache must not answer.
   std::optional<uint64_t> get_size() const {
-    return actor_.runtime.is_paused() ? std::nullopt : size_;
+    return actor_.runtime.get_time() < deadline_ ? std::optional(size_) : std::nullopt;
   }
 
  private:
   Actor& actor_;
   std::shared_ptr<client::FileHandle> file_;
-  std::optional<uint64_t> size_;
-  uint64_t version_ = 0;
+  uint64_t size_ = 0;
+  MonotonicTime deadline_;
 };
 
 class OpenFileWorkload : public Workload {

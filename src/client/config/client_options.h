@@ -24,9 +24,12 @@ struct ClientOptions {
   std::string chunk_node;
   std::string client_name = "client";  // Shown to administrators.
   Duration timeout = 10s;              // For one request, over all its attempts.
-  uint64_t memory_limit = 256 * kMiB;  // For cached chunks and file data in flight.
-  // Leases serve only Client::lookup, so a client that does not call it should turn them off.
+  uint64_t memory_limit = 256 * kMiB;  // For all caches and file data in flight.
+  // Leases, and a lagging client's stream of changes, serve only calls that name an inode or one
+  // name in a directory. A client that uses longer paths should turn them off.
   bool uses_leases = true;
+  Txid minimum_txid =
+      0;  // What an earlier process has shown, so that the view does not go backward.
 };
 
 }  // namespace quorumfs::client

@@ -1,5 +1,7 @@
 #include "client/data/file_reader.h"
 
+#include <sys/stat.h>
+
 #include <cstring>
 
 #include "chunk/chunk_codec.h"
@@ -16,7 +18,6 @@ constexpr size_t kMaxPrefetchCount = 256;
 constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
 // How often a read starts again because the file changed while it was read.
 constexpr size_t kMaxRestartCount = 16;
-constexpr Duration kExtentLifetime = 20ms;
 constexpr Duration kMissingChunkRetryInterval = 50ms;
 
 // Returns the part of the extent's range that lies before the file offset `end`.
@@ -24,19 +25,6 @@ ChunkRange clip_range(const FileExtent& extent, uint64_t end) {
   ChunkRange range = extent.range;
   range.size = std::min(extent.get_size(), end - extent.file_offset);
   return range;
-}
-
-// Returns the part of `extent` that does not lie before the file offset `offset`.
-FileExtent skip_to_offset(FileExtent extent, uint64_t offset) {
-  const uint64_t size = std::max(offset, extent.file_offset) - extent.file_offset;
-  extent.file_offset += size;
-  if (extent.inline_data.empty()) {
-    extent.range.offset += size;
-    extent.range.size -= size;
-  } else {
-    extent.inline_data = extent.inline_data.slice(size, extent.inline_data.size() - size);
-  }
-  return extent;
 }
 
 Status check_extents(const FileContents& contents, uint64_t offset) {
@@ -63,30 +51,31 @@ void decode_attached_slices(FileContents& contents) {
 
 }  // namespace
 
-FileReader::FileReader(Router& router, QuerySender& queries, const ClientOptions& options)
+FileReader::FileReader(Router& router, View& view, const ClientOptions& options)
     : router_(router),
-      queries_(queries),
+      view_(view),
       max_attached_size_(options.chunk_node.empty() ? kMaxAttachedSize : chunk::kBlockSize),
       chunks_(router, options.memory_limit / 2) {}
 
-Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile read, Txid view_txid,
-                                                ReadPattern* pattern, bool is_leased) {
+Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read,
+                                             ReadOptions options) {
+  ReadPattern* const pattern = options.pattern;
   read.offset = std::min(read.offset, kMaxFileSize);
   const uint64_t end = read.offset + std::min(read.size, kMaxFileSize - read.offset);
   const uint64_t query_end = pattern != nullptr ? plan_read_ahead(*pattern, read.offset, end) : end;
   const bool is_sequential = pattern != nullptr && pattern->prefetch_end > 0;
   read.max_attached_size = is_sequential ? 0 : max_attached_size_;
 
-  if (is_sequential && query_end == end) {
-    if (const auto contents = find_recent_extents(*pattern, read.offset, end)) {
-      auto bytes = co_await read_extents(*contents, read.offset, end, true);
-      if (bytes || bytes.has_error(ErrorCode::timeout)) co_return bytes;
-    }
+  if (options.known_version) {
+    auto data = co_await read_cached_extents(*options.known_version, read.offset, end, query_end,
+                                             is_sequential);
+    if (data) co_return std::move(*data);
   }
 
   const uint64_t begin = read.offset;
-  const bool is_atomic = view_txid == 0 && end - begin <= kMaxChunkSize;
-  QueryRequest request{.caller = std::move(caller), .view_txid = view_txid, .is_leased = is_leased};
+  const bool is_atomic = options.view_txid == 0 && end - begin <= kMaxChunkSize;
+  QueryRequest request{
+      .caller = std::move(caller), .view_txid = options.view_txid, .is_leased = options.is_leased};
   BufferChain chain;
   Attributes chain_version;
   RestartState restart;
@@ -100,7 +89,9 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
   while (true) {
     read.size = query_end - read.offset;
     request.query = read;
-    auto response = co_await queries_.send_query(request);
+    auto exchange =
+        options.waits_for_view ? view_.send_query(request) : view_.fetch_answer(request);
+    auto response = co_await exchange;
     request.is_leased = false;
     const Txid txid = response ? response->txid : 0;
     auto answer = take_answer<FileContents>(std::move(response));
@@ -112,25 +103,23 @@ Task<Result<BufferChain>> FileReader::read_file(Caller caller, query::ReadFile r
       continue;
     }
     FileContents contents = QFS_CO_TRY(std::move(answer));
-    if (pattern != nullptr) pattern->file_size = contents.attributes.size;
+    const FileVersion version{txid, contents.attributes};
     const uint64_t file_end = std::min(end, contents.attributes.size);
-    if (read.offset >= file_end) co_return chain;
+    if (read.offset >= file_end) co_return FileData{std::move(chain), version};
     QFS_CO_TRY(check_extents(contents, read.offset));
     decode_attached_slices(contents);
-    if (query_end > end && router_.is_lagging()) {
-      pattern->extents = std::make_unique<ReadPattern::Extents>(
-          contents, read.offset, txid, router_.get_runtime().get_time() + kExtentLifetime);
-    }
+    cache_extents(contents, read.offset, options);
 
     const uint64_t part_end = std::min(file_end, contents.end_offset);
     auto part = co_await read_extents(contents, read.offset, part_end, is_sequential);
     if (!part) {
+      view_.get_cache().remove_extents(contents.attributes);
       QFS_CO_TRY(co_await prepare_restart(restart, contents.attributes, read.offset, part.error()));
       if (must_match) discard_parts();
       continue;
     }
     std::ranges::move(*part, std::back_inserter(chain));
-    if (part_end == file_end) co_return chain;
+    if (part_end == file_end) co_return FileData{std::move(chain), version};
     // The name may refer to another file by the time of the next query.
     read.location = {.base = contents.attributes.inode};
     read.offset = part_end;
@@ -170,7 +159,7 @@ uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint
   const bool is_sequential =
       (pattern.sequential_size > 0 && offset == pattern.next_offset) ||
       (offset < pattern.prefetch_end && offset + kMaxReorderDistance >= pattern.next_offset);
-  if (!is_sequential) pattern = {.file_size = pattern.file_size};
+  if (!is_sequential) pattern = {};
   pattern.next_offset = std::max(pattern.next_offset, end);
   pattern.sequential_size += std::min(end - offset, kMaxReadAheadSize);
   if (!is_sequential) return end;
@@ -184,23 +173,29 @@ uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint
   return pattern.prefetch_end;
 }
 
-std::optional<FileContents> FileReader::find_recent_extents(const ReadPattern& pattern,
-                                                            uint64_t offset, uint64_t end) const {
-  const ReadPattern::Extents* recent = pattern.extents.get();
-  if (recent == nullptr || recent->txid < queries_.get_observed_txid() ||
-      router_.get_runtime().get_time() >= recent->expiry_time || offset < recent->offset ||
-      offset == end ||
-      end > std::min(recent->contents.end_offset, recent->contents.attributes.size)) {
-    return std::nullopt;
-  }
-  FileContents contents{.attributes = recent->contents.attributes};
-  for (const FileExtent& extent : recent->contents.extents) {
-    if (extent.file_offset >= end) break;
-    if (extent.file_offset + extent.get_size() > offset) {
-      contents.extents.push_back(skip_to_offset(extent, offset));
-    }
-  }
-  return contents;
+Task<std::optional<Result<FileData>>> FileReader::read_cached_extents(const FileVersion& version,
+                                                                      uint64_t offset, uint64_t end,
+                                                                      uint64_t query_end,
+                                                                      bool is_sequential) {
+  const uint64_t file_end = std::min(end, version.attributes.size);
+  if (!S_ISREG(version.attributes.mode)) co_return std::nullopt;
+  if (offset >= file_end) co_return FileData{.version = version};
+  InodeCache& cache = view_.get_cache();
+  const auto contents = cache.find_extents(version.attributes, offset, query_end);
+  if (!contents) co_return std::nullopt;
+  auto bytes = co_await read_extents(*contents, offset, file_end, is_sequential);
+  if (bytes) co_return FileData{std::move(*bytes), version};
+  if (bytes.has_error(ErrorCode::timeout)) co_return bytes.error();
+  cache.remove_extents(version.attributes);
+  co_return std::nullopt;
+}
+
+// A lagging view has already cached the version, if it is the one at the view.
+void FileReader::cache_extents(const FileContents& contents, uint64_t offset,
+                               const ReadOptions& options) {
+  if (options.pattern == nullptr) return;
+  if (options.is_leased && !view_.is_caching()) view_.get_cache().add_version(contents.attributes);
+  view_.get_cache().add_extents(contents, offset);
 }
 
 Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents, uint64_t offset,

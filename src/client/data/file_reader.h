@@ -2,21 +2,28 @@
 
 #include "client/data/chunk_cache.h"
 #include "client/session/file_handle.h"
-#include "client/view/query_sender.h"
+#include "client/view/view.h"
 
 namespace quorumfs::client {
 
-// Reads file contents. Each read of a strict client queries the extents anew, which makes it as
-// consistent as any query; only the immutable chunks to which they refer are cached and read ahead.
-// A lagging client briefly reuses the extents of its read-ahead, unless it has seen a newer txid.
+struct ReadOptions {
+  Txid view_txid = 0;
+  ReadPattern* pattern = nullptr;  // The descriptor's, or null for no read-ahead.
+  // A version that the read may show, so that its cached extents need no query.
+  std::optional<FileVersion> known_version;
+  bool is_leased = false;  // See QueryRequest.
+  bool waits_for_view = true;
+};
+
+// Reads file contents. Unless a lease or the view proves that the cached extents are current, a
+// read queries them anew, which makes it as consistent as any query. The immutable chunks to which
+// they refer are cached and read ahead.
 class FileReader {
  public:
-  FileReader(Router& router, QuerySender& queries, const ClientOptions& options);
+  FileReader(Router& router, View& view, const ClientOptions& options);
 
-  // Reads the range in `read`. `pattern` is the descriptor's, or null for no read-ahead. See
-  // QueryRequest for `is_leased`. A read of up to kMaxChunkSize shows one version of the file.
-  Task<Result<BufferChain>> read_file(Caller caller, query::ReadFile read, Txid view_txid,
-                                      ReadPattern* pattern, bool is_leased = false);
+  // Reads the range in `read`. A read of up to kMaxChunkSize shows one version of the file.
+  Task<Result<FileData>> read_file(Caller caller, query::ReadFile read, ReadOptions options);
 
  private:
   struct RestartState {
@@ -34,9 +41,11 @@ class FileReader {
   // Records a read, and returns the offset up to which extents should be queried.
   uint64_t plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const;
 
-  // Returns the extents of exactly [offset, end), if `pattern` has them and they may be used.
-  std::optional<FileContents> find_recent_extents(const ReadPattern& pattern, uint64_t offset,
-                                                  uint64_t end) const;
+  // Returns nullopt if the extents of `version` up to `end` are not cached, or no longer readable.
+  Task<std::optional<Result<FileData>>> read_cached_extents(const FileVersion& version,
+                                                            uint64_t offset, uint64_t end,
+                                                            uint64_t query_end, bool is_sequential);
+  void cache_extents(const FileContents& contents, uint64_t offset, const ReadOptions& options);
 
   // Returns the bytes in [offset, end), and prefetches the extents after them.
   Task<Result<BufferChain>> read_extents(const FileContents& contents, uint64_t offset,
@@ -44,7 +53,7 @@ class FileReader {
   void append_zeros(BufferChain& chain, uint64_t size);
 
   Router& router_;
-  QuerySender& queries_;
+  View& view_;
   const uint32_t max_attached_size_;
   ChunkCache chunks_;
   Buffer zeros_;

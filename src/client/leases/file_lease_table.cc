@@ -3,71 +3,164 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/routing/query_answer.h"
+#include "client/routing/wait_timer.h"
 
 namespace quorumfs::client {
 namespace {
 
-constexpr Duration kMaintenanceInterval = 250ms;
-constexpr Duration kLapsedMaintenanceInterval = 20ms;
+constexpr Duration kReleaseDelay = 250ms;
+constexpr Duration kRetryInterval = 50ms;
+constexpr size_t kMaxConcurrentBatchCount = 16;
+
+// A mutation's result shows the middle of its transaction, so the txids may be equal.
+bool is_later(const FileVersion& version, const FileVersion& other) {
+  return std::tie(version.txid, version.attributes.change_time) >
+         std::tie(other.txid, other.attributes.change_time);
+}
 
 }  // namespace
 
-std::shared_ptr<FileLease> FileLeaseTable::get_lease(InodeId file) {
-  std::shared_ptr<FileLease>& lease = leases_[file];
-  if (!lease) lease = std::make_shared<FileLease>(file);
-  return lease;
+FileLeaseTable::FileLeaseTable(Router& router, View& view, ReaderTable& readers, Sender& session,
+                               const LeaseCache* directories)
+    : router_(router),
+      runtime_(router.get_runtime()),
+      view_(view),
+      readers_(readers),
+      session_(session),
+      directories_(directories) {}
+
+bool FileLeaseTable::is_held(InodeId file) const {
+  const auto entry = leases_.find(file);
+  return entry != leases_.end() && entry->second.epoch != 0 &&
+         entry->second.epoch == directories_->get_epoch();
 }
 
-bool FileLeaseTable::is_held(const FileLease& lease) const {
-  return lease.epoch != 0 && lease.epoch == directories_->get_epoch();
+bool FileLeaseTable::is_cache_valid() const {
+  return is_enabled() && is_term_valid() && epoch_ == directories_->get_epoch() &&
+         lapsed_files_.empty();
 }
 
-void FileLeaseTable::set_epoch(FileLease& lease, uint64_t epoch) {
+FileLeaseTable::Lease& FileLeaseTable::get_lease(InodeId file) {
+  const auto [entry, is_new] = leases_.try_emplace(file);
+  if (is_new) {
+    release_candidates_.insert(file);
+    release_needed_.notify_all();
+  }
+  return entry->second;
+}
+
+void FileLeaseTable::set_epoch(InodeId file, uint64_t epoch) {
+  Lease& lease = get_lease(file);
   if (const auto entry = std::exchange(lease.covering_entry, std::nullopt)) {
     // After a lapse, the entry may cover another file.
     const auto covered = covered_files_.find({entry->base, entry->path});
-    if (covered != covered_files_.end() && covered->second == lease.file) {
-      covered_files_.erase(covered);
-    }
+    if (covered != covered_files_.end() && covered->second == file) covered_files_.erase(covered);
   }
   lease.epoch = epoch;
 }
 
-void FileLeaseTable::cover_lease(FileLease& lease) {
-  if (is_held(lease)) return;
-  set_epoch(lease, directories_->get_epoch());
-  const Location& entry = lease.covering_entry.emplace(directories_->get_file_entry(lease.file));
-  covered_files_[{entry.base, entry.path}] = lease.file;
+void FileLeaseTable::record_version(const FileVersion& version) {
+  FileVersion& latest = get_lease(version.attributes.inode).version;
+  if (is_later(version, latest)) latest = version;
 }
 
-Task<Result<Attributes>> FileLeaseTable::acquire_lease(FileLease& lease, Caller caller,
-                                                       uint32_t access_mask, bool is_nested) {
+void FileLeaseTable::cover_file(const FileVersion& version) {
+  const InodeId file = version.attributes.inode;
+  if (is_held(file)) return;
+  set_epoch(file, directories_->get_epoch());
+  const Location& entry =
+      get_lease(file).covering_entry.emplace(directories_->get_file_entry(file));
+  covered_files_[{entry.base, entry.path}] = file;
+}
+
+Task<Result<FileVersion>> FileLeaseTable::acquire_lease(InodeId file, Caller caller,
+                                                        uint32_t access_mask, bool is_nested) {
   const MutateRequest request{
       .caller = std::move(caller),
-      .operation = operation::AcquireLease{{lease.file}, LeaseScope::contents, access_mask}};
+      .operation = operation::AcquireLease{{file}, LeaseScope::contents, access_mask}};
+  Lease& lease = get_lease(file);
   ++lease.request_count;
   const absl::Cleanup finish_request = [&] { --lease.request_count; };
   while (true) {
+    const MonotonicTime deadline = runtime_.get_time() + router_.get_timeout();
     while (lease.is_releasing) {
-      if (!co_await router_.get_runtime().wait_for(release_finished_, router_.get_timeout())) {
-        co_return make_error(ErrorCode::no_quorum, "no master released a lease: inode={}",
-                             lease.file);
+      if (!co_await runtime_.wait_until(state_changed_, deadline)) {
+        co_return make_error(ErrorCode::no_quorum, "no master released a lease: inode={}", file);
       }
     }
     auto exchange = is_nested ? session_.submit_nested(request)
                               : session_.submit(request, /*has_timeout=*/true);
     const auto result = co_await exchange;
-    if (!result || record_grant(lease, *result)) co_return get_result_attributes(result);
+    const Attributes attributes = QFS_CO_TRY(get_result_attributes(result));
+    if (record_grant(*result)) co_return FileVersion{result->txid, attributes};
   }
 }
 
 // The file of a Create is unknown until its result, so its lease may have been released as unused.
-bool FileLeaseTable::record_grant(FileLease& lease, const MutationResult& result) {
+bool FileLeaseTable::record_grant(const MutationResult& result) {
+  const InodeId file = result.attributes->inode;
+  const Lease& lease = get_lease(file);
   if (lease.is_releasing || (lease.request_count == 0 && result.txid <= last_release_txid_)) {
     return false;
   }
-  set_epoch(lease, result.lease_scope == LeaseScope::contents ? result.lease_epoch : 0);
+  record_version({result.txid, *result.attributes});
+  set_epoch(file, result.lease_scope == LeaseScope::contents ? result.lease_epoch : 0);
+  const auto reader = readers_.find_file(file);
+  if (reader && reader->is_exposed() && !is_held(file)) lapsed_files_.insert(file);
+  update_deadline();
   return true;
+}
+
+Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
+                                                      FileVersion version) {
+  const InodeId inode = file.get_inode();
+  WaitTimer timer(runtime_);
+  for (update_deadline(); !is_cache_valid() || !is_held(inode); update_deadline()) {
+    if (timer.update_elapsed() >= router_.get_timeout()) {
+      co_return make_error(ErrorCode::no_quorum, "no valid lease was granted: inode={}", inode);
+    }
+    if (!is_term_valid() || session_.has_ended()) {
+      QFS_CO_TRY(co_await session_.report_open_set());
+      continue;
+    }
+    if (!is_held(inode)) {
+      QFS_CO_TRY(co_await acquire_lease(inode, {}, 0));
+      if (is_held(inode)) continue;
+      timer.update_elapsed();
+    }
+    co_await timer.wait_until(state_changed_, runtime_.get_time() + kRetryInterval);
+  }
+  record_version(version);
+  version = get_lease(inode).version;
+  if (!file.is_exposed()) file.attributes = version.attributes;
+  file.mark_exposed();
+  update_deadline();
+  co_return version;
+}
+
+void FileLeaseTable::release_file(InodeId file) {
+  if (leases_.contains(file)) {
+    release_candidates_.insert(file);
+    release_needed_.notify_all();
+  }
+  lapsed_files_.erase(file);
+  update_deadline();
+}
+
+void FileLeaseTable::update_deadline() {
+  if (!is_enabled()) return;
+  if (std::exchange(epoch_, directories_->get_epoch()) != directories_->get_epoch()) {
+    const std::vector<InodeId> files = readers_.list_exposed_files();
+    lapsed_files_ = {files.begin(), files.end()};
+  }
+  MonotonicTime deadline = MonotonicTime::max();
+  if (!lapsed_files_.empty()) {
+    deadline = {};
+    restore_needed_.notify_all();
+  } else if (readers_.has_exposed_files()) {
+    deadline = directories_->get_term_end_time();
+  }
+  readers_.get_cache()->set_lease_deadline(deadline);
 }
 
 // Another session's change of a covered file first recalls the directory's lease.
@@ -101,112 +194,175 @@ Task<Status> FileLeaseTable::prepare_change(const Operation& change) {
   std::vector<Task<Status>> requests;
   for (const InodeId file : list_uncovered_files(change)) {
     const auto entry = leases_.find(file);
-    if (entry == leases_.end() || !entry->second->covering_entry) continue;
-    if (entry->second.use_count() > 1) {
-      requests.push_back(replace_coverage(entry->second));
+    if (entry == leases_.end() || !entry->second.covering_entry) continue;
+    if (auto reader = readers_.find_file(file)) {
+      requests.push_back(replace_coverage(std::move(reader)));
     } else {
-      set_epoch(*entry->second, 0);
+      set_epoch(file, 0);
     }
   }
   if (requests.empty()) co_return {};
   co_return co_await run_concurrently(std::move(requests));
 }
 
-Task<Status> FileLeaseTable::replace_coverage(std::shared_ptr<FileLease> lease) {
-  const auto file = co_await acquire_lease(*lease, {}, 0, /*is_nested=*/true);
-  // After a refusal, the coverage must last until maintain_leases has suspended the file.
-  if (file && !is_held(*lease)) co_await router_.get_runtime().sleep_for(2 * kMaintenanceInterval);
-  if (file) co_return {};
-  co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", file.error());
-}
-
-Task<> FileLeaseTable::answer_recall(ContentsCache& cache, InodeId file, Txid txid) {
-  const bool is_in_use = leases_.contains(file) && leases_.at(file).use_count() > 1;
-  std::shared_ptr<FileLease> lease = get_lease(file);
-  if (lease->is_releasing) co_return;
-  if (is_in_use) {
-    lease->recall_txid = txid;
-    co_return co_await synchronize_cache(cache, std::move(lease));
+Task<Status> FileLeaseTable::replace_coverage(std::shared_ptr<ReaderTable::File> file) {
+  const auto version = co_await acquire_lease(file->get_inode(), {}, 0, /*is_nested=*/true);
+  if (!version) {
+    co_return make_error(ErrorCode::no_quorum, "the change was not sent: {}", version.error());
   }
-  set_epoch(*lease, 0);
-  lease->is_releasing = true;
-  co_await release_leases({std::move(lease)});
+  // After a refusal, the coverage must outlast each deadline that the ExternalCache was given.
+  if (!is_held(file->get_inode())) co_await runtime_.sleep_for(kLeaseTerm);
+  co_return {};
 }
 
-// After a failure, maintain_leases calls it again.
-Task<> FileLeaseTable::synchronize_cache(ContentsCache& cache, std::shared_ptr<FileLease> lease) {
-  if (std::exchange(lease->is_synchronizing, true)) co_return;
-  const absl::Cleanup finish_synchronizing = [&] { lease->is_synchronizing = false; };
-  while (lease->needs_update()) {
-    if (!is_held(*lease)) std::ignore = co_await acquire_lease(*lease, {}, 0);
-    if (!is_held(*lease) || !is_term_valid()) break;
-    const Semaphore::Permit permit = co_await lease->update_mutex.acquire();
-    const Txid txid = lease->recall_txid;
-    const bool had_lapsed = std::exchange(lease->has_lapsed, false);
-    lease->is_suspended = false;
-    ++lease->version;
-    if (!co_await cache.update_file(lease->file)) {
-      lease->has_lapsed |= had_lapsed;
-      break;
+Task<> FileLeaseTable::answer_recall(InodeId file, Txid txid) {
+  Lease& lease = get_lease(file);
+  lease.recall_txid = txid;
+  if (lease.is_releasing || lease.is_confirming) co_return;
+  lease.is_confirming = true;
+  const absl::Cleanup finish_confirming = [&] { lease.is_confirming = false; };
+  while (lease.confirmed_txid < lease.recall_txid) {
+    if (!readers_.find_file(file)) {
+      set_epoch(file, 0);
+      lease.is_releasing = true;
+      co_return co_await release_leases({file});
     }
-    const MutateRequest confirmation{.operation = operation::ConfirmContents{lease->file, txid}};
-    if (txid > lease->confirmed_txid &&
-        !co_await session_.submit(confirmation, /*has_timeout=*/false)) {
-      break;
+    const Result<Txid> shown_txid = co_await refresh_files({file});
+    if (!shown_txid) {
+      co_await runtime_.sleep_for(kRetryInterval);
+      continue;
     }
-    lease->confirmed_txid = txid;
+    // Without a timeout, it fails only if the session has ended.
+    const MutateRequest confirmation{.operation = operation::ConfirmContents{file, *shown_txid}};
+    if (!co_await session_.submit(confirmation, /*has_timeout=*/false)) co_return;
+    lease.confirmed_txid = *shown_txid;
   }
 }
 
-bool FileLeaseTable::is_term_valid() const {
-  return directories_->is_term_valid(router_.get_runtime().get_time());
+// Makes the ExternalCache show `files` as they are now, and returns the txid of that state.
+Task<Result<Txid>> FileLeaseTable::refresh_files(std::vector<InodeId> files) {
+  auto response = co_await view_.send_query({.query = query::ListAttributes{std::move(files)}});
+  const Txid txid = response ? response->txid : 0;
+  std::vector<Task<Status>> invalidations;
+  for (const std::optional<Attributes>& attributes :
+       QFS_CO_TRY(take_answer<query::ListAttributes::Answer>(std::move(response)))) {
+    if (!attributes) continue;  // It was deleted while the client had no session.
+    record_version({txid, *attributes});
+    auto file = readers_.find_file(attributes->inode);
+    if (file && file->is_exposed() && file->attributes != *attributes) {
+      invalidations.push_back(invalidate_file(std::move(file)));
+    }
+  }
+  if (!invalidations.empty()) QFS_CO_TRY(co_await run_concurrently(std::move(invalidations)));
+  co_return txid;
 }
 
-Task<> FileLeaseTable::maintain_leases(ContentsCache& cache) {
-  Runtime& runtime = router_.get_runtime();
+// One file at a time, since the invalidation of one may wait for a writer of another.
+Task<Status> FileLeaseTable::invalidate_file(std::shared_ptr<ReaderTable::File> file) {
+  Lease& lease = get_lease(file->get_inode());
+  const Semaphore::Permit permit = co_await lease.invalidation_mutex.acquire();
+  const FileVersion version = lease.version;
+  if (file->attributes == version.attributes) co_return {};
+  co_await readers_.invalidate_files({version});
+  file->attributes = version.attributes;
+  co_return {};
+}
+
+Task<> FileLeaseTable::maintain_leases() {
   TaskScope tasks;
+  tasks.spawn(restore_leases());
   while (true) {
+    while (release_candidates_.empty()) co_await release_needed_.wait();
+    co_await runtime_.sleep_for(kReleaseDelay);
     release_unused_leases(tasks);
-    const bool is_valid = is_term_valid();
-    for (const auto& [file, lease] : leases_) {
-      if (lease->epoch == 0 && (lease->is_releasing || lease->request_count > 0)) continue;
-      if ((!is_valid || !is_held(*lease)) && !std::exchange(lease->is_suspended, true)) {
-        lease->has_lapsed = true;
-        ++lease->version;
-        cache.suspend_file(file);
-      }
-      if (is_valid && lease->needs_update()) tasks.spawn(synchronize_cache(cache, lease));
-    }
-    const MonotonicTime now = runtime.get_time();
-    co_await runtime.sleep_until(
-        is_valid ? std::min(now + kMaintenanceInterval, directories_->get_term_end_time())
-                 : now + (leases_.empty() ? kMaintenanceInterval : kLapsedMaintenanceInterval));
   }
+}
+
+Task<> FileLeaseTable::restore_leases() {
+  while (true) {
+    // A renewal of the new epoch shows that the cluster grants leases again, or soon will.
+    while (lapsed_files_.empty() || !is_term_valid()) co_await restore_needed_.wait();
+    std::vector<Task<Status>> batches;
+    for (auto file = lapsed_files_.begin();
+         file != lapsed_files_.end() && batches.size() < kMaxConcurrentBatchCount;) {
+      std::vector<InodeId> batch;
+      for (; file != lapsed_files_.end() && batch.size() < kMaxRestoredLeaseCount; ++file) {
+        batch.push_back(*file);
+      }
+      batches.push_back(restore_batch(std::move(batch)));
+    }
+    if (!co_await run_concurrently(std::move(batches))) co_await runtime_.sleep_for(kRetryInterval);
+  }
+}
+
+Task<Status> FileLeaseTable::restore_batch(std::vector<InodeId> files) {
+  // While a file is in the ReaderTable, its lease is not released.
+  std::vector<std::shared_ptr<ReaderTable::File>> readers;
+  std::erase_if(files, [&](InodeId file) { return !lapsed_files_.contains(file); });
+  for (const InodeId file : files) readers.push_back(readers_.find_file(file));
+
+  const uint64_t epoch = directories_->get_epoch();
+  QFS_CO_TRY(co_await acquire_batch(files));
+  QFS_CO_TRY(co_await refresh_files(files));
+  update_deadline();
+  const bool are_all_held = std::ranges::all_of(files, [&](InodeId file) { return is_held(file); });
+  if (epoch_ != epoch || !are_all_held) co_return ErrorCode::retry;
+  for (const InodeId file : files) lapsed_files_.erase(file);
+  update_deadline();
+  state_changed_.notify_all();
+  co_return {};
+}
+
+// A file that was deleted, or that the credential may no longer read, counts as leased, or it would
+// keep all others from being read.
+Task<Status> FileLeaseTable::acquire_batch(const std::vector<InodeId>& files) {
+  const auto result = co_await session_.submit({.operation = operation::RestoreLeases{files}},
+                                               /*has_timeout=*/true);
+  if (result.has_error(ErrorCode::version_mismatch)) {
+    const auto acquire_one = [this](InodeId file) -> Task<Status> {
+      const auto version = co_await acquire_lease(file, {}, 0);
+      const bool is_unreadable =
+          version.has_error(ErrorCode::stale_inode) || version.has_error(ErrorCode::access_denied);
+      if (!is_unreadable) QFS_CO_TRY(version);
+      if (is_unreadable) set_epoch(file, directories_->get_epoch());
+      co_return {};
+    };
+    std::vector<Task<Status>> requests;
+    for (const InodeId file : files) requests.push_back(acquire_one(file));
+    co_return co_await run_concurrently(std::move(requests));
+  }
+  if (QFS_CO_TRY(result).lease_scope != LeaseScope::contents) co_return ErrorCode::retry;
+  for (const InodeId file : files) set_epoch(file, result->lease_epoch);
+  co_return {};
 }
 
 void FileLeaseTable::release_unused_leases(TaskScope& tasks) {
-  Leases batch;
-  absl::erase_if(leases_, [&](const auto& entry) {
-    const std::shared_ptr<FileLease>& lease = entry.second;
-    if (lease.use_count() > 1) return false;
-    lease->is_releasing = is_held(*lease) && !lease->covering_entry;
-    set_epoch(*lease, 0);
-    if (lease->is_releasing) batch.push_back(lease);
+  std::vector<InodeId> batch;
+  absl::erase_if(release_candidates_, [&](InodeId file) {
+    if (readers_.find_file(file)) return true;
+    Lease& lease = leases_.at(file);
+    if (lease.request_count > 0 || lease.is_confirming || lease.is_releasing) return false;
+    lease.is_releasing = is_held(file) && !lease.covering_entry;
+    set_epoch(file, 0);
+    if (!lease.is_releasing) return leases_.erase(file) == 1;
+    batch.push_back(file);
     if (batch.size() == kMaxReleaseCount) tasks.spawn(release_leases(std::exchange(batch, {})));
-    return !lease->is_releasing;
+    return false;
   });
   if (!batch.empty()) tasks.spawn(release_leases(std::move(batch)));
 }
 
-Task<> FileLeaseTable::release_leases(Leases leases) {
-  operation::ReleaseLeases release;
-  for (const auto& lease : leases) release.inodes.push_back(lease->file);
+Task<> FileLeaseTable::release_leases(std::vector<InodeId> files) {
   // Without a timeout, it fails only if the session has ended.
-  const auto result =
-      co_await session_.submit({.operation = std::move(release)}, /*has_timeout=*/false);
+  const auto result = co_await session_.submit({.operation = operation::ReleaseLeases{files}},
+                                               /*has_timeout=*/false);
   if (result) last_release_txid_ = std::max(last_release_txid_, result->txid);
-  for (const auto& lease : leases) lease->is_releasing = false;
-  release_finished_.notify_all();
+  for (const InodeId file : files) {
+    Lease& lease = leases_.at(file);
+    QFS_ASSERT(lease.is_releasing, "inode={}", file);
+    lease.is_releasing = false;
+  }
+  state_changed_.notify_all();
 }
 
 }  // namespace quorumfs::client

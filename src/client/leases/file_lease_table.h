@@ -1,96 +1,124 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include "base/semaphore.h"
-#include "base/task_scope.h"
-#include "client/leases/contents_cache.h"
 #include "client/leases/lease_cache.h"
-#include "client/routing/router.h"
-#include "protocol/client_messages.h"
+#include "client/view/view.h"
 
 namespace quorumfs::client {
 
-// The contents lease of one file. It is in use while anything but its table refers to it.
-struct FileLease {
-  bool needs_update() const { return has_lapsed || confirmed_txid < recall_txid; }
-
-  InodeId file{};
-  uint64_t epoch = 0;  // The lease epoch in which it is held, or zero.
-  // The file's entry, if the lease on that directory's entries serves instead of a grant.
-  std::optional<Location> covering_entry;
-  size_t request_count = 0;  // Of the AcquireLease requests in flight.
-  uint64_t version = 0;      // Counts the calls of the ContentsCache.
-  Semaphore update_mutex{1};
-  Txid recall_txid = 0;
-  Txid confirmed_txid = 0;
-  bool has_lapsed = false;    // Since the last update.
-  bool is_suspended = false;  // In the ContentsCache, for every open so far.
-  bool is_synchronizing = false;
-  bool is_releasing = false;
-};
-
-// The contents leases of one session, which keep a ContentsCache current. The session's mutations
-// must locate each file by its inode, or by its parent and name.
+// The contents leases of one session, which keep the files of a strict client's ReaderTable current
+// in its ExternalCache. The session's mutations must locate each file by its inode, or by its
+// parent and name. See journal/open-file-leases.md.
+//
+// All files share one deadline: the end of the lease term, once every exposed file is leased in the
+// current epoch. So an outage costs nothing for each file, unless the leases were revoked or the
+// session expired. They are then restored in batches, and only the changed files are invalidated.
 class FileLeaseTable {
  public:
-  // The calls of Session that send the table's requests.
+  // The calls of Session that the table uses.
   class Sender {
    public:
     virtual ~Sender() = default;
     virtual Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) = 0;
     virtual Task<Result<MutationResult>> submit_nested(MutateRequest request) = 0;
+    virtual Task<Status> report_open_set() = 0;
+    virtual bool has_ended() const = 0;
   };
 
   // `directories` is null if the table stays empty.
-  FileLeaseTable(Router& router, Sender& session, const LeaseCache* directories)
-      : router_(router), session_(session), directories_(directories) {}
+  FileLeaseTable(Router& router, View& view, ReaderTable& readers, Sender& session,
+                 const LeaseCache* directories);
 
-  bool is_empty() const { return leases_.empty(); }
+  // True if the session must keep renewing its leases.
+  bool is_in_use() const { return is_enabled() && (!leases_.empty() || !readers_.is_empty()); }
   bool has_covered_files() const { return !covered_files_.empty(); }
+  bool is_held(InodeId file) const;
 
-  // Returns the lease of `file`, which is not held if it is new.
-  std::shared_ptr<FileLease> get_lease(InodeId file);
-  bool is_held(const FileLease& lease) const;
-  bool is_term_valid() const;
+  // True if no writer can have been acknowledged for a change that the ExternalCache lacks.
+  bool is_cache_valid() const;
 
-  // Holds `lease` without a request. A valid lease on the entries of a directory covers its file.
-  void cover_lease(FileLease& lease);
+  // Holds the lease without a request. A valid lease on the entries of a directory covers the file.
+  void cover_file(const FileVersion& version);
 
-  // Checks `access_mask` and requests `lease`. After a refusal, maintain_leases requests it again.
-  Task<Result<Attributes>> acquire_lease(FileLease& lease, Caller caller, uint32_t access_mask,
-                                         bool is_nested = false);
+  // Checks `access_mask` and requests the lease, which may be refused.
+  Task<Result<FileVersion>> acquire_lease(InodeId file, Caller caller, uint32_t access_mask,
+                                          bool is_nested = false);
 
   // Records the lease in `result`. Returns false if a release may have followed the grant.
-  bool record_grant(FileLease& lease, const MutationResult& result);
+  bool record_grant(const MutationResult& result);
+
+  // Waits until `file` is leased and the deadline covers it. Returns `version` or a later one,
+  // which the caller must pass to the ExternalCache without suspending.
+  Task<Result<FileVersion>> expose_file(ReaderTable::File& file, FileVersion version);
+
+  // Call it when `file` has left the ReaderTable.
+  void release_file(InodeId file);
+
+  // Call it when the term or the epoch has changed.
+  void update_deadline();
 
   // Acquires the leases of the covered files that `change` would leave uncovered.
   Task<Status> prepare_change(const Operation& change);
 
   // Handles the recall of `file` that the session's recalls at `txid` include.
-  Task<> answer_recall(ContentsCache& cache, InodeId file, Txid txid);
+  Task<> answer_recall(InodeId file, Txid txid);
 
-  // Releases unused leases, and suspends and restores those that lapse. It never returns.
-  Task<> maintain_leases(ContentsCache& cache);
+  // Releases unused leases and restores lost ones. It never returns.
+  Task<> maintain_leases();
 
  private:
-  using Leases = std::vector<std::shared_ptr<FileLease>>;
+  struct Lease {
+    uint64_t epoch = 0;  // The lease epoch in which it is held, or zero.
+    // The file's entry, if the lease on that directory's entries serves instead of a grant.
+    std::optional<Location> covering_entry;
+    FileVersion version;  // The latest that is known.
+    Txid recall_txid = 0;
+    Txid confirmed_txid = 0;
+    uint32_t request_count = 0;  // Of the requests for it that are in flight.
+    bool is_confirming = false;
+    bool is_releasing = false;
+    Semaphore invalidation_mutex{1};
+  };
 
-  void set_epoch(FileLease& lease, uint64_t epoch);
+  bool is_enabled() const {
+    return readers_.get_cache() != nullptr && !router_.is_lagging() && !session_.has_ended();
+  }
+  bool is_term_valid() const { return directories_->is_term_valid(runtime_.get_time()); }
+  Lease& get_lease(InodeId file);
+  void set_epoch(InodeId file, uint64_t epoch);
+  void record_version(const FileVersion& version);
   std::vector<InodeId> list_uncovered_files(const Operation& change) const;
-  Task<Status> replace_coverage(std::shared_ptr<FileLease> lease);
-  Task<> synchronize_cache(ContentsCache& cache, std::shared_ptr<FileLease> lease);
+  Task<Status> replace_coverage(std::shared_ptr<ReaderTable::File> file);
+
+  Task<Result<Txid>> refresh_files(std::vector<InodeId> files);
+  Task<Status> invalidate_file(std::shared_ptr<ReaderTable::File> file);
+  Task<> restore_leases();
+  Task<Status> restore_batch(std::vector<InodeId> files);
+  Task<Status> acquire_batch(const std::vector<InodeId>& files);
   void release_unused_leases(TaskScope& tasks);
-  Task<> release_leases(Leases leases);
+  Task<> release_leases(std::vector<InodeId> files);
 
   Router& router_;
+  Runtime& runtime_;
+  View& view_;
+  ReaderTable& readers_;
   Sender& session_;
   const LeaseCache* const directories_;
-  absl::flat_hash_map<InodeId, std::shared_ptr<FileLease>> leases_;
+
+  // A lease is erased only while its file is closed and no task uses it.
+  absl::node_hash_map<InodeId, Lease> leases_;
   absl::btree_map<std::pair<InodeId, std::string>, InodeId> covered_files_;  // By their entry.
+  absl::btree_set<InodeId> release_candidates_;  // Includes each lease whose file is closed.
+  std::optional<uint64_t> epoch_;                // As of the last update_deadline.
+  absl::btree_set<InodeId> lapsed_files_;        // Exposed, and not yet current in `epoch_`.
   Txid last_release_txid_ = 0;
-  Notifier release_finished_;
+  Notifier release_needed_;
+  Notifier restore_needed_;
+  Notifier state_changed_;
 };
 
 }  // namespace quorumfs::client

@@ -5,11 +5,6 @@
 
 namespace quorumfs::client {
 
-bool is_plain_name(std::string_view path) {
-  return !path.empty() && path.size() <= kMaxNameSize && path != "." && path != ".." &&
-         path != kSnapshotDirectoryName && path.find('/') == std::string_view::npos;
-}
-
 std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, InodeId parent,
                                                      std::string_view name, Txid minimum_txid) {
   Lease* directory = find_trusted_lease(parent);

@@ -4,6 +4,7 @@
 
 #include "base/notifier.h"
 #include "client/leases/entry_cache.h"
+#include "client/view/plain_name.h"
 #include "protocol/client_messages.h"
 #include "protocol/permissions.h"
 
@@ -11,9 +12,6 @@ namespace quorumfs::client {
 
 // The number of leases in one ReleaseLeases, which delays all commands behind it.
 constexpr size_t kMaxReleaseCount = 32;
-
-// Returns true if `path` is one ordinary name, so that its parent is known without resolving it.
-bool is_plain_name(std::string_view path);
 
 // The directory leases of one session, and the queries that they can answer. It does no I/O.
 //

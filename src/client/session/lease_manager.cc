@@ -1,8 +1,10 @@
 #include "client/session/lease_manager.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include "client/leases/pending_change.h"
+#include "client/routing/node_call.h"
 #include "client/routing/query_answer.h"
 
 namespace quorumfs::client {
@@ -23,28 +25,18 @@ constexpr int kMaxRecallBurstCount = 32;
 constexpr uint32_t kListingPageSize = 256;
 constexpr Duration kAgingInterval = 1s;
 constexpr uint32_t kMaxLeaseAge = 30;
-// Two masters are polled, so that a stalled one does not delay a recall.
-constexpr size_t kPolledMasterCount = 2;
+constexpr size_t kMaxPolledMasterCount = 5;
 constexpr Duration kPollTimeout = 2s;
 constexpr Duration kPollRetryInterval = 100ms;
 
-NodeLink* select_healthy_master(const Router& router, size_t rank, MonotonicTime now) {
-  for (NodeLink* link : router.get_links(Destination::master)) {
-    if (!link->is_silent() && !link->is_demoted(now) && rank-- == 0) return link;
-  }
-  return nullptr;
-}
-
 }  // namespace
 
-LeaseManager::LeaseManager(Router& router, QuerySender& queries, Session& session,
-                           ContentsCache* contents_cache)
+LeaseManager::LeaseManager(Router& router, View& view, Session& session)
     : router_(router),
       runtime_(router.get_runtime()),
-      queries_(queries),
+      view_(view),
       session_(session),
-      cache_(*session.get_leases()),
-      contents_cache_(contents_cache) {}
+      cache_(*session.get_leases()) {}
 
 std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, InodeId parent,
                                                        std::string_view name) {
@@ -93,14 +85,9 @@ LeaseScope LeaseManager::prepare_new_directory(const Location& location) {
   return LeaseScope::entries;
 }
 
-std::shared_ptr<FileLease> LeaseManager::use_file_lease(InodeId file) {
-  start_maintenance();
-  return session_.get_file_leases().get_lease(file);
-}
-
 // A lease that is newer than a lagging view would show the future, and the next read the past.
 Txid LeaseManager::get_minimum_txid() const {
-  return router_.is_lagging() ? queries_.get_observed_txid() : UINT64_MAX;
+  return router_.is_lagging() ? view_.get_required_txid() : UINT64_MAX;
 }
 
 // Keeps the renewals frequent, and returns whether the leases are valid now.
@@ -131,7 +118,6 @@ void LeaseManager::request_binding(const Caller& caller, const Location& locatio
 }
 
 void LeaseManager::request_entries(const Caller& caller, InodeId directory) {
-  if (router_.is_lagging()) return;  // Readers behind read nodes must not delay writers.
   Demand& demand = get_candidate(directory).entries;
   const MonotonicTime now = runtime_.get_time();
   if (now - std::exchange(demand.last_lookup_time, now) > kMaxBurstInterval) {
@@ -142,7 +128,8 @@ void LeaseManager::request_entries(const Caller& caller, InodeId directory) {
 
 void LeaseManager::request_lease(const Caller& caller, operation::AcquireLease acquire,
                                  Demand& demand) {
-  if (++demand.lookup_count < kMinLookupCount) return;
+  // A lagging client leases only what it creates, since its reads must not delay writers.
+  if (router_.is_lagging() || ++demand.lookup_count < kMinLookupCount) return;
   const MonotonicTime now = runtime_.get_time();
   if (now < demand.earliest_request_time || !may_request_lease(acquire.scope)) return;
   demand = {.earliest_request_time = now + kRequestInterval};
@@ -169,13 +156,13 @@ void LeaseManager::start_listing(const Caller& caller, InodeId directory) {
 
 Task<> LeaseManager::list_page(Caller caller, InodeId directory, uint64_t offset,
                                uint64_t version) {
-  auto response = co_await queries_.send_query(
-      {.caller = std::move(caller),
-       .query = query::ListDirectory{.location = {.base = directory},
-                                     .after_offset = offset,
-                                     .max_entry_count = kListingPageSize,
-                                     .includes_attributes = true,
-                                     .is_open = true}});
+  auto response =
+      co_await view_.send_query({.caller = std::move(caller),
+                                 .query = query::ListDirectory{.location = {.base = directory},
+                                                               .after_offset = offset,
+                                                               .max_entry_count = kListingPageSize,
+                                                               .includes_attributes = true,
+                                                               .is_open = true}});
   listed_directories_.erase(directory);
   const Txid txid = response ? response->txid : 0;
   if (const auto page = take_answer<DirectoryPage>(std::move(response))) {
@@ -204,39 +191,49 @@ void LeaseManager::start_maintenance() {
 
 Task<> LeaseManager::maintain_leases() {
   TaskScope tasks;
-  for (size_t rank = 0; rank < kPolledMasterCount; ++rank) tasks.spawn(poll_recalls(rank));
-  if (contents_cache_ != nullptr) {
-    tasks.spawn(session_.get_file_leases().maintain_leases(*contents_cache_));
+  while (!session_.has_ended() && session_.get_id() == SessionId{}) {
+    co_await session_.get_state_notifier().wait();
   }
+  // Any quorum includes one of this many masters, so a recall arrives at once whichever others
+  // stop.
+  const size_t master_count = router_.get_links(Destination::master).size();
+  for (size_t count = std::min((master_count + 1) / 2, kMaxPolledMasterCount); count > 0; --count) {
+    tasks.spawn(poll_recalls());
+  }
+  tasks.spawn(session_.get_file_leases().maintain_leases());
   while (!session_.has_ended() &&
-         (cache_.get_lease_count() > 0 ||
+         (cache_.get_lease_count() > 0 || session_.get_file_leases().is_in_use() ||
           runtime_.get_time() < last_request_time_ + router_.get_timeout())) {
     co_await runtime_.sleep_for(kAgingInterval);
     // Open files need frequent renewals even if no call uses their leases.
-    if (!session_.get_file_leases().is_empty()) start_maintenance();
+    if (session_.get_file_leases().is_in_use()) start_maintenance();
     co_await release_leases(cache_.age_leases(kMaxLeaseAge, kMaxLeaseCount * 7 / 8));
   }
   is_maintaining_ = false;
 }
 
-Task<> LeaseManager::poll_recalls(size_t rank) {
+Task<Result<LeaseRecalls>> LeaseManager::poll_next_master() {
+  NodeLink* link = select_node(router_, Destination::master, [this](const NodeLink& master) {
+    return !polled_masters_.contains(&master);
+  });
+  if (link == nullptr) co_return ErrorCode::unreachable;
+  polled_masters_.insert(link);
+  const absl::Cleanup finish_poll = [&] { polled_masters_.erase(link); };
+  const WaitForRecallsRequest request{session_.get_id(), recall_txid_, kPollTimeout};
+  co_return co_await call_node(router_, *link, request, request.timeout);
+}
+
+Task<> LeaseManager::poll_recalls() {
   while (true) {
-    Result<LeaseRecalls> recalls = ErrorCode::unreachable;
-    if (NodeLink* link = select_healthy_master(router_, rank, runtime_.get_time())) {
-      recalls = co_await link->get_control_channel().rpc.call(
-          WaitForRecallsRequest{session_.get_id(), recall_txid_, kPollTimeout}, 2 * kPollTimeout);
-    }
+    Result<LeaseRecalls> recalls = co_await poll_next_master();
     if (!recalls) {
       co_await runtime_.sleep_for(kPollRetryInterval);
       continue;
     }
     if (recalls->txid <= recall_txid_) continue;
     recall_txid_ = recalls->txid;
-    if (contents_cache_ != nullptr) {
-      for (const InodeId file : recalls->files) {
-        tasks_.spawn(
-            session_.get_file_leases().answer_recall(*contents_cache_, file, recall_txid_));
-      }
+    for (const InodeId file : recalls->files) {
+      tasks_.spawn(session_.get_file_leases().answer_recall(file, recall_txid_));
     }
     for (const InodeId directory : recalls->directories) record_recall(directory);
     tasks_.spawn(release_leases(std::move(recalls->directories)));

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/session/session.h"
-#include "client/view/query_sender.h"
 
 namespace quorumfs::client {
 
@@ -11,8 +10,7 @@ namespace quorumfs::client {
 // looked up repeatedly, lists those directories, and releases those that are recalled or unused.
 class LeaseManager {
  public:
-  LeaseManager(Router& router, QuerySender& queries, Session& session,
-               ContentsCache* contents_cache);
+  LeaseManager(Router& router, View& view, Session& session);
 
   // Returns the answer if valid leases determine it.
   std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
@@ -34,9 +32,6 @@ class LeaseManager {
 
   // Returns the lease to request with a new directory at `location`.
   LeaseScope prepare_new_directory(const Location& location);
-
-  // Returns the contents lease of `file`, and maintains it while it is in use.
-  std::shared_ptr<FileLease> use_file_lease(InodeId file);
 
   // Renews the leases and polls for recalls. It must precede each request for a lease.
   void start_maintenance();
@@ -67,22 +62,23 @@ class LeaseManager {
   Task<> list_page(Caller caller, InodeId directory, uint64_t offset, uint64_t version);
   void record_recall(InodeId directory);
   Task<> maintain_leases();
-  Task<> poll_recalls(size_t rank);
+  Task<> poll_recalls();
+  Task<Result<LeaseRecalls>> poll_next_master();
   Task<> release_leases(std::vector<InodeId> directories);
 
   Router& router_;
   Runtime& runtime_;
-  QuerySender& queries_;
+  View& view_;
   Session& session_;
   LeaseCache& cache_;
-  ContentsCache* const contents_cache_;     // Null if the session leases no files.
   std::array<Candidate, 4096> candidates_;  // Indexed by a hash; a collision evicts.
   size_t pending_request_count_ = 0;
   absl::flat_hash_set<InodeId> listed_directories_;  // Those with a page in flight.
   bool is_maintaining_ = false;
   MonotonicTime last_request_time_;
   MonotonicTime recall_budget_time_;  // Each recall of entries moves it into the future.
-  Txid recall_txid_ = 0;              // All recalls up to here are being handled.
+  absl::flat_hash_set<const NodeLink*> polled_masters_;
+  Txid recall_txid_ = 0;  // All recalls up to here are being handled.
   TaskScope tasks_;
 };
 

@@ -97,6 +97,45 @@ Task<Status> LockManager::set_lock(std::shared_ptr<Session> session, Caller call
   co_return *change->result;
 }
 
+bool LockManager::has_locks(const Session& session, InodeId inode) const {
+  const auto entry = owners_.lower_bound({session.get_id(), inode, LockFamily{}, 0});
+  return entry != owners_.end() && std::get<SessionId>(entry->first) == session.get_id() &&
+         std::get<InodeId>(entry->first) == inode;
+}
+
+void LockManager::fence_handles(const Session& session) {
+  std::erase_if(owners_, [&](const auto& entry) {
+    const auto [session_id, inode, family, owner] = entry.first;
+    if (session_id != session.get_id()) return false;
+    if (auto* handles = open_set_.find_references(inode)) {
+      for (OpenSet::Reference& file : *handles) {
+        file.is_fenced |= family == LockFamily::fcntl || file.flock_owner == owner;
+      }
+    }
+    return entry.second.change_count == 0;
+  });
+}
+
+Status LockManager::check_fence(const OpenSet::Reference& file) {
+  if (!file.is_fenced) return {};
+  return make_error(ErrorCode::session_expired,
+                    "the session has ended, and a lock on the open file is gone: inode={}",
+                    file.get_inode());
+}
+
+Status LockManager::check_fence(const Operation& change) {
+  const auto get_file = []<typename T>(const T& operation) {
+    if constexpr (requires { operation.location; }) {
+      if (operation.location.path.empty()) return operation.location.base;
+    }
+    return InodeId{};
+  };
+  if (const auto* handles = open_set_.find_references(std::visit(get_file, change))) {
+    for (const OpenSet::Reference& file : *handles) QFS_TRY(check_fence(file));
+  }
+  return {};
+}
+
 Task<> LockManager::run_change(std::shared_ptr<Change> change) {
   const auto entry = owners_.find(
       {change->session->get_id(), change->inode, change->lock.family, change->lock.owner});
@@ -116,7 +155,7 @@ Task<> LockManager::apply_change(Change& change, Owner& owner) {
   change.state_changed.notify_all();
   const bool had_wait_id = std::exchange(change.lock.wait_id, 0) != 0;
   if (!result || (had_wait_id && !acquires)) co_return;
-  queries_.observe_txid(result->txid);  // A lagging client must see the last holder's writes.
+  view_.record_own_change(result->txid);  // A lagging client must see the last holder's writes.
 
   while (acquires && change.is_awaited) co_await change.state_changed.wait();
   std::vector<FileLock> rollback;

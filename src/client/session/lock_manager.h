@@ -4,7 +4,6 @@
 
 #include "base/semaphore.h"
 #include "client/session/session.h"
-#include "client/view/query_sender.h"
 
 namespace quorumfs::client {
 
@@ -13,7 +12,8 @@ namespace quorumfs::client {
 // restores the previous locks.
 class LockManager {
  public:
-  LockManager(Router& router, QuerySender& queries) : router_(router), queries_(queries) {}
+  LockManager(Router& router, View& view, OpenSet& open_set)
+      : router_(router), view_(view), open_set_(open_set) {}
 
   // Fails with would_block on a conflict.
   Task<Status> set_lock(std::shared_ptr<Session> session, Caller caller, InodeId inode,
@@ -28,6 +28,20 @@ class LockManager {
   bool has_locks(const Session& session, InodeId inode, const FileLock& lock) const {
     return owners_.contains({session.get_id(), inode, lock.family, lock.owner});
   }
+
+  // Returns true if any owner holds or is acquiring a lock on `inode`.
+  bool has_locks(const Session& session, InodeId inode) const;
+
+  // Fences the handles that relied on the locks of `session`, which has ended: that of a flock, and
+  // all handles of a file with an fcntl lock, which covers each descriptor of its process.
+  void fence_handles(const Session& session);
+
+  // Fails with session_expired if `file` was fenced.
+  static Status check_fence(const OpenSet::Reference& file);
+
+  // The same for a change that names no handle, as fchmod does not: it fails while any handle of
+  // its file is fenced.
+  Status check_fence(const Operation& change);
 
  private:
   using OwnerKey = std::tuple<SessionId, InodeId, LockFamily, uint64_t>;
@@ -46,7 +60,8 @@ class LockManager {
   Task<> apply_change(Change& change, Owner& owner);
 
   Router& router_;
-  QuerySender& queries_;
+  View& view_;
+  OpenSet& open_set_;
   std::map<OwnerKey, Owner> owners_;
   uint64_t last_wait_id_ = 0;
   TaskScope tasks_;

@@ -14,22 +14,48 @@ std::vector<InodeId> take_batch(absl::btree_set<InodeId>& inodes) {
 
 }  // namespace
 
-void OpenSet::add_reference(InodeId inode) {
-  if (++reference_counts_[inode] > 1) return;
-  if (closed_inodes_.erase(inode) == 0) opened_inodes_.insert(inode);
+OpenSet::Reference::Reference(std::shared_ptr<OpenSet> open_set, InodeId inode)
+    : open_set_(std::move(open_set)), inode_(inode) {
+  const auto [entry, is_new] = open_set_->references_.try_emplace(inode);
+  entry->second.push_back(*this);
+  if (is_new && open_set_->closed_inodes_.erase(inode) == 0)
+    open_set_->opened_inodes_.insert(inode);
 }
 
-void OpenSet::remove_reference(InodeId inode) {
-  const auto entry = reference_counts_.find(inode);
-  if (--entry->second > 0) return;
-  reference_counts_.erase(entry);
-  if (opened_inodes_.erase(inode) == 0) closed_inodes_.insert(inode);
+OpenSet::Reference::~Reference() {
+  unlink();
+  if (!open_set_->references_.at(inode_).empty()) return;
+  open_set_->references_.erase(inode_);
+  if (open_set_->opened_inodes_.erase(inode_) == 0) open_set_->closed_inodes_.insert(inode_);
 }
 
-operation::RenewSession OpenSet::take_heartbeat() {
+AutoUnlinkList<OpenSet::Reference>* OpenSet::find_references(InodeId inode) {
+  const auto entry = references_.find(inode);
+  return entry == references_.end() ? nullptr : &entry->second;
+}
+
+void OpenSet::begin_session(Txid txid, MonotonicTime now) {
+  closed_inodes_.clear();
+  for (const auto& [inode, references] : references_) opened_inodes_.insert(inode);
+  committed_txid_ = watermark_ = next_watermark_ = overdue_txid_ = sampled_txid_ = txid;
+  sample_time_ = now;
+}
+
+void OpenSet::record_heartbeat(Txid txid, MonotonicTime now) {
+  committed_txid_ = txid;
+  if (now < sample_time_ + kMaxViewLag / 2) return;
+  overdue_txid_ = std::exchange(sampled_txid_, txid);
+  sample_time_ = now;
+}
+
+operation::RenewSession OpenSet::take_heartbeat(Txid view_txid) {
   operation::RenewSession heartbeat{take_batch(opened_inodes_), take_batch(closed_inodes_)};
+  next_watermark_ =
+      std::max({next_watermark_, overdue_txid_, std::min(view_txid, committed_txid_)});
   if (opened_inodes_.empty()) {
-    watermark_ = pending_opens_.empty() ? committed_txid_ : pending_opens_.front().minimum_txid_;
+    const Txid txid =
+        pending_opens_.empty() ? next_watermark_ : pending_opens_.front().get_minimum_txid();
+    watermark_ = std::max(watermark_, txid);
   }
   heartbeat.open_watermark = watermark_;
   return heartbeat;

@@ -19,17 +19,19 @@ constexpr Duration kOpenHedgeDelay = 500ms;
 
 }  // namespace
 
-Status convert_session_error_for_read(Error error) {
-  if (error.code == ErrorCode::read_only) return {};
-  if (error.code == ErrorCode::no_quorum) error.code = ErrorCode::timeout;
-  return error;
-}
-
-Session::Session(Router& router, const ClientOptions& options)
+Session::Session(Router& router, const ClientOptions& options, View& view, ReaderTable& readers,
+                 OpenSet& open_set, std::function<void(const Session&)> on_end)
     : router_(router),
       runtime_(router.get_runtime()),
+      view_(view),
+      open_set_(open_set),
+      on_end_(std::move(on_end)),
       client_name_(options.client_name),
-      leases_(options.uses_leases ? std::make_unique<LeaseCache>() : nullptr) {}
+      // A read-only lagging client must not delay writers, and must not need a quorum.
+      leases_(options.uses_leases && (!router.is_lagging() || options.is_writable)
+                  ? std::make_unique<LeaseCache>()
+                  : nullptr),
+      file_leases_(router, view, readers, *this, leases_.get()) {}
 
 Task<> Session::run_heartbeats() {
   co_await open();
@@ -55,6 +57,8 @@ Task<> Session::open() {
     if (has_ended()) break;
     if (result && result->session) {
       timeout_ = result->session->timeout;
+      open_set_.begin_session(result->txid, runtime_.get_time());
+      is_heartbeat_requested_ |= !open_set_.is_empty();
       record_renewal(*result, send_time);
       co_return set_state(State::open);
     }
@@ -73,22 +77,25 @@ Task<> Session::send_heartbeat() {
   is_heartbeat_requested_ = open_set_.has_backlog();
   const bool is_complete = !is_heartbeat_requested_;
   if (is_complete) ++started_heartbeat_count_;
-  const operation::RenewSession heartbeat = open_set_.take_heartbeat();
+  const operation::RenewSession heartbeat =
+      open_set_.take_heartbeat(router_.is_lagging() ? view_.get_txid() : UINT64_MAX);
   while (!has_ended()) {
     const MonotonicTime send_time = runtime_.get_time();
     const auto result = co_await submit({.operation = heartbeat}, /*has_timeout=*/false);
-    if (result) {
+    if (result && !has_ended()) {
       finished_heartbeat_count_ = started_heartbeat_count_;
       co_return record_renewal(*result, send_time);
     }
-    co_await runtime_.sleep_for(kFailureRetryInterval);
+    if (!has_ended()) co_await runtime_.sleep_for(kFailureRetryInterval);
   }
 }
 
 void Session::record_renewal(const MutationResult& result, MonotonicTime send_time) {
   renewal_time_ = send_time;
-  open_set_.set_committed_txid(result.txid);
+  renewal_txids_ = {renewal_txids_[1], result.txid};
+  open_set_.record_heartbeat(result.txid, runtime_.get_time());
   if (leases_) leases_->extend_term(result.lease_epoch, send_time);
+  file_leases_.update_deadline();
   state_changed_.notify_all();
 }
 
@@ -156,7 +163,7 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
        .slot = slot});
   if (result.has_error(ErrorCode::session_expired)) {
     if (!has_ended()) QFS_LOG(warning, "{}", make_expiry_error());
-    set_state(State::ended);
+    set_state(State::expired);
     co_return make_expiry_error();
   }
   if (change) change->record_result(result);
@@ -165,11 +172,12 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
 }
 
 Task<> Session::close() {
+  if (has_ended()) co_return;
   const State previous_state = state_;
-  set_state(State::ended);  // First, because the cluster drops the leases before it replies.
+  set_state(State::closed);  // First, because the cluster drops the leases before it replies.
   // The request in flight will open a session, and only its reply has the ID to close.
   if (previous_state == State::opening) co_await open_finished_.wait();
-  if (previous_state == State::ended || id_ == SessionId{}) co_return;
+  if (id_ == SessionId{}) co_return;
   const MutateRequest request{.id = {id_, next_sequence_, next_sequence_},
                               .operation = operation::CloseSession{}};
   // After a failure the session expires.
@@ -177,15 +185,16 @@ Task<> Session::close() {
 }
 
 void Session::set_state(State state) {
+  if (has_ended()) return;
   state_ = state;
+  if (has_ended()) on_end_(*this);
   state_changed_.notify_all();
   schedule_changed_.notify_all();
 }
 
 Error Session::make_expiry_error() const {
   return make_error(ErrorCode::session_expired,
-                    "the session has ended, and its locks and open files are gone: session={}",
-                    id_);
+                    "the session has ended, and its locks are gone: session={}", id_);
 }
 
 }  // namespace quorumfs::client

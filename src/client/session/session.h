@@ -8,14 +8,13 @@
 
 namespace quorumfs::client {
 
-// A read is never refused with EROFS, and needs no session if the credential cannot have one.
-Status convert_session_error_for_read(Error error);
-
 // One session, from the request that opens it until it is closed or expires. It numbers the
-// mutations and sends the heartbeats. File handles share it, and may be destroyed after the router.
+// mutations and sends the heartbeats.
 class Session final : public FileLeaseTable::Sender {
  public:
-  Session(Router& router, const ClientOptions& options);
+  // `on_end` runs at the moment when the session is known to have ended.
+  Session(Router& router, const ClientOptions& options, View& view, ReaderTable& readers,
+          OpenSet& open_set, std::function<void(const Session&)> on_end);
 
   // Opens the session and renews it. Returns when it has ended.
   Task<> run_heartbeats();
@@ -23,7 +22,9 @@ class Session final : public FileLeaseTable::Sender {
   Task<> close();
 
   SessionId get_id() const { return id_; }
-  bool has_ended() const { return state_ == State::ended; }
+  bool has_ended() const override { return state_ == State::closed || has_expired(); }
+  bool has_expired() const { return state_ == State::expired; }
+  bool is_refused() const { return state_ == State::refused; }
 
   // Returns true if the session cannot have expired yet.
   bool is_confirmed() const {
@@ -35,7 +36,7 @@ class Session final : public FileLeaseTable::Sender {
   Task<Status> wait_until_confirmed() { return wait_for_heartbeat(0); }
 
   // Reports the open set without delay, and waits until that is committed.
-  Task<Status> report_open_set();
+  Task<Status> report_open_set() override;
 
   // Gives `request` its ID and runs it at most once. See Route for `has_timeout`.
   Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) override;
@@ -48,7 +49,12 @@ class Session final : public FileLeaseTable::Sender {
     return send_mutation(std::move(request), /*has_timeout=*/true);
   }
 
-  OpenSet& get_open_set() { return open_set_; }
+  // Notified when the session is renewed, and when its state changes.
+  Notifier& get_state_notifier() { return state_changed_; }
+
+  // Returns the txid of the last heartbeat but one, or zero.
+  Txid get_recent_txid() const { return renewal_txids_[0]; }
+
   FileLeaseTable& get_file_leases() { return file_leases_; }
 
   // Returns null if the client uses no leases.
@@ -58,7 +64,7 @@ class Session final : public FileLeaseTable::Sender {
   void record_lease_use(MonotonicTime now);
 
  private:
-  enum class State : uint8_t { opening, refused, open, ended };
+  enum class State : uint8_t { opening, refused, open, closed, expired };
 
   struct PendingSequence : AutoUnlinkHook {
     uint64_t sequence = 0;
@@ -76,6 +82,9 @@ class Session final : public FileLeaseTable::Sender {
 
   Router& router_;
   Runtime& runtime_;
+  View& view_;
+  OpenSet& open_set_;
+  const std::function<void(const Session&)> on_end_;
   const std::string client_name_;
   State state_ = State::opening;
   Error refusal_;
@@ -89,15 +98,15 @@ class Session final : public FileLeaseTable::Sender {
   AutoUnlinkList<PendingSequence> pending_sequences_;  // Ascending.
 
   MonotonicTime renewal_time_;  // When the last successful heartbeat was first sent.
+  std::array<Txid, 2> renewal_txids_{};
   MonotonicTime lease_use_end_time_;
   uint64_t started_heartbeat_count_ = 0;
   uint64_t finished_heartbeat_count_ = 0;
   bool is_heartbeat_requested_ = false;
   Notifier schedule_changed_;
 
-  OpenSet open_set_;
   std::unique_ptr<LeaseCache> leases_;
-  FileLeaseTable file_leases_{router_, *this, leases_.get()};
+  FileLeaseTable file_leases_;
 };
 
 }  // namespace quorumfs::client

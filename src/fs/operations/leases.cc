@@ -240,6 +240,25 @@ OperationResult run_operation(const OperationContext& context,
 }
 
 OperationResult run_operation(const OperationContext& context,
+                              const operation::RestoreLeases& restore) {
+  Transaction& transaction = context.transaction;
+  if (!transaction.has_semantics(2)) return ErrorCode::version_mismatch;
+  MutationResult result{
+      .lease_scope = LeaseScope::contents,
+      .lease_epoch = transaction.find_session(context.session)->get_reported_lease_epoch()};
+  for (const InodeId id : restore.files) {
+    const Result<Inode> file = transaction.get_inode(id);
+    if (!file ||
+        !check_open_access(transaction, context.caller, context.session, *file, R_OK | X_OK)) {
+      continue;
+    }
+    result.lease_scope =
+        std::min(result.lease_scope, grant_lease(context, *file, LeaseScope::contents).lease_scope);
+  }
+  return result;
+}
+
+OperationResult run_operation(const OperationContext& context,
                               const operation::ReleaseLeases& release) {
   for (const InodeId inode : release.inodes) release_own_lease(context, inode);
   const Session session = *context.transaction.find_session(context.session);

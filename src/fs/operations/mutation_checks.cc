@@ -136,6 +136,10 @@ Status check_operation(const operation::RevokeCredentials& revocation) {
   return check_limit("serial_number_count", revocation.serial_numbers.size(), kMaxRevocationCount);
 }
 
+Status check_operation(const operation::RestoreLeases& restore) {
+  return check_limit("file_count", restore.files.size(), kMaxRestoredLeaseCount);
+}
+
 Status check_operation(const operation::OpenSession& open) {
   return check_limit("client_name_size", open.client_name.size(), kMaxNameSize);
 }
@@ -155,7 +159,8 @@ CredentialRole get_required_role(const T& operation) {
     return CredentialRole::admin;
   } else if constexpr (kIsOneOf<T, operation::OpenSession, operation::RenewSession,
                                 operation::CloseSession, operation::AcquireLease,
-                                operation::ReleaseLeases, operation::ConfirmContents>) {
+                                operation::ReleaseLeases, operation::ConfirmContents,
+                                operation::RestoreLeases>) {
     return CredentialRole::read_only;
   } else if constexpr (kIsOneOf<T, operation::PinTree, operation::RenewPins>) {
     return operation.lifetime > kMaxClientPinLifetime ? CredentialRole::admin

@@ -85,5 +85,7 @@ OperationResult run_operation(const OperationContext& context,
                               const operation::ConfirmContents& confirmation);
 OperationResult run_operation(const OperationContext& context,
                               const operation::CheckConfirmations& check);
+OperationResult run_operation(const OperationContext& context,
+                              const operation::RestoreLeases& restore);
 
 }  // namespace quorumfs::fs

@@ -37,6 +37,19 @@ class QueryRunner {
     return inode.get_attributes();
   }
 
+  Result<std::vector<std::optional<Attributes>>> operator()(const query::ListAttributes& query) {
+    if (query.inodes.size() > kMaxListedInodeCount) {
+      return make_error(ErrorCode::invalid_argument, "limit exceeded: inode_count={} limit={}",
+                        query.inodes.size(), kMaxListedInodeCount);
+    }
+    std::vector<std::optional<Attributes>> files;
+    for (const InodeId id : query.inodes) {
+      const Result<Inode> inode = reader_.get_inode(id);
+      files.push_back(inode ? std::optional(inode->get_attributes()) : std::nullopt);
+    }
+    return files;
+  }
+
   Result<DirectoryPage> operator()(const query::ListDirectory& query) {
     const Inode inode = QFS_TRY(resolve_directory(query.location, query.is_open ? F_OK : R_OK));
     if (query.is_open) QFS_TRY(check_descriptor(inode, R_OK));
@@ -214,17 +227,6 @@ Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller,
         return QueryAnswer(std::move(*answer));
       },
       query);
-}
-
-std::vector<InodeChange> find_inode_changes(btree::RecordSource& source, const ChangeCheck& check) {
-  std::vector<InodeChange> changes;
-  if (source.get_txid() <= check.after_txid) return changes;
-  for (const InodeId inode : check.inodes) {
-    const Key key = make_key(inode, InodePart::attributes);
-    const auto record = source.find_record(key);
-    if (record && record->txid > check.after_txid) changes.push_back({inode, record->txid});
-  }
-  return changes;
 }
 
 Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source) {

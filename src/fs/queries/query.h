@@ -17,9 +17,6 @@ constexpr uint32_t kMaxExtentCount = 512;         // Extents in a FileContents.
 Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
                               PathCache* path_cache = nullptr, const SessionClaim& claim = {});
 
-// An inode that does not exist is not reported.
-std::vector<InodeChange> find_inode_changes(btree::RecordSource& source, const ChangeCheck& check);
-
 // All zero in an empty tree.
 Result<consensus::AppliedState> read_applied_state(btree::RecordSource& source);
 

@@ -24,43 +24,49 @@ KernelCacheUpdater::KernelCacheUpdater(client::Client& client, InodeRefresher& r
       refresher_(refresher),
       inodes_(inodes),
       write_buffers_(write_buffers) {
-  client_.set_contents_cache(this);
+  client_.set_external_cache(this);
 }
 
-KernelCacheUpdater::~KernelCacheUpdater() { client_.set_contents_cache(nullptr); }
+KernelCacheUpdater::~KernelCacheUpdater() { client_.set_external_cache(nullptr); }
+
+Task<Status> KernelCacheUpdater::invalidate_files(std::span<const client::FileVersion> files) {
+  for (const client::FileVersion& file : files) {
+    for (const Node& node : inodes_.list_readable_nodes(file.attributes.inode)) {
+      QFS_CO_TRY(co_await update_node(node, file.attributes.size));
+    }
+  }
+  co_return {};
+}
+
+std::optional<Attributes> KernelCacheUpdater::find_probe_answer(Node node) {
+  const std::shared_ptr<OpenInode> inode = inodes_.find_inode(node);
+  if (!client_.is_lagging() || !inode || !inode->size) return std::nullopt;
+  Attributes attributes = inode->attributes;
+  attributes.size = *inode->size;
+  return attributes;
+}
 
 Task<Status> KernelCacheUpdater::update_for_caller(InodeId file,
                                                    std::optional<Node> excluded_node) {
-  while (true) {
-    const Status status = co_await update_nodes(file, excluded_node);
-    if (!status.has_error(ErrorCode::retry)) co_return status;
-  }
-}
-
-Task<Status> KernelCacheUpdater::update_nodes(InodeId file, std::optional<Node> excluded_node) {
   for (const Node& node : inodes_.list_readable_nodes(file)) {
     if (node != excluded_node) QFS_CO_TRY(co_await update_node(node));
   }
   co_return {};
 }
 
-Task<Status> KernelCacheUpdater::update_node(Node node) {
+Task<Status> KernelCacheUpdater::update_node(Node node, std::optional<uint64_t> size) {
   const std::shared_ptr<OpenInode> inode = inodes_.find_inode(node);
   if (!inode) co_return {};
-  const uint64_t suspension_number = inode->suspension_number;
   const MonotonicTime deadline = runtime_.get_time() + kResizeTimeout;
   while (inode->resizes.is_pending(runtime_.get_time()) && runtime_.get_time() < deadline) {
     co_await runtime_.sleep_for(kPollInterval);
   }
   const MonotonicTime start_time = runtime_.get_time();
-  const Attributes file =
-      QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{{node.inode}}));
-  if (inode->suspension_number != suspension_number) co_return ErrorCode::retry;
-  inode->is_suspended = false;
+  if (!size) size = QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{{node.inode}})).size;
 
   // The pages go first, or the last one would show zeros beyond the old size.
   Status status = co_await drop_clean_pages(node, inode);
-  if (status && !inode->has_written_pages) status = co_await update_size(node, *inode, file.size);
+  if (status && !inode->has_written_pages) status = co_await update_size(node, *inode, *size);
   if (!status) {
     // A detached mount must not block the writer.
     QFS_LOG(warning, "cannot update the kernel's cache: inode={}: {}", node.inode, status.error());
@@ -112,38 +118,6 @@ Task<> KernelCacheUpdater::repeat_update(Node node, std::shared_ptr<OpenInode> i
   co_await runtime_.sleep_for(kPollInterval);
   inode->has_queued_update = false;
   std::ignore = co_await update_node(node);  // Without a quorum, the lease lapses too.
-}
-
-void KernelCacheUpdater::suspend_file(InodeId file) {
-  for (const Node& node : inodes_.list_readable_nodes(file)) {
-    const std::shared_ptr<OpenInode> inode = inodes_.find_inode(node);
-    inode->is_suspended = true;
-    ++inode->suspension_number;
-    tasks_.spawn(inflate_size(node, inode));
-  }
-}
-
-// A program must keep its mapped pages through an outage, and the kernel derives the offset after
-// an append from its size.
-Task<> KernelCacheUpdater::inflate_size(Node node, std::shared_ptr<OpenInode> inode) {
-  const uint64_t page_read_count = inode->page_read_count;
-  if (page_read_count > 0 && (!inode->is_spliced || !co_await drop_clean_pages(node, inode))) {
-    co_return;
-  }
-  const auto choose_size = [this, inode, page_read_count] {
-    Attributes attributes = inode->attributes;
-    if (inode->is_suspended && inode->page_read_count == page_read_count &&
-        !inode->has_written_pages && !inode->is_appended) {
-      ++inode->inflation_count;
-      inode->size_limit.allow_size(
-          UINT64_MAX);  // Any probe may be the one that ends the inflation.
-      attributes.size |= kSizeInflation;
-    } else {
-      inodes_.discard_replies(*inode);
-    }
-    return attributes;
-  };
-  std::ignore = co_await refresher_.report_attributes(node, choose_size);
 }
 
 }  // namespace quorumfs::mount

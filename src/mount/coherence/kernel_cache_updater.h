@@ -11,32 +11,31 @@ namespace quorumfs::mount {
 // Keeps the kernel's size and pages of open files current, for the calls that cause no upcall:
 // splice, sendfile, and a copy_file_range or an asynchronous read at the cached size. See
 // journal/open-file-leases.md.
-class KernelCacheUpdater final : public client::ContentsCache {
+class KernelCacheUpdater final : public client::ExternalCache {
  public:
   KernelCacheUpdater(client::Client& client, InodeRefresher& refresher, OpenInodeTable& inodes,
                      WriteBuffers& write_buffers);
   KernelCacheUpdater(KernelCacheUpdater&&) = delete;
   ~KernelCacheUpdater() override;
 
-  Task<Status> update_file(InodeId file) override { return update_nodes(file, std::nullopt); }
+  Task<Status> invalidate_files(std::span<const client::FileVersion> files) override;
+  void record_view(Txid) override {}
+  void set_lease_deadline(MonotonicTime) override {}
 
-  // Inflates the kernel's size, so that every such call reaches the daemon.
-  void suspend_file(InodeId file) override;
+  // While the view waits for a probe, the probe must not wait for the view.
+  std::optional<Attributes> find_probe_answer(Node node);
 
-  // Like update_file, which fails with retry if the file is suspended meanwhile. This starts again.
   Task<Status> update_for_caller(InodeId file, std::optional<Node> excluded_node = std::nullopt);
 
   // Shows an own change of `node` in the file's other kernel inodes.
   Task<Status> update_aliases(Node node) { return update_for_caller(node.inode, node); }
 
  private:
-  Task<Status> update_nodes(InodeId file, std::optional<Node> excluded_node);
-  Task<Status> update_node(Node node);
+  Task<Status> update_node(Node node, std::optional<uint64_t> size = std::nullopt);
   Task<Status> drop_clean_pages(Node node, std::shared_ptr<OpenInode> inode);
   Task<Status> update_size(Node node, OpenInode& inode, uint64_t size);
   Task<Status> wait_for_probe(Task<Status> probe, absl::FunctionRef<bool()> ends_wait);
   Task<> repeat_update(Node node, std::shared_ptr<OpenInode> inode);
-  Task<> inflate_size(Node node, std::shared_ptr<OpenInode> inode);
 
   Runtime& runtime_;
   client::Client& client_;

@@ -43,18 +43,15 @@ bool is_daemon_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) =
 
 // A close shows no transaction, and an update waits for the daemon's probes.
 bool RequestRunner::must_update_open_files(const Request& request) {
-  if (!request.waits_for_open_files || request.mount.validator.are_all_current()) return false;
+  if (!request.waits_for_open_files || request.resize || request.mount.client.is_view_current())
+    return false;
   const uint32_t opcode = request.get_header().opcode;
   return opcode != FUSE_FLUSH && opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR &&
          !is_daemon_thread(request.context.pid);
 }
 
 Task<Status> RequestRunner::update_open_files(Request& request) {
-  OpenFileValidator& validator = request.mount.validator;
-  Task<Status> update = request.resize
-                            ? validator.update_files_for_resize(request.resize->get_file())
-                            : validator.update_files();
-  const Status status = co_await update;
+  const Status status = co_await request.mount.client.wait_for_view();
   if (!status && request.undo_open) request.undo_open();
   co_return status;
 }

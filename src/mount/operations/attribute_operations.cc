@@ -32,8 +32,13 @@ bool needs_kernel_size(const Request& request, const fuse_file_info& info) {
 
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
+  std::optional<Attributes> probed;
+  if (request.mount.refresher.is_probe_thread(request.context.pid)) {
+    probed = request.mount.updater.find_probe_answer(node);
+  }
   const auto result =
-      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
+      probed ? Result<Attributes>(*probed)
+             : co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
   if (!result) co_return co_await convert_attribute_error(request, result.error());
   const Attributes& attributes = *result;
   if (needs_kernel_size(request, info)) {

@@ -20,7 +20,8 @@ Task<Result<BufferChain>> read_pages(Request& request, size_t size, uint64_t off
   }
   // The kernel fills a short READ with zeros, which are visible if its size is too large.
   for (size_t read_count = 1;; ++read_count) {
-    BufferChain bytes = QFS_CO_TRY(co_await mount.client.read_file(*file.handle, offset, size));
+    BufferChain bytes =
+        QFS_CO_TRY(co_await mount.client.read_version(*file.handle, {}, offset, size)).bytes;
     const uint64_t end = offset + get_total_size(bytes);
     if (end == offset + size) co_return bytes;
     const bool is_inflated = inode->may_be_inflated();
@@ -52,17 +53,15 @@ Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offs
   // Only a READ into the page cache has no lock owner.
   if (info.lock_owner == 0 && request.node.is_live()) {
     request.waits_for_open_files = false;
-    BufferChain pages = QFS_CO_TRY(co_await read_pages(request, size, offset, info));
-    co_await request.mount.validator.update_files_for_page_read(request.node.inode);
-    co_return pages;
+    co_return co_await read_pages(request, size, offset, info);
   }
   client::FileHandle& file = request.get_file_handle(info);
-  BufferChain bytes = QFS_CO_TRY(co_await request.mount.client.read_file(file, offset, size));
+  auto [bytes, version] =
+      QFS_CO_TRY(co_await request.mount.client.read_file_data(file, offset, size));
   // The kernel answers the next read itself if that is asynchronous and beyond its cached size.
   OpenInodeTable& inodes = request.mount.open_inodes;
-  if (info.lock_owner != 0 &&
-      inodes.may_have_smaller_size(request.node, file.get_size_at_last_read())) {
-    std::ignore = co_await inodes.synchronize_size(request.node, file.get_size_at_last_read(),
+  if (info.lock_owner != 0 && inodes.may_have_smaller_size(request.node, version.attributes.size)) {
+    std::ignore = co_await inodes.synchronize_size(request.node, version.attributes.size,
                                                    DiscardPolicy::fail);
   }
   co_return bytes;

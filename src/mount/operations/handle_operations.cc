@@ -26,17 +26,12 @@ std::unique_ptr<OpenFile> unregister_file(MountState& mount, const Node& node, u
   std::unique_ptr<OpenFile> file = mount.files.take_object(handle_id);
   if (!node.is_live()) return file;
   mount.open_inodes.remove_handle(node, file->is_readable);
-  if (file->is_readable) mount.validator.remove_reader(node.inode);
   return file;
 }
 
-// The attributes of `handle` include every change up to `txid`.
 fuse_open_out register_file(Request& request, const Node& node,
-                            std::unique_ptr<client::FileHandle> handle, int open_flags, Txid txid) {
+                            std::unique_ptr<client::FileHandle> handle, int open_flags) {
   MountState& mount = request.mount;
-  if (node.is_live() && is_readable(open_flags)) {
-    mount.validator.add_reader(node.inode, std::max(txid, handle->get_create_txid()));
-  }
   const uint64_t handle_id = mount.files.add_object(
       std::make_unique<OpenFile>(std::move(handle), is_readable(open_flags)));
   request.undo_open = [&mount, node, handle_id] { unregister_file(mount, node, handle_id); };
@@ -80,18 +75,16 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   }
   client::Client& client = request.mount.client;
   const Location location = request.node.get_location();
-  const Txid txid = client.get_observed_txid();
   auto handle = QFS_CO_TRY(co_await client.open_file(
       request.get_caller(), location, to_access_mask(info.flags), request.node.view_txid));
   if (request.node.is_live()) QFS_CO_TRY(co_await finish_live_open(request, *handle, info.flags));
-  co_return register_file(request, request.node, std::move(handle), info.flags, txid);
+  co_return register_file(request, request.node, std::move(handle), info.flags);
 }
 
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
                                       fuse_file_info info) {
   if (!request.node.is_live()) co_return ErrorCode::read_only;
   const bool is_exclusive = (info.flags & O_EXCL) != 0;
-  const Txid txid = request.mount.client.get_observed_txid();
   auto result = co_await request.mount.client.create_file(
       request.get_caller(), {.location = {request.node.inode, name},
                              .mode = mode,
@@ -109,7 +102,7 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
   const fuse_entry_out entry = make_entry_reply(request, node, handle->get_attributes_at_open());
   add_live_handle(request.mount, node, entry.nodeid, *handle, info.flags);
   request.start_resize(node);
-  co_return CreateReply{entry, register_file(request, node, std::move(handle), info.flags, txid)};
+  co_return CreateReply{entry, register_file(request, node, std::move(handle), info.flags)};
 }
 
 // Sent by each close(2), which releases the process's fcntl locks, whichever descriptor took them.

@@ -27,7 +27,7 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   client::Client& client = request.mount.client;
   const Node& parent = request.node;
   if (parent.is_live()) {
-    auto answer = client.find_leased_entry(request.get_minimal_caller(), parent.inode, name);
+    auto answer = client.find_cached_entry(request.get_minimal_caller(), parent.inode, name);
     if (answer) co_return std::move(*answer);
   }
   // An answer from before an own rename would look like a move back to the old parent.
@@ -73,7 +73,9 @@ Task<Result<Attributes>> query_probed_file(MountState& mount, Node file) {
   std::optional<SizeLimit::Query> size_query;
   if (inode) size_query.emplace(inode->size_limit);
   co_await mount.write_buffers.flush_buffer(file.inode);
-  Attributes attributes = QFS_CO_TRY(co_await mount.client.get_attributes({}, file.inode));
+  const auto probed = mount.updater.find_probe_answer(file);
+  Attributes attributes =
+      probed ? *probed : QFS_CO_TRY(co_await mount.client.get_attributes({}, file.inode));
   if (size_query) {
     const uint64_t allowed_size = size_query->clamp_size(attributes.size);
     if (inode->has_size_limit()) attributes.size = allowed_size;

@@ -11,7 +11,6 @@
 #include "mount/coherence/kernel_cache_updater.h"
 #include "mount/coherence/node_table.h"
 #include "mount/coherence/open_file.h"
-#include "mount/coherence/open_file_validator.h"
 #include "mount/coherence/write_buffers.h"
 #include "mount/kernel/caller_reader.h"
 #include "mount/kernel/calling_thread.h"
@@ -74,7 +73,6 @@ struct MountState {
   HandleTable<OpenDirectory> directories{restart_state.get_generation()};
   WriteBuffers write_buffers{runtime, client};
   KernelCacheUpdater updater{client, refresher, open_inodes, write_buffers};
-  OpenFileValidator validator{client, refresher, updater};
   CachedEntries cached_entries{client};
 
   // The files whose locks are being released after close(2) has already returned.

@@ -32,8 +32,8 @@ Status check_supported(std::string_view name) {
 }
 
 bool is_leased_without_xattrs(Request& request) {
-  const auto file = request.mount.client.find_leased_file({}, request.node.get_location(), F_OK,
-                                                          request.node.view_txid);
+  const auto file = request.mount.client.find_cached_attributes({}, request.node.get_location(),
+                                                                F_OK, request.node.view_txid);
   return file && !file->has_xattrs;
 }
 

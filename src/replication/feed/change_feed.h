@@ -55,6 +55,9 @@ class ChangeFeed {
   // Waits until get_txid() reaches `txid`. Fails with `unavailable` after `timeout`.
   Task<Status> wait_for_txid(Txid txid, Duration timeout = kMaxTxidWait);
 
+  // Notified whenever get_txid() changes. Unlike wait_for_txid, waiting for it is not urgent.
+  Notifier& get_txid_notifier() { return txid_changed_; }
+
   // True if a request has recently waited for a transaction, here or on a follower.
   bool is_urgent() const { return runtime_.get_time() < urgency_end_time_; }
 

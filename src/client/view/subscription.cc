@@ -1,0 +1,183 @@
+#include "client/view/subscription.h"
+
+#include "client/routing/node_call.h"
+
+namespace quorumfs::client {
+namespace {
+
+// Bounds the rate of messages of a client whose inodes keep changing, and adds this much lag.
+constexpr Duration kMinRequestInterval = 10ms;
+// An idle view moves this often. Nodes keep its txid readable for longer.
+constexpr Duration kPollWait = 2s;
+constexpr Duration kMaxUpdateAge = kPollWait + 500ms;
+constexpr Duration kProbeInterval = 50ms;
+// A change of node costs a query for each cached inode that is used again.
+constexpr Duration kMinSubscriptionDuration = 5s;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+}  // namespace
+
+void Subscription::watch_version(const Attributes& attributes, Txid txid) {
+  const Checksum fingerprint = compute_fingerprint(attributes);
+  const auto [entry, is_new] = watches_.try_emplace(attributes.inode);
+  if (is_new || entry->second.fingerprint != fingerprint) {
+    entry->second = {fingerprint};
+    if (unsent_inodes_.empty()) state_changed_.notify_all();
+    unsent_inodes_.insert(attributes.inode);
+  }
+  entry->second.txid = std::max(entry->second.txid, txid);
+}
+
+void Subscription::remove_watch(InodeId inode) {
+  if (watches_.erase(inode) == 0) return;
+  unsent_inodes_.erase(inode);
+  if (link_ != nullptr) removed_inodes_.insert(inode);
+}
+
+std::vector<InodeId> Subscription::list_watched_inodes() const {
+  std::vector<InodeId> inodes;
+  inodes.reserve(watches_.size());
+  for (const auto& [inode, watch] : watches_) inodes.push_back(inode);
+  return inodes;
+}
+
+Txid Subscription::get_last_valid_txid(InodeId inode) const {
+  const auto entry = watches_.find(inode);
+  if (entry == watches_.end()) return 0;
+  return std::max(entry->second.txid, entry->second.is_confirmed ? txid_ : 0);
+}
+
+bool Subscription::is_confirmed(InodeId inode) const {
+  const auto entry = watches_.find(inode);
+  return entry != watches_.end() && entry->second.is_confirmed;
+}
+
+void Subscription::request_update() {
+  if (!std::exchange(is_urgent_, true)) state_changed_.notify_all();
+}
+
+bool Subscription::check_liveness() {
+  if (txid_ == 0) return false;
+  const MonotonicTime now = runtime_.get_time();
+  if (now >= next_probe_time_) {
+    next_probe_time_ = now + kProbeInterval;
+    router_.start_probe(*link_, now);
+  }
+  return now < update_time_ + kMaxUpdateAge;
+}
+
+Task<Result<SubscriptionUpdate>> Subscription::receive_update(
+    absl::FunctionRef<Destination()> get_destination) {
+  while (true) {
+    while (runtime_.get_time() < next_request_time_ && (link_ == nullptr || !is_urgent_)) {
+      co_await runtime_.wait_until(state_changed_, next_request_time_);
+    }
+    if (const Status status = choose_node(get_destination()); !status) {
+      reset_subscription();
+      co_return status.error();
+    }
+    const UpdateSubscriptionRequest request = make_request();
+    std::optional<Result<SubscriptionUpdate>> update = co_await exchange_unless_superseded(request);
+    if (!update) continue;
+    if (*update) {
+      record_update(request, **update);
+    } else {
+      if (update->has_error(ErrorCode::unavailable)) {
+        link_->record_refused_query(runtime_.get_time());
+      }
+      reset_subscription();
+    }
+    co_return std::move(*update);
+  }
+}
+
+// Fails if there is no node, or if the subscription must end because there is a better one.
+Status Subscription::choose_node(Destination destination) {
+  const MonotonicTime now = runtime_.get_time();
+  if (link_ != nullptr && now < start_time_ + kMinSubscriptionDuration &&
+      (destination == Destination::reader || link_->is_master())) {
+    return {};
+  }
+  NodeLink* best = select_node(router_, destination, [&](const NodeLink& link) {
+    return destination == Destination::master || !link.is_master() || &link == link_ ||
+           router_.admit_to_masters(destination, now);
+  });
+  if (link_ != nullptr) {
+    if (best == nullptr || best == link_ || best->is_demoted(now)) return {};
+    return make_error(ErrorCode::retry, "the subscription moves: node={}", best->get_node().name);
+  }
+  if (best == nullptr) return make_error(ErrorCode::unreachable, "no node responds");
+  link_ = best;
+  id_ = runtime_.get_random()();
+  start_time_ = now;
+  return {};
+}
+
+UpdateSubscriptionRequest Subscription::make_request() {
+  UpdateSubscriptionRequest request{.subscription = id_,
+                                    .sequence = ++sequence_,
+                                    .acknowledged_txid = txid_,
+                                    .minimum_txid = minimum_txid_,
+                                    .removed = {removed_inodes_.begin(), removed_inodes_.end()}};
+  while (!unsent_inodes_.empty() && request.added.size() < kMaxListedInodeCount) {
+    const InodeId inode = unsent_inodes_.extract(unsent_inodes_.begin()).value();
+    request.added.push_back({inode, watches_.at(inode).fingerprint});
+  }
+  const bool is_urgent = std::exchange(is_urgent_, !unsent_inodes_.empty());
+  if (!is_urgent && request.added.empty() && txid_ != 0) request.timeout = kPollWait;
+  return request;
+}
+
+// Returns nullopt if `request` only waits for changes, and the client now has more to say.
+Task<std::optional<Result<SubscriptionUpdate>>> Subscription::exchange_unless_superseded(
+    const UpdateSubscriptionRequest& request) {
+  std::optional<Result<SubscriptionUpdate>> update;
+  const auto exchange = [&]() -> Task<> {
+    update = co_await call_node(router_, *link_, request, request.timeout);
+    state_changed_.notify_all();
+  };
+  TaskScope scope;
+  scope.spawn(exchange());
+  while (!update && (request.timeout == 0s || (!is_urgent_ && unsent_inodes_.empty()))) {
+    co_await state_changed_.wait();
+  }
+  co_return update;
+}
+
+void Subscription::record_update(const UpdateSubscriptionRequest& request,
+                                 SubscriptionUpdate& update) {
+  txid_ = update.txid;
+  retry_delay_ = {};
+  update_time_ = runtime_.get_time();
+  next_request_time_ = update_time_ + kMinRequestInterval;
+  next_probe_time_ = update_time_ + kProbeInterval;
+  // An inode that was removed while it was being added must be removed by the next request.
+  for (const InodeId inode : request.removed) removed_inodes_.erase(inode);
+  for (const Watch& added : request.added) {
+    const auto entry = watches_.find(added.inode);
+    if (entry == watches_.end()) {
+      removed_inodes_.insert(added.inode);
+    } else {
+      entry->second.is_confirmed = !unsent_inodes_.contains(added.inode);
+    }
+  }
+  std::erase_if(update.changes,
+                [&](const InodeChange& change) { return !is_confirmed(change.inode); });
+  for (const InodeChange& change : update.changes) {
+    watches_.at(change.inode) = {compute_fingerprint(change.attributes), txid_, true};
+  }
+}
+
+void Subscription::reset_subscription() {
+  for (auto& [inode, watch] : watches_) {
+    if (std::exchange(watch.is_confirmed, false)) watch.txid = std::max(watch.txid, txid_);
+    unsent_inodes_.insert(inode);
+  }
+  removed_inodes_.clear();
+  link_ = nullptr;
+  sequence_ = txid_ = 0;
+  next_request_time_ = runtime_.get_time() + retry_delay_;
+  retry_delay_ = std::min(2 * retry_delay_ + 1ms, kMaxRetryDelay);
+}
+
+}  // namespace quorumfs::client

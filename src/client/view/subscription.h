@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "client/routing/router.h"
+#include "protocol/subscription_messages.h"
+
+namespace quorumfs::client {
+
+// Knows up to which txid one version of each watched inode is valid. That starts as the txid of the
+// answer that showed the version. Once a node has confirmed the watch, it rises with each update
+// from that node, at no cost for the inode.
+//
+// Watches are sent in batches, apart from queries, so any node may answer a query.
+class Subscription {
+ public:
+  Subscription(Router& router, Txid minimum_txid) : router_(router), minimum_txid_(minimum_txid) {}
+
+  // Watches the version with `attributes`, in place of any other. It is valid up to `txid`, and
+  // began at or before the minimum txid.
+  void watch_version(const Attributes& attributes, Txid txid);
+  void remove_watch(InodeId inode);
+  std::vector<InodeId> list_watched_inodes() const;
+
+  // Returns zero unless `inode` is watched.
+  Txid get_last_valid_txid(InodeId inode) const;
+  bool is_confirmed(InodeId inode) const;
+
+  // Returns the watches that no request has carried yet.
+  const absl::btree_set<InodeId>& get_unsent_watches() const { return unsent_inodes_; }
+
+  // Makes the updates that are requested from now on show at least `txid`.
+  void raise_minimum_txid(Txid txid) { minimum_txid_ = std::max(minimum_txid_, txid); }
+
+  // Requests an update without delay, even if nothing has changed.
+  void request_update();
+
+  // Returns the next update, with the changes of confirmed watches, which then refer to the new
+  // versions. After an error no watch is confirmed, and the next call subscribes again. Calls must
+  // not overlap. Within a few seconds, it moves to the best node for `destination`.
+  Task<Result<SubscriptionUpdate>> receive_update(absl::FunctionRef<Destination()> get_destination);
+
+  // Returns false if changes may be going unreported. While it is called, it also probes the node.
+  bool check_liveness();
+
+ private:
+  struct WatchState {
+    Checksum fingerprint = 0;
+    Txid txid = 0;
+    bool is_confirmed = false;
+  };
+
+  Status choose_node(Destination destination);
+  UpdateSubscriptionRequest make_request();
+  Task<std::optional<Result<SubscriptionUpdate>>> exchange_unless_superseded(
+      const UpdateSubscriptionRequest& request);
+  void record_update(const UpdateSubscriptionRequest& request, SubscriptionUpdate& update);
+  void reset_subscription();
+
+  Router& router_;
+  Runtime& runtime_ = router_.get_runtime();
+  absl::flat_hash_map<InodeId, WatchState> watches_;
+  absl::btree_set<InodeId> unsent_inodes_;
+  absl::btree_set<InodeId> removed_inodes_;  // The node may still watch them.
+  Txid minimum_txid_;
+  bool is_urgent_ = false;
+  Notifier state_changed_;
+
+  NodeLink* link_ = nullptr;  // Null between two subscriptions.
+  uint64_t id_ = 0;
+  uint64_t sequence_ = 0;
+  Txid txid_ = 0;  // Of the last update, or zero before the first.
+  MonotonicTime start_time_;
+  MonotonicTime update_time_;
+  MonotonicTime next_request_time_;
+  MonotonicTime next_probe_time_;
+  Duration retry_delay_{};
+};
+
+}  // namespace quorumfs::client

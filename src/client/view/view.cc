@@ -1,0 +1,296 @@
+#include "client/view/view.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "client/routing/wait_timer.h"
+#include "client/view/plain_name.h"
+#include "protocol/permissions.h"
+
+namespace quorumfs::client {
+namespace {
+
+// A client whose read node takes longer than this to receive an own change reads from the masters
+// for a while, so that it waits for the feed once, and not after each change.
+constexpr Duration kMaxFeedWait = 5ms;
+constexpr Duration kOwnChangeWindow = 1s;
+constexpr Duration kMasterReadsDuration = 5s;
+
+}  // namespace
+
+View::View(Router& router, const ClientOptions& options, ReaderTable& readers)
+    : router_(router),
+      runtime_(router.get_runtime()),
+      readers_(readers),
+      sender_(router),
+      cache_(options.memory_limit / 8, [this](InodeId inode) { release_inode(inode); }),
+      txid_(options.minimum_txid),
+      required_txid_(options.minimum_txid) {
+  if (router.is_lagging() && options.uses_leases) subscription_.emplace(router, txid_);
+}
+
+void View::require_txid(Txid txid) {
+  if (txid <= required_txid_) return;
+  required_txid_ = txid;
+  if (router_.is_lagging() && readers_.get_cache() != nullptr) {
+    readers_.get_cache()->record_view(txid);
+  }
+  if (!is_caching()) txid_ = txid;
+}
+
+void View::record_own_change(Txid txid) {
+  own_change_time_ = runtime_.get_time();
+  require_txid(txid);
+}
+
+// One update validates all cached inodes, which saves a query for each that the call will use.
+Task<Status> View::wait_until_current() {
+  return advance_to(required_txid_, /*may_skip_updates=*/false);
+}
+
+Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination destination) {
+  const bool is_live = request.view_txid == 0;
+  const Txid required_txid = is_live ? required_txid_ : 0;
+  const std::optional<Query> query =
+      is_live && is_caching() ? std::optional(request.query) : std::nullopt;
+  QueryResponse response = QFS_CO_TRY(co_await fetch_answer(std::move(request), destination));
+  if (!is_caching()) {
+    require_txid(response.txid);
+    co_return response;
+  }
+  const Txid txid =
+      std::max(required_txid, response.change_txid != 0 ? response.change_txid : response.txid);
+  if (txid > txid_) QFS_CO_TRY(co_await advance_to(txid, /*may_skip_updates=*/true));
+  if (query) record_answer(*query, response);
+  co_return response;
+}
+
+Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination destination) {
+  start_following();
+  request.minimum_txid = std::max({request.minimum_txid, request.view_txid, required_txid_});
+  request.is_lagging = router_.is_lagging() && destination == Destination::reader;
+  if (request.is_lagging) destination = get_reader_destination();
+  auto response = co_await sender_.send_query(std::move(request), destination);
+  if (!response) co_return response;
+  is_root_allowed_ = response->is_root_allowed;
+  record_feed_wait(response->feed_wait);
+  co_return response;
+}
+
+std::optional<Attributes> View::find_attributes(const Caller& caller, InodeId inode,
+                                                uint32_t access_mask) {
+  if (!is_caching() || !is_current()) return std::nullopt;
+  const Attributes* attributes = cache_.find_attributes(inode);
+  if (attributes == nullptr || !is_valid(inode) ||
+      !is_access_certain(caller, *attributes, access_mask, is_root_allowed_)) {
+    return std::nullopt;
+  }
+  return *attributes;
+}
+
+std::optional<Result<Attributes>> View::find_entry(const Caller& caller, InodeId parent,
+                                                   std::string_view name) {
+  const std::optional<Attributes> directory = find_attributes(caller, parent, X_OK);
+  const std::optional<InodeId> child =
+      directory ? cache_.find_name(*directory, name) : std::nullopt;
+  if (!child) return std::nullopt;
+  if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
+  return find_attributes(caller, *child, F_OK);
+}
+
+Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion version) {
+  const InodeId inode = file.get_inode();
+  QFS_ASSERT(is_caching() && version.attributes.inode == inode, "inode={}", inode);
+  const Txid required_txid = required_txid_;
+  subscription_->raise_minimum_txid(required_txid);
+  start_following();
+  if (file.attributes.inode != inode) {
+    file.attributes = version.attributes;
+    const Attributes* cached = cache_.find_attributes(inode);
+    if (cached != nullptr && *cached != file.attributes) cache_.remove_inode(inode);
+  }
+  if (file.attributes == version.attributes) {
+    subscription_->watch_version(file.attributes, version.txid);
+  }
+  const auto is_at_view = [&] {
+    return txid_ >= required_txid && !is_invalidating_ && !changed_files_.contains(inode) &&
+           subscription_->get_last_valid_txid(inode) >= txid_ &&
+           (!is_blocked_ || subscription_->is_confirmed(inode));
+  };
+  requested_txid_ = std::max(requested_txid_, required_txid);
+  if (!is_at_view()) QFS_CO_TRY(co_await wait_for_view(is_at_view));
+  if (file.attributes.mode == 0) co_return ErrorCode::stale_inode;
+  file.mark_exposed();
+  co_return FileVersion{txid_, file.attributes};
+}
+
+void View::release_inode(InodeId inode) {
+  if (!is_caching() || readers_.find_file(inode)) return;
+  changed_files_.erase(inode);
+  if (cache_.find_attributes(inode) == nullptr) subscription_->remove_watch(inode);
+  if (readers_.is_empty()) view_changed_.notify_all();
+}
+
+// Returns true if the cached version of `inode` is the one at the view.
+bool View::is_valid(InodeId inode) {
+  const Txid last_valid_txid = subscription_->get_last_valid_txid(inode);
+  if (last_valid_txid >= txid_) return subscription_->check_liveness();
+  if (last_valid_txid != 0) subscription_->request_update();
+  return false;
+}
+
+void View::record_answer(const Query& query, const QueryResponse& response) {
+  const Attributes* file = response.answer ? std::get_if<Attributes>(&*response.answer) : nullptr;
+  if (const auto* contents =
+          response.answer ? std::get_if<FileContents>(&*response.answer) : nullptr) {
+    file = &contents->attributes;
+  }
+  if (file != nullptr) record_version(*file, response.txid);
+
+  const auto* lookup = std::get_if<query::GetAttributes>(&query);
+  if (lookup != nullptr && response.base && is_plain_name(lookup->location.path) &&
+      (file != nullptr || response.answer.has_error(ErrorCode::not_found))) {
+    record_version(*response.base, response.txid);
+    cache_.add_name(*response.base, lookup->location.path,
+                    file != nullptr ? file->inode : InodeId{});
+  }
+}
+
+// The version began at or before the view, and is valid up to `txid`.
+void View::record_version(const Attributes& attributes, Txid txid) {
+  const InodeId inode = attributes.inode;
+  if (const auto file = readers_.find_file(inode); file && file->attributes.inode == inode) {
+    if (file->attributes != attributes || changed_files_.contains(inode)) return;
+  } else if (subscription_->get_last_valid_txid(inode) > txid) {
+    return;  // The answer was delayed, and the cache has that version or a later one.
+  }
+  subscription_->watch_version(attributes, txid);
+  cache_.add_version(attributes);
+}
+
+void View::record_feed_wait(Duration feed_wait) {
+  if (feed_wait <= kMaxFeedWait) return;
+  const MonotonicTime now = runtime_.get_time();
+  if (now >= master_reads_end_time_ && now - feed_wait - kOwnChangeWindow < own_change_time_) {
+    master_reads_end_time_ = now + kMasterReadsDuration;
+  }
+}
+
+// Without a quorum there are no own changes, and the masters do not answer.
+Destination View::get_reader_destination() const {
+  const MonotonicTime now = runtime_.get_time();
+  const bool is_writing = now < master_reads_end_time_ && now - kOwnChangeWindow < own_change_time_;
+  return is_writing ? Destination::master : Destination::reader;
+}
+
+Task<Status> View::wait_for_view(absl::FunctionRef<bool()> is_satisfied) {
+  start_following();
+  WaitTimer timer(runtime_);
+  while (!is_satisfied()) {
+    if (timer.update_elapsed() >= router_.get_timeout()) {
+      co_return make_error(ErrorCode::timeout,
+                           "the view cannot move, because {}: txid={} requested_txid={}",
+                           is_invalidating_ ? "open files are still being invalidated"
+                                            : "no node reports the changes",
+                           txid_, requested_txid_);
+    }
+    subscription_->request_update();
+    co_await timer.wait_until(view_changed_);
+  }
+  co_return {};
+}
+
+// Only open files need an update before the view moves. The cached inodes become invalid without
+// one, until it arrives.
+Task<Status> View::advance_to(Txid txid, bool may_skip_updates) {
+  if (txid <= txid_) co_return {};
+  requested_txid_ = std::max(requested_txid_, txid);
+  subscription_->raise_minimum_txid(txid);
+  co_return co_await wait_for_view([&] {
+    if (!is_held_by_readers() && (may_skip_updates || !subscription_->check_liveness())) {
+      move_to(txid);
+    }
+    return txid_ >= txid;
+  });
+}
+
+void View::move_to(Txid txid) {
+  if (txid <= txid_) return;
+  QFS_ASSERT(!is_invalidating_, "txid={} view_txid={}", txid, txid_);
+  require_txid(txid);
+  txid_ = txid;
+  subscription_->raise_minimum_txid(txid);
+  view_changed_.notify_all();
+}
+
+void View::start_following() {
+  if (is_caching() && !std::exchange(is_following_, true)) tasks_.spawn(follow_changes());
+}
+
+Task<> View::follow_changes() {
+  const auto get_destination = [this] { return get_reader_destination(); };
+  while (true) {
+    const auto update = co_await subscription_->receive_update(get_destination);
+    if (!update) {
+      // Watching all cached inodes again would flood the next node. They keep their names and
+      // extents, which the next answer with the same attributes makes usable.
+      for (const InodeId inode : subscription_->list_watched_inodes()) {
+        if (!readers_.find_file(inode)) subscription_->remove_watch(inode);
+      }
+      view_changed_.notify_all();
+      continue;
+    }
+    record_feed_wait(update->feed_wait);
+    for (const InodeChange& change : update->changes) record_change(change);
+
+    const Txid txid = get_last_valid_txid_of_readers(update->txid);
+    is_blocked_ = txid < update->txid && (!changed_files_.empty() || txid < requested_txid_);
+    if (is_blocked_) {
+      subscription_->request_update();
+    } else {
+      if (!changed_files_.empty()) co_await invalidate_changed_files(txid);
+      move_to(txid);
+    }
+    view_changed_.notify_all();
+  }
+}
+
+// A file that is not open is watched only until its first change, so an idle client gets no more.
+void View::record_change(const InodeChange& change) {
+  cache_.remove_inode(change.inode);
+  const auto file = readers_.find_file(change.inode);
+  if (!file || file->attributes.inode != change.inode)
+    return subscription_->remove_watch(change.inode);
+  file->attributes = change.attributes.value_or(Attributes{.inode = change.inode});
+  changed_files_.insert(change.inode);
+}
+
+// An update says nothing of the files that were opened after it was requested.
+Txid View::get_last_valid_txid_of_readers(Txid update_txid) const {
+  Txid txid = update_txid;
+  for (const InodeId inode : subscription_->get_unsent_watches()) {
+    const auto file = readers_.find_file(inode);
+    if (file && file->is_exposed())
+      txid = std::min(txid, subscription_->get_last_valid_txid(inode));
+  }
+  return txid;
+}
+
+// The ExternalCache may show `txid` from the start, so later reads must wait for the end.
+Task<> View::invalidate_changed_files(Txid txid) {
+  std::vector<FileVersion> versions;
+  for (const InodeId inode : changed_files_) {
+    const auto file = readers_.find_file(inode);
+    QFS_ASSERT(file, "a closed file is listed as changed: inode={}", inode);
+    // A file is deleted while it is open only after the session has expired.
+    if (file->is_exposed() && file->attributes.mode != 0)
+      versions.push_back({txid, file->attributes});
+  }
+  require_txid(txid);
+  is_invalidating_ = true;
+  co_await readers_.invalidate_files(std::move(versions));
+  is_invalidating_ = false;
+  changed_files_.clear();
+}
+
+}  // namespace quorumfs::client

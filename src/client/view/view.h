@@ -1,0 +1,103 @@
+#pragma once
+
+#include "client/view/inode_cache.h"
+#include "client/view/query_sender.h"
+#include "client/view/reader_table.h"
+#include "client/view/subscription.h"
+
+namespace quorumfs::client {
+
+// The transaction that a client shows, which never goes backward, whichever node answers.
+//
+// For most clients that is simply the highest txid that they have seen. A lagging client that
+// caches also answers from memory, and its view moves only once that memory is right for the new
+// txid: changed inodes have left the InodeCache, and the ExternalCache has invalidated the changed
+// open files. An answer from a node needs no move if nothing that it depends on has changed since
+// the view. See journal/lagging-view.md.
+class View {
+ public:
+  View(Router& router, const ClientOptions& options, ReaderTable& readers);
+
+  // True if the view has a Subscription.
+  bool is_caching() const { return subscription_.has_value(); }
+  InodeCache& get_cache() { return cache_; }
+  QuerySender& get_sender() { return sender_; }
+
+  Txid get_txid() const { return txid_; }
+
+  // The reads that start later must show at least this txid. It is never below get_txid().
+  Txid get_required_txid() const { return required_txid_; }
+  void require_txid(Txid txid);
+
+  // Like require_txid, for the transaction of an own mutation, which the read nodes may lack.
+  void record_own_change(Txid txid);
+
+  bool is_current() const { return txid_ == required_txid_ && !is_invalidating_; }
+
+  // True if the view cannot move without an update of the open files.
+  bool is_held_by_readers() const { return !readers_.is_empty() || is_invalidating_; }
+
+  // Waits until the view has reached the txid that is required now.
+  Task<Status> wait_until_current();
+
+  // Returns an answer that calls may show: the view includes its last change. Destination::master
+  // makes it strict.
+  Task<Result<QueryResponse>> send_query(QueryRequest request,
+                                         Destination destination = Destination::reader);
+
+  // Never waits for the view, so the answer may be newer than anything that calls may show.
+  Task<Result<QueryResponse>> fetch_answer(QueryRequest request,
+                                           Destination destination = Destination::reader);
+
+  // Each returns the answer at the view, if it is cached and `caller` is certain to have access.
+  std::optional<Attributes> find_attributes(const Caller& caller, InodeId inode,
+                                            uint32_t access_mask);
+  std::optional<Result<Attributes>> find_entry(const Caller& caller, InodeId parent,
+                                               std::string_view name);
+
+  // Keeps `file` current from now on, given a version that a call may show. Returns the version at
+  // the view, which the caller must pass to the ExternalCache without suspending.
+  Task<Result<FileVersion>> expose_file(ReaderTable::File& file, FileVersion version);
+
+  // Call it when `inode` has left the ReaderTable or the InodeCache.
+  void release_inode(InodeId inode);
+
+ private:
+  bool is_valid(InodeId inode);
+  void record_answer(const Query& query, const QueryResponse& response);
+  void record_version(const Attributes& attributes, Txid txid);
+  void record_feed_wait(Duration feed_wait);
+  Destination get_reader_destination() const;
+  Task<Status> wait_for_view(absl::FunctionRef<bool()> is_satisfied);
+  Task<Status> advance_to(Txid txid, bool may_skip_updates);
+  void move_to(Txid txid);
+
+  void start_following();
+  Task<> follow_changes();
+  void record_change(const InodeChange& change);
+  Txid get_last_valid_txid_of_readers(Txid update_txid) const;
+  Task<> invalidate_changed_files(Txid txid);
+
+  Router& router_;
+  Runtime& runtime_;
+  ReaderTable& readers_;
+  QuerySender sender_;
+  InodeCache cache_;
+  std::optional<Subscription> subscription_;
+
+  Txid txid_;
+  Txid required_txid_;
+  Txid requested_txid_ = 0;  // A call waits, or has waited, for the view to reach it.
+  absl::btree_set<InodeId> changed_files_;  // Open files that have changed after the view.
+  bool is_invalidating_ = false;
+  // Files that were opened during an update have kept the view from moving, so further opens wait.
+  bool is_blocked_ = false;
+  bool is_following_ = false;
+  bool is_root_allowed_ = false;
+  MonotonicTime own_change_time_ = MonotonicTime::min();
+  MonotonicTime master_reads_end_time_;
+  Notifier view_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::client

@@ -1,0 +1,154 @@
+#include "node/subscription_service.h"
+
+namespace quorumfs::node {
+namespace {
+
+Error make_drop_error() { return make_error(ErrorCode::not_found, "the subscription was dropped"); }
+
+}  // namespace
+
+SubscriptionService::SubscriptionService(Runtime& runtime, RpcServer& server,
+                                         QueryExecutor& executor, replication::ChangeFeed& feed,
+                                         WaitUntilReadable wait_until_readable)
+    : runtime_(runtime),
+      executor_(executor),
+      feed_(feed),
+      wait_until_readable_(std::move(wait_until_readable)) {
+  server.add_request_handler<UpdateSubscriptionRequest>(
+      kAllRoles, std::bind_front(&SubscriptionService::handle_request, this));
+}
+
+void SubscriptionService::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.emplace_back("subscriptions", subscriptions_.size());
+  metrics.emplace_back("watched_inodes", index_.get_watch_count());
+  metrics.emplace_back("subscription_updates_total", update_count_);
+}
+
+Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
+    const PeerIdentity& peer, UpdateSubscriptionRequest request) {
+  const std::shared_ptr<Subscription> subscription = QFS_CO_TRY(begin_request(peer, request));
+  Subscriber& subscriber = subscription->subscriber;
+  SubscriptionUpdate update;
+
+  const MonotonicTime start_time = runtime_.get_time();
+  const bool is_behind = feed_.get_txid() < request.minimum_txid;
+  const QueryRequest readiness{.minimum_txid = request.minimum_txid, .is_lagging = true};
+  QFS_CO_TRY(co_await wait_until_readable_(readiness));
+  if (is_behind) update.feed_wait = runtime_.get_time() - start_time;
+  if (!request.added.empty()) QFS_CO_TRY(co_await add_watches(*subscription, request.added));
+
+  if (request.timeout > 0s && subscriber.get_change_count() == 0 && !subscription->is_dropped() &&
+      subscription->sequence == request.sequence) {
+    co_await runtime_.wait_for(subscriber.get_notifier(),
+                               std::min(request.timeout, kMaxSubscriptionWait));
+    // The node may have found meanwhile that its copy is damaged.
+    if (subscription->sequence == request.sequence) {
+      QFS_CO_TRY(co_await wait_until_readable_(readiness));
+    }
+  }
+  apply_feed();
+  QFS_CO_TRY(check_limits(*subscription, 0));
+  ++update_count_;
+  update.txid = txid_;
+  update.changes = subscriber.list_changes();
+  co_return update;
+}
+
+// Does the part of a request that must follow the order of arrival.
+Result<std::shared_ptr<SubscriptionService::Subscription>> SubscriptionService::begin_request(
+    const PeerIdentity& peer, const UpdateSubscriptionRequest& request) {
+  apply_feed();
+  if (request.sequence == 1) {
+    if (subscriptions_.contains(&peer)) drop_subscription(*subscriptions_.at(&peer));
+    Subscription& created = *(subscriptions_[&peer] = std::make_shared<Subscription>());
+    created.connection = &peer;
+    created.id = request.subscription;
+    if (!std::exchange(is_following_, true)) tasks_.spawn(follow_feed());
+  }
+  const auto entry = subscriptions_.find(&peer);
+  if (entry == subscriptions_.end() || entry->second->id != request.subscription) {
+    return make_drop_error();
+  }
+  Subscription& subscription = *entry->second;
+  subscription.sequence = request.sequence;
+  subscription.request_time = runtime_.get_time();
+  subscription.unlink();
+  expiry_order_.push_back(subscription);
+  subscription.subscriber.get_notifier().notify_all();  // Ends the wait of the previous request.
+  subscription.subscriber.acknowledge_changes(request.acknowledged_txid);
+  for (const InodeId inode : request.removed) index_.remove_watch(subscription.subscriber, inode);
+  return entry->second;
+}
+
+Task<Status> SubscriptionService::add_watches(Subscription& subscription,
+                                              const std::vector<Watch>& watches) {
+  query::ListAttributes list;
+  for (const Watch& watch : watches) list.inodes.push_back(watch.inode);
+  const QueryRequest request{.query = std::move(list)};
+  QueryResponse response;
+  do {
+    response = QFS_CO_TRY(co_await executor_.run_query(request));
+    apply_feed();
+  } while (response.txid < txid_);
+  if (response.txid > txid_) co_return make_error(ErrorCode::unavailable, "node is catching up");
+
+  const QueryAnswer answer = QFS_CO_TRY(std::move(response.answer));
+  const auto& files = std::get<query::ListAttributes::Answer>(answer);
+  QFS_CO_TRY(check_limits(subscription, watches.size()));
+  for (size_t index = 0; index < watches.size(); ++index) {
+    index_.add_watch(subscription.subscriber, watches[index], txid_, files[index]);
+  }
+  co_return {};
+}
+
+// Drops `subscription` if it exceeds a limit.
+Status SubscriptionService::check_limits(Subscription& subscription, size_t added_count) {
+  if (subscription.is_dropped()) return make_drop_error();
+  const size_t watch_count = subscription.subscriber.get_watch_count() + added_count;
+  const size_t total_watch_count = index_.get_watch_count() + added_count;
+  const size_t change_count = subscription.subscriber.get_change_count();
+  if (watch_count <= kMaxWatchCount && total_watch_count <= kMaxTotalWatchCount &&
+      change_count <= kMaxChangeCount) {
+    return {};
+  }
+  drop_subscription(subscription);
+  return make_error(ErrorCode::overloaded,
+                    "the subscription exceeds a limit: watch_count={} total_watch_count={} "
+                    "change_count={}",
+                    watch_count, total_watch_count, change_count);
+}
+
+void SubscriptionService::drop_subscription(Subscription& subscription) {
+  index_.remove_subscriber(subscription.subscriber);
+  subscription.unlink();
+  subscription.subscriber.get_notifier().notify_all();
+  subscriptions_.erase(subscriptions_.find(subscription.connection));
+}
+
+// Brings `index_` to the feed's txid.
+void SubscriptionService::apply_feed() {
+  while (txid_ != feed_.get_txid() && !subscriptions_.empty()) {
+    if (const btree::ChangeSet* change_set = feed_.find_changes(txid_ + 1)) {
+      index_.apply_changes(*change_set);
+      ++txid_;
+    } else {
+      drop_subscription(expiry_order_.front());
+    }
+  }
+  txid_ = feed_.get_txid();
+}
+
+Task<> SubscriptionService::follow_feed() {
+  while (!expiry_order_.empty()) {
+    const MonotonicTime expiry_time = expiry_order_.front().request_time + kIdleTimeout;
+    if (runtime_.get_time() >= expiry_time) {
+      drop_subscription(expiry_order_.front());
+    } else if (txid_ == feed_.get_txid()) {
+      co_await runtime_.wait_until(feed_.get_txid_notifier(), expiry_time);
+    }
+    apply_feed();
+  }
+  is_following_ = false;
+}
+
+}  // namespace quorumfs::node

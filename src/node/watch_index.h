@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/notifier.h"
+#include "btree/record.h"
+#include "protocol/subscription_messages.h"
+
+namespace quorumfs::node {
+
+// The inodes that one client watches, and their changes that it has not acknowledged.
+class Subscriber {
+ public:
+  size_t get_watch_count() const { return inodes_.size(); }
+  size_t get_change_count() const { return changes_.size(); }
+  std::vector<InodeChange> list_changes() const;
+
+  // Forgets the changes up to `txid`.
+  void acknowledge_changes(Txid txid);
+
+  // Notified of each new change.
+  Notifier& get_notifier() { return notifier_; }
+
+ private:
+  friend class WatchIndex;
+
+  struct Change {
+    Txid txid = 0;
+    std::optional<Attributes> attributes;
+  };
+
+  void add_change(InodeId inode, const Change& change);
+
+  absl::flat_hash_set<InodeId> inodes_;
+  absl::btree_map<InodeId, Change> changes_;
+  Notifier notifier_;
+};
+
+// Maps each watched inode to its subscribers. A transaction costs one lookup for each inode that it
+// writes, and nothing for a subscriber whose inodes keep their attributes. It does no I/O.
+class WatchIndex {
+ public:
+  size_t get_watch_count() const { return watch_count_; }
+
+  // `attributes` are those at `txid`, the last transaction that was passed to apply_changes.
+  void add_watch(Subscriber& subscriber, const Watch& watch, Txid txid,
+                 const std::optional<Attributes>& attributes);
+  void remove_watch(Subscriber& subscriber, InodeId inode);
+
+  // Must precede the destruction of `subscriber`.
+  void remove_subscriber(Subscriber& subscriber);
+
+  void apply_changes(const btree::ChangeSet& change_set);
+
+ private:
+  struct WatchedInode {
+    Checksum fingerprint = 0;
+    absl::InlinedVector<Subscriber*, 2> subscribers;
+  };
+
+  absl::flat_hash_map<InodeId, WatchedInode> inodes_;
+  size_t watch_count_ = 0;
+};
+
+}  // namespace quorumfs::node

@@ -1,0 +1,60 @@
+// The stream of changes that keeps the view of a lagging client current.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/codec.h"
+#include "protocol/message_type.h"
+#include "protocol/queries.h"
+
+namespace quorumfs {
+
+constexpr size_t kMaxWatchCount = 1 << 19;  // Of one subscription.
+constexpr Duration kMaxSubscriptionWait = 5s;
+
+// Identifies one version of an inode. Each change of its attributes, entries, xattrs or data sets a
+// change_time of its own, so a fingerprint never recurs. An absent inode has the fingerprint zero.
+inline Checksum compute_fingerprint(const std::optional<Attributes>& attributes) {
+  return attributes ? compute_checksum(encode_to_buffer(*attributes).view()) : 0;
+}
+
+struct Watch {
+  InodeId inode{};
+  Checksum fingerprint = 0;  // Of the version that the client holds.
+};
+
+struct InodeChange {
+  InodeId inode{};
+  std::optional<Attributes> attributes;  // Unset if the inode no longer exists.
+};
+
+struct SubscriptionUpdate {
+  Txid txid = 0;
+  // The state at `txid` of each watched inode that changed after the acknowledged txid, or that
+  // this request added with another fingerprint.
+  std::vector<InodeChange> changes;
+  Duration feed_wait{};  // See QueryResponse.
+};
+
+// Edits the set of inodes that the node watches for this connection, and returns their changes. Any
+// node answers. A client must await the response before its next request, unless `added` is empty.
+// After an error it must begin a new subscription:
+// - not_found: the node has dropped it, or had a gap in its feed;
+// - overloaded: it would exceed a limit;
+// - unavailable: as for QueryRequest.
+struct UpdateSubscriptionRequest {
+  static constexpr MessageType kType{15};
+  using Response = SubscriptionUpdate;
+
+  uint64_t subscription = 0;  // Chosen at random.
+  uint64_t sequence = 0;      // Counts the requests. The first, 1, replaces any other subscription.
+  Txid acknowledged_txid = 0;  // Of the last response that the client has processed.
+  Txid minimum_txid = 0;
+  std::vector<InodeId> removed;
+  std::vector<Watch> added;  // At most kMaxListedInodeCount. Each replaces any watch of its inode.
+  // Without changes, the response waits this long for one, or until the next request arrives.
+  Duration timeout{};
+};
+
+}  // namespace quorumfs
