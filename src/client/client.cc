@@ -71,9 +71,20 @@ Task<> Client::close_session() {
   co_await components_->runtime.wait_for(closed, kCloseTimeout);
 }
 
+Task<Status> Client::close_abandoned_session(SessionId session) {
+  constexpr uint64_t kLastSequence = UINT64_MAX - 1;  // Above any that its client has used.
+  const MutateRequest request{.id = {session, kLastSequence, kLastSequence},
+                              .operation = operation::CloseSession{}};
+  QFS_CO_TRY(co_await call_cluster(components_->router, request,
+                                   {.request_class = RequestClass::mutation}));
+  co_return {};
+}
+
 Runtime& Client::get_runtime() const { return components_->runtime; }
 
-Duration Client::get_timeout() const { return components_->options.timeout; }
+Duration Client::get_timeout() const { return components_->router.get_timeout(); }
+
+void Client::disable_timeout() { components_->router.disable_timeout(); }
 
 uint64_t Client::get_cluster_id() const { return components_->options.cluster_id; }
 

@@ -52,6 +52,13 @@ class Client {
   // Releases the session's locks, leases and open files. Gives up after at most a second.
   Task<> close_session();
 
+  // Does the same for a dead process that had this client's credential. Nothing may rely on its
+  // leases any more. Fails with session_expired if the session has already ended.
+  Task<Status> close_abandoned_session(SessionId session);
+
+  // Makes later calls wait for a quorum, however long that takes.
+  void disable_timeout();
+
   Runtime& get_runtime() const;
   Duration get_timeout() const;
   uint64_t get_cluster_id() const;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "protocol/topology.h"
 
@@ -30,6 +32,8 @@ struct ClientOptions {
   bool uses_leases = true;
   Txid minimum_txid =
       0;  // What an earlier process has shown, so that the view does not go backward.
+  // If set, it learns the ID of each session before the session takes a lock or a lease.
+  std::function<void(SessionId)> on_session_opened;
 };
 
 }  // namespace quorumfs::client

@@ -127,7 +127,7 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
 }
 
 MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
-  const Duration period = router_.get_timeout() / 3;
+  const Duration period = router_.get_configured_timeout() / 3;
   // Other transfers extend the wait only once, because they may be hits while this one is a miss.
   return std::clamp(transfer.link->get_transfer_time(), transfer.send_time,
                     transfer.send_time + period) +
@@ -182,7 +182,7 @@ NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
 bool RoutedCall::admit_to_masters(MonotonicTime now) {
   // The first two mean that a node had no good copy of a chunk.
   return rejection_count_ > 0 || route_.first_rank > 0 ||
-         max_elapsed_ - timer_.get_elapsed() <= router_.get_timeout() / 2 ||
+         max_elapsed_ - timer_.get_elapsed() <= router_.get_timeout() - router_.get_configured_timeout() / 2 ||
          router_.admit_to_masters(route_.destination, now);
 }
 
@@ -310,7 +310,7 @@ void RoutedCall::finish_without_result(bool is_rejected) {
                                       : Error{ErrorCode::timeout, "no response"};
   }
   const Duration elapsed =
-      is_rejected ? timer_.get_elapsed() : std::max(timer_.get_elapsed(), router_.get_timeout());
+      is_rejected ? timer_.get_elapsed() : std::max(timer_.get_elapsed(), router_.get_configured_timeout());
   const std::string details =
       fmt::format("waited={:.1f}s node={} error=\"{}\"", to_seconds(elapsed),
                   error_link_->get_node().name, error_);

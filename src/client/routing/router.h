@@ -33,9 +33,13 @@ class Router {
 
   Runtime& get_runtime() const { return runtime_; }
   HedgePolicy& get_hedge_policy() { return hedge_policy_; }
-  Duration get_timeout() const { return timeout_; }
   bool is_lagging() const { return is_lagging_; }
   bool is_offline() const { return is_offline_; }
+
+  // Calls fail after the first. The second scales waits that must end even without a timeout.
+  Duration get_timeout() const { return has_timeout_ ? timeout_ : kNoTimeout; }
+  Duration get_configured_timeout() const { return timeout_; }
+  void disable_timeout() { has_timeout_ = false; }
 
   // Returns the nodes in order of preference, whatever their health. The second is in another rack
   // than the first, if possible.
@@ -68,6 +72,9 @@ class Router {
   void mark_silent(NodeLink& link, Error reason);
 
  private:
+  // Unlike Duration::max(), it can be added to a time.
+  static constexpr Duration kNoTimeout = std::chrono::years(100);
+
   std::vector<NodeLink*> rank_links(bool selects_masters, const NodeDescriptor* preferred);
   void merge_topology(const std::vector<NodeDescriptor>& nodes);
   void probe_best_links(Destination destination, size_t count, MonotonicTime now, ProbeKind kind);
@@ -81,6 +88,7 @@ class Router {
   Runtime& runtime_;
   Network& network_;
   const Duration timeout_;
+  bool has_timeout_ = true;
   const bool is_offline_;
   bool is_lagging_ = false;
   std::list<NodeLink> links_;  // Never erased, because calls in progress point to them.

@@ -203,7 +203,7 @@ Task<> LeaseManager::maintain_leases() {
   tasks.spawn(session_.get_file_leases().maintain_leases());
   while (!session_.has_ended() &&
          (cache_.get_lease_count() > 0 || session_.get_file_leases().is_in_use() ||
-          runtime_.get_time() < last_request_time_ + router_.get_timeout())) {
+          runtime_.get_time() < last_request_time_ + router_.get_configured_timeout())) {
     co_await runtime_.sleep_for(kAgingInterval);
     // Open files need frequent renewals even if no call uses their leases.
     if (session_.get_file_leases().is_in_use()) start_maintenance();

@@ -26,6 +26,7 @@ Session::Session(Router& router, const ClientOptions& options, View& view, Reade
       view_(view),
       open_set_(open_set),
       on_end_(std::move(on_end)),
+      on_open_(options.on_session_opened),
       client_name_(options.client_name),
       // A read-only lagging client must not delay writers, and must not need a quorum.
       leases_(options.uses_leases && (!router.is_lagging() || options.is_writable)
@@ -56,6 +57,7 @@ Task<> Session::open() {
     if (result && result->session) id_ = result->session->session;
     if (has_ended()) break;
     if (result && result->session) {
+      if (on_open_) on_open_(id_);
       timeout_ = result->session->timeout;
       open_set_.begin_session(result->txid, runtime_.get_time());
       is_heartbeat_requested_ |= !open_set_.is_empty();

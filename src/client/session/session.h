@@ -85,6 +85,7 @@ class Session final : public FileLeaseTable::Sender {
   View& view_;
   OpenSet& open_set_;
   const std::function<void(const Session&)> on_end_;
+  const std::function<void(SessionId)> on_open_;
   const std::string client_name_;
   State state_ = State::opening;
   Error refusal_;

@@ -45,6 +45,14 @@ FileDescriptor adopt_descriptor(InheritedDescriptor descriptor) {
   return FileDescriptor(descriptor);
 }
 
+sigset_t get_termination_signals() {
+  sigset_t signals{};
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
 Status map_state(MountResources& resources) {
   void* address = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED,
                        resources.memory.get(), 0);
@@ -115,7 +123,9 @@ Result<FileDescriptor> MountResources::start_process(std::span<const std::string
     posix_spawn_file_actions_destroy(&actions);
     posix_spawnattr_destroy(&attributes);
   };
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  const sigset_t blocked_signals = get_termination_signals();
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
   posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   const FileDescriptor own_process = QFS_TRY(open_process(getpid()));
@@ -164,6 +174,11 @@ void MountResources::reset_daemon_mutex() const {
   pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
   pthread_mutex_init(&state->daemon_mutex, &attributes);
   pthread_mutexattr_destroy(&attributes);
+}
+
+void unblock_termination_signals() {
+  const sigset_t signals = get_termination_signals();
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
 }  // namespace quorumfs::mount

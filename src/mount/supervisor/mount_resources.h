@@ -46,4 +46,8 @@ struct MountResources {
   std::unique_ptr<SharedState, StateUnmapper> state;
 };
 
+// A child of start_process calls it once it handles SIGINT and SIGTERM. If they killed it before
+// that, its peer would replace it and not end the mount.
+void unblock_termination_signals();
+
 }  // namespace quorumfs::mount

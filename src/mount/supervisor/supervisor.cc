@@ -38,6 +38,7 @@ void forward_termination_signals(int stop_event) {
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { eventfd_write(event, 1); });
   }
+  unblock_termination_signals();
 }
 
 class Supervisor {
@@ -47,6 +48,7 @@ class Supervisor {
   void run() {
     forward_termination_signals(resources_.stop_event.get());
     resources_.fence.raise_fence();  // A predecessor may have consumed the timer's expiry.
+    resources_.state->is_supervised = true;
     FileDescriptor daemon = std::move(resources_.parent);
     RestartBackoff backoff;
     while (true) {

@@ -45,6 +45,7 @@ SupervisorLink::SupervisorLink(EventLoop& loop, MountResources& resources, bool 
   pthread_mutex_t* mutex = &resources.state->daemon_mutex;
   if (pthread_mutex_lock(mutex) == EOWNERDEAD) pthread_mutex_consistent(mutex);
   report_crashes(resources.death_event.get());
+  unblock_termination_signals();
 }
 
 SupervisorLink::~SupervisorLink() {
@@ -54,6 +55,12 @@ SupervisorLink::~SupervisorLink() {
 
 Task<Status> SupervisorLink::start_supervision() {
   if (!supervisor_.is_open()) QFS_CO_TRY(co_await start_supervisor());
+  while (!resources_.state->is_supervised) {
+    if (has_input(supervisor_.get())) {
+      co_return make_error(ErrorCode::io_error, "{} exited at its start", kSupervisorName);
+    }
+    co_await loop_.sleep_for(2ms);
+  }
   tasks_.spawn(replace_dead_supervisors());
   co_return {};
 }

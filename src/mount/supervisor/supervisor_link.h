@@ -8,7 +8,8 @@
 namespace quorumfs::mount {
 
 // The daemon's duties to its supervisor: it makes its own death visible, and replaces a supervisor
-// that has died. Create it on the main thread, before the first request is read.
+// that has died. Create it on the main thread, after the handler of SIGTERM and before the first
+// request is read.
 class SupervisorLink {
  public:
   SupervisorLink(EventLoop& loop, MountResources& resources, bool logs_to_stderr);
