@@ -119,6 +119,7 @@ sends 1.2 times, so the rest is surviving keys and range bounds. Only deletion s
 
 ## Known costs
 
-- If all sources of a stage fail, that stage starts again; finished snapshot stages are kept.
+- If all sources of a stage are away for longer than their [pins](pins.md) last, that stage starts again; finished
+  snapshot stages are kept.
 - A frozen source holds its ranges for the 5 s request timeout.
 - One unreadable page costs a copy of the whole tree, because pages differ between nodes.

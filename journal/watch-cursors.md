@@ -16,6 +16,8 @@ polls the directory's `last_change_txid`, so an unchanged directory costs no dif
 minute. A changed one costs a diff of the whole volume since the last cursor. Many watchers on a busy
 volume have not been measured.
 
+Cursors have since become shared [pins](pins.md), and the history below is a part of the pin service.
+
 The first version let each process delete only the cursors that it created. A loop of `watch --once`
 every second would then hold 3,600 of the 4,096 snapshots. A resumed watch now adopts the earlier
 cursors of its series, and temporary snapshots cannot use the last 256.
