@@ -6,11 +6,17 @@
 
 #include <climits>
 #include <span>
+#include <thread>
 
 #include "base/text.h"
+#include "base/units.h"
 
 namespace quorumfs {
 namespace {
+
+// Without a free descriptor, an open waits for other files and connections to close.
+constexpr Duration kDescriptorTimeout = 30s;
+constexpr Duration kDescriptorRetryInterval = 20ms;
 
 std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
@@ -36,9 +42,14 @@ Status check_system_call(int64_t result, std::string_view name, std::string_view
 }
 
 Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, int flags, mode_t mode) {
-  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
-  QFS_TRY(check_system_call(file.get(), "open", path.native()));
-  return file;
+  for (Duration waited{};; waited += kDescriptorRetryInterval) {
+    FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
+    if (file.is_open()) return file;
+    if ((errno != EMFILE && errno != ENFILE) || waited >= kDescriptorTimeout) {
+      return check_system_call(-1, "open", path.native()).error();
+    }
+    std::this_thread::sleep_for(kDescriptorRetryInterval);
+  }
 }
 
 Status create_durable_directory(const std::filesystem::path& directory) {

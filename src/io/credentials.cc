@@ -4,8 +4,6 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
-#include <ctime>
-
 #include "io/blocking_io.h"
 #include "io/openssl_objects.h"
 
@@ -77,15 +75,14 @@ std::string encode_pem(Writer write_object) {
   return {data, size};
 }
 
-Credential encode_credential(const CertifiedKey& subject, const CertifiedKey& issuer) {
-  return {
-      encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, issuer.certificate.get()); }),
-      encode_pem(
-          [&](BIO* output) { return PEM_write_bio_X509(output, subject.certificate.get()); }),
-      encode_pem([&](BIO* output) {
-        return PEM_write_bio_PrivateKey(output, subject.key.get(), nullptr, nullptr, 0, nullptr,
-                                        nullptr);
-      })};
+Credential encode_credential(const CertifiedKey& subject, std::string authority_certificate) {
+  return {std::move(authority_certificate), encode_pem([&](BIO* output) {
+            return PEM_write_bio_X509(output, subject.certificate.get());
+          }),
+          encode_pem([&](BIO* output) {
+            return PEM_write_bio_PrivateKey(output, subject.key.get(), nullptr, nullptr, 0, nullptr,
+                                            nullptr);
+          })};
 }
 
 }  // namespace
@@ -99,7 +96,9 @@ Result<Credential> create_authority(const std::string& cluster_name, Duration va
       add_extension(certificate, NID_key_usage, "critical,keyCertSign") &&
       sign_certificate(certificate, authority);
   if (!is_signed) return take_issuing_error(cluster_name);
-  return encode_credential(authority, authority);
+  Credential credential = encode_credential(authority, {});
+  credential.authority_certificate = credential.certificate;
+  return credential;
 }
 
 Result<Credential> issue_credential(const Credential& authority, const PeerIdentity& identity,
@@ -114,17 +113,13 @@ Result<Credential> issue_credential(const Credential& authority, const PeerIdent
                          add_extension(certificate, NID_key_usage, "critical,digitalSignature") &&
                          sign_certificate(certificate, issuer);
   if (!is_signed) return take_issuing_error(identity.name);
-  return encode_credential(subject, issuer);
+  return encode_credential(subject, authority.authority_certificate);
 }
 
 Result<CertificateInfo> inspect_credential(const Credential& credential) {
   const auto certificate = QFS_TRY(parse_certificate(credential.certificate));
   const PeerIdentity identity = QFS_TRY(read_identity(*certificate));
-  tm expiry_time{};
-  if (!ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry_time)) {
-    return take_openssl_error(ErrorCode::invalid_argument, "invalid certificate expiry time");
-  }
-  return CertificateInfo{identity, WallTime(std::chrono::seconds(timegm(&expiry_time)))};
+  return CertificateInfo{identity, QFS_TRY(read_expiry_time(*certificate))};
 }
 
 Status save_credential(const Credential& credential, const std::filesystem::path& directory) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 
 namespace quorumfs {
 namespace {
@@ -43,6 +44,18 @@ Result<OpenSslPointer<X509>> parse_certificate(std::string_view pem) {
   return certificate;
 }
 
+Result<std::vector<OpenSslPointer<X509>>> parse_certificates(std::string_view pem) {
+  const OpenSslPointer<BIO> input = open_memory_input(pem);
+  std::vector<OpenSslPointer<X509>> certificates;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+    certificates.emplace_back(certificate);
+  }
+  const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  Error error = take_openssl_error(ErrorCode::invalid_argument, "invalid certificate");
+  if (!is_at_end || certificates.empty()) return error;
+  return certificates;
+}
+
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem) {
   OpenSslPointer<EVP_PKEY> key(
       PEM_read_bio_PrivateKey(open_memory_input(pem).get(), nullptr, nullptr, nullptr));
@@ -78,6 +91,16 @@ Result<PeerIdentity> read_identity(const X509& certificate) {
     return take_openssl_error(ErrorCode::unauthorized, "invalid certificate serial number");
   }
   return identity;
+}
+
+// WallTime ends in 2262, and a certificate may last until 9999.
+Result<WallTime> read_expiry_time(const X509& certificate) {
+  tm expiry_time{};
+  if (!ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry_time)) {
+    return take_openssl_error(ErrorCode::invalid_argument, "invalid certificate expiry time");
+  }
+  const time_t seconds = std::min<time_t>(timegm(&expiry_time), Duration::max() / 1s);
+  return WallTime(std::chrono::seconds(seconds));
 }
 
 }  // namespace quorumfs

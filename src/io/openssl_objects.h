@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include <memory>
+#include <vector>
 
 #include "io/network.h"
 
@@ -25,11 +26,14 @@ using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
 Error take_openssl_error(ErrorCode code, std::string_view context);
 
 Result<OpenSslPointer<X509>> parse_certificate(std::string_view pem);
+Result<std::vector<OpenSslPointer<X509>>> parse_certificates(
+    std::string_view pem);  // At least one.
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem);
 
 // See docs/formats/transport.md. write_identity returns false after an OpenSSL error.
 bool write_identity(X509& certificate, const PeerIdentity& identity);
 Result<PeerIdentity> read_identity(const X509& certificate);
+Result<WallTime> read_expiry_time(const X509& certificate);
 
 bool add_subject_field(X509& certificate, int field_id, std::string_view value);
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/semaphore.h"
+#include "base/text.h"
 #include "io/io_threads.h"
 #include "io/movable_connection.h"
 #include "io/tcp_socket.h"
@@ -15,8 +16,12 @@ namespace {
 using ConnectionResult = Result<std::unique_ptr<Connection>>;
 
 constexpr Duration kHandshakeTimeout = 5s;
-constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr size_t kMaxIncomingHandshakeCount = 1024;  // Others wait in the kernel's backlog.
+// At the limit of sockets, an incoming handshake waits only this long for each message of its peer.
+constexpr Duration kSaturatedInputTimeout = 500ms;
+constexpr Duration kAcceptRetryDelay = 20ms;
+constexpr Duration kConnectionCheckInterval = 500ms;
+constexpr Duration kCredentialPollInterval = 2s;
+constexpr size_t kMaxIncomingHandshakeCount = 1024;  // That have received a message.
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr size_t kMaxResolverThreadCount = 8;
 constexpr size_t kMaxBulkThreadCount = 8;
@@ -39,10 +44,23 @@ Task<Status> wait_until_ready(EventLoop& loop, int descriptor, uint32_t events,
   co_return make_error(ErrorCode::timeout, "the peer did not answer within the timeout");
 }
 
+struct TlsIdentity {
+  Credential credential;
+  CertificateInfo certificate;
+  OpenSslPointer<SSL_CTX> context;
+};
+
+Result<TlsIdentity> create_identity(const Credential& credential) {
+  return TlsIdentity{credential, QFS_TRY(inspect_credential(credential)),
+                     QFS_TRY(create_tls_context(credential))};
+}
+
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(EventLoop& loop, OpenSslPointer<SSL_CTX> context)
-      : loop_(loop), context_(std::move(context)) {}
+  TlsNetwork(EventLoop& loop, TlsIdentity identity) : loop_(loop), identity_(std::move(identity)) {
+    tasks_.spawn(check_connections_periodically());
+    if (!identity_.credential.directory.empty()) tasks_.spawn(reload_credential_periodically());
+  }
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler on_accept) override;
@@ -55,11 +73,35 @@ class TlsNetwork final : public Network {
     return future;
   }
 
+  NetworkStatistics get_statistics() const override {
+    NetworkStatistics statistics = sockets_->get_statistics();
+    statistics.credential_expiry_time = identity_.certificate.expiry_time;
+    return statistics;
+  }
+
+  bool can_accept() const { return sockets_->can_accept(); }
+
+  std::unique_ptr<TlsStream> create_stream(FileDescriptor socket,
+                                           std::optional<TrafficClass> requested_class) {
+    return std::make_unique<TlsStream>(*identity_.context, std::move(socket), requested_class,
+                                       sockets_);
+  }
+
+  // Sockets that send nothing must not keep others waiting in the kernel's backlog.
+  Task<Status> wait_for_input(const TlsStream& stream, bool is_accepted, MonotonicTime deadline) {
+    while (true) {
+      const MonotonicTime time = std::min(deadline, loop_.get_time() + kSaturatedInputTimeout);
+      Status status = co_await wait_until_ready(loop_, stream.get_descriptor(), EPOLLIN, time);
+      if (status || time == deadline) co_return status;
+      if (is_accepted && time < saturation_time_ + kSaturatedInputTimeout) co_return status;
+    }
+  }
+
+  void record_saturation() { saturation_time_ = loop_.get_time(); }
+
   // The public-key operations run on threads, so that a reconnection storm cannot stall the loop.
-  Task<ConnectionResult> run_handshake(FileDescriptor socket,
-                                       std::optional<TrafficClass> requested_class,
+  Task<ConnectionResult> run_handshake(std::unique_ptr<TlsStream> stream, bool is_accepted,
                                        MonotonicTime deadline) {
-    auto stream = std::make_unique<TlsStream>(*context_, std::move(socket), requested_class);
     while (true) {
       auto step =
           loop_.offload_to(handshake_pool_, [this, deadline, input = std::move(stream)]() mutable {
@@ -71,12 +113,56 @@ class TlsNetwork final : public Network {
       Result<bool> is_complete;
       std::tie(stream, is_complete) = QFS_CO_TRY(co_await await_until(step, deadline, "handshake"));
       if (QFS_CO_TRY(is_complete)) break;
-      QFS_CO_TRY(co_await wait_until_ready(loop_, stream->get_descriptor(), EPOLLIN, deadline));
+      QFS_CO_TRY(co_await wait_for_input(*stream, is_accepted, deadline));
     }
-    co_return create_connection(std::move(stream), /*is_accepted=*/!requested_class);
+    co_return create_connection(std::move(stream), is_accepted);
   }
 
  private:
+  Task<> check_connections_periodically() {
+    while (true) {
+      co_await loop_.sleep_for(kConnectionCheckInterval);
+      sockets_->end_excess_connections();
+      sockets_->end_invalid_connections(loop_.get_wall_time(), [this](const PeerIdentity& peer) {
+        return !check_not_revoked(peer);
+      });
+    }
+  }
+
+  Task<> reload_credential_periodically() {
+    for (std::string logged_message;;) {
+      co_await loop_.sleep_for(kCredentialPollInterval);
+      const Status status = co_await reload_credential();
+      const std::string message = status ? "" : to_string(status.error());
+      if (std::exchange(logged_message, message) == message || status) continue;
+      QFS_LOG(warning, "keeping the current credential: directory={}: {}",
+              escape_bytes(identity_.credential.directory.native()), message);
+    }
+  }
+
+  // While the files are being replaced, the key does not match the certificate, and this fails.
+  Task<Status> reload_credential() {
+    const Credential credential = QFS_CO_TRY(co_await loop_.offload_to(
+        resolver_pool_,
+        [directory = identity_.credential.directory] { return load_credential(directory); }));
+    const auto get_files = [](const Credential& files) {
+      return std::tie(files.authority_certificate, files.certificate, files.private_key);
+    };
+    if (get_files(credential) == get_files(identity_.credential)) co_return {};
+    TlsIdentity identity = QFS_CO_TRY(create_identity(credential));
+    const PeerIdentity& subject = identity.certificate.identity;
+    const PeerIdentity& current_subject = identity_.certificate.identity;
+    if (subject.name != current_subject.name || subject.role != current_subject.role) {
+      co_return make_error(ErrorCode::unauthorized,
+                           "the new certificate has another name or role: name={}",
+                           escape_bytes(subject.name));
+    }
+    QFS_LOG(info, "loaded a new credential: serial_number={:016x} expiry_time={}",
+            subject.serial_number, format_time(identity.certificate.expiry_time));
+    identity_ = std::move(identity);
+    co_return {};
+  }
+
   ConnectionResult create_connection(std::unique_ptr<TlsStream> stream, bool is_accepted) {
     if (stream->get_traffic_class() == TrafficClass::bulk) {
       return create_movable_connection(loop_, QFS_TRY(bulk_threads_.acquire_loop()),
@@ -116,7 +202,9 @@ class TlsNetwork final : public Network {
       const MonotonicTime now = loop_.get_time();
       const Duration timeout = (deadline - now) / static_cast<int>(candidates.size() - index);
       socket = co_await connect_socket(candidates[index], now + timeout);
-      if (socket) co_return co_await run_handshake(socket.take_value(), traffic_class, deadline);
+      if (!socket) continue;
+      co_return co_await run_handshake(create_stream(socket.take_value(), traffic_class),
+                                       /*is_accepted=*/false, deadline);
     }
     co_return socket.error();
   }
@@ -151,7 +239,9 @@ class TlsNetwork final : public Network {
   }
 
   EventLoop& loop_;
-  const OpenSslPointer<SSL_CTX> context_;
+  TlsIdentity identity_;
+  const std::shared_ptr<SocketTable> sockets_ = std::make_shared<SocketTable>();
+  MonotonicTime saturation_time_;  // When a connection last waited for a descriptor.
   WorkerPool handshake_pool_{"tls-handshake", kMaxHandshakeThreadCount};
   WorkerPool resolver_pool_{"resolver", kMaxResolverThreadCount};
   Semaphore connect_mutex_{1};
@@ -175,25 +265,30 @@ class TlsListener final : public Listener {
  private:
   Task<> accept_connections() {
     while (true) {
-      Semaphore::Permit permit = co_await handshake_slots_.acquire();
-      Result<FileDescriptor> socket = accept_socket(socket_);
-      if (socket) {
-        tasks_.spawn(authenticate_peer(socket.take_value(), std::move(permit)));
+      std::ignore = co_await wait_until_ready(loop_, socket_.get(), EPOLLIN, MonotonicTime::max());
+      Result<FileDescriptor> socket;
+      while (network_.can_accept() && (socket = accept_socket(socket_))) {
+        tasks_.spawn(authenticate_peer(network_.create_stream(socket.take_value(), std::nullopt)));
         co_await loop_.yield();
-      } else if (socket.has_error(ErrorCode::would_block)) {
-        std::ignore =
-            co_await wait_until_ready(loop_, socket_.get(), EPOLLIN, MonotonicTime::max());
-      } else {
-        // After EMFILE the socket stays readable, so waiting for it would spin.
-        QFS_LOG(warning, "{}", socket.error());
-        co_await loop_.sleep_for(kAcceptRetryDelay);
       }
+      if (socket.has_error(ErrorCode::would_block)) continue;
+      // The socket stays readable, so waiting for it would spin.
+      if (!socket) QFS_LOG(debug, "{}", socket.error());
+      network_.record_saturation();
+      co_await loop_.sleep_for(kAcceptRetryDelay);
     }
   }
 
-  Task<> authenticate_peer(FileDescriptor socket, Semaphore::Permit /*permit*/) {
-    ConnectionResult connection = co_await network_.run_handshake(
-        std::move(socket), std::nullopt, loop_.get_time() + kHandshakeTimeout);
+  Task<ConnectionResult> run_handshake(std::unique_ptr<TlsStream> stream) {
+    QFS_CO_TRY(co_await network_.wait_for_input(*stream, /*is_accepted=*/true,
+                                                loop_.get_time() + kHandshakeTimeout));
+    const Semaphore::Permit permit = co_await handshake_slots_.acquire();
+    co_return co_await network_.run_handshake(std::move(stream), /*is_accepted=*/true,
+                                              loop_.get_time() + kHandshakeTimeout);
+  }
+
+  Task<> authenticate_peer(std::unique_ptr<TlsStream> stream) {
+    ConnectionResult connection = co_await run_handshake(std::move(stream));
     if (connection) {
       on_accept_(connection.take_value());
     } else {
@@ -224,8 +319,7 @@ Result<std::unique_ptr<Listener>> TlsNetwork::listen(const std::string& address,
 
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential) {
   raise_open_file_limit();
-  auto context = QFS_TRY(create_tls_context(credential));
-  return std::make_unique<TlsNetwork>(loop, std::move(context));
+  return std::make_unique<TlsNetwork>(loop, QFS_TRY(create_identity(credential)));
 }
 
 }  // namespace quorumfs

@@ -7,8 +7,12 @@
 namespace quorumfs {
 
 // Returns a Network over TCP and mutual TLS 1.3 that presents `credential` and accepts only peers
-// certified by the same authority. It must outlive its listeners and connections. Raises the
-// process's soft limit on open files to the hard limit.
+// certified by one of its authorities. It must outlive its listeners and connections. Raises the
+// process's soft limit on open files to the hard limit, and accepts no more than SocketLimits
+// allow.
+//
+// A connection ends when either certificate expires. If the credential came from a directory, new
+// connections use a replacement there with the same name and role within a few seconds.
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential);
 
 }  // namespace quorumfs

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include "io/tcp_socket.h"
 
@@ -10,6 +11,9 @@ namespace {
 
 // Small enough to stay in the L2 cache between the cipher and the system call.
 constexpr size_t kBatchSize = 256 * kKiB;
+
+// A server sends it in place of the traffic class.
+constexpr uint8_t kConnectionLimitReply = 0xff;
 
 std::span<char> get_input_buffer() {
   thread_local Buffer buffer = Buffer::allocate(kBatchSize);
@@ -29,21 +33,36 @@ Result<size_t> send_bytes(const FileDescriptor& socket, std::string_view bytes) 
   return make_system_error(errno, "send failed");
 }
 
+// All authorities of `init` have one name, so only the signature tells them apart.
+int check_issuer(X509_STORE_CTX*, X509* subject, X509* issuer) {
+  ERR_set_mark();
+  const bool is_issuer = X509_check_issued(issuer, subject) == X509_V_OK &&
+                         X509_verify(subject, X509_get0_pubkey(issuer)) == 1;
+  ERR_pop_to_mark();
+  return is_issuer ? 1 : 0;
+}
+
+bool add_authorities(X509_STORE& store, const std::vector<OpenSslPointer<X509>>& authorities) {
+  if (authorities.size() > 1) X509_STORE_set_check_issued(&store, check_issuer);
+  return std::ranges::all_of(authorities, [&](const OpenSslPointer<X509>& authority) {
+    return X509_STORE_add_cert(&store, authority.get()) == 1;
+  });
+}
+
 }  // namespace
 
 Result<OpenSslPointer<SSL_CTX>> create_tls_context(const Credential& credential) {
-  const auto authority = QFS_TRY(parse_certificate(credential.authority_certificate));
+  const auto authorities = QFS_TRY(parse_certificates(credential.authority_certificate));
   const auto certificate = QFS_TRY(parse_certificate(credential.certificate));
   const auto key = QFS_TRY(parse_private_key(credential.private_key));
   OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
-  const bool is_configured =
-      owner && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
-      SSL_CTX_set_num_tickets(context, 0) &&
-      X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) &&
-      SSL_CTX_use_certificate(context, certificate.get()) &&
-      SSL_CTX_use_PrivateKey(context, key.get());
+  const bool is_configured = owner && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
+                             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
+                             SSL_CTX_set_num_tickets(context, 0) &&
+                             add_authorities(*SSL_CTX_get_cert_store(context), authorities) &&
+                             SSL_CTX_use_certificate(context, certificate.get()) &&
+                             SSL_CTX_use_PrivateKey(context, key.get());
   if (!is_configured) return take_openssl_error(ErrorCode::invalid_argument, "invalid credential");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -79,8 +98,10 @@ int TlsStream::read_buffered_input(BIO* bio, char* output, int size) {
 }
 
 TlsStream::TlsStream(SSL_CTX& context, FileDescriptor socket,
-                     std::optional<TrafficClass> requested_class)
+                     std::optional<TrafficClass> requested_class,
+                     std::shared_ptr<SocketTable> sockets)
     : socket_(std::move(socket)),
+      registration_(std::move(sockets), socket_.get(), /*is_accepted=*/!requested_class),
       ssl_(SSL_new(&context)),
       traffic_class_(requested_class.value_or(TrafficClass::control)) {
   BIO* buffers = BIO_new(get_buffer_method());
@@ -104,8 +125,6 @@ Result<bool> TlsStream::continue_handshake() {
   if (!unsent_.empty()) return make_error(ErrorCode::disconnected, "the send buffer is full");
   if (!*is_complete) return false;
 
-  peer_ = QFS_TRY(read_identity(*SSL_get0_peer_certificate(ssl_.get())));
-  peer_.host = get_peer_host(socket_);
   BIO* buffers = SSL_get_wbio(ssl_.get());
   BIO_up_ref(buffers);
   SSL_set0_rbio(ssl_.get(), buffers);
@@ -119,8 +138,12 @@ Result<bool> TlsStream::continue_as_client() {
     if (!QFS_TRY(check_handshake_result(SSL_write(ssl_.get(), &traffic_class_, 1)))) return false;
     has_requested_class_ = true;
   }
-  TrafficClass echoed_class{};
-  return check_handshake_result(SSL_read(ssl_.get(), &echoed_class, 1));
+  uint8_t reply = 0;
+  if (!QFS_TRY(check_handshake_result(SSL_read(ssl_.get(), &reply, 1)))) return false;
+  if (reply == kConnectionLimitReply) {
+    return make_error(ErrorCode::unreachable, "the node has reached its limit of connections");
+  }
+  return admit_peer();
 }
 
 Result<bool> TlsStream::continue_as_server() {
@@ -129,7 +152,19 @@ Result<bool> TlsStream::continue_as_server() {
     return make_error(ErrorCode::invalid_argument, "unknown traffic class: value={}",
                       static_cast<int>(traffic_class_));
   }
-  return check_handshake_result(SSL_write(ssl_.get(), &traffic_class_, 1));
+  if (QFS_TRY(admit_peer()))
+    return check_handshake_result(SSL_write(ssl_.get(), &traffic_class_, 1));
+  QFS_TRY(check_handshake_result(SSL_write(ssl_.get(), &kConnectionLimitReply, 1)));
+  return make_error(ErrorCode::overloaded, "too many connections: credential={}", peer_.name);
+}
+
+Result<bool> TlsStream::admit_peer() {
+  const X509& certificate = *SSL_get0_peer_certificate(ssl_.get());
+  peer_ = QFS_TRY(read_identity(certificate));
+  peer_.host = get_peer_host(socket_);
+  const WallTime own_expiry_time = QFS_TRY(read_expiry_time(*SSL_get_certificate(ssl_.get())));
+  return registration_.admit_peer(
+      peer_, std::min(own_expiry_time, QFS_TRY(read_expiry_time(certificate))));
 }
 
 Result<bool> TlsStream::check_handshake_result(int result) {
@@ -171,6 +206,10 @@ bool TlsStream::can_encrypt() const {
 }
 
 Status TlsStream::encrypt_record(std::string_view plaintext) {
+  if (++key_use_count_ == kMaxKeyUseCount) {
+    key_use_count_ = 0;
+    SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);  // The next write sends it.
+  }
   if (SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size())) > 0) return {};
   get_output_buffer().clear();
   return take_openssl_error(ErrorCode::disconnected, "TLS encryption failed");

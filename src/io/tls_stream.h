@@ -5,10 +5,11 @@
 #include "io/credentials.h"
 #include "io/file_descriptor.h"
 #include "io/openssl_objects.h"
+#include "io/socket_table.h"
 
 namespace quorumfs {
 
-// Returns a context for both ends of mutual TLS 1.3 under the authority of `credential`.
+// Returns a context for both ends of mutual TLS 1.3 under the authorities of `credential`.
 Result<OpenSslPointer<SSL_CTX>> create_tls_context(const Credential& credential);
 
 // TLS over a non-blocking socket. One system call moves many records, through buffers that belong
@@ -17,8 +18,12 @@ class TlsStream {
  public:
   static constexpr size_t kMaxRecordSize = 16 * kKiB;  // Plaintext.
 
+  // The records that one key encrypts. RFC 8446, section 5.5, allows 2^24.5 with AES-GCM.
+  static constexpr uint32_t kMaxKeyUseCount = 1 << 18;
+
   // A client passes the class that it requests; a server passes nullopt.
-  TlsStream(SSL_CTX& context, FileDescriptor socket, std::optional<TrafficClass> requested_class);
+  TlsStream(SSL_CTX& context, FileDescriptor socket, std::optional<TrafficClass> requested_class,
+            std::shared_ptr<SocketTable> sockets);
   TlsStream(TlsStream&&) = delete;
 
   // Returns true once both ends have accepted each other, or false if it needs more input.
@@ -48,12 +53,15 @@ class TlsStream {
 
   Result<bool> continue_as_client();
   Result<bool> continue_as_server();
+  Result<bool> admit_peer();
   Result<bool> check_handshake_result(int result);
 
   const FileDescriptor socket_;
+  SocketTable::Registration registration_;
   const OpenSslPointer<SSL> ssl_;
   TrafficClass traffic_class_;
   bool has_requested_class_ = false;
+  uint32_t key_use_count_ = 0;
   PeerIdentity peer_;
   std::string_view input_;
   Buffer unsent_;

@@ -7,6 +7,7 @@
 #include "io/tls_stream.h"
 #include "support/loopback_address.h"
 #include "support/random_bytes.h"
+#include "support/temporary_directory.h"
 
 namespace quorumfs {
 namespace {
@@ -218,10 +219,80 @@ TEST_P(TlsNetworkTest, RefusesACertificateSignedByAClient) {
 
 TEST_P(TlsNetworkTest, RefusesAnExpiredCertificate) { expect_refusal(issue({"artist"}, -1h)); }
 
+TEST_P(TlsNetworkTest, EndsAConnectionWhenItsCertificateExpires) {
+  client = create_tls_network(loop, issue({"artist"}, 4s)).value();
+  const auto connection = connect_and_accept();
+  const Receiver receiver(*accepted[0]);
+  run_until([&] { return receiver.is_closed; });
+  EXPECT_GE(loop.get_wall_time(), client->get_statistics().credential_expiry_time);
+}
+
+TEST_P(TlsNetworkTest, EndsAConnectionWhenItsCertificateIsRevoked) {
+  const auto connection = connect_and_accept();
+  const Receiver receiver(*connection);
+  server->revoke_credential(accepted[0]->get_peer().serial_number);
+  run_until([&] { return receiver.is_closed; });
+}
+
+TEST_P(TlsNetworkTest, LoadsARenewedCredential) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(save_credential(issue({"artist"}, -1h), directory.get_path()));
+  client = create_tls_network(loop, load_credential(directory.get_path()).value()).value();
+  EXPECT_TRUE(connect(*client).has_error(ErrorCode::unauthorized));
+  ASSERT_TRUE(save_credential(issue({"artist"}), directory.get_path()));
+  run_until([&] { return client->get_statistics().credential_expiry_time > loop.get_wall_time(); });
+  EXPECT_TRUE(connect(*client));
+}
+
+TEST_P(TlsNetworkTest, TrustsEveryAuthorityOfTheCredential) {
+  const Credential new_authority = create_authority("studio", 1h).value();
+  for (const std::string& authorities : {authority.certificate + new_authority.certificate,
+                                         new_authority.certificate + authority.certificate}) {
+    Credential old_credential = issue({"master-1", CredentialRole::master});
+    Credential new_credential = issue_credential(new_authority, {"artist"}, 1h).value();
+    old_credential.authority_certificate = new_credential.authority_certificate = authorities;
+    listener.reset();
+    server = create_tls_network(loop, old_credential).value();
+    listener = server->listen(address.to_string(), [](auto) {}).value();
+    EXPECT_TRUE(connect(*create_tls_network(loop, new_credential).value()));
+
+    new_credential = issue_credential(create_authority("studio", 1h).value(), {"x"}, 1h).value();
+    new_credential.authority_certificate = authorities;
+    expect_refusal(new_credential);
+  }
+}
+
+TEST(TlsStreamTest, UpdatesItsKeyBeforeTheLimitOfRecords) {
+  const Credential authority = create_authority("studio", 1h).value();
+  const auto context = create_tls_context(issue_credential(authority, {"a"}, 1h).value()).value();
+  static int received_update_count = 0;
+  SSL_CTX_set_msg_callback(context.get(),
+                           [](int is_write, int, int type, const void* bytes, size_t, SSL*, void*) {
+                             if (is_write == 0 && type == SSL3_RT_HANDSHAKE &&
+                                 *static_cast<const uint8_t*>(bytes) == SSL3_MT_KEY_UPDATE) {
+                               ++received_update_count;
+                             }
+                           });
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+  const auto sockets = std::make_shared<SocketTable>();
+  TlsStream sender(*context, FileDescriptor(descriptors[0]), TrafficClass::control, sockets);
+  TlsStream receiver(*context, FileDescriptor(descriptors[1]), std::nullopt, sockets);
+  while (!sender.continue_handshake().value()) ASSERT_TRUE(receiver.continue_handshake());
+
+  std::array<char, 16> output{};
+  for (uint32_t count = 0; count <= TlsStream::kMaxKeyUseCount; ++count) {
+    ASSERT_TRUE(sender.encrypt_record("a") && sender.send_records() && receiver.receive_records());
+    ASSERT_EQ(receiver.decrypt_into(output).value(), 1);
+  }
+  EXPECT_EQ(received_update_count, 1);
+}
+
 TEST_P(TlsNetworkTest, RefusesAClientWithoutACertificate) {
   const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
   const SocketAddress target = resolve_address(address.to_string()).value().front();
-  TlsStream stream(*context, start_connecting(target).value(), GetParam());
+  TlsStream stream(*context, start_connecting(target).value(), GetParam(),
+                   std::make_shared<SocketTable>());
   Result<bool> is_complete;
   run_until([&] {
     is_complete = stream.continue_handshake();
