@@ -1,6 +1,7 @@
 #include "consensus/log_store.h"
 
 #include "base/log.h"
+#include "base/text.h"
 #include "consensus/log_limits.h"
 
 namespace quorumfs::consensus {
@@ -28,6 +29,13 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
         .salt = runtime_.get_random()(),
         .is_bootstrapped = is_new_cluster,
         .hard_state = {.disk_state = is_new_cluster ? DiskState::verified : DiskState::stale}};
+  }
+  if (superblock_.ring_size != align_down(log_size, kDiskBlockSize)) {
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "log_size is {}, but the log was created with {}: restore that setting, or "
+        "see \"Upgrade or change the configuration\" in the runbook",
+        format_size(log_size), format_size(superblock_.ring_size));
   }
   file_->set_ring_size(superblock_.ring_size);
   write_sequence_ = superblock_.write_sequence;

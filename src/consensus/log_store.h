@@ -16,8 +16,9 @@ class LogStore {
  public:
   LogStore(Runtime& runtime, RuntimeCounter& counter) : runtime_(runtime), counter_(counter) {}
 
-  // Reads or creates the log, and persists its disk state. `log_size` and `bootstraps` apply only
-  // to an empty disk. Call it once, before any other method.
+  // Reads or creates the log, and persists its disk state. `bootstraps` applies only to an empty
+  // disk, and another `log_size` than the log's fails with invalid_argument. Call it once, before
+  // any other method.
   Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps,
                                          bool has_new_data_disk = false);
 

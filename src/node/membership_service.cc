@@ -19,7 +19,12 @@ std::vector<NodeDescriptor> list_nodes(const consensus::Membership& membership,
   if (membership.members.empty()) return configured_nodes;
   std::vector<NodeDescriptor> nodes;
   nodes.reserve(membership.members.size() + configured_nodes.size());
-  for (const consensus::Member& member : membership.members) nodes.push_back(member.node);
+  for (const consensus::Member& member : membership.members) {
+    NodeDescriptor& node = nodes.emplace_back(member.node);
+    // The membership keeps the rack of the day on which the master joined.
+    const auto configured = std::ranges::find(configured_nodes, node.id, &NodeDescriptor::id);
+    if (configured != configured_nodes.end()) node.rack = configured->rack;
+  }
   for (const NodeDescriptor& node : configured_nodes) {
     if (node.role != NodeRole::master) nodes.push_back(node);
   }

@@ -1,6 +1,7 @@
 #include "node/open_tree.h"
 
 #include "base/log.h"
+#include "base/text.h"
 #include "btree/tree_reader.h"
 #include "fs/queries/query.h"
 
@@ -22,6 +23,13 @@ Task<Result<std::unique_ptr<btree::Tree>>> open_tree(const Environment& environm
   auto tree = co_await btree::Tree::open(environment.runtime, environment.data_disk, tree_options);
   if (tree) {
     if (const Status status = co_await check_volume(**tree); !status) tree = status.error();
+  }
+  if (tree && (*tree)->get_statistics().page_size != options.tree_page_size) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "tree_page_size is {}, but the tree was created with {}: restore that "
+                         "setting, or see \"Upgrade or change the configuration\" in the runbook",
+                         format_size(options.tree_page_size),
+                         format_size((*tree)->get_statistics().page_size));
   }
   if (!tree.has_error(ErrorCode::corruption)) co_return tree;
   QFS_LOG(error, "the tree is damaged and will be copied from other nodes: {}", tree.error());

@@ -24,6 +24,7 @@ struct ClusterOptions {
   std::string role_name;
   bool prints_json = false;
   LocalClusterOptions new_cluster;
+  const CLI::App* parser = nullptr;  // Of `cluster up`.
 };
 
 // Starts each process once, also one that was still exiting when this began.
@@ -81,9 +82,35 @@ Task<Status> print_statuses(AdminClient& admin, const LocalCluster& cluster, boo
   co_return {};
 }
 
+std::string to_option_name(std::string_view key) {
+  std::string name = fmt::format("--{}", key);
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
+// An existing cluster keeps its settings, so an option with another value must not pass silently.
+template <typename T>
+Status check_settings(std::span<const NodeSetting<T>> settings, const ClusterOptions& options,
+                      const NodeConfig& config) {
+  for (const NodeSetting<T>& setting : settings) {
+    const std::string name = to_option_name(setting.key);
+    if (options.parser->count(name) == 0 ||
+        options.new_cluster.node_options.*setting.member == config.options.*setting.member) {
+      continue;
+    }
+    return make_error(ErrorCode::invalid_argument,
+                      "{} differs from the existing cluster: set {} in each node.toml instead",
+                      name, setting.key);
+  }
+  return {};
+}
+
 Status start_cluster(const ClusterOptions& options) {
   const auto cluster =
       QFS_TRY(LocalCluster::open_or_create(options.directory, options.new_cluster));
+  const NodeConfig config = QFS_TRY(cluster.load_config(cluster.list_node_names().front()));
+  QFS_TRY(check_settings<uint64_t>(kSizeSettings, options, config));
+  QFS_TRY(check_settings<Duration>(kDurationSettings, options, config));
   QFS_TRY(run_remote_task(cluster.get_client_config_path(),
                           [&](AdminClient& admin) { return start_until_serving(admin, cluster); }));
   fmt::print("All nodes are serving. Client configuration: {}\n", cluster.get_client_config_path());
@@ -132,12 +159,6 @@ Status add_node(const ClusterOptions& options) {
   return QFS_TRY(cluster.find_process(name)).start();
 }
 
-std::string to_option_name(std::string_view key) {
-  std::string name = fmt::format("--{}", key);
-  std::ranges::replace(name, '_', '-');
-  return name;
-}
-
 void add_creation_options(CLI::App& parser, LocalClusterOptions& options) {
   parser.add_option("--masters", options.master_count, "Number of masters")
       ->check(CLI::Range(size_t{1}, LocalCluster::kMaxNodeCount))
@@ -169,6 +190,7 @@ void add_cluster_commands(CLI::App& program) {
   };
   const auto up = add_subcommand("up", "Start all nodes and wait until they serve", start_cluster);
   add_creation_options(up.parser, up.options.new_cluster);
+  up.options.parser = &up.parser;
   add_subcommand("down", "Stop all nodes and keep their data", stop_cluster);
   const auto status = add_subcommand("status", "Show each node and its process", report_status);
   status.parser.add_flag("--json", status.options.prints_json, "Print JSON");
