@@ -56,3 +56,11 @@ not in overload. A build without totals changed 4.40 records per create; its tim
   deltas halve the step's work and keep the journal's size, for 4.89 records per create instead of 4.87.
 - A directory whose inode is rewritten anyway now settles its own deltas there. The figures are in the
   second round of [apply-speed.md](apply-speed.md).
+
+## Sizes beyond 64 bits
+
+Three sparse files of 2^63-1 bytes wrapped the total around, and a directory whose sizes added up to 2^64 could be
+moved into any quota. A lower limit on a file's size only raises the number of files that it takes. Refusing growth past
+2^63 in the volume would let one user's `truncate` stop everybody's writes, and refusing the query would take `du /` from
+everybody. So byte counts have 128 bits. The upper half is a carry on top of a signed lower half, which makes it zero, and
+absent from the record, for ordinary negative deltas too. A count that wrapped before the upgrade stays right only modulo 2^64.

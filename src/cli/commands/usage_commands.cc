@@ -30,6 +30,17 @@ Task<Result<DirectoryTotals>> read_totals(client::Client& client, std::string pa
                                   directory.view_txid);
 }
 
+// Few JSON parsers accept an integer of more than 64 bits, so that is a string of digits.
+Json convert_byte_count(const DirectoryTotals& totals) {
+  if (totals.byte_count_high == 0) return totals.byte_count;
+  return fmt::format("{}", totals.get_byte_count());
+}
+
+std::string format_byte_count(const DirectoryTotals& totals) {
+  if (totals.byte_count_high == 0) return format_size(totals.byte_count);
+  return fmt::format("{:.1f} EiB", static_cast<double>(totals.get_byte_count()) / 0x1p60);
+}
+
 Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
   Json objects = Json::array();
   std::vector<TableRow> rows = {
@@ -38,13 +49,13 @@ Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
     const Result<DirectoryTotals> totals = co_await read_totals(client, path);
     if (!totals) co_return add_path_to_error(totals.error(), path);
     objects.push_back({{"path", escape_bytes(path)},
-                       {"byte_count", totals->byte_count},
+                       {"byte_count", convert_byte_count(*totals)},
                        {"file_count", totals->file_count},
                        {"directory_count", totals->directory_count},
                        {"last_change_txid", totals->last_change_txid},
                        {"max_bytes", totals->max_bytes},
                        {"max_file_count", totals->max_file_count}});
-    rows.push_back({format_size(totals->byte_count), std::to_string(totals->file_count),
+    rows.push_back({format_byte_count(*totals), std::to_string(totals->file_count),
                     std::to_string(totals->directory_count),
                     std::to_string(totals->last_change_txid),
                     totals->max_bytes == 0 ? "-" : format_size(totals->max_bytes),

@@ -20,12 +20,12 @@ Result<DirectoryList> list_quotas(Transaction& transaction, InodeId directory) {
   return directories;
 }
 
-bool exceeds_limit(uint64_t old_usage, uint64_t new_usage, uint64_t limit) {
+bool exceeds_limit(__uint128_t old_usage, __uint128_t new_usage, __uint128_t limit) {
   return limit != 0 && new_usage > std::max(old_usage, limit);
 }
 
 Status check_usage(const Quota& quota, const Totals& old_usage) {
-  if (exceeds_limit(old_usage.byte_count, quota.usage.byte_count, quota.max_bytes) ||
+  if (exceeds_limit(get_total_size(old_usage), get_total_size(quota.usage), quota.max_bytes) ||
       exceeds_limit(old_usage.file_count, quota.usage.file_count, quota.max_file_count)) {
     return ErrorCode::quota_exceeded;
   }
@@ -35,7 +35,7 @@ Status check_usage(const Quota& quota, const Totals& old_usage) {
 void add_usage(Transaction& transaction, const DirectoryList& directories, const Totals& change) {
   for (const InodeId directory : directories) {
     Quota quota = read_quota(transaction, directory);
-    quota.usage += change;
+    quota.usage = to_stored_totals(transaction, quota.usage += change);
     transaction.put_value(make_key(directory, InodePart::quota), quota);
   }
 }
@@ -44,7 +44,9 @@ Result<Totals> compute_usage(Transaction& transaction, const Inode& inode) {
   if (!inode.is_directory()) return get_own_totals(inode);
   const Totals totals =
       QFS_TRY(compute_exact_totals(transaction, inode.id, transaction.get_totals_deltas()));
-  return Totals{totals.byte_count, totals.file_count};
+  return to_stored_totals(transaction, {.byte_count = totals.byte_count,
+                                        .file_count = totals.file_count,
+                                        .byte_count_carry = totals.byte_count_carry});
 }
 
 }  // namespace

@@ -58,8 +58,9 @@ DeltaList take_section(Transaction& transaction, uint64_t section) {
 void append_deltas(Transaction& transaction, uint64_t section,
                    std::span<const TotalsDelta> deltas) {
   while (!deltas.empty()) {
-    const JournalRecord record(deltas.begin(),
-                               deltas.begin() + std::min(deltas.size(), kDeltasPerRecord));
+    JournalRecord record(deltas.begin(),
+                         deltas.begin() + std::min(deltas.size(), kDeltasPerRecord));
+    for (TotalsDelta& delta : record) delta.change = to_stored_totals(transaction, delta.change);
     const uint64_t number = transaction.get_volume().journal.next_record_number++;
     transaction.put_value(Key(KeySpace::totals_journal, section, number), record);
     deltas = deltas.subspan(record.size());
@@ -127,7 +128,8 @@ Totals read_totals_record(Reader& reader, InodeId directory) {
 void settle_in_written_inodes(Transaction& transaction, DeltaList& deltas) {
   for (auto& [directory, change] : deltas) {
     while (Inode* const inode = transaction.find_written_directory(directory)) {
-      inode->directory->inline_totals += change;
+      Totals& totals = inode->directory->inline_totals;
+      totals = to_stored_totals(transaction, totals += change);
       directory = inode->get_parent();
     }
   }
@@ -139,6 +141,17 @@ void settle_in_written_inodes(Transaction& transaction, DeltaList& deltas) {
 Totals get_own_totals(const Inode& inode) {
   if (inode.is_directory()) return {.directory_count = 1};
   return {.byte_count = inode.is_regular() ? static_cast<int64_t>(inode.size) : 0, .file_count = 1};
+}
+
+Totals to_stored_totals(const Transaction& transaction, Totals totals) {
+  if (!transaction.has_semantics(2)) totals.byte_count_carry = 0;
+  return totals;
+}
+
+__uint128_t get_total_size(const Totals& totals) {
+  // Only a count that wrapped around under version 1 is negative.
+  if (totals.get_byte_count() < 0) return static_cast<uint64_t>(totals.byte_count);
+  return totals.get_byte_count();
 }
 
 Totals read_settled_totals(Reader& reader, InodeId directory) {
@@ -173,7 +186,7 @@ Status settle_next_shard(Transaction& transaction) {
   std::ranges::sort(sums, {}, &TotalsDelta::directory);  // Visits each leaf once.
   for (auto& [directory, totals] : sums) {
     totals += read_totals_record(transaction, directory);
-    transaction.put_value(Key(KeySpace::totals, directory), totals);
+    transaction.put_value(Key(KeySpace::totals, directory), to_stored_totals(transaction, totals));
   }
   if (journal.next_shard == 0) journal.round_txid = transaction.get_txid() - 1;
   journal.next_shard = (journal.next_shard + 1) % kShardCount;

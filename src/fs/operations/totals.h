@@ -29,6 +29,12 @@ using TotalsByDirectory = absl::flat_hash_map<InodeId, Totals>;
 // Returns what a file, or a directory without its contents, adds to the totals of its parent.
 Totals get_own_totals(const Inode& inode);
 
+// Returns what a record stores for `totals`. Version 1 stores byte counts modulo 2^64.
+Totals to_stored_totals(const Transaction& transaction, Totals totals);
+
+// Returns the byte count of the whole contents of a directory, as opposed to a change.
+__uint128_t get_total_size(const Totals& totals);
+
 Totals read_settled_totals(Reader& reader, InodeId directory);
 
 // Returns what the journal adds to the settled totals of each directory.

@@ -167,13 +167,14 @@ class QueryRunner {
     const Totals totals = QFS_TRY(compute_exact_totals(reader_, directory));
     const Quota quota = read_quota(reader_, directory);
     return DirectoryTotals{
-        .byte_count = static_cast<uint64_t>(totals.byte_count),
+        .byte_count = static_cast<uint64_t>(get_total_size(totals)),
         .file_count = static_cast<uint64_t>(totals.file_count),
         .directory_count = static_cast<uint64_t>(totals.directory_count),
         .last_change_txid =
             std::max(totals.last_change_txid, reader_.read_volume().unattributed_change_txid),
         .max_bytes = quota.max_bytes,
-        .max_file_count = quota.max_file_count};
+        .max_file_count = quota.max_file_count,
+        .byte_count_high = static_cast<uint64_t>(get_total_size(totals) >> 64)};
   }
 
  private:

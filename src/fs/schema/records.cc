@@ -21,6 +21,11 @@ void shift_time(WallTime& time, int64_t nanoseconds) {
   time = WallTime(Duration(add_wrapping(to_nanoseconds(time), nanoseconds)));
 }
 
+void set_byte_count(Totals& totals, __int128_t count) {
+  totals.byte_count = static_cast<int64_t>(count);
+  totals.byte_count_carry = static_cast<int64_t>((count - totals.byte_count) >> 64);
+}
+
 }  // namespace
 
 Attributes Inode::get_attributes() const {
@@ -46,7 +51,7 @@ Txid Inode::get_revocation_txid(uint32_t access_mask) const {
 }
 
 Totals& Totals::operator+=(const Totals& other) {
-  byte_count = add_wrapping(byte_count, other.byte_count);
+  set_byte_count(*this, get_byte_count() + other.get_byte_count());
   file_count = add_wrapping(file_count, other.file_count);
   directory_count = add_wrapping(directory_count, other.directory_count);
   last_change_txid = std::max(last_change_txid, other.last_change_txid);
@@ -54,8 +59,10 @@ Totals& Totals::operator+=(const Totals& other) {
 }
 
 Totals Totals::operator-() const {
-  return {negate_wrapping(byte_count), negate_wrapping(file_count),
-          negate_wrapping(directory_count), last_change_txid};
+  Totals negated{0, negate_wrapping(file_count), negate_wrapping(directory_count),
+                 last_change_txid};
+  set_byte_count(negated, -get_byte_count());
+  return negated;
 }
 
 void encode_record(Encoder& encoder, const Inode& inode) {
