@@ -6,7 +6,7 @@
 namespace quorumfs::fs {
 namespace {
 
-// Each apply_operation returns whether the operation succeeds.
+// Each apply_operation returns the outcome that Linux specifies.
 class Model {
  public:
   using File = std::shared_ptr<std::string>;  // The contents, or nullptr for a directory.
@@ -14,84 +14,114 @@ class Model {
 
   const Files& get_files() const { return files_; }
 
-  bool apply_operation(const operation::Create& create, const std::string& data) {
-    return add_file(create.location,
-                    S_ISDIR(create.mode) ? nullptr : std::make_shared<std::string>(data));
+  Status apply_operation(const operation::Create& create, const std::string& data) {
+    QFS_TRY(check_absent(create.location.path));
+    files_[create.location.path] =
+        S_ISDIR(create.mode) ? nullptr : std::make_shared<std::string>(data);
+    return {};
   }
 
-  bool apply_operation(const operation::Link& link, const std::string&) {
-    return find_file(link.source) && add_file(link.destination, find_file(link.source));
+  Status apply_operation(const operation::Link& link, const std::string&) {
+    const File file = QFS_TRY(resolve_path(link.source.path));
+    QFS_TRY(check_absent(link.destination.path));
+    if (!file) return ErrorCode::not_permitted;
+    files_[link.destination.path] = file;
+    return {};
   }
 
-  bool apply_operation(const operation::Unlink& unlink, const std::string&) {
-    return find_file(unlink.location) && files_.erase(unlink.location.path) == 1;
+  Status apply_operation(const operation::Unlink& unlink, const std::string&) {
+    QFS_TRY(resolve_file(unlink.location));
+    files_.erase(unlink.location.path);
+    return {};
   }
 
-  bool apply_operation(const operation::RemoveDirectory& removal, const std::string&) {
+  Status apply_operation(const operation::RemoveDirectory& removal, const std::string&) {
     const std::string& path = removal.location.path;
-    return !path.empty() && is_directory(path) && !has_children(path) && files_.erase(path) == 1;
+    if (path.empty()) return ErrorCode::busy;
+    QFS_TRY(check_directory(path));
+    if (has_children(path)) return ErrorCode::not_empty;
+    files_.erase(path);
+    return {};
   }
 
-  bool apply_operation(const operation::Rename& rename, const std::string&) {
+  Status apply_operation(const operation::Rename& rename, const std::string&) {
     const std::string& source = rename.source.path;
     const std::string& destination = rename.destination.path;
-    if (!may_rename(source, destination, rename.mode)) return false;
+    QFS_TRY(check_rename(source, destination, rename.mode));
     // POSIX: a rename between two links of one file does nothing.
-    if (files_[source] && files_[source] == find_file(rename.destination)) return true;
+    if (files_[source] && files_[source] == resolve_path(destination).value_or(nullptr)) return {};
     const Files moved = take_subtree(source);
     const Files replaced = take_subtree(destination);
     for (const auto& [suffix, file] : moved) files_[destination + suffix] = file;
-    if (rename.mode != operation::RenameMode::exchange) return true;
+    if (rename.mode != operation::RenameMode::exchange) return {};
     for (const auto& [suffix, file] : replaced) files_[source + suffix] = file;
-    return true;
+    return {};
   }
 
-  bool apply_operation(const operation::SetAttributes& update, const std::string&) {
-    const File file = find_file(update.location);
-    if (file) file->resize(*update.size);
-    return file != nullptr;
+  Status apply_operation(const operation::SetAttributes& update, const std::string&) {
+    QFS_TRY(resolve_file(update.location))->resize(*update.size);
+    return {};
   }
 
-  bool apply_operation(const operation::Write& write, const std::string& data) {
-    const File file = find_file(write.location);
-    if (!file || data.empty()) return file != nullptr;
+  Status apply_operation(const operation::Write& write, const std::string& data) {
+    const File file = QFS_TRY(resolve_file(write.location));
+    if (data.empty()) return {};
     const size_t offset = write.appends ? file->size() : write.offset;
     file->resize(std::max(file->size(), offset + data.size()));
     file->replace(offset, data.size(), data);
-    return true;
+    return {};
   }
 
-  bool apply_operation(const operation::Allocate& punch, const std::string&) {
-    const std::string zeros(read_range(punch.location, punch.offset, punch.size).size(), '\0');
+  Status apply_operation(const operation::Allocate& punch, const std::string&) {
+    const File file = QFS_TRY(resolve_file(punch.location));
+    const std::string zeros(read_range(*file, punch.offset, punch.size).size(), '\0');
     return apply_operation(operation::Write{punch.location, punch.offset}, zeros);
   }
 
-  bool apply_operation(const operation::CloneRange& clone, const std::string&) {
-    const std::string data = read_range(clone.source, clone.source_offset, clone.size);
+  Status apply_operation(const operation::CloneRange& clone, const std::string&) {
+    const File source = QFS_TRY(resolve_file(clone.source));
+    const File destination = QFS_TRY(resolve_file(clone.destination));
+    const std::string data = read_range(*source, clone.source_offset, clone.size);
     const auto [lower, upper] = std::minmax(clone.source_offset, clone.destination_offset);
-    const File source = find_file(clone.source);
-    if (!source || (source == find_file(clone.destination) && upper - lower < data.size())) {
-      return false;
-    }
+    if (source == destination && upper - lower < data.size()) return ErrorCode::invalid_argument;
     return apply_operation(operation::Write{clone.destination, clone.destination_offset}, data);
   }
 
-  bool apply_operation(const operation::SetQuota& update, const std::string&) {
-    return is_directory(update.location.path);
+  Status apply_operation(const operation::SetQuota& update, const std::string&) {
+    return check_directory(update.location.path);
   }
 
-  bool apply_operation(const operation::AcquireLease& acquire, const std::string&) {
-    return files_.contains(acquire.location.path);
+  Status apply_operation(const operation::AcquireLease& acquire, const std::string&) {
+    QFS_TRY(resolve_path(acquire.location.path));
+    return {};
   }
 
-  bool apply_operation(const auto&, const std::string&) { return false; }
+  Status apply_operation(const auto&, const std::string&) { return ErrorCode::not_supported; }
 
  private:
-  bool is_directory(const std::string& path) const {
-    return files_.contains(path) && !files_.at(path);
+  Result<File> resolve_path(const std::string& path) const {
+    if (files_.contains(path)) return files_.at(path);
+    QFS_TRY(check_parent(path));
+    return ErrorCode::not_found;
   }
-  bool has_parent(const std::string& path) const {
-    return is_directory(path.substr(0, path.rfind('/')));
+
+  Result<File> resolve_file(const Location& location) const {
+    const File file = QFS_TRY(resolve_path(location.path));
+    if (!file) return ErrorCode::is_directory;
+    return file;
+  }
+
+  Status check_directory(const std::string& path) const {
+    if (QFS_TRY(resolve_path(path))) return ErrorCode::not_directory;
+    return {};
+  }
+
+  Status check_parent(const std::string& path) const {
+    return check_directory(path.substr(0, path.rfind('/')));
+  }
+
+  Status check_absent(const std::string& path) const {
+    return files_.contains(path) ? ErrorCode::already_exists : check_parent(path);
   }
 
   bool has_children(const std::string& path) const {
@@ -99,29 +129,29 @@ class Model {
     return next != files_.end() && next->first.starts_with(path + "/");
   }
 
-  File find_file(const Location& location) const {
-    return files_.contains(location.path) ? files_.at(location.path) : nullptr;
+  static std::string read_range(const std::string& contents, size_t offset, size_t size) {
+    return offset < contents.size() ? contents.substr(offset, size) : "";
   }
 
-  std::string read_range(const Location& location, size_t offset, size_t size) const {
-    const File file = find_file(location);
-    return file && offset < file->size() ? file->substr(offset, size) : "";
-  }
-
-  bool add_file(const Location& location, File file) {
-    return has_parent(location.path) && files_.emplace(location.path, std::move(file)).second;
-  }
-
-  bool may_rename(const std::string& source, const std::string& destination,
-                  operation::RenameMode mode) const {
-    if (source.empty() || !files_.contains(source) || !has_parent(destination)) return false;
-    if (destination.starts_with(source + "/") || source.starts_with(destination + "/")) {
-      return false;
+  // In the order of the checks of renameat2.
+  Status check_rename(const std::string& source, const std::string& destination,
+                      operation::RenameMode mode) const {
+    using enum operation::RenameMode;
+    QFS_TRY(check_parent(source));
+    QFS_TRY(check_parent(destination));
+    if (source.empty() || (destination.empty() && mode != no_replace)) return ErrorCode::busy;
+    const File moved = QFS_TRY(resolve_path(source));
+    const bool has_target = files_.contains(destination);
+    if (mode == no_replace && has_target) return ErrorCode::already_exists;
+    if (mode == exchange && !has_target) return ErrorCode::not_found;
+    if (destination.starts_with(source + "/")) return ErrorCode::invalid_argument;
+    if (source.starts_with(destination + "/")) {
+      return mode == exchange ? ErrorCode::invalid_argument : ErrorCode::not_empty;
     }
-    if (!files_.contains(destination)) return mode != operation::RenameMode::exchange;
-    if (mode != operation::RenameMode::replace) return mode == operation::RenameMode::exchange;
-    return source == destination ||
-           (is_directory(source) == is_directory(destination) && !has_children(destination));
+    if (mode == exchange || !has_target || source == destination) return {};
+    if (moved && !files_.at(destination)) return ErrorCode::is_directory;
+    if (!moved && files_.at(destination)) return ErrorCode::not_directory;
+    return has_children(destination) ? ErrorCode::not_empty : Status();
   }
 
   // The keys of the result are relative to `root`.
@@ -250,11 +280,11 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
           clone && result && result->size != 0) {
         clone->size = std::min(clone->size, result->size);
       }
-      const bool succeeds = std::visit(
+      const Status expected = std::visit(
           [&](const auto& alternative) { return model.apply_operation(alternative, data); },
           operation);
-      ASSERT_EQ(result.has_value(), succeeds)
-          << operation.index() << " " << describe_outcome(result);
+      ASSERT_EQ(describe_outcome(result), describe_outcome(expected))
+          << "operation_index=" << operation.index();
     }
   }
 
