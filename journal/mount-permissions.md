@@ -20,9 +20,43 @@ wrongly: a thread that changed only its groups could `stat` below a directory of
 of mode 0701 that excludes the group. `test_each_lookup_uses_the_current_groups` showed both.
 
 Chosen: read afresh for lookups too, through a descriptor that stays open. One read costs 12 µs of CPU
-time on a loaded machine. Reads, writes, GETATTR and all requests of root need no groups. If the cost
+time on a loaded machine. Reads, writes, GETATTR and the requests of root with all capabilities need no groups. If the cost
 shows, the safe saving is to skip the read when a leased parent's mode gives the group and others the
 same search bit.
+
+## Capabilities
+
+The release took uid 0 for all capabilities and other users for none. `CapEff` is in the same status
+file, but reading that for root would have added its cost to every request of root. `capget` on the
+thread and one `readlink` of its user namespace replace it. Only a thread in another user namespace
+costs more: its two ID maps, which travel with the request, because the server finds the file's owner.
+
+`/proc` shows a thread's own credentials, and the kernel sometimes acts with others. A request whose uid
+is not the thread's filesystem uid comes from `access` if it is the real uid, and else from a stacked
+filesystem. overlayfs lends its mounter's `CAP_SYS_ADMIN` without changing the uid of a container's
+root. Believing `/proc` there would hide `trusted.overlay.opaque` and bring deleted directories back, so
+reads of `trusted.` names rely on the kernel's own check.
+
+## Callers outside the daemon's PID namespace
+
+Their requests have thread ID 0, so nothing can be read about them.
+
+| Option | Result |
+| --- | --- |
+| No groups and no capabilities | Safe, but the host's root and every team directory stop working |
+| `FUSE_CREATE_SUPP_GROUP` | One group, and only for creates |
+| Let the kernel check | Chosen whenever the daemon is not in the initial PID namespace |
+
+The mount cannot switch later, since INIT fixes the mode. The server is told that the host has checked the
+caller, and grants what some groups and capabilities of that uid would get, within the credential's limit.
+A create that finds a file is the exception, because the kernel has checked only the directory.
+
+## The sysctls
+
+The kernel applies `fs.protected_symlinks`, `fs.protected_fifos` and `fs.protected_regular` from the attributes of
+its lookups. It leaves two gaps, so `Link` and `Create` carry the host's setting. `may_linkat` asks the filesystem
+whether the caller can read and write the file, and FUSE always says yes. And a CREATE that finds a file, which
+another host made after the lookup, counts as having created it.
 
 ## FIFOs, sockets and devices
 

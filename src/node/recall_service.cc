@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "btree/tree_reader.h"
+#include "fs/operations/mutation_checks.h"
 #include "fs/queries/query.h"
+#include "fs/schema/reader.h"
 
 namespace quorumfs::node {
 namespace {
@@ -15,8 +17,8 @@ constexpr Duration kMaxWait = 60s;
 RecallService::RecallService(Runtime& runtime, RpcServer& server, btree::Tree& tree)
     : runtime_(runtime), tree_(tree) {
   server.add_request_handler<WaitForRecallsRequest>(
-      kAllRoles, [this](const PeerIdentity&, WaitForRecallsRequest request) {
-        return handle_request(request);
+      kAllRoles, [this](const PeerIdentity& peer, WaitForRecallsRequest request) {
+        return handle_request(request, fs::compute_owner(peer.name));
       });
 }
 
@@ -29,26 +31,33 @@ void RecallService::notify_sessions(const std::vector<SessionId>& sessions) {
   }
 }
 
-Task<Result<LeaseRecalls>> RecallService::handle_request(WaitForRecallsRequest request) {
+Task<Result<LeaseRecalls>> RecallService::handle_request(WaitForRecallsRequest request,
+                                                         uint64_t owner) {
   SessionWaiters& waiters = waiters_[request.session];
   ++waiters.request_count;
   const absl::Cleanup unregister = [&] {
     if (--waiters.request_count == 0) waiters_.erase(request.session);
   };
 
-  LeaseRecalls recalls = QFS_CO_TRY(co_await read_recalls(request.session));
+  LeaseRecalls recalls = QFS_CO_TRY(co_await read_recalls(request.session, owner));
   const bool has_recalls = !recalls.directories.empty() || !recalls.files.empty();
   if (has_recalls && recalls.txid > request.after_txid) co_return recalls;
   if (waiters.last_recall_txid <= recalls.txid) {
     co_await runtime_.wait_for(waiters.lease_recalled, std::clamp(request.timeout, {}, kMaxWait));
   }
-  co_return co_await read_recalls(request.session);
+  co_return co_await read_recalls(request.session, owner);
 }
 
-Task<Result<LeaseRecalls>> RecallService::read_recalls(SessionId session) {
+Task<Result<LeaseRecalls>> RecallService::read_recalls(SessionId session, uint64_t owner) {
   btree::TreeReader reader(tree_);
-  co_return co_await btree::run_read(reader,
-                                     [&] { return fs::read_lease_recalls(reader, session); });
+  co_return co_await btree::run_read(reader, [&]() -> Result<LeaseRecalls> {
+    const std::optional<fs::Session> holder = fs::Reader(reader).find_session(session);
+    if (holder && holder->owner != owner) {
+      return make_error(ErrorCode::unauthorized,
+                        "session belongs to another credential: session={}", session);
+    }
+    return fs::read_lease_recalls(reader, session);
+  });
 }
 
 }  // namespace quorumfs::node

@@ -23,8 +23,9 @@ class RecallService {
     Notifier lease_recalled;
   };
 
-  Task<Result<LeaseRecalls>> handle_request(WaitForRecallsRequest request);
-  Task<Result<LeaseRecalls>> read_recalls(SessionId session);
+  Task<Result<LeaseRecalls>> handle_request(WaitForRecallsRequest request, uint64_t owner);
+  // Fails with `unauthorized` unless the session is that of the credential `owner`.
+  Task<Result<LeaseRecalls>> read_recalls(SessionId session, uint64_t owner);
 
   Runtime& runtime_;
   btree::Tree& tree_;

@@ -1,4 +1,5 @@
 #include "fs/operations/mutation_checks.h"
+#include "protocol/acl.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {
@@ -154,6 +155,88 @@ TEST_F(PermissionsTest, XattrValuesOfAnySizeReplaceEachOther) {
   EXPECT_OUTCOME(value_too_large, run_mutation(SetXattr{file, name, make_random_bytes(65537)}));
   EXPECT_OUTCOME(success, run_mutation(operation::RemoveXattr{file, name}));
   EXPECT_OUTCOME(no_attribute, run_mutation(operation::RemoveXattr{file, name}));
+}
+
+TEST_F(PermissionsTest, ProtectedLinkNeedsOwnershipOrAccessToAPlainFile) {
+  const Location file = create_owned_file(0644);
+  auto link_file = [&, index = 0](TestClient& client, bool is_protected = true) mutable {
+    return run_mutation(client, operation::Link{.source = file,
+                                                .destination = locate_path(std::to_string(++index)),
+                                                .is_protected = is_protected});
+  };
+  EXPECT_OUTCOME(not_permitted, link_file(other));
+  EXPECT_OUTCOME(success, link_file(other, /*is_protected=*/false));
+  EXPECT_OUTCOME(success, link_file(owner));
+  EXPECT_OUTCOME(success, run_mutation(SetAttributes{.location = file, .mode = 0666}));
+  EXPECT_OUTCOME(success, link_file(other));
+  EXPECT_OUTCOME(success, run_mutation(SetAttributes{.location = file, .mode = 04666}));
+  EXPECT_OUTCOME(not_permitted, link_file(other));
+}
+
+TEST_F(PermissionsTest, ProtectedCreateRefusesAForeignFileInASharedStickyDirectory) {
+  create_owned_file(0666);
+  const auto open_file = [&](TestClient& client, uint8_t protection_level) {
+    return run_mutation(client, Create{.location = locate_path("owned"),
+                                       .mode = S_IFREG,
+                                       .is_exclusive = false,
+                                       .protected_regular = protection_level});
+  };
+  EXPECT_OUTCOME(success, open_file(other, 0));
+  EXPECT_OUTCOME(access_denied, open_file(other, 1));
+  EXPECT_OUTCOME(success, open_file(owner, 2));
+  EXPECT_OUTCOME(success, run_mutation(SetAttributes{.mode = 01775}));
+  EXPECT_OUTCOME(success, open_file(other, 1));
+  EXPECT_OUTCOME(access_denied, open_file(other, 2));
+}
+
+TEST_F(PermissionsTest, TheHostsCheckDoesNotCoverAFileThatACreateFinds) {
+  create_owned_file(0600);
+  other.caller.is_checked_by_host = true;
+  const Create create{.location = locate_path("owned"),
+                      .mode = S_IFREG,
+                      .is_exclusive = false,
+                      .access_mask = R_OK};
+  EXPECT_OUTCOME(access_denied, run_mutation(other, create));
+}
+
+TEST_F(PermissionsTest, AnAclOfACachedDirectoryAppliesToPathsThroughIt) {
+  const Location directory{create_directory("outer")};
+  create_directory("outer/inner");
+  create_file("outer/inner/file");
+  const query::GetAttributes lookup{locate_path("outer/inner/file")};
+  EXPECT_OUTCOME(success, answer_query(lookup, other.caller));
+  const Acl acl = {{AclTag::owner, 7},
+                   {AclTag::named_user, 0, other.caller.uid},
+                   {AclTag::owning_group, 5},
+                   {AclTag::mask, 5},
+                   {AclTag::other, 5}};
+  EXPECT_OUTCOME(success,
+                 run_mutation(SetXattr{directory, std::string(kAccessAclName), encode_acl(acl)}));
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_OUTCOME(access_denied, answer_query(lookup, other.caller));
+    EXPECT_OUTCOME(success, answer_query(lookup, owner.caller));
+  }
+}
+
+TEST_F(PermissionsTest, TheLargestAclIsInheritedAndALargerOneIsRefused) {
+  const Location directory{create_directory("team", 0777)};
+  Acl acl = {{AclTag::owner, 7}, {AclTag::owning_group}, {AclTag::mask, 7}, {AclTag::other}};
+  acl.insert(acl.begin() + 1, kMaxAclEntryCount - acl.size(), {AclTag::named_user, 7, 2000});
+  const std::string name(kDefaultAclName);
+  EXPECT_OUTCOME(success, run_mutation(SetXattr{directory, name, encode_acl(acl)}));
+  const Location file{create_file("team/file", "", 0777)};
+  EXPECT_EQ(answer_query(query::GetXattr{file, std::string(kAccessAclName)}).value(),
+            encode_acl(acl));
+  EXPECT_OUTCOME(success, run_mutation(other, operation::Write{file}, "data"));
+  acl.insert(acl.begin() + 1, {AclTag::named_user, 7, 1});
+  EXPECT_OUTCOME(value_too_large, run_mutation(SetXattr{directory, name, encode_acl(acl)}));
+}
+
+TEST(PermissionsVersionTest, VersionOneHasNoAcls) {
+  TestVolume volume(/*miss_probability=*/0, /*semantics_version=*/1);
+  const Acl acl = {{AclTag::owner, 7}, {AclTag::owning_group}, {AclTag::other}};
+  EXPECT_OUTCOME(not_supported,
+                 volume.run_mutation(SetXattr{{}, std::string(kAccessAclName), encode_acl(acl)}));
 }
 
 TEST(CommandTest, RolesLimitOperations) {

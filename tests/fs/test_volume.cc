@@ -42,7 +42,7 @@ Result<MutationResult> TestVolume::apply_command(CommandBody command) {
 }
 
 TestClient TestVolume::open_client(Caller caller) {
-  const ClientMutation open{.operation = operation::OpenSession{"test"}};
+  const ClientMutation open{.caller = caller, .operation = operation::OpenSession{"test"}};
   return {apply_command(open).value().session->session, std::move(caller)};
 }
 

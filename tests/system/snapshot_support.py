@@ -7,6 +7,8 @@ import stat
 from collections.abc import Iterator
 from pathlib import Path
 
+from permission_support import ACCESS_ACL, DEFAULT_ACL, encode_acl
+
 NAMES = ["a", "b", "c", "d", "e", "f", "g", "h"]
 SIZES = [1, 100, 1500, 70_000, 1_200_000]
 EXPECTED_ERRNOS = {errno.EEXIST, errno.EINVAL, errno.EISDIR, errno.ENOTDIR, errno.ENOTEMPTY}
@@ -53,7 +55,7 @@ def describe_file(path: Path, status: os.stat_result) -> dict[str, object]:
 
 def change_file(generator: random.Random, path: Path) -> None:
     status = path.stat()
-    match generator.choice(["mode", "xattr"] + (["write", "truncate"] * 2) * path.is_file()):
+    match generator.choice(["mode", "xattr", "acl"] + (["write", "truncate"] * 2) * path.is_file()):
         case "mode":
             if os.geteuid() == 0:
                 os.chown(path, generator.randrange(3), generator.randrange(3))
@@ -64,6 +66,12 @@ def change_file(generator: random.Random, path: Path) -> None:
                 os.removexattr(path, name)
             else:
                 os.setxattr(path, name, generator.randbytes(generator.choice([0, 10, 5000])))
+        case "acl":
+            name = generator.choice([ACCESS_ACL, DEFAULT_ACL]) if path.is_dir() else ACCESS_ACL
+            if name in os.listxattr(path):
+                os.removexattr(path, name)
+            else:
+                os.setxattr(path, name, encode_acl("u::7,u:1001:6,g::0,m::7,o::5"))
         case "write":
             with path.open("r+b") as file:
                 file.seek(generator.choice([0, 0, *SIZES, 1 << 33]))

@@ -1,7 +1,10 @@
 """The share of examples/smb.conf, served by a private smbd on a loopback port."""
 
+import contextlib
 import dataclasses
+import errno
 import os
+import pwd
 import re
 import signal
 import socket
@@ -13,7 +16,9 @@ from pathlib import Path
 import pytest
 
 from harness import REPOSITORY_ROOT, Cluster, Mount, run_command, wait_until
+from harness.network import enter_namespace
 from harness.process import read_process_counter
+from mount_support import expect_errno, switch_user
 
 pytestmark = pytest.mark.needs_root  # smbd switches users.
 
@@ -77,24 +82,48 @@ def reserved_port() -> Iterator[int]:
         yield reservation.getsockname()[1]
 
 
-@pytest.fixture
-def share(cluster: Cluster, scratch_directory: Path, reserved_port: int) -> Iterator[Share]:
-    mount = cluster.mount_node("master-1")
-    directory = scratch_directory / "samba"
+@contextlib.contextmanager
+def serve_share(mount: Mount, directory: Path, port: int) -> Iterator[Share]:
     directory.mkdir()
     share_section = (REPOSITORY_ROOT / "examples/smb.conf").read_text()
     (directory / "smb.conf").write_text(
-        GLOBAL_SECTION.format(port=reserved_port, directory=directory)
+        GLOBAL_SECTION.format(port=port, directory=directory)
         + share_section.replace("/mnt/studio", str(mount.path))
     )
     command = ["/usr/sbin/smbd", "--foreground", "--no-process-group", "--debug-stdout"]
     command += [f"--configfile={directory}/smb.conf", f"--log-basename={directory}"]
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True) as server:
         try:
-            wait_until(lambda: is_listening(reserved_port), "smbd listens")
-            yield Share(mount, directory, reserved_port)
+            wait_until(lambda: is_listening(port), "smbd listens")
+            yield Share(mount, directory, port)
         finally:
             os.killpg(server.pid, signal.SIGKILL)
+
+
+@pytest.fixture
+def share(cluster: Cluster, scratch_directory: Path, reserved_port: int) -> Iterator[Share]:
+    mount = cluster.mount_node("master-1")
+    with serve_share(mount, scratch_directory / "samba", reserved_port) as new_share:
+        yield new_share
+
+
+def test_smbcacls_grants_access_to_one_user(cluster: Cluster, scratch_directory: Path) -> None:
+    mount = cluster.mount_node("master-1")
+    path = cluster.mount_node("master-2").path / "file"
+    uid = pwd.getpwnam("daemon").pw_uid
+    entry = f"ACL:S-1-22-1-{uid}:0/0x0/0x00120089"  # Allows reading.
+    command = ["smbcacls", "-s", "smb.conf", "-U", "guest%", "--numeric", "//127.0.0.1/studio"]
+    with enter_namespace(None):  # smbcacls can use only the standard port.
+        run_command("ip", "link", "set", "lo", "up")
+        with serve_share(mount, scratch_directory / "samba", 445) as share:
+            share.write_file("file", b"contents")
+            path.chmod(0o700)
+            run_command(*command, "file", "--add", entry, cwd=share.local_directory)
+            assert entry in run_command(*command, "file", cwd=share.local_directory).stdout
+    with switch_user(uid):
+        assert path.read_bytes() == b"contents"
+    with switch_user(uid + 1), expect_errno(errno.EACCES):
+        path.read_bytes()
 
 
 def test_put_overwrite_rename_and_delete(cluster: Cluster, share: Share) -> None:

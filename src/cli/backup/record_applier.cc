@@ -153,9 +153,11 @@ Task<Status> RecordApplier::run_record(const backup::SetMetadata& metadata, Sele
                                   .modify_time = model.modify_time};
   if (!S_ISLNK(model.mode)) update.mode = model.mode & ALLPERMS;
   if (S_ISREG(model.mode)) update.size = model.size;
-  QFS_CO_TRY(co_await run_mutation(std::move(update)));
+  const Attributes file =
+      QFS_CO_TRY(client::get_result_attributes(co_await client_.mutate({}, std::move(update))));
 
-  if (S_ISDIR(model.mode) || !selection.file.base_path.empty()) {
+  // Even a new file can have some: the ACLs that it has inherited.
+  if (file.has_xattrs) {
     const auto names = QFS_CO_TRY(co_await client_.query({}, query::ListXattrs{location}));
     for (const std::string& name : names) {
       QFS_CO_TRY(co_await run_mutation(operation::RemoveXattr{location, name}));

@@ -29,7 +29,10 @@ Status change_access_acl(const OperationContext& context, Inode& inode, const Ac
   const uint32_t old_access = read_squashed_access(context.transaction, inode);
   if (!acl.empty()) {
     inode.mode = (inode.mode & ~ACCESSPERMS) | get_acl_mode(acl);
-    if (!may_keep_setgid(context.caller, inode.get_permissions())) inode.mode &= ~S_ISGID;
+    // The host has not checked this, and a program must not gain a group that its owner lacks.
+    Caller caller = context.caller;
+    if (caller.uid != 0 && !inode.is_directory()) caller.is_checked_by_host = false;
+    if (!may_keep_setgid(caller, inode.get_permissions())) inode.mode &= ~S_ISGID;
   }
   QFS_TRY(store_access_acl(context.transaction, inode, acl));
   record_revocations(context.transaction, old_access, inode);

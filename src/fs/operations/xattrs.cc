@@ -57,7 +57,9 @@ Result<std::string> read_xattr(Reader& reader, const Caller& caller, const Inode
 std::vector<std::string> list_xattrs(Reader& reader, const Caller& caller, const Inode& inode) {
   std::vector<std::string> names;
   if (inode.xattr_bytes == 0) return names;
-  const bool lists_trusted = has_global_capability(caller, Capability::sys_admin);
+  // A host checks nothing before a listing.
+  const bool lists_trusted = has_global_capability(caller, Capability::sys_admin) &&
+                             (caller.uid == 0 || !caller.is_checked_by_host);
   reader.scan_prefix(make_key(inode.id, InodePart::xattr), [&](KeyParser key, std::string_view) {
     const std::string_view name = key.read_string();
     const bool is_first_part = key.read_integer() == 0;

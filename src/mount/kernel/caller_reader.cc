@@ -67,7 +67,7 @@ CallerReader::CallerReader(bool kernel_checks_permissions)
       has_own_proc_filesystem_(has_own_proc_filesystem()),
       user_namespace_(read_namespace_name("/proc/self/ns/user")) {}
 
-Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid, bool is_access_check) {
+Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid) {
   Caller caller{.uid = uid, .gid = gid};
   const bool is_visible = thread_id != kAnonymousThreadId && has_own_proc_filesystem_;
   if (!is_visible && kernel_checks_permissions_) {
@@ -86,12 +86,11 @@ Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid, bool is_
   const std::vector<uint64_t> uids = parse_status_field(status, "\nUid:", 10);
   if (uids.size() <= kFilesystemIdIndex) {
     capabilities = {};
-  } else if (is_access_check && uid == uids[kRealIdIndex] && uid != uids[kFilesystemIdIndex]) {
-    capabilities = read_capability_scope(thread_id, uid == 0 ? sets.permitted : 0);
   } else if (uid != uids[kFilesystemIdIndex]) {
-    // The kernel acts with credentials that /proc does not show: for overlayfs, those of the
-    // process that mounted it.
-    return caller;
+    // The kernel has replaced the thread's credentials: for access(2) by its real ones, and for
+    // overlayfs by those of the process that mounted it, which /proc does not show.
+    if (uid != uids[kRealIdIndex]) return caller;
+    capabilities = read_capability_scope(thread_id, uid == 0 ? sets.permitted : 0);
   }
   const std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);
   caller.groups.assign(groups.begin(), groups.begin() + std::min(groups.size(), kMaxGroupCount));

@@ -21,8 +21,7 @@ class CallerReader {
   // If `kernel_checks_permissions`, a caller that /proc does not show counts as checked by it.
   explicit CallerReader(bool kernel_checks_permissions);
 
-  // `is_access_check` is set for FUSE_ACCESS, which access(2) sends with the real IDs.
-  Caller read_caller(pid_t thread_id, uid_t uid, gid_t gid, bool is_access_check = false);
+  Caller read_caller(pid_t thread_id, uid_t uid, gid_t gid);
 
  private:
   struct StatusFile {
@@ -40,8 +39,8 @@ class CallerReader {
   std::array<StatusFile, 256> status_files_;  // Indexed by thread ID; a collision evicts.
 };
 
-// Returns the host's value of a sysctl such as "fs/protected_hardlinks", or `default_value` if it
-// cannot be read.
+// A sysctl of one digit, such as "fs/protected_hardlinks". If it cannot be read, its value is
+// `default_value`.
 class SystemSetting {
  public:
   SystemSetting(std::string_view name, uint8_t default_value);

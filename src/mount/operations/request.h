@@ -16,8 +16,7 @@ struct Request {
   }
 
   Caller get_caller() const {
-    return mount.callers.read_caller(context.pid, context.uid, context.gid,
-                                     get_header().opcode == FUSE_ACCESS);
+    return mount.callers.read_caller(context.pid, context.uid, context.gid);
   }
 
   // Returns the caller without its groups and capabilities, which cost system calls to read.

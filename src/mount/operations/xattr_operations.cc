@@ -31,6 +31,15 @@ Status check_supported(std::string_view name) {
   return is_unknown || name == "security.selinux" ? ErrorCode::not_supported : Status();
 }
 
+// The kernel checks CAP_SYS_ADMIN for a trusted xattr itself. /proc would miss the capability that
+// overlayfs lends to a caller, and overlayfs would then overlook its own markers.
+Caller get_xattr_reader(const Request& request, std::string_view name) {
+  if (!name.starts_with("trusted.")) return request.get_caller();
+  Caller caller = request.get_minimal_caller();
+  caller.capabilities = Capabilities{to_capability_bit(Capability::sys_admin)};
+  return caller;
+}
+
 bool is_leased_without_xattrs(Request& request) {
   const auto file = request.mount.client.find_cached_attributes({}, request.node.get_location(),
                                                                 F_OK, request.node.view_txid);
@@ -71,10 +80,13 @@ Task<Result<std::string>> read_xattr_value(Request& request, std::string_view na
   const Location location = request.node.get_location();
   const auto* total = std::ranges::find(kTotalXattrs, name, &TotalXattr::name);
   if (total == std::end(kTotalXattrs)) {
-    co_return co_await request.run_query(query::GetXattr{location, std::string(name)});
+    co_return co_await request.mount.client.query(get_xattr_reader(request, name),
+                                                  query::GetXattr{location, std::string(name)},
+                                                  request.node.view_txid);
   }
   const auto totals = QFS_CO_TRY(co_await request.run_query(query::GetDirectoryTotals{location}));
-  co_return std::to_string(totals.*total->field);
+  const bool is_byte_count = total->field == &DirectoryTotals::byte_count;
+  co_return fmt::format("{}", is_byte_count ? totals.get_byte_count() : totals.*total->field);
 }
 
 // A `buffer_size` of zero asks for the size of the value.
