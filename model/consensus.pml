@@ -2,8 +2,10 @@
  * Election, commit, the read barrier and the restart rules of src/consensus.
  * model/README.md lists the properties, the abstractions and the planted bugs.
  *
- * Parameters: MASTER_COUNT, CAMPAIGN_COUNT, MAX_TXID, HAS_READER, REBOOT_COUNT, and
+ * Parameters: MASTER_COUNT, CAMPAIGN_COUNT, MAX_TXID, HAS_READER, HAS_TWIN, REBOOT_COUNT, and
  * DISK_LOSS_COUNT, which is how many reboots may replace the disk with an older or empty one.
+ * With HAS_TWIN, one master gets a replacement or a clone while its original process still runs,
+ * and entries are durable at once, which keeps the search small.
  */
 
 #ifdef BUG_SMALL_QUORUM
@@ -12,6 +14,15 @@
 #define MAJORITY (MASTER_COUNT / 2 + 1)
 #endif
 #define LARGEST_MINORITY ((MASTER_COUNT - 1) / 2)
+
+#define PROCESS_COUNT (MASTER_COUNT + HAS_TWIN)
+
+/* The two processes of one master, and the slot of the second before it starts. */
+#define ORIGINAL 1
+#define REPLACEMENT 2
+#define SPARE 3
+#define REPLACEMENT_RUN_ID 15
+#define IS_RUNNING(master) ((!HAS_TWIN || has_spare) && master.twin != SPARE)
 
 /* Roles. */
 #define FOLLOWER 0
@@ -56,6 +67,12 @@
 #define CAN_READ(master) IS_QUORUM(outdated_response_sum)
 #endif
 
+#ifdef BUG_SUPERSEDED_PROCESS_COUNTS
+#define REFUSES(receiver, sender) false
+#else
+#define REFUSES(receiver, sender) (sender.twin == ORIGINAL && receiver.replacement_txid > 0)
+#endif
+
 /* Positions compare by term, then by txid. */
 #define POSITION(log, txid) (log[txid].term * (MAX_TXID + 1) + (txid))
 #define LAST_POSITION(master) POSITION(master.log, master.last_txid)
@@ -80,6 +97,8 @@ typedef Master {
   byte campaign_id;
   byte run_id; /* Zero while the disk is verified. */
   byte disk_state = VERIFIED;
+  byte twin;
+  byte replacement_txid; /* Of the first entry that supersedes the original, or 0. */
   bool has_lost_disk; /* Until it has caught up. Only the fault model uses it. */
   bool has_voted;
   bool has_responded;
@@ -89,12 +108,16 @@ typedef Master {
   Message sent[CAMPAIGN_COUNT + 1] /* By the campaign_id of the receiver. */
 }
 
-Master masters[MASTER_COUNT];
+Master masters[PROCESS_COUNT];
+bool has_spare;
 byte campaign_count;
 byte reboot_count;
 byte disk_loss_count;
 byte unrepaired_count;
 short outdated_response_sum;
+bool has_twin_responded;
+bool has_original_responded;
+bool has_informed_response; /* Its position is at or after the committed replacement. */
 
 /* The committed log, which any master may learn, and history that only the assertions use. */
 Entry committed[MAX_TXID + 1];
@@ -117,20 +140,33 @@ c_code {
 #define STEP(statements) \
   d_step { \
     statements; \
-    c_code { qsort(now.masters, MASTER_COUNT, sizeof now.masters[0], compare_masters); } \
+    c_code { qsort(now.masters, PROCESS_COUNT, sizeof now.masters[0], compare_masters); } \
   }
 
 inline discard_messages(master) {
-  for (peer : 0 .. MASTER_COUNT - 1) {
+  for (peer : 0 .. PROCESS_COUNT - 1) {
     masters[peer].sent[master.campaign_id].weight = 0;
     masters[peer].sent[master.campaign_id].txid = 0
   }
   skip
 }
 
+/* A receiver keeps only the last message from the two processes of one master. */
+inline discard_twin_messages(master, addressee) {
+  for (peer : 0 .. PROCESS_COUNT - 1) {
+    if
+    :: master.twin != 0 && masters[peer].twin != 0 ->
+      masters[peer].sent[addressee.campaign_id].weight = 0;
+      masters[peer].sent[addressee.campaign_id].txid = 0
+    :: else
+    fi
+  }
+  skip
+}
+
 inline sum_messages(master, minimum_txid) {
   sum = 0;
-  for (peer : 0 .. MASTER_COUNT - 1) {
+  for (peer : 0 .. PROCESS_COUNT - 1) {
     sum = sum + masters[peer].sent[master.campaign_id].weight *
                 (masters[peer].sent[master.campaign_id].txid >= minimum_txid)
   }
@@ -156,13 +192,20 @@ inline observe_term(master, observed_term) {
 inline append_entry(master, entry_term, entry_run_id) {
   master.log[master.last_txid + 1].term = entry_term;
   master.log[master.last_txid + 1].run_id = entry_run_id;
-  master.last_txid++
+  master.last_txid++;
+  master.durable_txid = (HAS_TWIN -> master.last_txid : master.durable_txid);
+  if
+  :: entry_run_id == REPLACEMENT_RUN_ID && master.replacement_txid == 0 ->
+    master.replacement_txid = master.last_txid
+  :: else
+  fi
 }
 
 inline remove_last_entry(master) {
   master.log[master.last_txid].term = 0;
   master.log[master.last_txid].run_id = 0;
   master.last_txid--;
+  master.replacement_txid = master.replacement_txid * (master.replacement_txid <= master.last_txid);
   master.durable_txid = MIN(master.durable_txid, master.last_txid)
 }
 
@@ -188,7 +231,7 @@ inline restart_process(master) {
 }
 
 inline check_sequencers() {
-  for (peer : 0 .. MASTER_COUNT - 1) {
+  for (peer : 0 .. PROCESS_COUNT - 1) {
     assert(masters[peer].role != SEQUENCER || masters[peer].term < commit_term ||
            AGREE_AT(masters[peer].log, committed, commit_txid))
   }
@@ -198,6 +241,7 @@ inline check_sequencers() {
 inline send_vote(voter, candidate) {
   observe_term(voter, candidate.term);
   voter.has_voted = true;
+  discard_twin_messages(voter, candidate);
   voter.sent[candidate.campaign_id].weight = WEIGHT(voter);
   sum_messages(candidate, 0);
   if
@@ -225,6 +269,7 @@ inline commit_entries(master, end_txid) {
 }
 
 inline send_acknowledgement(master, sequencer) {
+  discard_twin_messages(master, sequencer);
   master.sent[sequencer.campaign_id].weight = WEIGHT(master);
   master.sent[sequencer.campaign_id].txid = ACKNOWLEDGED_TXID(master);
   for (entry_txid : 1 .. sequencer.last_txid) {
@@ -261,17 +306,40 @@ inline replace_disk(master) {
   od
 }
 
+/* Starts a second process of `original` on a copy of its disk, which replace_disk may then age. */
+inline copy_machine(master, original) {
+  original.twin = ORIGINAL;
+  master.twin = REPLACEMENT;
+  master.run_id = REPLACEMENT_RUN_ID;
+  master.disk_state = UNVERIFIED;
+  master.has_lost_disk = true;
+  master.has_voted = true;
+  master.has_responded = original.has_responded;
+  has_twin_responded = original.has_responded;
+  has_original_responded = original.has_responded;
+  master.term = original.term;
+  for (entry_txid : 1 .. original.durable_txid) {
+    append_entry(master, original.log[entry_txid].term, original.log[entry_txid].run_id)
+  }
+  unrepaired_count++
+}
+
 #define self masters[_pid]
 
 /* The steps that one master takes alone. */
-active [MASTER_COUNT] proctype run_master() {
+active [PROCESS_COUNT] proctype run_master() {
 end:
   do
-  :: STEP(self.role == SEQUENCER && self.last_txid < MAX_TXID -> append_entry(self, self.term, 0))
-  :: STEP(self.durable_txid < self.last_txid -> self.durable_txid = self.last_txid)
-  :: STEP(self.durable_txid < self.last_txid -> restart_process(self))
+  :: STEP(HAS_TWIN && !has_spare -> has_spare = true; self.twin = SPARE)
+  :: STEP(IS_RUNNING(self) && self.role == SEQUENCER && self.last_txid < MAX_TXID ->
+      append_entry(self, self.term, 0))
+  :: STEP(IS_RUNNING(self) && self.durable_txid < self.last_txid ->
+      self.durable_txid = self.last_txid)
+  :: STEP(IS_RUNNING(self) && self.durable_txid < self.last_txid -> restart_process(self))
+  :: STEP(self.run_id != 0 -> finish_recovery(self))
   :: atomic {
-      reboot_count < REBOOT_COUNT && self.disk_state == VERIFIED ->
+      IS_RUNNING(self) && reboot_count < REBOOT_COUNT && self.disk_state == VERIFIED &&
+      self.twin != ORIGINAL ->
       reboot_count++;
       self.run_id = reboot_count;
       self.disk_state = UNVERIFIED;
@@ -290,26 +358,46 @@ end:
   /*
    * One round of the read barrier, which may start at any time. The reader waits for the highest
    * response, so it reads stale state only if a whole quorum responds with outdated positions.
+   * A reader that has not heard of a replacement counts the original, but starts its round again if
+   * a response makes it apply that change of the membership.
    */
-  :: STEP(HAS_READER && commit_txid_at_read == 0 -> commit_txid_at_read = commit_txid)
-  :: STEP(commit_txid_at_read > 0 && !self.has_responded &&
+  :: STEP(IS_RUNNING(self) && HAS_READER && commit_txid_at_read == 0 ->
+      commit_txid_at_read = commit_txid)
+  :: STEP(IS_RUNNING(self) && commit_txid_at_read > 0 && !self.has_responded &&
+          !(self.twin != 0 && has_twin_responded) &&
           POSITION(self.log, self.durable_txid) <= POSITION(committed, commit_txid_at_read - 1) ->
       self.has_responded = true;
       outdated_response_sum = outdated_response_sum + WEIGHT(self);
-      assert(!CAN_READ(self)))
+      has_twin_responded = has_twin_responded || self.twin != 0;
+      has_original_responded = has_original_responded || self.twin == ORIGINAL;
+      has_informed_response = has_informed_response ||
+          (self.replacement_txid > 0 && self.replacement_txid <= self.durable_txid &&
+           AGREE_AT(self.log, committed, self.replacement_txid));
+      assert(!CAN_READ(self) || (has_original_responded && has_informed_response)))
   od
 }
 
-#define sender masters[_pid / MASTER_COUNT - 1]
-#define receiver masters[_pid % MASTER_COUNT]
+#define sender masters[_pid / PROCESS_COUNT - 1]
+#define receiver masters[_pid % PROCESS_COUNT]
+#define IS_ACCEPTED (IS_RUNNING(sender) && IS_RUNNING(receiver) && !REFUSES(receiver, sender))
 
 /* The messages from one master to another, or to itself. */
-active [MASTER_COUNT * MASTER_COUNT] proctype run_link() {
+active [PROCESS_COUNT * PROCESS_COUNT] proctype run_link() {
 end:
   do
+  :: atomic {
+      receiver.twin == SPARE && sender.twin == 0 && sender.disk_state == VERIFIED &&
+      unrepaired_count < LARGEST_MINORITY ->
+      d_step { copy_machine(receiver, sender) };
+      replace_disk(receiver);
+      skip;
+      STEP(skip)
+    }
+
   /* Heartbeat, after which the receiver campaigns. */
-  :: STEP(campaign_count < CAMPAIGN_COUNT && WEIGHT(receiver) != STALE &&
-          sender.term >= receiver.term ->
+  :: STEP(IS_ACCEPTED &&
+          campaign_count < CAMPAIGN_COUNT && WEIGHT(receiver) != STALE &&
+          !REFUSES(receiver, receiver) && sender.term >= receiver.term ->
       observe_term(receiver, sender.term + 1);
       campaign_count++;
       receiver.campaign_id = campaign_count;
@@ -317,29 +405,34 @@ end:
       send_vote(receiver, receiver))
 
   /* Vote. */
-  :: STEP(receiver.role == CANDIDATE &&
+  :: STEP(IS_ACCEPTED &&
+          receiver.role == CANDIDATE &&
           (sender.term < receiver.term || (sender.term == receiver.term && !sender.has_voted)) &&
           LAST_POSITION(sender) <= LAST_POSITION(receiver) ->
       send_vote(sender, receiver))
 
   /* Append. */
-  :: STEP(sender.role == SEQUENCER && sender.term >= receiver.term &&
+  :: STEP(IS_ACCEPTED &&
+          sender.role == SEQUENCER && sender.term >= receiver.term &&
           !AGREE_AT(sender.log, receiver.log, sender.last_txid) ->
       copy_next_entry(receiver, sender))
 
   /* FetchResponse. */
-  :: STEP(receiver.role != SEQUENCER && LAST_POSITION(sender) > LAST_POSITION(receiver) ->
+  :: STEP(IS_ACCEPTED &&
+          receiver.role != SEQUENCER && LAST_POSITION(sender) > LAST_POSITION(receiver) ->
       copy_next_entry(receiver, sender))
 
   /* Acknowledgement. */
-  :: STEP(receiver.role == SEQUENCER && sender.term == receiver.term &&
+  :: STEP(IS_ACCEPTED &&
+          receiver.role == SEQUENCER && sender.term == receiver.term &&
           CAN_COMMIT(sender, ACKNOWLEDGED_TXID(sender)) &&
           AGREE_AT(sender.log, receiver.log, ACKNOWLEDGED_TXID(sender)) &&
           !AGREE_AT(sender.log, committed, ACKNOWLEDGED_TXID(sender)) ->
       send_acknowledgement(sender, receiver))
 
   /* RenewIncarnation. */
-  :: STEP(receiver.role == SEQUENCER && receiver.last_txid < MAX_TXID && sender.run_id != 0 ->
+  :: STEP(IS_ACCEPTED &&
+          receiver.role == SEQUENCER && receiver.last_txid < MAX_TXID && sender.run_id != 0 ->
       append_entry(receiver, receiver.term, sender.run_id))
   od
 }
