@@ -73,6 +73,8 @@ void Election::count_votes() {
   });
   if (!has_won) return;
 
+  QFS_ASSERT(campaign_->last.term < campaign_->term, "the term already has an entry: term={}",
+             campaign_->term);
   QFS_LOG(info, "{} took over as sequencer: term={} last_txid={} reason={}", state_.self.name,
           state_.get_term(), campaign_->last.txid, describe_takeover_reason());
   state_.sequencer = state_.self.id;

@@ -68,6 +68,8 @@ void EntryReplicator::send_append(Peer& peer, Txid previous_txid) {
 }
 
 void EntryReplicator::handle_append(Peer& peer, const Append& append) {
+  QFS_ASSERT(!state_.is_sequencer(), "two sequencers: term={} other={}", state_.get_term(),
+             peer.node.name);
   state_.sequencer = peer.node.id;
   if (state_.is_backlog_full()) return;
   if (!accept_transfer(peer, append.transfer)) {

@@ -189,9 +189,15 @@ bool MembershipManager::try_change_voters(Membership membership) {
 }
 
 void MembershipManager::append_membership(Membership membership) {
+  const size_t old_voter_count = count_voters(state_.log.get_membership());
+  const size_t voter_count = count_voters(membership);
+  QFS_ASSERT(
+      can_change_membership() && voter_count > 0 &&
+          std::max(voter_count, old_voter_count) - std::min(voter_count, old_voter_count) <= 1,
+      "epoch={} voter_count={} old_voter_count={}", membership.epoch, voter_count, old_voter_count);
   ++membership.epoch;
   QFS_LOG(info, "changing the membership: epoch={} member_count={} voter_count={}",
-          membership.epoch, membership.members.size(), count_voters(membership));
+          membership.epoch, membership.members.size(), voter_count);
   state_.create_entry(std::move(membership), {});
 }
 

@@ -94,6 +94,8 @@ Status MemoryLog::merge_batch(const EntryBatch& batch) {
 }
 
 void MemoryLog::truncate_after(Txid txid) {
+  QFS_ASSERT(txid >= commit_txid_, "truncating a committed entry: txid={} commit_txid={}", txid,
+             commit_txid_);
   appended_size_ -= get_size_after(txid);
   slots_.resize(txid - base_.txid);
   durable_txid_ = std::min(durable_txid_, txid);
@@ -145,6 +147,7 @@ void MemoryLog::mark_durable(const LogPosition& position) {
 }
 
 void MemoryLog::evict_entries(Txid max_txid, uint64_t retained_size) {
+  QFS_ASSERT(max_txid <= commit_txid_, "max_txid={} commit_txid={}", max_txid, commit_txid_);
   while (base_.txid < max_txid && get_size_after(base_.txid) > retained_size) {
     base_ = slots_.front().entry->position;
     slots_.pop_front();

@@ -66,6 +66,8 @@ void ReadBarrier::run_step() {
   }
   while (!unapplied_rounds_.empty() &&
          !is_before(state_.applied, unapplied_rounds_.front().target)) {
+    QFS_ASSERT(unapplied_rounds_.front().number > completed_round_, "round={} completed_round={}",
+               unapplied_rounds_.front().number, completed_round_);
     completed_round_ = unapplied_rounds_.front().number;
     unapplied_rounds_.pop_front();
   }

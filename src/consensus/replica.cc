@@ -86,6 +86,31 @@ void Replica::run_step(WallTime local_time) {
   } else if (!state_.write_wait_time) {
     state_.write_wait_time = state_.now;
   }
+  check_invariants();
+}
+
+void Replica::check_invariants() {
+  const MemoryLog& log = state_.log;
+  const Term term = state_.get_term();
+  const Txid commit_txid = log.get_commit_txid();
+  const LogPosition& last = log.get_last();
+  QFS_ASSERT(term >= std::max({checked_term_, state_.durable_hard_state.term, last.term}),
+             "term={} previous_term={} durable_term={} entry_term={}", term, checked_term_,
+             state_.durable_hard_state.term, last.term);
+  QFS_ASSERT(
+      commit_txid >= std::max({checked_commit_txid_, log.get_base().txid, state_.applied.txid}),
+      "commit_txid={} previous_commit_txid={} base_txid={} applied_txid={}", commit_txid,
+      checked_commit_txid_, log.get_base().txid, state_.applied.txid);
+  QFS_ASSERT(last.txid >= std::max(commit_txid, log.get_durable_txid()),
+             "last_txid={} commit_txid={} durable_txid={}", last.txid, commit_txid,
+             log.get_durable_txid());
+  const bool is_stale = state_.hard_state.disk_state == DiskState::stale;
+  QFS_ASSERT(!is_stale || !(state_.is_sequencer() || availability_.can_read()),
+             "a stale master is active: term={} sequencer={}", term, state_.sequencer);
+  QFS_ASSERT(is_stale || !state_.is_superseded, "incarnation={}", state_.hard_state.incarnation);
+  QFS_ASSERT(!state_.is_sequencer() || state_.is_term_durable(), "term={}", term);
+  checked_term_ = term;
+  checked_commit_txid_ = commit_txid;
 }
 
 // Returns since when this master has waited for other masters without progress.
@@ -219,6 +244,8 @@ void Replica::report_batch_written(const LogPosition& last, uint64_t write_seque
 }
 
 void Replica::finish_write(uint64_t write_sequence) {
+  QFS_ASSERT(write_sequence > state_.write_sequence, "write_sequence={} previous_sequence={}",
+             write_sequence, state_.write_sequence);
   state_.write_sequence = write_sequence;
   if (const auto wait_time = std::exchange(state_.write_wait_time, std::nullopt)) {
     state_.disk_latency += (state_.now - *wait_time - state_.disk_latency) / 8;
@@ -226,6 +253,8 @@ void Replica::finish_write(uint64_t write_sequence) {
 }
 
 void Replica::report_applied(const AppliedState& applied) {
+  QFS_ASSERT(!is_before(applied.position, state_.applied), "txid={} previous_txid={}",
+             applied.position.txid, state_.applied.txid);
   state_.applied = applied.position;
   recovery_.observe_applied_state(applied);
 }

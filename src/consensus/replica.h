@@ -68,6 +68,7 @@ class Replica {
   void handle_any_term_message(Peer& peer, Message& message);
   void handle_current_term_message(Peer& peer, Message& message);
   void update_identity();
+  void check_invariants();
   void finish_write(uint64_t write_sequence);
   std::optional<MonotonicTime> update_wait_time();
 
@@ -82,7 +83,9 @@ class Replica {
   ClusterClock clock_{state_};
   Recovery recovery_;
   uint64_t membership_version_ = 0;  // That `identity` holds.
-  Txid awaited_txid_ = 0;            // The first uncommitted entry, if there is one.
+  Term checked_term_ = 0;            // This and the next are from the last check_invariants.
+  Txid checked_commit_txid_ = 0;
+  Txid awaited_txid_ = 0;  // The first uncommitted entry, if there is one.
   MonotonicTime commit_wait_time_;
 };
 
