@@ -39,6 +39,7 @@ enum class KeySpace : uint8_t {
   partial_extent,  // segment, offset, range offset, range size, inode, extent end
   sparse_chunk,    // txid from which a snapshot defers its compaction, segment, offset
   pin,             // PinPart, ...
+  term_start,      // complement of the txid -> consensus::LogPosition
 };
 
 enum class InodePart : uint8_t {

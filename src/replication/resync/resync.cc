@@ -76,6 +76,13 @@ Task<Status> Resync::run_passes(ResyncSources& sources) {
 
 // Returns whether the tree has reached the sources.
 Task<Result<bool>> Resync::run_next_pass(ResyncSources& sources) {
+  sources.select_all_nodes();
+  // A tree that cannot tell its history is too damaged to be a last copy.
+  const Result<HistoryId> history_id = co_await read_history_id(tree_, tree_.get_txid());
+  if (!history_id.has_error(ErrorCode::corruption)) {
+    QFS_CO_TRY(co_await sources.require_history({tree_.get_txid(), minimum_txid_},
+                                                QFS_CO_TRY(history_id)));
+  }
   const RootSummary newest_root = QFS_CO_TRY(co_await sources.select_nodes(minimum_txid_));
   if (!is_damaged_ && newest_root == RootSummary{tree_.get_txid(), tree_.get_digest()}) {
     co_return true;

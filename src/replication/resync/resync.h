@@ -9,7 +9,7 @@
 namespace quorumfs::replication {
 
 // Brings the tree of a master or a slave, snapshots included, to the state of other nodes by diff.
-// It also repairs a tree whose records differ from theirs.
+// It also repairs a tree whose records differ from theirs, but never one with another history.
 class Resync {
  public:
   // Calls `on_switch`, with no suspension in between, whenever it has replaced the tree's contents.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/process_identity.h"
 #include "replication/feed/feed_messages.h"
 
 namespace quorumfs::replication {
@@ -26,7 +27,7 @@ Task<Responses<Request>> collect_responses(Runtime& runtime, std::vector<RpcChan
   Notifier call_finished;
   const auto call_node = [&](RpcChannel* channel) -> Task<> {
     auto response = co_await channel->call(request, kCallTimeout);
-    if (response && is_usable(*response)) {
+    if (response && is_usable(channel->get_node(), *response)) {
       responses.emplace_back(channel, response.take_value());
       deadline = std::min(deadline, runtime.get_time() + kSlowNodeTimeout);
     }
@@ -50,7 +51,7 @@ Error make_no_source_error(Txid minimum_txid) {
 
 ResyncSources::ResyncSources(Runtime& runtime, Network& network,
                              const std::vector<NodeDescriptor>& nodes)
-    : runtime_(runtime) {
+    : runtime_(runtime), network_(network) {
   for (const NodeDescriptor& node : nodes) {
     if (node.role != NodeRole::cache) {
       channels_.emplace_back(runtime, network, node, TrafficClass::bulk);
@@ -58,12 +59,35 @@ ResyncSources::ResyncSources(Runtime& runtime, Network& network,
   }
 }
 
+void ResyncSources::select_all_nodes() {
+  selected_channels_.clear();
+  for (RpcChannel& channel : channels_) selected_channels_.push_back(&channel);
+}
+
+Task<Status> ResyncSources::require_history(GetHistoryIdRequest request, HistoryId id) {
+  const auto is_same_history = [&](const NodeDescriptor& node, const HistoryId& source_id) {
+    if (source_id == id) return true;
+    network_.get_process_identity().record_refusal(
+        {.name = node.name, .role = CredentialRole::read_node},
+        make_error(ErrorCode::volume_mismatch,
+                   "it has another history of the volume, as after the masters were restored from "
+                   "backups, and this node may hold the last copy of some changes: txid={}",
+                   request.txid),
+        runtime_.get_time());
+    return false;
+  };
+  const auto responses = co_await collect_responses(runtime_, std::exchange(selected_channels_, {}),
+                                                    request, is_same_history);
+  for (const auto& [channel, source_id] : responses) selected_channels_.push_back(channel);
+  co_return responses.empty() ? make_no_source_error(request.minimum_txid) : Status();
+}
+
 Task<Result<RootSummary>> ResyncSources::select_nodes(Txid minimum_txid) {
-  std::vector<RpcChannel*> channels(channels_.size());
-  std::ranges::transform(channels_, channels.begin(), [](RpcChannel& channel) { return &channel; });
-  const auto positions = co_await collect_responses(
-      runtime_, channels, GetFeedPositionRequest(),
-      [&](const FeedPosition& position) { return position.txid >= minimum_txid; });
+  const auto positions =
+      co_await collect_responses(runtime_, selected_channels_, GetFeedPositionRequest(),
+                                 [&](const NodeDescriptor&, const FeedPosition& position) {
+                                   return position.txid >= minimum_txid;
+                                 });
   if (positions.empty()) co_return make_no_source_error(minimum_txid);
 
   const auto get_rank = [](const FeedPosition& position) {
@@ -86,7 +110,7 @@ Task<Result<RootSummary>> ResyncSources::select_nodes(Txid minimum_txid) {
 Task<Result<ResyncTarget>> ResyncSources::pin_target(Txid minimum_txid) {
   const auto trees = co_await collect_responses(
       runtime_, selected_channels_, PinRootRequest{minimum_txid, minimum_txid + kPinLeadCount},
-      [&](const TreeSummary& tree) {
+      [&](const NodeDescriptor&, const TreeSummary& tree) {
         return tree.root.txid >= minimum_txid &&
                std::ranges::is_sorted(tree.snapshots, {}, &RootSummary::txid) &&
                (tree.snapshots.empty() || tree.snapshots.back().txid <= tree.root.txid);

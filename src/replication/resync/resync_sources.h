@@ -4,6 +4,7 @@
 
 #include "protocol/rpc_channel.h"
 #include "replication/resync/diff_messages.h"
+#include "replication/resync/history_check.h"
 
 namespace quorumfs::replication {
 
@@ -19,7 +20,12 @@ class ResyncSources {
   // Ignores the caches in `nodes`.
   ResyncSources(Runtime& runtime, Network& network, const std::vector<NodeDescriptor>& nodes);
 
-  // Selects the nodes that answer promptly and have reached `minimum_txid`, preferring undamaged
+  void select_all_nodes();
+
+  // Keeps the nodes that answer `request` promptly with `id`. Fails with `unavailable`.
+  Task<Status> require_history(GetHistoryIdRequest request, HistoryId id);
+
+  // Keeps the nodes that answer promptly and have reached `minimum_txid`, preferring undamaged
   // ones and then those with a live route. Returns their newest root. Fails with `unavailable`.
   Task<Result<RootSummary>> select_nodes(Txid minimum_txid);
 
@@ -29,6 +35,7 @@ class ResyncSources {
 
  private:
   Runtime& runtime_;
+  Network& network_;
   std::deque<RpcChannel> channels_;
   std::vector<RpcChannel*> selected_channels_;
 };

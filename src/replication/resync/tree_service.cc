@@ -42,6 +42,7 @@ TreeService::TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree,
   add_handler<PinRootRequest>(server, kNodeAndAdminRoles);
   add_handler<DiffRequest>(server, kNodeAndAdminRoles);
   add_handler<SplitRangeRequest>(server, kNodeAndAdminRoles);
+  add_handler<GetHistoryIdRequest>(server, kNodeRoles);
   add_handler<FillRequest>(server, kNodeAndAdminRoles);
 }
 
@@ -61,6 +62,13 @@ Task<Result<TreeSummary>> TreeService::handle_request(PinRootRequest request) {
   }
   QFS_CO_TRY(co_await feed_.wait_for_txid(request.minimum_txid));
   co_return pin_newest_root();
+}
+
+Task<Result<HistoryId>> TreeService::handle_request(GetHistoryIdRequest request) {
+  const Txid minimum_txid = std::max(request.txid, request.minimum_txid);
+  if (tree_.get_txid() >= minimum_txid) co_return co_await read_history_id(tree_, request.txid);
+  co_return make_error(ErrorCode::unavailable, "the tree is behind: txid={} minimum_txid={}",
+                       tree_.get_txid(), minimum_txid);
 }
 
 Task<Result<DiffResponse>> TreeService::handle_request(DiffRequest request) {

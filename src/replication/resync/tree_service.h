@@ -7,6 +7,7 @@
 #include "replication/feed/change_feed.h"
 #include "replication/pins/pin_service.h"
 #include "replication/resync/diff_messages.h"
+#include "replication/resync/history_check.h"
 
 namespace quorumfs::replication {
 
@@ -30,6 +31,7 @@ class TreeService {
   Task<Result<DiffResponse>> handle_request(DiffRequest request);
   Task<Result<std::vector<btree::RangeDigest>>> handle_request(SplitRangeRequest request);
   Task<Result<FillResponse>> handle_request(FillRequest request);
+  Task<Result<HistoryId>> handle_request(GetHistoryIdRequest request);
   Result<TreeSummary> pin_newest_root();
   void complete_pending_pins();
 
