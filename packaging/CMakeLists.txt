@@ -15,6 +15,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/mount.quorumfs TYPE SBIN)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/quorumfs.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME quorumfs)
 install(FILES quorumfs@.service DESTINATION lib/systemd/system)
+install(PROGRAMS quorumfs-generator DESTINATION lib/systemd/system-generators)
 install(FILES alerts.yml DESTINATION share/quorumfs)
 install(DIRECTORY ../docs ../examples TYPE DOC PATTERN client EXCLUDE)
 

@@ -21,6 +21,7 @@ constexpr Duration kShutdownTimeout = 3s;
 struct ServeOptions {
   std::string config_path;
   bool is_verbose = false;
+  bool lists_directories = false;
 };
 
 Task<Status> load_revocations(Runtime& runtime, Network& network, const std::string& directory) {
@@ -93,6 +94,10 @@ std::string get_counter_path(const NodeConfig& config, const Credential& credent
 
 Status serve_node(const ServeOptions& options) {
   NodeConfig config = QFS_TRY(load_node_config(options.config_path));
+  if (options.lists_directories) {
+    fmt::print("{}\n{}\n", config.data_directory, config.log_directory);
+    return {};
+  }
   const BootstrapToken token(std::filesystem::absolute(options.config_path));
   config.options.bootstraps = QFS_TRY(token.check_file(config.options.nodes));
   const Credential credential = QFS_TRY(load_credential(config.credential_directory));
@@ -132,6 +137,8 @@ void add_serve_command(CLI::App& program) {
       ->type_name("FILE")
       ->required();
   parser.add_flag("--verbose", options.is_verbose, "Log debug messages too");
+  parser.add_flag("--list-directories", options.lists_directories,
+                  "Print the data directory and the log directory, and exit");
 }
 
 }  // namespace quorumfs::cli
