@@ -42,12 +42,16 @@ Status check_system_call(int64_t result, std::string_view name, std::string_view
 }
 
 Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, int flags, mode_t mode) {
+  FileDescriptor file(open_at(AT_FDCWD, path, flags, mode));
+  QFS_TRY(check_system_call(file.get(), "open", path.native()));
+  return file;
+}
+
+int open_at(int directory, const std::filesystem::path& path, int flags, mode_t mode) {
   for (Duration waited{};; waited += kDescriptorRetryInterval) {
-    FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
-    if (file.is_open()) return file;
-    if ((errno != EMFILE && errno != ENFILE) || waited >= kDescriptorTimeout) {
-      return check_system_call(-1, "open", path.native()).error();
-    }
+    const int result = openat(directory, path.c_str(), flags | O_CLOEXEC, mode);
+    if (result >= 0 || (errno != EMFILE && errno != ENFILE) || waited >= kDescriptorTimeout)
+      return result;
     std::this_thread::sleep_for(kDescriptorRetryInterval);
   }
 }

@@ -16,6 +16,9 @@ Status check_system_call(int64_t result, std::string_view name, std::string_view
 Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, int flags,
                                        mode_t mode = 0600);
 
+// Returns the result of openat, which sets errno. Waits for a free descriptor, as the above does.
+int open_at(int directory, const std::filesystem::path& path, int flags, mode_t mode = 0600);
+
 // Creates `directory` and its missing ancestors durably.
 Status create_durable_directory(const std::filesystem::path& directory);
 

@@ -1,31 +1,22 @@
 #include "io/local_disk.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <sys/uio.h>
 
-#include <algorithm>
 #include <map>
 
 #include "base/log.h"
 #include "io/blocking_io.h"
 #include "io/io_ring.h"
+#include "io/root_directory.h"
 #include "io/transfer_thread.h"
 
 namespace quorumfs {
 namespace {
 
-using Path = std::filesystem::path;
-
 constexpr size_t kMaxThreadsPerPool = 32;
-
-struct OpenFile {
-  FileDescriptor descriptor;
-  Path path;
-  bool is_direct = false;
-};
+constexpr Duration kNameCheckInterval = 500ms;
 
 // Where the operations of one file run. See journal/disk-backend.md.
 struct FileExecutors {
@@ -39,8 +30,8 @@ struct FileExecutors {
 
 class LocalFile final : public File, public std::enable_shared_from_this<LocalFile> {
  public:
-  LocalFile(FileExecutors executors, OpenFile file)
-      : executors_(executors), file_(std::make_shared<OpenFile>(std::move(file))) {}
+  LocalFile(FileExecutors executors, OpenedFile file)
+      : executors_(executors), file_(std::make_shared<OpenedFile>(std::move(file))) {}
 
   // Closing an unlinked file frees its blocks, so the last reference must belong to a worker.
   ~LocalFile() override {
@@ -167,101 +158,90 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   }
 
   const FileExecutors executors_;
-  std::shared_ptr<const OpenFile> file_;
+  std::shared_ptr<const OpenedFile> file_;
 };
-
-Result<OpenFile> open_below(const Path& root, const Path& relative_path, OpenOptions options) {
-  const Path path = root / relative_path;
-  if (options.create) QFS_TRY(create_durable_directory(path.parent_path()));
-  const int flags = O_RDWR | (options.create ? O_CREAT : 0) | (options.direct ? O_DIRECT : 0);
-  FileDescriptor descriptor = QFS_TRY(open_descriptor(path, flags));
-  if (options.create) {
-    // Names that exist may have been created by a process that crashed before it synced them.
-    Path directory = root;
-    for (const Path& component : relative_path) {
-      QFS_TRY(sync_directory(directory));
-      directory /= component;
-    }
-  }
-  return OpenFile{std::move(descriptor), path, options.direct};
-}
-
-Result<std::vector<std::string>> read_sorted_names(const Path& directory) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
-  }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    return make_system_error(error.value(), "readdir failed: path=" + directory.native());
-  }
-  std::ranges::sort(names);
-  return names;
-}
 
 class LocalDisk final : public Disk {
  public:
-  LocalDisk(EventLoop& loop, Path root, FileDescriptor lock, std::unique_ptr<IoRing> ring)
-      : loop_(loop), root_(std::move(root)), lock_(std::move(lock)), ring_(std::move(ring)) {}
+  LocalDisk(EventLoop& loop, RootDirectory root, std::unique_ptr<IoRing> ring)
+      : loop_(loop), root_(std::move(root)), ring_(std::move(ring)) {
+    tasks_.spawn(check_names());
+  }
 
   Future<Result<std::shared_ptr<File>>> open_file(std::string path, OpenOptions options) override {
-    WorkerPool& pool = get_write_pool(path);
-    auto opened_file =
-        loop_.offload_to(pool, [=, this] { return open_below(root_, path, options); });
+    auto opened_file = loop_.offload_to(get_write_pool(path),
+                                        [=, this] { return root_.open_file(path, options); });
     Future<Result<std::shared_ptr<File>>> future;
-    tasks_.spawn(wrap_file(std::move(opened_file), pool, future));
+    tasks_.spawn(wrap_file(std::move(opened_file), std::move(path), options, future));
     return future;
   }
 
   Future<Status> remove_file(std::string path) override {
-    return loop_.offload_to(get_write_pool(path), [full_path = root_ / path] {
-      return check_system_call(unlink(full_path.c_str()), "unlink", full_path.native());
-    });
+    exclusive_files_.erase(path);
+    return loop_.offload_to(get_write_pool(path), [=, this] { return root_.remove_file(path); });
   }
 
   Future<Status> rename_file(std::string source, std::string destination) override {
-    return loop_.offload_to(get_write_pool(destination), [=, this] {
-      return rename_durably(root_ / source, root_ / destination);
-    });
+    exclusive_files_.erase(source);
+    exclusive_files_.erase(destination);
+    return loop_.offload_to(get_write_pool(destination),
+                            [=, this] { return root_.rename_file(source, destination); });
   }
 
   Future<Result<std::vector<std::string>>> list_directory(std::string directory) override {
-    return loop_.offload_to(read_pool_,
-                            [path = root_ / directory] { return read_sorted_names(path); });
+    return loop_.offload_to(read_pool_, [=, this] { return root_.list_directory(directory); });
   }
 
   Future<Result<DiskSpace>> get_space() override {
-    return loop_.offload_to(read_pool_, [this]() -> Result<DiskSpace> {
-      struct statvfs status{};
-      QFS_TRY(check_system_call(fstatvfs(lock_.get(), &status), "statvfs", root_.native()));
-      // Like the percentage of df, the total excludes the free blocks that are reserved for root.
-      const uint64_t block_count = status.f_blocks - status.f_bfree + status.f_bavail;
-      DiskSpace space{block_count * status.f_frsize, status.f_bavail * status.f_frsize};
-      if (status.f_files > 0) space.available_inode_count = status.f_favail;
-      return space;
-    });
+    return loop_.offload_to(read_pool_, [this] { return root_.get_space(); });
   }
 
  private:
+  struct ExclusiveFile {
+    std::weak_ptr<File> file;
+    FileIdentity identity;
+  };
+
   WorkerPool& get_write_pool(const std::string& path) {
     const size_t separator_index = path.find('/');
     const std::string name = path.substr(0, separator_index == path.npos ? 0 : separator_index);
     return write_pools_.try_emplace(name, "disk-write", kMaxThreadsPerPool).first->second;
   }
 
-  Task<> wrap_file(Future<Result<OpenFile>> opened_file, WorkerPool& write_pool,
+  Task<> wrap_file(Future<Result<OpenedFile>> opened_file, std::string path, OpenOptions options,
                    Future<Result<std::shared_ptr<File>>> output) {
-    Result<OpenFile> file = co_await opened_file;
-    if (!file) co_return output.set_value(file.error());
-    const FileExecutors executors{loop_,       write_pool,    read_pool_,
-                                  ring_.get(), block_reader_, block_writer_};
-    output.set_value(std::make_shared<LocalFile>(executors, file.take_value()));
+    Result<OpenedFile> opened = co_await opened_file;
+    if (!opened) co_return output.set_value(opened.error());
+    const FileExecutors executors{loop_,       get_write_pool(path), read_pool_,
+                                  ring_.get(), block_reader_,        block_writer_};
+    const FileIdentity identity = opened->identity;
+    auto file = std::make_shared<LocalFile>(executors, opened.take_value());
+    if (options.is_exclusive) exclusive_files_[path] = {file, identity};
+    output.set_value(std::move(file));
+  }
+
+  // What is written to a file without a name is lost at the next start.
+  Task<> check_names() {
+    while (true) {
+      co_await loop_.sleep_for(kNameCheckInterval);
+      Status status =
+          co_await loop_.offload_to(read_pool_, [this] { return root_.check_own_name(); });
+      if (!status) co_await loop_.abort_process(status.error());
+      for (const auto& entry : std::map(exclusive_files_)) {
+        status = co_await loop_.offload_to(
+            read_pool_, [this, path = entry.first, identity = entry.second.identity] {
+              return root_.check_name(path, identity);
+            });
+        const bool is_in_use =
+            exclusive_files_.contains(entry.first) && !entry.second.file.expired();
+        if (!status && is_in_use) co_await loop_.abort_process(status.error());
+      }
+    }
   }
 
   EventLoop& loop_;
-  const Path root_;
-  const FileDescriptor lock_;
+  const RootDirectory root_;
+  std::map<std::string, ExclusiveFile> exclusive_files_;
   std::map<std::string, WorkerPool> write_pools_;  // By subdirectory.
   WorkerPool read_pool_{"disk-read", kMaxThreadsPerPool};
   std::unique_ptr<IoRing> ring_;
@@ -272,20 +252,12 @@ class LocalDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const Path& directory) {
-  QFS_TRY(create_durable_directory(directory));
-  FileDescriptor lock = QFS_TRY(open_descriptor(directory, O_RDONLY | O_DIRECTORY));
-  const Status status =
-      check_system_call(flock(lock.get(), LOCK_EX | LOCK_NB), "flock", directory.native());
-  if (status.has_error(ErrorCode::would_block)) {
-    return make_error(ErrorCode::busy, "another process is using the data directory: path={}",
-                      directory.native());
-  }
-  QFS_TRY(status);
+Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop,
+                                              const std::filesystem::path& directory) {
+  RootDirectory root = QFS_TRY(RootDirectory::open_and_lock(directory));
   auto ring = IoRing::create(loop);
   if (!ring) QFS_LOG(info, "using threads for direct I/O: {}", ring.error());
-  return std::make_unique<LocalDisk>(loop, directory, std::move(lock),
-                                     ring ? ring.take_value() : nullptr);
+  return std::make_unique<LocalDisk>(loop, std::move(root), ring ? ring.take_value() : nullptr);
 }
 
 }  // namespace quorumfs

@@ -9,6 +9,7 @@
 
 #include "io/blocking_io.h"
 #include "io/mapped_counter.h"
+#include "io/root_directory.h"
 #include "support/temporary_directory.h"
 
 namespace quorumfs {
@@ -153,6 +154,46 @@ TEST(LocalDiskLockTest, RefusesADirectoryThatIsInUse) {
   EXPECT_TRUE(open_local_disk(loop, directory.get_path()).has_error(ErrorCode::busy));
   disk.reset();
   EXPECT_TRUE(open_local_disk(loop, directory.get_path()));
+}
+
+// A request of io_uring refers to its open file as this second descriptor does.
+TEST(LocalDiskLockTest, ExclusiveOpenWaitsForTheLastReferenceOfAnEarlierProcess) {
+  const TemporaryDirectory directory;
+  FileDescriptor reference = RootDirectory::open_and_lock(directory.get_path())
+                                 .value()
+                                 .open_file("log/entries", {.create = true, .is_exclusive = true})
+                                 .take_value()
+                                 .descriptor;
+  EventLoop loop;
+  const auto disk = open_local_disk(loop, directory.get_path()).value();
+  const auto close_later = [&]() -> Task<> {
+    co_await loop.sleep_for(100ms);
+    reference = FileDescriptor();
+  };
+  const auto open_again = [&]() -> Task<> {
+    TaskScope tasks;
+    tasks.spawn(close_later());
+    EXPECT_TRUE(co_await disk->open_file("log/entries", {.is_exclusive = true}));
+    EXPECT_FALSE(reference.is_open());
+  };
+  loop.run_task(open_again());
+}
+
+TEST(RootDirectoryTest, StaysWithItsDirectoryAndNoticesReplacedNames) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "data";
+  const RootDirectory root = RootDirectory::open_and_lock(path).take_value();
+  const OpenedFile file = root.open_file("log/a", {.create = true}).take_value();
+  EXPECT_TRUE(root.check_own_name());
+  EXPECT_TRUE(root.check_name("log/a", file.identity));
+
+  std::filesystem::rename(path, directory.get_path() / "moved");
+  std::filesystem::create_directory(path);
+  EXPECT_FALSE(root.check_own_name());
+  EXPECT_TRUE(root.open_file("log/b", {.create = true}));
+  EXPECT_TRUE(std::filesystem::is_empty(path));
+  EXPECT_TRUE(root.rename_file("log/b", "log/a"));
+  EXPECT_FALSE(root.check_name("log/a", file.identity));
 }
 
 TEST(MappedCounterTest, SurvivesARestartButNotAReboot) {
