@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "btree/page_cache.h"
+#include "io/read_retry.h"
 #include "io/write_retry.h"
 
 namespace quorumfs::btree {
@@ -14,7 +16,7 @@ constexpr uint64_t kMagic = 0x0a45455254534651;  // "QFSTREE\n"
 // anything else is written, so that the build that wrote it refuses it from then on.
 constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kMinFormatVersion = 2;
-constexpr OpenOptions kOpenOptions{.create = true, .direct = true};
+constexpr OpenOptions kOpenOptions{.create = true, .direct = true, .is_exclusive = true};
 constexpr std::array<uint64_t, 2> kSuperblockOffsets = {0, kFirstPageOffset / 2};
 
 bool is_valid_page_size(size_t page_size) {
@@ -60,9 +62,13 @@ Task<Result<Manifest>> CheckpointStore::read_manifest() {
   if (superblock_.sequence == 0) co_return Manifest();
   const uint64_t size = superblock_.manifest_size;
   if (size <= QFS_CO_TRY(co_await get_manifest_file().get_size())) {
-    const Buffer contents =
-        QFS_CO_TRY(co_await get_manifest_file().read(0, align_up(size, kDiskBlockSize)));
-    manifest_blocks_ = copy_to_blocks({contents});  // A truncated file lacks the padding.
+    const Result<Buffer> contents =
+        co_await read_with_retries(get_manifest_file(), 0, align_up(size, kDiskBlockSize));
+    if (!contents) {
+      co_return make_error(ErrorCode::corruption, "tree manifest is unreadable: sequence={}: {}",
+                           superblock_.sequence, contents.error());
+    }
+    manifest_blocks_ = copy_to_blocks({*contents});  // A truncated file lacks the padding.
   }
   const std::string_view bytes = manifest_blocks_.view().substr(0, size);
   if (compute_checksum(bytes) != superblock_.manifest_checksum) {
@@ -98,10 +104,18 @@ Task<uint64_t> CheckpointStore::repair_metadata() {
 
 Task<Status> CheckpointStore::read_superblock(size_t default_page_size) {
   std::optional<Superblock> newest;
+  Status read_status;
   for (const uint64_t offset : kSuperblockOffsets) {
-    const Buffer block = QFS_CO_TRY(co_await page_file_->read(offset, kDiskBlockSize));
+    const Result<Buffer> block = co_await read_with_retries(*page_file_, offset, kDiskBlockSize);
+    if (!block) {
+      // If neither copy is readable, the fault is more likely in the device than in its sectors.
+      QFS_CO_TRY(std::exchange(read_status, block.error()));
+      QFS_LOG(warning, "rewriting an unreadable tree superblock: offset={}: {}", offset,
+              block.error());
+      continue;
+    }
     Superblock copy;
-    block.view().copy(reinterpret_cast<char*>(&copy), sizeof copy);
+    block->view().copy(reinterpret_cast<char*>(&copy), sizeof copy);
     if (copy.magic != kMagic || copy.checksum != copy.compute_own_checksum()) continue;
     if (!newest || copy.sequence > newest->sequence) newest = copy;
   }
@@ -146,6 +160,7 @@ Task<> CheckpointStore::write_block(File& file, uint64_t offset, Buffer block) {
 Task<bool> CheckpointStore::repair_block(File& file, uint64_t offset, Buffer expected) {
   const Result<Buffer> actual = co_await file.read(offset, expected.size());
   if (actual && *actual == expected) co_return false;
+  QFS_LOG(warning, "rewriting a damaged tree superblock or manifest: offset={}", offset);
   co_await write_block(file, offset, expected);
   co_return true;
 }

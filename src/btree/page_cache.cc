@@ -1,5 +1,7 @@
 #include "btree/page_cache.h"
 
+#include "io/read_retry.h"
+
 namespace quorumfs::btree {
 namespace {
 
@@ -157,11 +159,22 @@ Task<Status> PageCache::read_frame(std::shared_ptr<Frame> frame) {
   ++read_count_;
   const uint64_t offset = get_page_offset(frame->page_number);
   const auto is_intact = std::make_shared<bool>();
-  QFS_CO_TRY(co_await file_->read_block(offset, page_size_, [=](std::span<char> bytes) {
+  const auto consume_page = [=](std::span<char> bytes) {
     std::ranges::copy(bytes, frame->get_bytes());
     *is_intact = bytes.size() == frame->page_size &&
                  frame->get_page().is_intact(frame->page_number, frame->birth_generation);
-  }));
+  };
+  Status status = ErrorCode::io_error;
+  for (int attempt = 0; attempt < kReadAttemptCount && !status; ++attempt) {
+    status = co_await file_->read_block(offset, page_size_, consume_page);
+  }
+  // Like a page with a wrong checksum, it is replaced from other nodes, and its next write heals
+  // it.
+  if (!status) {
+    co_return make_error(ErrorCode::corruption,
+                         "tree page is unreadable: page_number={} offset={}: {}",
+                         frame->page_number, offset, status.error());
+  }
   if (*is_intact) co_return {};
   co_return make_error(ErrorCode::corruption,
                        "tree page checksum mismatch: page_number={} offset={} generation={}",

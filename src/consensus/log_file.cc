@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "io/read_retry.h"
 #include "io/write_retry.h"
 
 namespace quorumfs::consensus {
@@ -11,8 +12,6 @@ namespace {
 constexpr const char* kPath = "log/entries";
 constexpr uint64_t kRingFileOffset = LogFile::kSlotCount * kDiskBlockSize;
 constexpr uint64_t kPreallocationSize = kMiB;
-// A transient error must not pass for damage, which would make the master stale.
-constexpr int kReadAttemptCount = 3;
 constexpr Duration kFullDiskRetryInterval = 1s;
 
 }  // namespace
@@ -32,8 +31,13 @@ LogFile::LogFile(Runtime& runtime, std::shared_ptr<File> file, uint64_t file_siz
       allocated_size_(
           align_down(file_size - std::min(file_size, kRingFileOffset), kDiskBlockSize)) {}
 
-Future<Result<Buffer>> LogFile::read_slot(size_t index) {
-  return file_->read(index * kDiskBlockSize, kDiskBlockSize);
+Task<Result<Buffer>> LogFile::read_slot(size_t index) {
+  Result<Buffer> block = co_await read_with_retries(*file_, index * kDiskBlockSize, kDiskBlockSize);
+  if (block) co_return block;
+  const size_t other_index = (index + 1) % kSlotCount;
+  QFS_CO_TRY(co_await read_with_retries(*file_, other_index * kDiskBlockSize, kDiskBlockSize));
+  QFS_LOG(error, "cannot read a superblock of {}: index={}: {}", kPath, index, block.error());
+  co_return Buffer();
 }
 
 Task<Buffer> LogFile::read_ring(uint64_t offset, size_t size) {
@@ -47,10 +51,7 @@ Task<Buffer> LogFile::read_ring(uint64_t offset, size_t size) {
 }
 
 Task<> LogFile::read_blocks(uint64_t file_offset, std::span<char> output) {
-  Result<Buffer> bytes = ErrorCode::io_error;
-  for (int attempt = 0; attempt < kReadAttemptCount && !bytes; ++attempt) {
-    bytes = co_await file_->read(file_offset, output.size());
-  }
+  const Result<Buffer> bytes = co_await read_with_retries(*file_, file_offset, output.size());
   if (!bytes && output.size() > kDiskBlockSize) {
     // Isolates the unreadable blocks, which may lie outside the live part of the ring.
     const size_t half_size = align_up(output.size() / 2, kDiskBlockSize);

@@ -25,7 +25,8 @@ class LogFile {
   void start_preallocation() { tasks_.spawn(preallocate_ring()); }
   uint64_t get_allocated_size() const { return allocated_size_; }
 
-  Future<Result<Buffer>> read_slot(size_t index);
+  // Returns no bytes if the slot is unreadable, and fails if both are.
+  Task<Result<Buffer>> read_slot(size_t index);
 
   // Ring offsets wrap around. Blocks that are missing or unreadable are returned as zeros.
   Task<Buffer> read_ring(uint64_t offset, size_t size);

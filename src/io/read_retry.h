@@ -5,11 +5,12 @@
 
 namespace quorumfs {
 
-// Like File::read, but a transient error does not pass for damage.
+// A transient error must not pass for damage, so only a read that fails this often does.
+constexpr int kReadAttemptCount = 4;
+
 inline Task<Result<Buffer>> read_with_retries(File& file, uint64_t offset, size_t size) {
-  constexpr int kAttemptCount = 4;
   Result<Buffer> bytes = ErrorCode::io_error;
-  for (int attempt = 0; attempt < kAttemptCount && !bytes; ++attempt) {
+  for (int attempt = 0; attempt < kReadAttemptCount && !bytes; ++attempt) {
     bytes = co_await file.read(offset, size);
   }
   co_return bytes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "io/read_retry.h"
 #include "io/write_retry.h"
 
 namespace quorumfs::node {
@@ -57,7 +58,8 @@ Task<Result<VolumeId>> VolumeMarker::read_marker(Disk& disk) {
   if (file.has_error(ErrorCode::not_found)) co_return kNoVolume;
   if (!file) co_return file.error();
   was_found_ = true;
-  const Buffer bytes = QFS_CO_TRY(co_await (*file)->read(0, sizeof(MarkerFile)));
+  const Buffer bytes =
+      (co_await read_with_retries(**file, 0, sizeof(MarkerFile))).value_or(Buffer());
   MarkerFile marker;
   bytes.view().copy(reinterpret_cast<char*>(&marker), sizeof marker);
   if (bytes.view() == encode_marker(marker.volume)) co_return marker.volume;
