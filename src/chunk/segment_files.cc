@@ -10,10 +10,9 @@
 namespace quorumfs::chunk {
 namespace {
 
-// Aligned segments leave this much of the disk free, so that checkpoints, and with them the release
-// of deleted data, still work on a full disk.
-constexpr uint64_t kReserveDivisor = 64;
-constexpr uint64_t kMaxReservedSize = kGiB;
+// Aligned segments leave this share of the disk free besides the reserved size, for the packed
+// segments and the filesystem's own metadata.
+constexpr uint64_t kReserveDivisor = 200;
 constexpr uint64_t kSpaceCheckInterval = 64 * kMiB;
 
 constexpr size_t kConcurrentStampReadCount = 32;
@@ -162,6 +161,10 @@ Task<Status> SegmentFiles::remove_segment(SegmentId id) {
   co_return {};
 }
 
+void SegmentFiles::set_reserved_size(uint64_t size) {
+  if (size > std::exchange(reserved_size_, size)) writable_size_ = 0;
+}
+
 void SegmentFiles::close_file(SegmentId id) {
   const auto segment = acquire_segment(id);
   segment->open_file = {};
@@ -290,7 +293,7 @@ Task<Status> SegmentFiles::check_free_space(uint64_t write_size) {
   if (writable_size_ < write_size) {
     const DiskSpace space = QFS_CO_TRY(co_await disk_.get_space());
     const uint64_t reserved_size =
-        std::min({space.total_bytes / kReserveDivisor, kMaxReservedSize, space.available_bytes});
+        std::min(reserved_size_ + space.total_bytes / kReserveDivisor, space.available_bytes);
     writable_size_ = std::min(space.available_bytes - reserved_size, kSpaceCheckInterval);
     if (writable_size_ < write_size) {
       co_return make_error(ErrorCode::no_space, "only reserved space is left: available_bytes={}",

@@ -74,6 +74,10 @@ class SegmentFiles {
   // Concurrent writes to the segment are discarded or create it again.
   Task<Status> remove_segment(SegmentId id);
 
+  // Writes to aligned segments leave `size` bytes of the disk free, so that checkpoints, and with
+  // them the release of deleted data, still work on a full disk.
+  void set_reserved_size(uint64_t size);
+
   // Makes later operations open the file by its name again.
   void close_file(SegmentId id);
 
@@ -118,6 +122,7 @@ class SegmentFiles {
   std::function<void()> on_loss_;
   uint64_t loss_count_ = 0;
   uint64_t use_count_ = 0;
+  uint64_t reserved_size_ = 0;
   uint64_t writable_size_ = 0;  // Until the free space is measured again.
 };
 

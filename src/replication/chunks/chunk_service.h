@@ -78,6 +78,9 @@ class ChunkReplica : public ChunkService {
   // Reports that a restart cannot return to a tree older than `txid`.
   virtual void report_checkpoint(Txid txid) = 0;
 
+  // Writes of large chunks wait rather than leave less than `size` bytes of the disk free.
+  virtual void set_reserved_size(uint64_t size) = 0;
+
   // Keeps the bytes of every chunk that the tree listed at `txid` or later, freed or not. Before
   // the first call nothing extra is kept.
   virtual void retain_chunks(Txid txid) = 0;
