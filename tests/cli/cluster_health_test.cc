@@ -42,6 +42,37 @@ TEST(ClusterHealthTest, DoesNotPromiseToSurviveARackThatHoldsAMajority) {
             "Healthy: 5 of 5 masters are serving. The cluster can lose 2 more masters.");
 }
 
+TEST(ClusterHealthTest, ToleratesOnlyWhatTheLeastReplicatedDataSurvives) {
+  ClusterStatus cluster = make_cluster({"a", "b", "c", "d", "e"});
+  auto add_incomplete_master = [&, index = 0]() mutable {
+    cluster.nodes[index++].data_complete = false;
+    return assess_health(cluster);
+  };
+  EXPECT_EQ(add_incomplete_master().level, HealthLevel::degraded);
+  EXPECT_EQ(add_incomplete_master().tolerated_failure_count, 2);
+  EXPECT_EQ(add_incomplete_master().tolerated_failure_count, 1);
+  EXPECT_EQ(add_incomplete_master().summary,
+            "Degraded: 5 of 5 masters are serving. One more master failure may lose file data.");
+  EXPECT_EQ(add_incomplete_master().tolerated_failure_count, 0);
+}
+
+TEST(ClusterHealthTest, DescribesMissingLostAndUnprovenData) {
+  ClusterStatus cluster = make_cluster({"a", "b", "c"});
+  for (NodeStatus& status : cluster.nodes) status.data_complete = false;
+  cluster.nodes[0].metrics = {
+      {"missing_chunks", 9}, {"missing_bytes", 3.0 * kGiB}, {"backfill_remaining_seconds", 41.7}};
+  cluster.nodes[1].metrics = {{"missing_chunks", 2}, {"lost_chunks", 2}};
+  cluster.nodes[2].metrics = {{"unproven_segments", 70}};
+  EXPECT_THAT(
+      assess_health(cluster).problems,
+      ElementsAre(
+          "master-1 is still fetching file data that it missed (3 GiB left, about 42 s)",
+          "master-2 lacks 2 chunks of file data that no master has",
+          "master-3 is verifying file data that an earlier release wrote (70 segments left)"));
+  EXPECT_EQ(assess_health(cluster).summary,
+            "Degraded: 3 of 3 masters are serving. Some file data is lost.");
+}
+
 TEST(ClusterHealthTest, CountsOnlyVoters) {
   ClusterStatus cluster = make_cluster({"a", "b", "c", "d"});
   cluster.nodes[2].state = NodeState::unreachable;

@@ -1,6 +1,7 @@
 #include "cli/admin/cluster_health.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/text.h"
@@ -23,6 +24,10 @@ bool is_serving_master(const NodeStatus& status) {
   return is_voting_master(status) && status.state == NodeState::serving;
 }
 
+bool is_complete_master(const NodeStatus& status) {
+  return is_serving_master(status) && status.data_complete;
+}
+
 std::string format_seconds(double seconds) {
   return format_duration(std::chrono::duration_cast<Duration>(seconds * 1s));
 }
@@ -35,17 +40,46 @@ std::string describe_outage(const NodeStatus& status) {
   return text;
 }
 
+std::optional<std::string> describe_backlog(const NodeStatus& status) {
+  const double size = find_metric(status, "missing_bytes").value_or(0);
+  if (size == 0) return std::nullopt;
+  const double seconds = find_metric(status, "backfill_remaining_seconds").value_or(0);
+  return fmt::format("{} left{}", format_size(size),
+                     seconds < 1 ? "" : ", about " + format_seconds(std::round(seconds)));
+}
+
+std::vector<std::string> find_data_problems(const NodeStatus& status) {
+  std::vector<std::string> problems;
+  if (status.node.role == NodeRole::cache || status.data_complete) return problems;
+  const double lost_count = find_metric(status, "lost_chunks").value_or(0);
+  if (lost_count > 0) {
+    problems.push_back(fmt::format("lacks {:.0f} chunk{} of file data that no master has",
+                                   lost_count, lost_count == 1 ? "" : "s"));
+  }
+  if (const double count = find_metric(status, "unproven_segments").value_or(0); count > 0) {
+    problems.push_back(fmt::format(
+        "is verifying file data that an earlier release wrote ({:.0f} segments left)", count));
+  }
+  if (problems.empty() || find_metric(status, "missing_chunks") > lost_count) {
+    const std::optional<std::string> backlog = describe_backlog(status);
+    problems.push_back("is still fetching file data that it missed" +
+                       (backlog ? fmt::format(" ({})", *backlog) : ""));
+  }
+  return problems;
+}
+
 // Each result continues a sentence that starts with the node's name.
 std::vector<std::string> find_node_problems(const NodeStatus& status, Txid lag) {
-  if (status.state != NodeState::serving) return {describe_outage(status)};
+  if (status.state != NodeState::serving) {
+    const std::optional<std::string> backlog = describe_backlog(status);
+    return {describe_outage(status) + (backlog ? fmt::format(" ({})", *backlog) : "")};
+  }
   const auto get_metric = [&](std::string_view name) {
     return find_metric(status, name).value_or(0);
   };
   std::vector<std::string> problems;
   if (lag > kMaxNormalLag) problems.push_back(fmt::format("is {} transactions behind", lag));
-  if (status.node.role != NodeRole::cache && !status.data_complete) {
-    problems.emplace_back("is still fetching file data that it missed");
-  }
+  std::ranges::move(find_data_problems(status), std::back_inserter(problems));
   if (const double seconds = get_metric("log_write_seconds"); seconds > kMaxNormalLogWriteSeconds) {
     problems.push_back("has a slow disk: a log write takes " + format_seconds(seconds));
   }
@@ -100,7 +134,15 @@ int count_masters_in_largest_rack(const std::vector<NodeStatus>& statuses) {
   return max_count;
 }
 
-std::string describe_tolerance(int failure_count, const std::vector<NodeStatus>& statuses) {
+std::string describe_tolerance(int failure_count, int spare_copy_count,
+                               const std::vector<NodeStatus>& statuses) {
+  if (std::ranges::any_of(statuses, [](const NodeStatus& status) {
+        return is_serving_master(status) && find_metric(status, "lost_chunks") > 0;
+      })) {
+    return "Some file data is lost.";
+  }
+  if (spare_copy_count <= 0 && std::ranges::count_if(statuses, is_voting_master) > 1)
+    return "One more master failure may lose file data.";
   if (failure_count == 0) return "One more master failure stops the cluster.";
   return fmt::format(
       "The cluster can lose {} more master{}{}.", failure_count, failure_count == 1 ? "" : "s",
@@ -121,11 +163,13 @@ ClusterHealth assess_health(const ClusterStatus& cluster) {
     return health;
   }
   health.level = health.problems.empty() ? HealthLevel::healthy : HealthLevel::degraded;
-  health.tolerated_failure_count = serving_count - majority;
-  health.summary =
-      fmt::format("{}: {} of {} masters are serving. {}",
-                  health.problems.empty() ? "Healthy" : "Degraded", serving_count, master_count,
-                  describe_tolerance(health.tolerated_failure_count, cluster.nodes));
+  // A master that lacks anything may lack the least replicated chunk, so it counts as no copy.
+  const int spare_copy_count = std::ranges::count_if(cluster.nodes, is_complete_master) - 1;
+  health.tolerated_failure_count = std::clamp(spare_copy_count, 0, serving_count - majority);
+  health.summary = fmt::format(
+      "{}: {} of {} masters are serving. {}", health.problems.empty() ? "Healthy" : "Degraded",
+      serving_count, master_count,
+      describe_tolerance(health.tolerated_failure_count, spare_copy_count, cluster.nodes));
   return health;
 }
 

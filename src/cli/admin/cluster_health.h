@@ -9,8 +9,9 @@ enum class HealthLevel : uint8_t { healthy, degraded, unavailable };
 
 struct ClusterHealth {
   HealthLevel level = HealthLevel::unavailable;
-  int tolerated_failure_count = 0;  // How many more masters may fail with a majority still serving.
-  std::string summary;              // One line, in plain words, as is each problem.
+  // How many more masters may fail with a majority still serving and a copy left of every chunk.
+  int tolerated_failure_count = 0;
+  std::string summary;  // One line, in plain words, as is each problem.
   std::vector<std::string> problems;
 };
 

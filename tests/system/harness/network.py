@@ -7,6 +7,7 @@ router's namespace, from which it reaches every node during any partition.
 import contextlib
 import ctypes
 import itertools
+import json
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -102,6 +103,16 @@ class RoutedCluster(Cluster):
         links = itertools.permutations(SUBNETS, 2)
         self.drop_packets((a, b) for a, b in links if (a in side) != (b in side))
 
+    def limit_inbound_rate(self, host: str, rate: str) -> None:
+        """`rate` is in the notation of tc, such as "20mbit"."""
+        shaping = ["tbf", "rate", rate, "burst", "64kb", "latency", "100ms"]
+        run_command("tc", "qdisc", "add", "dev", self._get_interface(host), "root", *shaping)
+
+    def count_inbound_bytes(self, host: str) -> int:
+        """Counts from the call of limit_inbound_rate."""
+        output = run_command("tc", "-s", "-j", "qdisc", "show", "dev", self._get_interface(host))
+        return int(json.loads(output.stdout)[0]["bytes"])
+
     def heal_network(self) -> None:
         self.drop_packets([])
 
@@ -112,8 +123,11 @@ class RoutedCluster(Cluster):
             for descriptor in self.namespaces.values():
                 os.close(descriptor)
 
+    def _get_interface(self, host: str) -> str:
+        return f"veth{list(SUBNETS).index(host)}"
+
     def _create_host(self, host: str) -> None:
-        subnet, interface = SUBNETS[host], f"veth{len(self.namespaces)}"
+        subnet, interface = SUBNETS[host], self._get_interface(host)
         with enter_namespace(None):
             self.namespaces[host] = open_current_namespace()
         namespace_path = f"/proc/{os.getpid()}/fd/{self.namespaces[host]}"
