@@ -5,6 +5,7 @@
 
 #include "client/client_components.h"
 #include "client/routing/routed_call.h"
+#include "protocol/partial_seek.h"
 
 namespace quorumfs::client {
 namespace {
@@ -33,6 +34,16 @@ Status check_options(const ClientOptions& options) {
         options.preferred_node);
   }
   return {};
+}
+
+Task<Result<QueryResponse>> finish_seek(View& view, QueryRequest request) {
+  while (true) {
+    auto response = co_await view.send_query(request);
+    const auto* offset =
+        response && response->answer ? std::get_if<uint64_t>(&*response->answer) : nullptr;
+    if (offset == nullptr || (*offset & kPartialSeekFlag) == 0) co_return response;
+    std::get<query::SeekExtent>(request.query).offset = *offset & ~kPartialSeekFlag;
+  }
 }
 
 Task<> close_and_notify(std::shared_ptr<Session> session, Notifier& closed) {
@@ -116,6 +127,9 @@ Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, 
 }
 
 Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
+  if (std::holds_alternative<query::SeekExtent>(request.query)) {
+    return finish_seek(components_->view, std::move(request));
+  }
   return components_->view.send_query(std::move(request));
 }
 

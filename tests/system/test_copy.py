@@ -102,6 +102,7 @@ def test_hole_after_many_extents_stays_a_hole(cluster: Cluster, scratch_director
             offsets = range(0, extent_count * 512, 512)
             list(pool.map(functools.partial(os.pwrite, file.fileno(), b"x" * 512), offsets))
         file.truncate(256 * MIB)
+        assert file.seek(0, os.SEEK_HOLE) == extent_count * 512
     cluster.run_client_command("cp", "quorumfs:/file", copy)
     assert copy.stat().st_size == 256 * MIB
     assert copy.stat().st_blocks * 512 <= 8 * MIB

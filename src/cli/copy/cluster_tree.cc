@@ -68,22 +68,12 @@ class ClusterTree final : public FileTree {
                          range.begin + get_total_size(pieces));
   }
 
-  // Unlike SeekExtent, which gives up on a very fragmented file, this never takes a hole for data.
   Task<Result<ByteRange>> find_data(const TreeFile& file, uint64_t offset) override {
-    while (offset < file.attributes.size) {
-      const FileContents contents = QFS_CO_TRY(co_await run_query(
-          file, query::ReadFile{locate_file(file), offset, file.attributes.size - offset}));
-      if (contents.extents.empty()) {
-        offset = std::max(contents.end_offset, offset + 1);
-        continue;
-      }
-      ByteRange run{contents.extents[0].file_offset, contents.extents[0].file_offset};
-      for (const FileExtent& extent : contents.extents) {
-        if (extent.file_offset == run.end) run.end += extent.get_size();
-      }
-      co_return run;
-    }
-    co_return ErrorCode::no_such_offset;
+    const uint64_t begin =
+        QFS_CO_TRY(co_await run_query(file, query::SeekExtent{locate_file(file), offset}));
+    const uint64_t end =
+        QFS_CO_TRY(co_await run_query(file, query::SeekExtent{locate_file(file), begin, true}));
+    co_return ByteRange{begin, end};
   }
 
   uint64_t get_max_atomic_size() const override { return kMaxChunkSize; }

@@ -1,5 +1,7 @@
 #include "fs/schema/extents.h"
 
+#include "protocol/partial_seek.h"
+
 namespace quorumfs::fs {
 
 uint64_t Extent::get_size() const {
@@ -83,9 +85,9 @@ Result<uint64_t> seek_extent(Reader& reader, const Inode& file, uint64_t offset,
     if (seeks_hole && offset < map.end) return offset;
     offset = map.end;
   }
+  if (offset < file.size) return offset | kPartialSeekFlag;
   if (seeks_hole) return file.size;
-  if (offset == file.size) return ErrorCode::no_such_offset;
-  return offset;
+  return ErrorCode::no_such_offset;
 }
 
 }  // namespace quorumfs::fs

@@ -61,8 +61,7 @@ struct ExtentMap {
 ExtentMap read_extent_map(Reader& reader, const Inode& file, uint64_t begin, uint64_t end,
                           size_t max_count);
 
-// SEEK_HOLE or SEEK_DATA. After a bounded number of records it treats the rest of the file as data,
-// as POSIX allows.
+// SEEK_HOLE or SEEK_DATA. After a bounded number of records it answers with kPartialSeekFlag.
 Result<uint64_t> seek_extent(Reader& reader, const Inode& file, uint64_t offset, bool seeks_hole);
 
 }  // namespace quorumfs::fs
