@@ -26,7 +26,7 @@ class NamespaceTest : public VolumeTest {
       Reader reader(source);
       std::vector<std::string> paths;
       for (const Link& link : list_links(reader, QFS_TRY(reader.get_inode(inode)))) {
-        paths.push_back(QFS_TRY(read_link_path(reader, link)));
+        paths.push_back(QFS_TRY(read_link_path(reader, link)).path);
       }
       return paths;
     });

@@ -30,6 +30,7 @@ struct RecordGroup {
 };
 
 struct RecordBatch {
+  std::vector<backup::DeclareBaseDirectory> base_directories;  // Any later record may need them.
   std::vector<RecordGroup> groups;  // The first one continues the last one of the previous batch.
   bool ends_phase = false;
 };
@@ -40,13 +41,17 @@ bool holds_any(const backup::Record& record) {
 }
 
 Result<RecordBatch> read_batch(BackupStream& stream) {
-  RecordBatch batch{std::vector<RecordGroup>(1)};
+  RecordBatch batch{.groups = std::vector<RecordGroup>(1)};
   const uint64_t end_offset = stream.get_offset() + kMaxBatchSize;
   for (size_t count = 0; count < kMaxBatchRecordCount && stream.get_offset() < end_offset;
        ++count) {
     backup::Record record = QFS_TRY(stream.read_record());
     batch.ends_phase = holds_any<backup::Barrier>(record);
     if (batch.ends_phase) break;
+    if (auto* declaration = std::get_if<backup::DeclareBaseDirectory>(&record)) {
+      batch.base_directories.push_back(std::move(*declaration));
+      continue;
+    }
     if (holds_any<backup::DeclareDirectory, backup::RemoveLink, backup::DetachLink,
                   backup::SelectFile>(record)) {
       batch.groups.emplace_back();
@@ -81,6 +86,9 @@ Task<Status> apply_phase(Runtime& runtime, RecordApplier& applier, BackupStream&
   RecordApplier::Selection selection;
   while (true) {
     RecordBatch batch = QFS_CO_TRY(co_await runtime.offload([&] { return read_batch(stream); }));
+    for (const auto& declaration : batch.base_directories) {
+      QFS_CO_TRY(co_await applier.declare_base_directory(declaration));
+    }
     batch.groups.front().selection = selection;
     std::vector<Task<Status>> tasks;
     tasks.reserve(batch.groups.size());

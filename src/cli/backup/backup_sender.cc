@@ -3,12 +3,15 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <ranges>
+#include <set>
 
 #include "base/task_scope.h"
 #include "base/text.h"
 #include "cli/copy/file_tree.h"
 #include "cli/progress_line.h"
 #include "cli/snapshot_access.h"
+#include "protocol/abbreviated_path.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -54,8 +57,12 @@ class BackupSender {
 
   Task<Status> send_phase(Task<Status> (BackupSender::*queue_change)(const PathChange&)) {
     const auto queue_changes = [&](const std::vector<PathChange>& changes) -> Task<Status> {
-      for (const PathChange& change : changes) {
+      for (PathChange change : changes) {
         if (change.attributes.inode == kRootInode) continue;
+        if (const auto link = parse_abbreviated_path(change.base_path)) {
+          QFS_CO_TRY(co_await declare_base_directory(link->base));
+          change.base_path = abbreviate_path("", link->base, link->path);
+        }
         QFS_CO_TRY(co_await (this->*queue_change)(change));
         if (is_batch_full()) QFS_CO_TRY(co_await flush_batch());
       }
@@ -64,6 +71,27 @@ class BackupSender {
     QFS_CO_TRY(co_await visit_changes(client_, {base_txid_}, target_txid_, queue_changes));
     queue_record(backup::Barrier{});
     co_return co_await flush_batch();
+  }
+
+  // Declares `directory` and those of its ancestors that are not yet declared, from the top down.
+  Task<Status> declare_base_directory(InodeId directory) {
+    std::vector<backup::DeclareBaseDirectory> declarations;
+    while (base_directories_.insert(directory).second) {
+      const InodeId parent =
+          QFS_CO_TRY(
+              co_await client_.query({}, query::GetAttributes{{directory, ".."}}, base_txid_))
+              .inode;
+      const auto entries =
+          QFS_CO_TRY(co_await client_.list_directory({}, {parent}, false, base_txid_));
+      const auto entry = std::ranges::find(entries, directory, &DirectoryEntry::inode);
+      if (entry == entries.end()) {
+        co_return make_error(ErrorCode::corruption, "directory has no entry: inode={}", directory);
+      }
+      declarations.push_back({directory, parent, entry->name});
+      directory = parent;
+    }
+    for (const auto& declaration : std::views::reverse(declarations)) queue_record(declaration);
+    co_return {};
   }
 
   Task<Status> queue_removal(const PathChange& change) {
@@ -193,8 +221,9 @@ class BackupSender {
   const Txid base_txid_;
   const Txid target_txid_;
   InodeId selected_inode_{};
-  std::deque<RecordList> slots_;     // In stream order.
-  std::vector<Task<Status>> reads_;  // Each fills one slot.
+  std::set<InodeId> base_directories_{kRootInode};  // Those that the receiver knows.
+  std::deque<RecordList> slots_;                    // In stream order.
+  std::vector<Task<Status>> reads_;                 // Each fills one slot.
   uint64_t batch_size_ = 0;
   ProgressLine progress_;
 };

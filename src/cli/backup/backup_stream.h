@@ -83,8 +83,17 @@ struct SetMetadata {
   std::vector<Xattr> xattrs;
 };
 
-using Record = std::variant<Header, Barrier, Trailer, DeclareDirectory, RemoveLink, DetachLink,
-                            SelectFile, AddLink, MoveLink, WriteData, PunchHole, SetMetadata>;
+// Lets later records use the base path "//INODE/NAME" for an entry of this directory of the base.
+// `parent` is the root or has such a record.
+struct DeclareBaseDirectory {
+  InodeId inode{};
+  InodeId parent{};
+  std::string name;
+};
+
+using Record =
+    std::variant<Header, Barrier, Trailer, DeclareDirectory, RemoveLink, DetachLink, SelectFile,
+                 AddLink, MoveLink, WriteData, PunchHole, SetMetadata, DeclareBaseDirectory>;
 
 inline Trailer make_trailer(const DirectoryTotals& totals) {
   return {totals.byte_count, totals.file_count, totals.directory_count};

@@ -7,6 +7,7 @@
 #include "base/task_scope.h"
 #include "base/text.h"
 #include "client/path_access.h"
+#include "protocol/abbreviated_path.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -18,6 +19,14 @@ Status check_name(std::string_view name) {
   if (!name.empty() && name != "." && name != ".." && get_file_name(name) == name) return {};
   return make_error(ErrorCode::corruption, R"(the backup stream has an invalid name: name="{}")",
                     escape_bytes(name));
+}
+
+Result<InodeId> find_declared_directory(const absl::flat_hash_map<InodeId, InodeId>& directories,
+                                        InodeId sender_inode) {
+  const auto directory = directories.find(sender_inode);
+  if (directory != directories.end()) return directory->second;
+  return make_error(ErrorCode::corruption,
+                    "the backup stream uses an undeclared directory: inode={}", sender_inode);
 }
 
 }  // namespace
@@ -46,6 +55,14 @@ Task<Status> RecordApplier::remove_staging_directory() {
     QFS_CO_TRY(co_await run_concurrently(std::move(removals)));
   }
   co_return co_await run_mutation(operation::RemoveDirectory{staging_location_});
+}
+
+Task<Status> RecordApplier::declare_base_directory(
+    const backup::DeclareBaseDirectory& declaration) {
+  const InodeId inode = QFS_CO_TRY(
+      co_await find_base_inode(abbreviate_path("", declaration.parent, declaration.name)));
+  base_directories_.emplace(declaration.inode, inode);
+  co_return {};
 }
 
 Task<Status> RecordApplier::apply_record(const backup::Record& record, Selection& selection) {
@@ -170,10 +187,7 @@ Task<Status> RecordApplier::run_record(const backup::SetMetadata& metadata, Sele
 }
 
 Result<InodeId> RecordApplier::find_directory(InodeId sender_inode) const {
-  const auto directory = directories_.find(sender_inode);
-  if (directory != directories_.end()) return directory->second;
-  return make_error(ErrorCode::corruption,
-                    "the backup stream uses an undeclared directory: inode={}", sender_inode);
+  return find_declared_directory(directories_, sender_inode);
 }
 
 Result<Location> RecordApplier::locate_link(InodeId sender_directory,
@@ -193,6 +207,10 @@ Task<Result<Location>> RecordApplier::locate_base_link(std::string_view base_pat
 // A path can exceed kMaxPathSize, so it may take several queries.
 Task<Result<InodeId>> RecordApplier::find_base_inode(std::string_view base_path) {
   query::GetAttributes lookup{{options_.root}};
+  if (const auto link = parse_abbreviated_path(base_path)) {
+    lookup.location.base = QFS_CO_TRY(find_declared_directory(base_directories_, link->base));
+    base_path = get_file_name(base_path);
+  }
   for (const auto component : std::views::split(base_path, '/')) {
     const std::string_view name(component.begin(), component.end());
     if (name.empty()) continue;

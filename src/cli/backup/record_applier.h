@@ -32,7 +32,8 @@ class RecordApplier {
   Task<Status> create_staging_directory();
   Task<Status> remove_staging_directory();
 
-  // `record` may be untrusted: it cannot affect a file outside the root.
+  // A record may be untrusted: it cannot affect a file outside the root.
+  Task<Status> declare_base_directory(const backup::DeclareBaseDirectory& declaration);
   Task<Status> apply_record(const backup::Record& record, Selection& selection);
 
  private:
@@ -63,7 +64,8 @@ class RecordApplier {
   const Options options_;
   const Location staging_location_;
   InodeId staging_directory_{};
-  absl::flat_hash_map<InodeId, InodeId> directories_;  // By the sender's inode.
+  absl::flat_hash_map<InodeId, InodeId> directories_;                      // By the sender's inode.
+  absl::flat_hash_map<InodeId, InodeId> base_directories_ = directories_;  // Likewise.
 };
 
 }  // namespace quorumfs::cli

@@ -1,6 +1,7 @@
 #include "fs/queries/inode_paths.h"
 
 #include "fs/operations/directory_entries.h"
+#include "protocol/abbreviated_path.h"
 
 namespace quorumfs::fs {
 
@@ -11,23 +12,20 @@ std::vector<Link> list_links(Reader& reader, const Inode& inode) {
   return links;
 }
 
-Result<std::string> read_link_path(Reader& reader, const Link& link) {
+Result<PathSegment> read_link_path(Reader& reader, Link link) {
   std::vector<std::string_view> names;
-  size_t path_size = 0;
-  for (Link current = link; current.directory != InodeId{};
-       current = QFS_TRY(reader.get_inode(current.directory)).primary_link) {
-    const std::optional<StoredEntry> entry = find_linked_entry(reader, current);
+  for (size_t path_size = 0; link.directory != InodeId{};
+       link = QFS_TRY(reader.get_inode(link.directory)).primary_link) {
+    const std::optional<StoredEntry> entry = find_linked_entry(reader, link);
     if (!entry) {
       return make_error(ErrorCode::corruption, "link has no entry: directory={} offset={}",
-                        current.directory, current.entry_offset);
+                        link.directory, link.entry_offset);
     }
-    path_size += names.emplace_back(entry->name).size() + 1;
-    if (path_size > kMaxLinkPathSize) {
-      return make_error(ErrorCode::name_too_long, "path is too long: directory={} limit={}",
-                        link.directory, kMaxLinkPathSize);
-    }
+    path_size += entry->name.size() + 1;
+    if (path_size > kMaxChangePathSize) break;
+    names.push_back(entry->name);
   }
-  return fmt::format("/{}", fmt::join(names.rbegin(), names.rend(), "/"));
+  return PathSegment{fmt::format("/{}", fmt::join(names.rbegin(), names.rend(), "/")), link};
 }
 
 }  // namespace quorumfs::fs

@@ -5,13 +5,17 @@
 
 namespace quorumfs::fs {
 
-// Renames can make a path longer than kMaxPathSize.
-constexpr size_t kMaxLinkPathSize = 64 * kKiB;
+struct PathSegment {
+  bool is_absolute() const { return next_link.directory == InodeId{}; }
+
+  std::string path;  // Starts with a slash.
+  Link next_link;    // Of the directory at which `path` starts.
+};
 
 // Returns all links of `inode`, sorted. An orphan has none, and the root has one.
 std::vector<Link> list_links(Reader& reader, const Inode& inode);
 
-// Returns an absolute path. Fails with name_too_long above kMaxLinkPathSize.
-Result<std::string> read_link_path(Reader& reader, const Link& link);
+// Returns the path of `link`, or only its end if it is longer than kMaxChangePathSize.
+Result<PathSegment> read_link_path(Reader& reader, Link link);
 
 }  // namespace quorumfs::fs

@@ -9,6 +9,7 @@
 #include "fs/operations/directory_entries.h"
 #include "fs/operations/totals.h"
 #include "fs/queries/inode_paths.h"
+#include "protocol/abbreviated_path.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -254,8 +255,23 @@ class PageBuilder {
     if (++link_count_ % kSliceLinkCount == 0) co_await runtime_.yield();
   }
 
-  Task<Result<std::string>> read_path(const PastRoot& root, Link link) {
+  Task<Result<PathSegment>> read_segment(const PastRoot& root, Link link) {
     return read_root(tree_, root, [link](Reader& reader) { return read_link_path(reader, link); });
+  }
+
+  // The prefix of an abbreviated path is long enough to decide whether the query selects it.
+  Task<Result<std::string>> read_path(const PastRoot& root, Link link) {
+    PathSegment segment = QFS_CO_TRY(co_await read_segment(root, link));
+    if (segment.is_absolute()) co_return std::move(segment.path);
+    const std::string name(get_file_name(segment.path));
+    const size_t max_prefix_size = std::max(kMaxPathSize, query_.path.size());
+    std::string prefix = segment.path;
+    while (!segment.is_absolute()) {
+      co_await runtime_.yield();
+      segment = QFS_CO_TRY(co_await read_segment(root, segment.next_link));
+      prefix = (segment.path + prefix).substr(0, max_prefix_size + 1);
+    }
+    co_return abbreviate_path(prefix.substr(0, prefix.rfind('/')), link.directory, name);
   }
 
   Task<Result<PathChange>> describe_change(const ChangedFile& file, const LinkPair& links) {
@@ -309,6 +325,7 @@ class PageBuilder {
 
 Task<Result<ChangePage>> list_changes(Runtime& runtime, btree::Tree& tree, const PastRoot* base,
                                       btree::PinnedRoot target, const query::ListChanges& query) {
+  if (query.path.size() > kMaxChangePathSize) co_return ErrorCode::name_too_long;
   PageBuilder builder(runtime, tree, base, std::move(target), query);
   co_return co_await builder.build_page();
 }
