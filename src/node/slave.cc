@@ -13,6 +13,8 @@
 namespace quorumfs::node {
 namespace {
 
+constexpr Duration kQuorumCheckInterval = 100ms;
+
 Task<Status> bind_tree_volume(ProcessIdentity& identity, btree::Tree& tree) {
   btree::TreeReader reader(tree);
   const consensus::AppliedState state =
@@ -35,6 +37,7 @@ class Slave final : public ReadNode {
 
  private:
   Task<Status> apply_entry(replication::FeedEntry entry) override;
+  Task<> checkpoint_after_quorum_loss();
   Task<Status> catch_up() override {
     return full_copy_->run_resync(get_upstream().list_nodes(), 0);
   }
@@ -44,6 +47,7 @@ class Slave final : public ReadNode {
   std::optional<FullCopy> full_copy_;
   std::optional<QueryService> queries_;
   std::optional<ScrubService> scrubs_;
+  TaskScope checkpoints_;
 };
 
 Task<Status> Slave::open_and_serve() {
@@ -62,7 +66,19 @@ Task<Status> Slave::open_and_serve() {
                                                         needs_repair());
                    });
   scrubs_.emplace(runtime, get_server(), std::bind_front(&FullCopy::run_scrub, &*full_copy_));
+  checkpoints_.spawn(checkpoint_after_quorum_loss());
   co_return start_serving();
+}
+
+// A slave has no log, so a crash returns it to its last checkpoint. Without a quorum it could not
+// catch up from there, and may hold the newest copy that is left.
+Task<> Slave::checkpoint_after_quorum_loss() {
+  while (true) {
+    co_await get_environment().runtime.sleep_for(kQuorumCheckInterval);
+    if (get_upstream().get_route().is_live || tree_->get_txid() == tree_->get_checkpoint_txid())
+      continue;
+    co_await full_copy_->wait_for_checkpoint();
+  }
 }
 
 NodeStatus Slave::get_status() {

@@ -1,5 +1,6 @@
 """`cp --offline` and `mount --offline` read a lone master or slave."""
 
+import errno
 import os
 import re
 import shutil
@@ -11,6 +12,7 @@ from copy_support import MIB, describe_tree, expect_failure
 from harness import Cluster, ClusterFactory
 from harness.disk import erase_disk, erase_runtime_directories, get_data_directory
 from harness.polling import wait_until
+from mount_support import expect_errno
 
 MASTERS = ["master-1", "master-2", "master-3"]
 
@@ -35,11 +37,16 @@ def cluster(start_cluster: ClusterFactory, source: Path) -> Cluster:
     return cluster
 
 
-def restart_alone(cluster: Cluster, name: str) -> None:
-    """Does what a power cut would, after which only `name` starts."""
-    if not name.startswith("master"):
-        cluster.stop_node(name)
-    cluster.kill_nodes(*(name for name, node in cluster.get_statuses().items() if node.pid))
+def kill_all_nodes(cluster: Cluster, name: str) -> None:
+    """Kills the masters first. The machine of `name` also reboots."""
+    cluster.kill_nodes(*(master for master in MASTERS if cluster.get_statuses()[master].pid))
+
+    def has_checkpoint() -> bool:
+        slave = cluster.get_statuses()["slave-1"]
+        return slave.metrics["checkpoint_txid"] == slave.applied_txid
+
+    wait_until(has_checkpoint, "the slave has saved its tree")
+    cluster.kill_nodes("slave-1", "cache-1")
     erase_runtime_directories(cluster, name)
 
 
@@ -59,13 +66,20 @@ def copy_offline(cluster: Cluster, name: str, destination: Path) -> int:
 
 @pytest.mark.parametrize("name", ["master-1", "slave-1"])
 def test_restarted_node_is_readable_only_offline(cluster: Cluster, source: Path, name: str) -> None:
-    restart_alone(cluster, name)
+    kill_all_nodes(cluster, name)
     start_without_quorum(cluster, name)
     copy = source.with_name("copy")
     assert copy_offline(cluster, name, copy) == cluster.get_statuses()[name].applied_txid
     assert describe_tree(copy) == describe_tree(source)
     expect_failure(cluster, "", "cp", "--node", name, "quorumfs:/tree", source.with_name("strict"))
     assert not source.with_name("strict").exists()
+
+    mount = cluster.mount_node(name, "--offline")
+    assert describe_tree(mount.path / "tree") == describe_tree(source)
+    assert describe_tree(mount.path / ".snapshots/later/tree") == describe_tree(source)
+    assert f"txid {cluster.get_statuses()[name].applied_txid}" in mount.log_path.read_text()
+    with expect_errno(errno.EROFS):
+        (mount.path / "new").touch()
 
 
 def test_uncommitted_change_is_not_shown(cluster: Cluster, source: Path) -> None:
@@ -78,7 +92,7 @@ def test_uncommitted_change_is_not_shown(cluster: Cluster, source: Path) -> None
         (root / "tree/uncommitted").mkdir()
     cluster.kill_nodes(*followers)
     copy_offline(cluster, sequencer, source.with_name("before"))
-    restart_alone(cluster, sequencer)
+    kill_all_nodes(cluster, sequencer)
     start_without_quorum(cluster, sequencer)
     copy_offline(cluster, sequencer, source.with_name("after"))
     for name in ["before", "after"]:
@@ -86,7 +100,7 @@ def test_uncommitted_change_is_not_shown(cluster: Cluster, source: Path) -> None
 
 
 def test_missing_chunk_is_an_error(cluster: Cluster, source: Path) -> None:
-    restart_alone(cluster, "slave-1")
+    kill_all_nodes(cluster, "slave-1")
     shutil.rmtree(get_data_directory(cluster, "slave-1") / "chunks")
     start_without_quorum(cluster, "slave-1")
     copy = source.with_name("copy")
