@@ -78,15 +78,15 @@ Result<uint64_t> parse_size(std::string_view text) {
   if (const auto size = parse_quantity(text, kBinarySizeUnits)) return *size;
   if (const auto size = parse_quantity(text, kDecimalSizeUnits)) return *size;
   return make_error(ErrorCode::invalid_argument,
-                    R"(invalid size "{}": expected a value such as "512 MiB" or "2 TB")",
-                    escape_bytes(text));
+                    R"(invalid size "{}": expected a value such as "512 MiB" or "2 TB", below {})",
+                    escape_bytes(text), format_quantity(kMaxQuantity, kBinarySizeUnits));
 }
 
 Result<Duration> parse_duration(std::string_view text) {
   if (const auto nanoseconds = parse_quantity(text, kDurationUnits)) return Duration(*nanoseconds);
   return make_error(ErrorCode::invalid_argument,
-                    R"(invalid duration "{}": expected a number and ms, s, min, h or d)",
-                    escape_bytes(text));
+                    R"(invalid duration "{}": expected a number and ms, s, min, h or d, below {})",
+                    escape_bytes(text), format_quantity(kMaxQuantity, kDurationUnits));
 }
 
 Result<HostAndPort> parse_address(std::string_view text) {

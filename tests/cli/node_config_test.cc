@@ -71,6 +71,8 @@ TEST_F(NodeConfigTest, NamesTheLineAndCauseOfEachError) {
       {"[[nodes]]\nname = 'a/b'", R"(:14: name: invalid name "a/b")"},
       {"[[nodes]]\nrole = 'primary'", R"(:14: role: invalid role "primary")"},
       {"[[nodes]]\nupstreams = ['slave-9']", R"(:14: upstreams: no node is named "slave-9")"},
+      {"capacity = '8000 PiB'", "below 4096 PiB"},
+      {"[[nodes]]\naddress = 'host:65000'", ":13: http_address: required, because"},
       {"rack = '" + std::string(300, 'r') + "'", ":13: rack: 300 bytes exceed the limit of 255"},
       {"http_address = '" + std::string(300, 'h') + ":1'", ":13: http_address: 302 bytes exceed"},
       {R"(data_directory = "a\u0000b")", ":13: data_directory: the string contains a zero byte"},

@@ -50,6 +50,15 @@ NodeConfig read_settings(const ConfigTable& table, std::span<const NodeDescripto
   return config;
 }
 
+void check_default_http_port(const ConfigTable& table, const NodeDescriptor& node,
+                             const NodeConfig& config) {
+  const auto address = parse_address(node.address);
+  if (!config.http_address.empty() || !address || address->port + kHttpPortOffset <= UINT16_MAX)
+    return;
+  table.add_error("http_address", fmt::format("required, because its default port {} exceeds {}",
+                                              address->port + kHttpPortOffset, UINT16_MAX));
+}
+
 NodeConfig apply_defaults(const ConfigFile& file, NodeConfig config) {
   const auto set_default = [](std::string& value, const std::string& default_value) {
     if (value.empty()) value = default_value;
@@ -133,6 +142,7 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   for (size_t index = 0; index < nodes.size(); ++index) {
     cluster.nodes.push_back(read_settings(tables[index], nodes, defaults));
     cluster.nodes.back().options.self = nodes[index];
+    check_default_http_port(tables[index], nodes[index], cluster.nodes.back());
   }
   QFS_TRY(file.check_complete());
   return cluster;
