@@ -155,6 +155,14 @@ Task<> Tree::wait_until_checkpoint_needed() {
   }
 }
 
+uint64_t Tree::get_used_bytes() const {
+  return state_->allocator.get_used_count() * state_->cache.get_page_size();
+}
+
+uint64_t Tree::get_new_page_bytes() const {
+  return state_->allocator.get_new_count() * state_->cache.get_page_size();
+}
+
 Txid Tree::get_checkpoint_txid() const { return state_->checkpoint_root->txid; }
 
 PinnedRoot Tree::pin_checkpoint_root() const { return state_->checkpoint_root; }
@@ -184,7 +192,7 @@ TreeStatistics Tree::get_statistics() const {
   const TreeState& state = *state_;
   const size_t page_size = state.cache.get_page_size();
   return {.page_size = page_size,
-          .used_bytes = state.allocator.get_used_count() * page_size,
+          .used_bytes = get_used_bytes(),
           .pending_free_bytes = state.allocator.get_pending_count() * page_size,
           .cached_bytes = state.cache.get_frame_count() * page_size,
           .dirty_bytes = state.cache.get_dirty_count() * page_size,

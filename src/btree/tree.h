@@ -73,6 +73,10 @@ class Tree {
   bool is_checkpoint_needed() const;
   Task<> wait_until_checkpoint_needed();
 
+  // The size of all pages in use, and of those that were allocated since the last checkpoint began.
+  uint64_t get_used_bytes() const;
+  uint64_t get_new_page_bytes() const;
+
   // Both describe the last durable checkpoint.
   Txid get_checkpoint_txid() const;
   PinnedRoot pin_checkpoint_root() const;

@@ -13,19 +13,22 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
       parts_(parts),
       callbacks_(std::move(callbacks)),
       resync_(runtime_, environment.network, parts.tree, [this] { record_resync(); }),
-      pins_(runtime_, environment.data_disk, parts.tree, parts.feed,
+      pins_(runtime_, parts.tree, parts.feed,
             [this](Txid txid) { parts_.chunks.retain_chunks(txid); }),
       tree_service_(runtime_, parts.server, parts.tree, parts.feed, pins_,
                     std::bind_front(&FullCopy::report_damage, this)),
       executor_(runtime_, parts.tree, pins_, parts.path_cache,
                 std::bind_front(&FullCopy::report_damage, this)),
       checkpointer_(runtime_, parts.tree, parts.chunks, checkpoint_interval,
-                    std::bind_front(&FullCopy::record_checkpoint, this)) {
+                    std::bind_front(&FullCopy::record_checkpoint, this)),
+      reserve_(runtime_, environment.data_disk, parts.tree, checkpointer_,
+               std::bind_front(&FullCopy::record_measurement, this)) {
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
 }
 
 Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
                                          std::span<const fs::EmbeddedChunk> embedded_chunks) {
+  if (!reserve_.admit_transaction()) co_await reserve_.wait_for_checkpoint_start();
   if (!embedded_chunks.empty()) co_await parts_.chunks.wait_for_buffer_space();
   if (const Status status = co_await parts_.tree.apply(changes); !status) {
     if (status.has_error(ErrorCode::corruption)) report_damage(status.error());
@@ -63,10 +66,15 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("page_writes_total", tree.page_write_count);
   metrics.emplace_back("checkpoints_total", tree.checkpoint_count);
   metrics.emplace_back("checkpoint_txid", parts_.tree.get_checkpoint_txid());
+  reserve_.append_metrics(metrics);
   resync_.append_metrics(metrics);
   pins_.append_metrics(metrics);
   tree_service_.append_metrics(metrics);
   parts_.chunks.append_metrics(metrics);
+}
+
+void FullCopy::record_measurement() {
+  pins_.record_available_bytes(reserve_.get_space()->available_bytes);
 }
 
 void FullCopy::record_resync() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/checkpointer.h"
+#include "node/disk_reserve.h"
 #include "node/node.h"
 #include "node/tree_query_executor.h"
 #include "replication/resync/resync.h"
@@ -43,10 +43,12 @@ class FullCopy {
   // Verifies and repairs all pages and chunks, and checks the invariants of the filesystem.
   Task<Status> run_scrub(ScrubProgress& progress);
 
+  DiskReserve& get_reserve() { return reserve_; }
   QueryExecutor& get_executor() { return executor_; }
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
+  void record_measurement();
   void record_resync();
   void record_checkpoint(Txid txid);
   Task<Status> scrub_pages(ScrubProgress& progress);
@@ -60,6 +62,7 @@ class FullCopy {
   replication::TreeService tree_service_;
   TreeQueryExecutor executor_;
   Checkpointer checkpointer_;
+  DiskReserve reserve_;
   Notifier resync_finished_;
 };
 

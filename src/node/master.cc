@@ -70,7 +70,6 @@ class Master final : public Node, private consensus::StateMachine {
   const std::unique_ptr<btree::Tree> tree_;
   RpcServer server_;
   consensus::AppliedState applied_state_;
-  uint32_t semantics_version_ = 0;  // Of the applied state.
   bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
   fs::Applier applier_;
   fs::Prefetcher prefetcher_;
@@ -120,9 +119,9 @@ Task<Status> Master::open_and_serve() {
   mutations_.emplace(runtime_, server_, *log_, *chunks_);
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
-  capacity_.emplace(environment_, server_, peers_, *log_, full_copy_->get_executor(),
-                    options_.capacity);
-  upgrades_.emplace(runtime_, server_, *log_, semantics_version_);
+  capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
+                    applier_.get_volume(), options_.capacity);
+  upgrades_.emplace(runtime_, server_, *log_, applier_.get_volume().semantics_version);
   add_membership_handlers(runtime_, server_, *log_, options_.nodes);
   server_.add_request_handler<GetStatusRequest>(
       kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
@@ -156,7 +155,7 @@ NodeStatus Master::get_status() {
                     .applied_txid = txid,
                     .root_digest = tree_->get_digest(),
                     .data_complete = chunks_->is_data_complete(),
-                    .semantics_version = semantics_version_,
+                    .semantics_version = txid == 0 ? 0 : applier_.get_volume().semantics_version,
                     .max_semantics_version = fs::kMaxSemanticsVersion};
   for (const consensus::Member& member : log_->get_membership().members) {
     if (!member.is_voter) status.non_voters.push_back(member.node.id);
@@ -193,7 +192,6 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
                                                     applied->embedded_chunks));
 
   applied_state_.position = entry.position;
-  semantics_version_ = fs::find_semantics_version(applied->changes.change_set);
   if (entry.membership) applied_state_.membership = *entry.membership;
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
   recalls_.notify_sessions(applied->recalled_sessions);
@@ -278,7 +276,6 @@ Task<Status> Master::open_log() {
 
 Task<Status> Master::load_applied_state() {
   applied_state_ = QFS_CO_TRY(co_await applier_.load_applied_state());
-  semantics_version_ = QFS_CO_TRY(co_await applier_.load_semantics_version());
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
   co_return {};
 }
@@ -304,7 +301,7 @@ void Master::run_maintenance(const fs::AppliedEntry& entry) {
     compactor_.emplace(runtime_, *tree_, *chunks_, propose);
   }
   maintenance_->observe_entry(entry);
-  compactor_->observe_changes(entry.changes.change_set);
+  compactor_->observe_changes(entry.changes.change_set, applier_.get_volume());
 }
 
 void Master::stop_maintenance() {

@@ -92,8 +92,10 @@ TEST_F(CompactionTest, SnapshotDefersAChunkOfWhichAQuarterIsUsed) {
 TEST_F(CompactionTest, RunsOnAFullVolumeOnlyIfItFreesSpace) {
   truncate_file(10'000);
   create_snapshot();
+  const CommandBody compaction = prepare_compaction();
   EXPECT_OUTCOME(success, apply_command(SetCapacity{1000}));
-  EXPECT_OUTCOME(no_space, apply_command(prepare_compaction()));
+  EXPECT_OUTCOME(no_space, apply_command(compaction));
+  EXPECT_THAT(prepare_compactions(), testing::IsEmpty());
   run_successfully(operation::DeleteSnapshot{"snapshot"});
   EXPECT_OUTCOME(success, apply_command(prepare_compaction()));
 }

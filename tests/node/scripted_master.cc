@@ -19,7 +19,7 @@ class ScriptedMaster final : public Node {
         server_(environment.runtime, environment.network),
         feed_(environment.runtime, server_, options.feed_size,
               [this] { return replication::FeedRoute{has_caught_up_}; }),
-        pins_(environment.runtime, environment.data_disk, *tree_, feed_, [](Txid) {}),
+        pins_(environment.runtime, *tree_, feed_, [](Txid) {}),
         tree_service_(environment.runtime, server_, *tree_, feed_, pins_, fail_on_damage),
         executor_(environment.runtime, *tree_, pins_, /*path_cache=*/nullptr, fail_on_damage) {}
   ~ScriptedMaster() override { server_.stop(); }

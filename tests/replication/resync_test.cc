@@ -41,7 +41,7 @@ struct Replica {
   std::unique_ptr<btree::Tree> tree;
   RpcServer server{machine, machine.get_network()};
   ChangeFeed feed{machine, server, kKiB, [] { return FeedRoute{.is_live = true}; }};
-  PinService pins{machine, machine.get_disk(), *tree, feed, [](Txid) {}};
+  PinService pins{machine, *tree, feed, [](Txid) {}};
   TreeService service{machine, server, *tree, feed, pins, [](const Error&) { ADD_FAILURE(); }};
   Resync resync{machine, machine.get_network(), *tree,
                 [this] { feed.reset_position(tree->get_txid(), tree->get_digest()); }};

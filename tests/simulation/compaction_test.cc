@@ -10,6 +10,12 @@ namespace {
 constexpr size_t kFileCount = 40;
 constexpr size_t kFileSize = 256 * kKiB;
 
+ClusterShape make_shape() {
+  ClusterShape shape;
+  shape.node_options.capacity = 12 * kMiB;
+  return shape;
+}
+
 class Compaction : public testing::Test {
  protected:
   void SetUp() override {
@@ -46,7 +52,7 @@ class Compaction : public testing::Test {
   }
 
   Simulation simulation;
-  SimulatedCluster cluster{simulation};
+  SimulatedCluster cluster{simulation, make_shape()};
   const std::unique_ptr<client::Client> client =
       cluster.create_client(cluster.add_client_machine(), {});
   std::vector<Location> files;
@@ -82,6 +88,31 @@ TEST_F(Compaction, ResumesWhenTheSnapshotIsDeleted) {
   run_mutation(operation::DeleteSnapshot{"snapshot"});
   simulation.run_for(5s);
   expect_compacted_files(kFileSize / 4);
+}
+
+TEST_F(Compaction, CopiesNothingUntilAFullVolumeHasRoom) {
+  const auto count_written_bytes = [&] {
+    return cluster.get_masters()[0]->get_machine().get_disk().get_statistics().written_bytes;
+  };
+  run_mutation(operation::CreateSnapshot{"snapshot"});
+  const Location filler{.path = "filler"};
+  run_mutation(operation::Create{filler, S_IFREG | 0644});
+  uint64_t size = 0;
+  while (simulation.run_task(
+      client->mutate({}, operation::Write{filler, size}, generate_content(size, 8 * kKiB)))) {
+    size += 8 * kKiB;
+  }
+  truncate_files(kFileSize / 10);
+  simulation.run_for(20s);
+  const uint64_t written_bytes = count_written_bytes();
+  simulation.run_for(20s);
+  const uint64_t full_volume_bytes = count_written_bytes() - written_bytes;
+  EXPECT_LT(full_volume_bytes, 2 * kFileCount * kFileSize / 10);  // Two rounds of copies.
+
+  run_mutation(operation::Unlink{filler});
+  simulation.run_for(20s);
+  const VolumeUsage usage = simulation.run_task(client->query({}, query::GetVolumeUsage{})).value();
+  EXPECT_LT(usage.live_bytes, kFileCount * kFileSize / 8);
 }
 
 TEST_F(Compaction, FreesSpaceUnderOverlappingSnapshotsAndIsNoChangeInTheirDiff) {

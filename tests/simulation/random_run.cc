@@ -1,6 +1,7 @@
 #include "simulation/random_run.h"
 
 #include "simulation/fault_injector.h"
+#include "simulation/full_disk_run.h"
 #include "simulation/workload.h"
 
 namespace quorumfs {
@@ -8,6 +9,7 @@ namespace {
 
 constexpr Duration kFaultDuration = 12s;
 constexpr int kProgressStepCount = 10;
+constexpr uint64_t kFullDiskSeedInterval = 20;
 
 ClusterShape draw_shape(Random& random) {
   ClusterShape shape{.master_count = random.draw_bool(0.8) ? 5U : 3U};
@@ -164,6 +166,9 @@ class RandomRun {
 
 }  // namespace
 
-RunResult run_random_simulation(uint64_t seed) { return RandomRun(seed).run_to_completion(); }
+RunResult run_random_simulation(uint64_t seed) {
+  if (seed % kFullDiskSeedInterval == 0) return run_full_disk_simulation(seed);
+  return RandomRun(seed).run_to_completion();
+}
 
 }  // namespace quorumfs

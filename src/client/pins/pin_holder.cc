@@ -15,7 +15,7 @@ Error explain_error(const Error& error) {
       return add_cause(
           "this credential has reached its limit of concurrent watch, diff and cp commands");
     case ErrorCode::no_space:
-      return add_cause("the volume has reached its limit of snapshots");
+      return add_cause("the volume is too full for a snapshot, or has reached its limit of them");
     case ErrorCode::version_mismatch:
       return add_cause("run `quorumfs upgrade finalize` first");
     default:

@@ -147,14 +147,8 @@ Task<Result<consensus::AppliedState>> Applier::load_applied_state() {
   caches_.reset();
   const auto source = open_source_(kNewestRoot);
   path_cache_.reset_txid(source->get_txid());
+  volume_ = QFS_CO_TRY(co_await btree::run_read(*source, [&] { return read_volume(*source); }));
   co_return co_await btree::run_read(*source, [&] { return read_applied_state(*source); });
-}
-
-Task<Result<uint32_t>> Applier::load_semantics_version() {
-  const auto source = open_source_(kNewestRoot);
-  if (source->get_txid() == 0) co_return 0;
-  const auto volume = co_await btree::run_read(*source, [&] { return read_volume(*source); });
-  co_return QFS_CO_TRY(volume).semantics_version;
 }
 
 Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry) {
@@ -185,6 +179,7 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   append_totals_journal(transaction);
 
   AppliedEntry applied = transaction.take_effects();
+  volume_ = transaction.get_volume();
   applied.results = std::move(results);
   applied.follow_up_count = std::ranges::count_if(commands, [](const Command& command) {
     return std::holds_alternative<RunFollowUp>(command.body);

@@ -24,8 +24,8 @@ class Applier {
   // after a resync, because it also drops the decoded records that this object caches.
   Task<Result<consensus::AppliedState>> load_applied_state();
 
-  // Returns the version of the applied state, or zero in an empty tree.
-  Task<Result<uint32_t>> load_semantics_version();
+  // Follows load_applied_state and apply_entry.
+  const Volume& get_volume() const { return volume_; }
 
   // Runs `entry`, whose txid follows the tree's, without changing the tree: the caller then applies
   // the returned changes to it. An error means that the tree cannot be read, or `version_mismatch`
@@ -42,6 +42,7 @@ class Applier {
   SourceOpener open_source_;
   std::unique_ptr<Caches> caches_;
   PathCache path_cache_;
+  Volume volume_;
 };
 
 }  // namespace quorumfs::fs

@@ -105,6 +105,7 @@ struct CommandRunner {
 
   OperationResult operator()(const SetCapacity& update) const {
     transaction.get_volume().capacity_bytes = update.capacity_bytes;
+    transaction.get_volume().is_reserve_in_use = update.is_reserve_in_use;
     return make_result();
   }
 

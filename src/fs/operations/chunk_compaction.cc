@@ -1,5 +1,6 @@
 #include "fs/operations/chunk_compaction.h"
 
+#include "chunk/chunk_codec.h"
 #include "fs/operations/chunk_references.h"
 #include "fs/schema/extents.h"
 
@@ -37,6 +38,12 @@ Txid find_last_snapshot(Reader& reader) {
   return txids.empty() ? 0 : txids.back();
 }
 
+uint64_t get_max_copy_size(const std::vector<ChunkInterval>& intervals) {
+  uint64_t size = chunk::kMaxEncodedSize - kMaxChunkSize;  // The header.
+  for (const auto [begin, end] : intervals) size += end - begin;
+  return size;
+}
+
 Result<ChunkRange> translate_range(const CompactChunk& command, const ChunkRange& range) {
   uint32_t offset = 0;
   for (const auto [begin, end] : command.intervals) {
@@ -63,13 +70,16 @@ Status move_extent(Transaction& transaction, const CompactChunk& command, const 
 
 }  // namespace
 
+bool has_room_for_copy(const Volume& volume, uint64_t growth) {
+  return volume.check_reserve() && (growth == 0 || volume.check_space(growth));
+}
+
 Result<CompactionPage> plan_compactions(btree::RecordSource& source, std::string_view begin_key,
                                         Txid max_txid, size_t max_count) {
   Reader reader(source);
   CompactionPage page;
   std::vector<ChunkId> ids;
   const auto add_candidate = [&](const btree::RecordView& record) {
-    page.has_candidates = true;
     if (max_count-- == 0) {
       page.resume_key = record.key;
       return false;
@@ -77,18 +87,31 @@ Result<CompactionPage> plan_compactions(btree::RecordSource& source, std::string
     KeyParser key = parse_key(record.key);
     key.read_integer<Txid>();
     if (record.txid <= max_txid) ids.push_back({key.read_integer<SegmentId>(), key.read_integer()});
+    page.has_candidates |= record.txid > max_txid;
     return true;
   };
   const Key prefix(KeySpace::sparse_chunk);
-  const Key first_key(prefix, find_last_snapshot(reader) + 1);
+  const Txid last_snapshot = find_last_snapshot(reader);
+  const Key first_key(prefix, last_snapshot + 1);
   source.scan_records(std::max<std::string_view>(first_key, begin_key), prefix.get_prefix_end(),
                       add_candidate);
 
+  const Volume volume = reader.read_volume();
+  uint64_t added_size = 0;
   for (const ChunkId id : ids) {
     const std::optional<ChunkRecord> record = QFS_TRY(find_chunk(source, id));
     if (!record) continue;
     std::vector<ChunkInterval> intervals = merge_ranges(list_users(reader, record->chunk));
-    if (!intervals.empty()) page.plans.push_back({record->chunk, std::move(intervals)});
+    if (intervals.empty()) continue;
+    const uint64_t size = get_max_copy_size(intervals);
+    const uint64_t growth = record->birth_txid <= last_snapshot ? added_size + size : 0;
+    if (!has_room_for_copy(volume, growth)) {
+      page.refused_growth = std::min(page.refused_growth.value_or(growth), growth);
+      continue;
+    }
+    added_size = std::max(added_size, growth);
+    page.has_candidates = true;
+    page.plans.push_back({record->chunk, std::move(intervals)});
   }
   return page;
 }

@@ -17,8 +17,13 @@ struct CompactionPlan {
 struct CompactionPage {
   std::vector<CompactionPlan> plans;
   bool has_candidates = false;  // Includes those that are too recent for a plan.
-  std::string resume_key;       // Empty at the end.
+  // The least growth for which the volume has no room. Those chunks do not count as candidates.
+  std::optional<uint64_t> refused_growth;
+  std::string resume_key;  // Empty at the end.
 };
+
+// A copy raises the usage by `growth` bytes, which is zero unless a snapshot keeps its source.
+bool has_room_for_copy(const Volume& volume, uint64_t growth);
 
 // Examines `max_count` candidates from `begin_key` on, and plans the compaction of those that have
 // been candidates since `max_txid` or earlier.

@@ -104,6 +104,7 @@ OperationResult run_operation(const OperationContext& context,
   Inode file = previous;
   const uint64_t end = allocate.offset + allocate.size;
   if (allocate.punches_hole) {
+    QFS_TRY(transaction.get_volume().check_reserve());  // It can split an extent.
     QFS_TRY(punch_range(transaction, file, allocate.offset, end));
   } else if (allocate.size > file.allocated_size) {
     QFS_TRY(transaction.get_volume().check_space(allocate.size - file.allocated_size));

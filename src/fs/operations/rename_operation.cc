@@ -98,6 +98,9 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (!exchanges && target && target->is_directory() && target->directory->entry_count != 0) {
     return ErrorCode::not_empty;
   }
+  if (!target && destination.name.size() > source.name.size()) {
+    QFS_TRY(transaction.get_volume().check_reserve());
+  }
   QFS_TRY(recall_affected_leases(context, source, destination, exchanges));
 
   QFS_TRY(enforce_quotas(transaction, {source.parent.id, destination.parent.id},

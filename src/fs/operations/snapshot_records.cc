@@ -20,6 +20,7 @@ Status create_snapshot(Transaction& transaction, SnapshotInfo snapshot) {
   const uint64_t max_count =
       kMaxSnapshotCount - (snapshot.expiry_time ? kReservedSnapshotCount : 0);
   if (transaction.get_volume().snapshot_count >= max_count) return ErrorCode::no_space;
+  QFS_TRY(transaction.get_volume().check_reserve());
   transaction.put_value(name_key, snapshot.txid);
   transaction.put_value(txid_key, snapshot);
   ++transaction.get_volume().snapshot_count;

@@ -50,9 +50,12 @@ struct ExpireSession {
   uint64_t renewal_number = 0;
 };
 
-// Zero, the initial value, means no limit.
 struct SetCapacity {
-  uint64_t capacity_bytes = 0;
+  static constexpr size_t kMinFieldCount = 1;
+
+  uint64_t capacity_bytes = 0;  // Zero, the initial value, means no limit.
+  // The disks have just enough room left for deleting every file. From semantics version 2 on.
+  bool is_reserve_in_use = false;
 };
 
 // Does a bounded part of the deferred work, and reclaims orphans up to `orphan_watermark`.

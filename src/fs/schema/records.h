@@ -25,6 +25,8 @@ struct JournalState {
 
 // The counters of the whole filesystem. Each transaction writes this record once.
 struct Volume {
+  static constexpr size_t kMinFieldCount = 18;
+
   uint32_t semantics_version = 1;
   consensus::LogPosition position;
   uint64_t membership_epoch = 0;
@@ -46,6 +48,7 @@ struct Volume {
   uint64_t quota_count = 0;
   JournalState journal;
   Txid unattributed_change_txid = 0;  // The last change that counts for every directory.
+  bool is_reserve_in_use = false;     // See SetCapacity.
 
   uint64_t get_used_bytes() const {
     return live_chunk_bytes + dead_chunk_bytes + inline_bytes + inode_count * kRecordOverhead;
@@ -54,6 +57,11 @@ struct Volume {
   Status check_space(uint64_t size) const {
     if (capacity_bytes != 0 && get_used_bytes() + size > capacity_bytes) return ErrorCode::no_space;
     return {};
+  }
+
+  // For a change that the usage does not count, but that can make the tree take more pages.
+  Status check_reserve() const {
+    return is_reserve_in_use ? Status(ErrorCode::no_space) : Status();
   }
 };
 

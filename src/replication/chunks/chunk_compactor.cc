@@ -32,8 +32,9 @@ ChunkCompactor::ChunkCompactor(Runtime& runtime, btree::Tree& tree, MasterChunkR
   tasks_.spawn(run_rounds());
 }
 
-void ChunkCompactor::observe_changes(const btree::ChangeSet& changes) {
-  if (changes.deleted_snapshots.empty() &&
+void ChunkCompactor::observe_changes(const btree::ChangeSet& changes, const fs::Volume& volume) {
+  const bool has_gained_room = refused_growth_ && fs::has_room_for_copy(volume, *refused_growth_);
+  if (!has_gained_room && changes.deleted_snapshots.empty() &&
       fs::select_changes(changes, fs::KeySpace::sparse_chunk).empty()) {
     return;
   }
@@ -57,10 +58,14 @@ Task<> ChunkCompactor::run_rounds() {
 Task<Status> ChunkCompactor::run_round(Txid max_txid) {
   Status first_failure;
   fs::CompactionPage page;
+  refused_growth_.reset();
   do {
     co_await runtime_.yield();
     page = QFS_CO_TRY(co_await read_page(page.resume_key, max_txid));
     may_have_work_ |= page.has_candidates;
+    if (const auto growth = page.refused_growth) {
+      refused_growth_ = std::min(refused_growth_.value_or(*growth), *growth);
+    }
     std::vector<Task<Status>> copies;
     copies.reserve(page.plans.size());
     for (fs::CompactionPlan& plan : page.plans) copies.push_back(copy_chunk(std::move(plan)));

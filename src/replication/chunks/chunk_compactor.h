@@ -18,7 +18,7 @@ class ChunkCompactor {
                  ProposeFunction propose);
 
   // Call it for each transaction, after the tree has applied it.
-  void observe_changes(const btree::ChangeSet& changes);
+  void observe_changes(const btree::ChangeSet& changes, const fs::Volume& volume);
 
  private:
   Task<> run_rounds();
@@ -31,6 +31,7 @@ class ChunkCompactor {
   MasterChunkReplica& chunks_;
   const ProposeFunction propose_;
   bool may_have_work_ = true;
+  std::optional<uint64_t> refused_growth_;  // See fs::CompactionPage.
   Notifier work_added_;
   TaskScope tasks_;
 };

@@ -10,7 +10,9 @@ struct PinLimits {
   Duration term{};       // After the last use.
   Duration max_age{};
   Duration max_age_on_full_disk{};
-  uint64_t max_page_bytes = UINT64_MAX;  // The disk's available space limits them too.
+  // The disk's available space limits the pages that only a pin keeps, within these bounds.
+  uint64_t min_page_bytes = 0;
+  uint64_t max_page_bytes = UINT64_MAX;
 };
 
 // Indexed by PinPurpose.
@@ -18,14 +20,18 @@ constexpr PinLimits kPinLimits[] = {
     {.max_count = 1024, .term = kRecentTxidTerm, .max_age = 10min, .max_age_on_full_disk = 30s},
     {.max_count = 16, .term = 15s, .max_age = 24h, .max_age_on_full_disk = 24h},
     {.max_count = 128, .term = 10min, .max_age = Duration::max(), .max_page_bytes = 256 * kMiB},
-    {.max_count = 256, .term = kResyncPinTerm, .max_age = 24h, .max_age_on_full_disk = 24h},
+    {.max_count = 256,
+     .term = kResyncPinTerm,
+     .max_age = 24h,
+     .max_age_on_full_disk = 24h,
+     .min_page_bytes = 64 * kMiB},
 };
 
 // With less available space a disk is full: checkpoints and new chunks need what the pins keep.
 constexpr uint64_t kMinAvailableBytes = kGiB;
 
-// A pin may keep this many bytes of pages on any disk, so that a full cluster can still resync.
-constexpr uint64_t kMinPageBytes = 64 * kMiB;
+// A pin may keep pages in this part of the available space.
+constexpr uint64_t kAvailableBytesDivisor = 4;
 
 constexpr uint64_t kMaxIndexBytes = 256 * kMiB;  // The memory of all rebuilt views.
 constexpr size_t kSliceChangeCount = 1024;       // Changes that are copied between two yields.
@@ -44,13 +50,9 @@ Error make_coverage_error(Txid txid, std::string_view cause) {
 
 }  // namespace
 
-PinService::PinService(Runtime& runtime, Disk& disk, btree::Tree& tree, const ChangeFeed& feed,
+PinService::PinService(Runtime& runtime, btree::Tree& tree, const ChangeFeed& feed,
                        RetainChunks retain_chunks)
-    : runtime_(runtime),
-      disk_(disk),
-      tree_(tree),
-      feed_(feed),
-      retain_chunks_(std::move(retain_chunks)) {
+    : runtime_(runtime), tree_(tree), feed_(feed), retain_chunks_(std::move(retain_chunks)) {
   reset_history();
   tasks_.spawn(run_timer());
 }
@@ -72,6 +74,11 @@ void PinService::record_checkpoint() {
   previous_pin.use_time = runtime_.get_time();
   add_pin(PinPurpose::history, fs::PastRoot(tree_.pin_checkpoint_root()));
   expire_pins();
+}
+
+void PinService::record_available_bytes(uint64_t available_bytes) {
+  available_bytes_ = available_bytes;
+  if (available_bytes < kMinAvailableBytes) expire_pins();
 }
 
 Task<Result<fs::PastRoot>> PinService::open_view(Txid txid, PinPurpose purpose) {
@@ -217,11 +224,13 @@ bool PinService::has_expired(PinPurpose purpose, const Pin& pin) const {
   const MonotonicTime now = runtime_.get_time();
   const Duration max_age =
       available_bytes_ < kMinAvailableBytes ? limits.max_age_on_full_disk : limits.max_age;
-  // An upper bound of the pages that only the pin keeps: each was in its tree, and was replaced.
-  const uint64_t page_bytes =
-      std::min(pin.tree_bytes, get_written_bytes(tree_.get_statistics()) - pin.written_bytes);
+  // Each page that only pins keep was replaced, so this bounds those of this pin and all later
+  // ones.
+  uint64_t page_bytes = get_written_bytes(tree_.get_statistics()) - pin.written_bytes;
+  if (purpose != PinPurpose::reader) page_bytes = std::min(page_bytes, pin.tree_bytes);
   return now - pin.use_time >= limits.term || now - pin.create_time >= max_age ||
-         page_bytes > std::clamp(available_bytes_, kMinPageBytes, limits.max_page_bytes);
+         page_bytes > std::clamp(available_bytes_ / kAvailableBytesDivisor, limits.min_page_bytes,
+                                 limits.max_page_bytes);
 }
 
 void PinService::expire_pins() {
@@ -236,8 +245,6 @@ void PinService::expire_pins() {
 Task<> PinService::run_timer() {
   while (true) {
     co_await runtime_.sleep_for(kTickInterval);
-    const Result<DiskSpace> space = co_await disk_.get_space();
-    available_bytes_ = space ? space->available_bytes : 0;
     expire_pins();
 
     recent_txids_.push_back(tree_.get_txid());

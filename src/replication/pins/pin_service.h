@@ -38,7 +38,7 @@ class PinService {
   using RetainChunks = std::function<void(Txid)>;
 
   // `feed` must publish each transaction of `tree`.
-  PinService(Runtime& runtime, Disk& disk, btree::Tree& tree, const ChangeFeed& feed,
+  PinService(Runtime& runtime, btree::Tree& tree, const ChangeFeed& feed,
              RetainChunks retain_chunks);
 
   // Makes the history begin at the tree's txid. Call it whenever the feed's position is reset.
@@ -46,6 +46,9 @@ class PinService {
 
   // Call it after each checkpoint.
   void record_checkpoint();
+
+  // Call it after each measurement of the disk.
+  void record_available_bytes(uint64_t available_bytes);
 
   // Returns the state at `txid` for a reader or as a diff_base, and pins it or renews its pin.
   // Fails with txid_not_covered.
@@ -86,7 +89,6 @@ class PinService {
   Task<> run_timer();
 
   Runtime& runtime_;
-  Disk& disk_;
   btree::Tree& tree_;
   const ChangeFeed& feed_;
   const RetainChunks retain_chunks_;

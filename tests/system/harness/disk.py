@@ -18,15 +18,19 @@ FITHAW = 0xC0045878
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 BLOCK_SIZE = 4096
+DEFAULT_DISK_SIZE = 8 * 2**30
 
 
 class LoopDisk:
     """An ext4 filesystem in a sparse image, which takes over the directory `path`."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, size: int = DEFAULT_DISK_SIZE) -> None:
         self.path = path
         self.image_path = path.with_suffix(".image")
-        run_command("mkfs.ext4", "-q", "-m0", "-b", BLOCK_SIZE, "-d", path, self.image_path, "8G")
+        block_count = size // BLOCK_SIZE
+        run_command(
+            "mkfs.ext4", "-q", "-m0", "-b", BLOCK_SIZE, "-d", path, self.image_path, block_count
+        )
         self._mount_image()
 
     @contextlib.contextmanager
@@ -76,12 +80,14 @@ def get_data_directory(cluster: Cluster, name: str) -> Path:
 
 
 @contextlib.contextmanager
-def move_to_loop_disks(cluster: Cluster) -> Iterator[dict[str, LoopDisk]]:
+def move_to_loop_disks(
+    cluster: Cluster, size: int = DEFAULT_DISK_SIZE
+) -> Iterator[dict[str, LoopDisk]]:
     with contextlib.ExitStack() as cleanup:
         cluster.stop_all_nodes()
         disks_by_node = {}
         for name in cluster.get_node_names():
-            disks_by_node[name] = LoopDisk(get_data_directory(cluster, name))
+            disks_by_node[name] = LoopDisk(get_data_directory(cluster, name), size)
             cleanup.callback(disks_by_node[name].close)
         cluster.start_all_nodes()
         yield disks_by_node

@@ -1,0 +1,90 @@
+#include "node/disk_reserve.h"
+
+#include <algorithm>
+
+namespace quorumfs::node {
+namespace {
+
+constexpr Duration kInterval = 1s;
+constexpr Duration kPollInterval = 2ms;
+
+// For the pages that only checkpoints and pins hold.
+constexpr uint64_t kMaxTransientBytes = 256 * kMiB;
+
+// The pages of the running checkpoint, of the next one, and those that await the end of either
+// exist at once. So each may take only this part of the available space.
+constexpr uint64_t kNewPageDivisor = 8;
+
+// The volume's usage does not count pages, so only a measurement notices their growth. Between two,
+// the tree may take this part of the space above the snapshot level.
+constexpr uint64_t kGrowthDivisor = 16;
+constexpr uint64_t kMinGrowthBytes = 32 * kKiB;
+
+// With less, something else has filled the disk. No checkpoint can finish, so waiting for one would
+// only stop the node before its memory is full.
+constexpr uint64_t kMinCheckpointBytes = kMiB;
+
+}  // namespace
+
+ReserveLevels compute_reserve_levels(uint64_t disk_bytes, uint64_t tree_bytes) {
+  const uint64_t margin = std::max(disk_bytes / 100, std::min(disk_bytes / 16, 32 * kMiB));
+  const uint64_t tree_level = tree_bytes + std::min(2 * tree_bytes, kMaxTransientBytes);
+  return {tree_level + 2 * margin, tree_level + margin, tree_level};
+}
+
+DiskReserve::DiskReserve(Runtime& runtime, Disk& disk, btree::Tree& tree,
+                         Checkpointer& checkpointer, std::function<void()> on_measurement)
+    : runtime_(runtime),
+      disk_(disk),
+      tree_(tree),
+      checkpointer_(checkpointer),
+      on_measurement_(std::move(on_measurement)) {
+  tasks_.spawn(measure_periodically());
+}
+
+bool DiskReserve::admit_transaction() {
+  if (tree_.get_used_bytes() >= tree_size_limit_) tree_grew_.notify_all();
+  return !has_excess_pages();
+}
+
+Task<> DiskReserve::wait_for_checkpoint_start() {
+  checkpointer_.request_checkpoint();
+  while (has_excess_pages()) co_await runtime_.sleep_for(kPollInterval);
+}
+
+void DiskReserve::append_metrics(std::vector<Metric>& metrics) const {
+  if (!space_) return;
+  metrics.emplace_back("disk_total_bytes", space_->total_bytes);
+  metrics.emplace_back("disk_available_bytes", space_->available_bytes);
+  if (const auto count = space_->available_inode_count) {
+    metrics.emplace_back("disk_available_inodes", *count);
+  }
+  metrics.emplace_back("disk_reserved_bytes", levels_.write_level);
+}
+
+Task<Status> DiskReserve::measure_space() {
+  DiskSpace space = QFS_CO_TRY(co_await disk_.get_space());
+  new_page_limit_ = space.available_bytes < kMinCheckpointBytes
+                        ? UINT64_MAX
+                        : space.available_bytes / kNewPageDivisor;
+  const btree::TreeStatistics tree = tree_.get_statistics();
+  space.available_bytes -= std::min(space.available_bytes, tree.dirty_bytes);
+  space_ = space;
+  levels_ = compute_reserve_levels(space.total_bytes, tree.used_bytes);
+  const uint64_t free_bytes =
+      space.available_bytes - std::min(space.available_bytes, levels_.snapshot_level);
+  tree_size_limit_ = tree.used_bytes + std::max(free_bytes / kGrowthDivisor, kMinGrowthBytes);
+  co_return {};
+}
+
+Task<> DiskReserve::measure_periodically() {
+  while (true) {
+    if (co_await measure_space()) {
+      on_measurement_();
+      space_measured_.notify_all();
+    }
+    co_await runtime_.wait_for(tree_grew_, kInterval);
+  }
+}
+
+}  // namespace quorumfs::node
