@@ -206,6 +206,28 @@ TEST_F(SessionTest, ContentsLeaseDoesNotConfirmTheTransactionOfItsGrant) {
                  run_mutation(operation::CheckConfirmations{file, entry.changes.change_set.txid}));
 }
 
+TEST_F(SessionTest, GrantsAndReleasesChangeNoInodeRecord) {
+  for (const Operation& change :
+       {Operation(operation::AcquireLease{{directory}, LeaseScope::binding}),
+        Operation(operation::AcquireLease{{directory}, LeaseScope::entries}),
+        Operation(operation::AcquireLease{{file}, LeaseScope::contents}),
+        Operation(operation::ReleaseLeases{{directory, file}})}) {
+    const AppliedEntry entry = apply_commands({client.make_mutation(change)});
+    EXPECT_THAT(select_changes(entry.changes.change_set, KeySpace::lease), testing::Not(IsEmpty()));
+    EXPECT_THAT(select_changes(entry.changes.change_set, KeySpace::inode), IsEmpty());
+  }
+}
+
+TEST_F(SessionTest, RestoredLeasesCoverEachFileThatStillExists) {
+  const operation::RestoreLeases restore{{InodeId{1'000'000}, file}};
+  EXPECT_EQ(run_mutation(client, restore).value().lease_scope, LeaseScope::contents);
+  EXPECT_TRUE(run_mutation(append, "text").value().needs_confirmations);
+  EXPECT_THAT(read_recalls().files, ElementsAre(file));
+
+  TestVolume released_volume(0, /*semantics_version=*/1);
+  EXPECT_OUTCOME(version_mismatch, released_volume.run_mutation(restore));
+}
+
 TEST_F(SessionTest, EntriesLeaseBlocksOnlyOtherSessions) {
   EXPECT_EQ(acquire_lease(client, LeaseScope::entries), LeaseScope::entries);
   EXPECT_OUTCOME(success, run_mutation(client, Create{{directory, "own"}, S_IFREG}));

@@ -42,7 +42,7 @@ Lease read_own_lease(const OperationContext& context, InodeId inode, uint64_t ep
   return lease;
 }
 
-// Accounts in its directory and its session for a lease that was added (+1) or removed (-1).
+// Accounts in its session for a lease that was added (+1) or removed (-1).
 void count_lease(Transaction& transaction, const Lease& lease, int change, bool is_recalled) {
   if (std::optional<Session> holder = find_holder(transaction, lease)) {
     holder->lease_count += change;
@@ -50,7 +50,8 @@ void count_lease(Transaction& transaction, const Lease& lease, int change, bool 
     if (is_recalled && !holder->is_revoking_leases()) holder->overdue_renewal_count = 0;
     transaction.put_session(lease.session, *holder);
   }
-  if (lease.scope == LeaseScope::contents) return;  // A file's inode does not count its leases.
+  // Only version 1 counts the leases of a directory in its record, which each cache then receives.
+  if (lease.scope == LeaseScope::contents || transaction.has_semantics(2)) return;
   Result<Inode> inode = transaction.get_inode(lease.inode);
   if (!inode || !inode->is_directory()) return;
   if (lease.scope == LeaseScope::binding) {
@@ -116,18 +117,23 @@ bool recall_scope(const OperationContext& context, InodeId inode, LeaseScope sco
 
 // Returns whether the mutation has to wait.
 Result<bool> recall_directory(const OperationContext& context, const PlannedChange& planned) {
-  const DirectoryState& state = *planned.inode.directory;
   const bool changes_binding = planned.change != DirectoryChange::entries;
-  const bool is_sole_holder =
-      state.entries_lease_count == 1 && state.entries_holder_sum == to_underlying(context.session);
-  const bool recalls_entries =
-      state.entries_lease_count != 0 && (changes_binding || !is_sole_holder);
-  const bool recalls_binding = state.binding_lease_count != 0 && changes_binding;
+  bool recalls_entries = true;
+  bool recalls_binding = changes_binding;
+  if (!context.transaction.has_semantics(2)) {
+    const DirectoryState& state = *planned.inode.directory;
+    const bool is_sole_holder = state.entries_lease_count == 1 &&
+                                state.entries_holder_sum == to_underlying(context.session);
+    recalls_entries = state.entries_lease_count != 0 && (changes_binding || !is_sole_holder);
+    recalls_binding &= state.binding_lease_count != 0;
+  }
   if (!recalls_entries && !recalls_binding) return false;
 
   bool is_blocked = recalls_entries && recall_scope(context, planned.inode.id, LeaseScope::entries);
   is_blocked |= recalls_binding && recall_scope(context, planned.inode.id, LeaseScope::binding);
-  planned.inode = QFS_TRY(context.transaction.get_inode(planned.inode.id));
+  if (!context.transaction.has_semantics(2)) {
+    planned.inode = QFS_TRY(context.transaction.get_inode(planned.inode.id));
+  }
   if (!is_blocked) return false;
 
   const WallTime now = context.transaction.get_time();
