@@ -59,6 +59,8 @@ std::unique_ptr<Workload> create_overwrite_workload();
 std::unique_ptr<Workload> create_lease_workload();
 // The sizes of open files in a cache that leases keep current: P3.
 std::unique_ptr<Workload> create_open_file_workload();
+// The view of lagging clients, in their own caches and in an ExternalCache: P4.
+std::unique_ptr<Workload> create_view_workload();
 // A counter that is incremented under a lock: mutual exclusion, and the fencing of expired
 // sessions.
 std::unique_ptr<Workload> create_lock_workload();

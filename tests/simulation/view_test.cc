@@ -1,0 +1,317 @@
+// A lagging client's view, against real nodes.
+#include "protocol/subscription_messages.h"
+#include "simulation/client_fixture.h"
+#include "support/random_bytes.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kMaxLag = 100ms;
+constexpr Duration kReclaimDelay = 12s;  // Several heartbeats of each session.
+
+// The parameter is the reader's node.
+class ViewTest : public ClientFixture, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    directory = create_file({.path = "directory"}, {}, S_IFDIR | 0755);
+    file = create_file({directory, "file"}, "old");
+    simulation.run_for(kMaxLag);
+    // A cache then holds the records, and can answer while its feed is stalled.
+    start_reader({.preferred_node = GetParam()});
+    ASSERT_TRUE(run_task(reader->read_file({}, {directory, "file"}, 0, 1)));
+    start_reader({.preferred_node = GetParam()});
+  }
+
+  Result<Attributes> look_up(const std::string& name, Caller caller = {}) {
+    return run_task(reader->lookup(std::move(caller), directory, name));
+  }
+
+  // Returns the number of queries that `function` causes, once the reader has subscribed.
+  double count_queries(const std::function<void()>& function) {
+    simulation.run_for(50ms);
+    const double query_count = get_metric(get_node(GetParam()), "queries_total");
+    function();
+    return get_metric(get_node(GetParam()), "queries_total") - query_count;
+  }
+
+  // The node stays reachable for clients, but receives no more transactions.
+  void stall_feed(std::string_view name) {
+    SimulatedMachine& stalled = get_node(name).get_machine();
+    for (const SimulatedNode* node : cluster.get_nodes()) {
+      if (&node->get_machine() != &stalled) simulation.block_link(node->get_machine(), stalled);
+    }
+  }
+
+  void replace_file() {
+    create_file({directory, "new"}, "new");
+    mutate(operation::Rename{{directory, "new"}, {directory, "file"}});
+  }
+
+  InodeId directory{};
+  InodeId file{};
+};
+
+TEST_P(ViewTest, RepeatedCallsNeedNoQueryWhileOtherFilesChange) {
+  const std::string data = make_random_bytes(100 * kKiB, 1);
+  const InodeId large_file = create_file({directory, "large"}, data);
+  const InodeId other_directory = create_file({.path = "other"}, {}, S_IFDIR | 0755);
+  simulation.run_for(kMaxLag);
+  const auto use_files = [&] {
+    EXPECT_EQ(run_task(reader->lookup({}, kRootInode, "directory")).value().inode, directory);
+    EXPECT_EQ(look_up("file").value().inode, file);
+    EXPECT_TRUE(look_up("absent").has_error(ErrorCode::not_found));
+    EXPECT_EQ(run_task(reader->get_attributes({}, file)).value().size, 3);
+    EXPECT_EQ(read_text(*open_file(file)), "old");
+    EXPECT_EQ(read_text(*open_file(large_file)), data);
+  };
+  use_files();
+  for (int round = 0; round < 20; ++round) {
+    create_file({other_directory, std::to_string(round)}, "text");
+    simulation.run_for(300ms);
+    EXPECT_EQ(count_queries(use_files), 0);
+  }
+}
+
+TEST_P(ViewTest, EachKindOfChangeShowsInTime) {
+  const auto handle = open_file(file);
+  const auto expect_change = [&](const std::function<void()>& change,
+                                 const std::function<bool()>& is_shown) {
+    EXPECT_FALSE(is_shown());
+    EXPECT_EQ(count_queries([&] { EXPECT_FALSE(is_shown()); }), 0);
+    change();
+    simulation.run_for(kMaxLag);
+    EXPECT_TRUE(is_shown());
+  };
+  expect_change([&] { append_text(file, "er"); }, [&] { return read_text(*handle) == "older"; });
+  EXPECT_EQ(cache->get_version(file).attributes.size, 5);
+  expect_change([&] { create_file({directory, "name"}); }, [&] { return !!look_up("name"); });
+  expect_change([&] { mutate(operation::Unlink{{directory, "name"}}); },
+                [&] { return !look_up("name"); });
+  expect_change([&] { mutate(operation::Link{{file}, {.path = "link"}}); },
+                [&] { return look_up("file")->link_count == 2; });
+  expect_change([&] { mutate(operation::SetAttributes{.location = {directory}, .mode = 0700}); },
+                [&] { return !look_up("file", {1000, 1000}); });
+  expect_change([&] { replace_file(); }, [&] { return look_up("file")->inode != file; });
+}
+
+TEST_P(ViewTest, CachedAnswersAreCheckedForEachCaller) {
+  mutate(operation::SetAttributes{.location = {file}, .mode = 0600, .uid = 1000});
+  mutate(operation::SetAttributes{.location = {directory}, .mode = 0750, .uid = 1000, .gid = 50});
+  simulation.run_for(kMaxLag);
+  const Caller owner{1000, 1000};
+  const Caller member{1001, 1001, {50}};
+  ASSERT_TRUE(look_up("file", owner));
+  ASSERT_TRUE(look_up("absent", owner).has_error(ErrorCode::not_found));
+  EXPECT_EQ(count_queries([&] { EXPECT_TRUE(look_up("file", member)); }), 0);
+  EXPECT_TRUE(look_up("file", {1002, 1002}).has_error(ErrorCode::access_denied));
+  EXPECT_TRUE(look_up("absent", {1002, 1002}).has_error(ErrorCode::access_denied));
+  EXPECT_TRUE(run_task(reader->open_file(owner, {file}, R_OK)));
+  EXPECT_TRUE(
+      run_task(reader->open_file(member, {file}, R_OK)).has_error(ErrorCode::access_denied));
+}
+
+TEST_P(ViewTest, NoCallShowsAChangeBeforeTheOpenFilesDo) {
+  const auto handle = open_file(file);
+  cache->delay = 1s;
+  append_text(file, "er");
+  create_file({directory, "marker"});
+  simulation.run_for(kMaxLag);
+  EXPECT_FALSE(reader->is_view_current());
+  EXPECT_TRUE(look_up("marker"));
+  EXPECT_EQ(cache->get_version(file).attributes.size, 5);
+  EXPECT_GE(cache->view_txid, reader->get_observed_txid());
+}
+
+TEST_P(ViewTest, PagesOfTheCachedVersionAreReadableDuringItsInvalidation) {
+  simulation.run_for(20s);  // The version is then older than any pin.
+  const auto handle = open_file(file);
+  simulation.run_for(20s);
+  cache->delay = 2s;
+  mutate(operation::Write{{file}}, "newer");
+  simulation.run_for(kMaxLag);
+  const auto data = run_task(reader->read_version(*handle, handle->get_version(), 0, 100)).value();
+  EXPECT_EQ(flatten_chain(data.bytes).view(), "old");
+  EXPECT_EQ(cache->invalidated_file_count, 0);
+}
+
+TEST_P(ViewTest, AReadPastThePinsMovesTheViewForward) {
+  const auto handle = open_file(file);
+  mutate(operation::Write{{file}}, "newer");
+  simulation.run_for(kMaxLag);
+  const auto data = run_task(reader->read_version(*handle, handle->get_version(), 0, 100)).value();
+  EXPECT_EQ(flatten_chain(data.bytes).view(), "newer");
+  EXPECT_EQ(data.version.attributes, cache->get_version(file).attributes);
+}
+
+TEST_P(ViewTest, AFileThatIsOpenedBeforeTheSessionIsNotAlreadyFreed) {
+  stall_feed(GetParam());
+  replace_file();
+  simulation.run_for(kReclaimDelay);
+  const auto handle = run_task(reader->open_file({}, {directory, "file"}, R_OK)).value();
+  simulation.unblock_all_links();
+  simulation.run_for(kReclaimDelay);
+  EXPECT_EQ(read_text(*handle), "new");
+}
+
+TEST_P(ViewTest, AFileThatIsOpenedWhileTheViewLagsStaysReadable) {
+  EXPECT_EQ(read_text(*open_file(file)), "old");
+  stall_feed(GetParam());
+  replace_file();
+  simulation.run_for(kReclaimDelay);
+  auto handle = run_task(reader->open_file({}, {directory, "file"}, R_OK)).value();
+  ASSERT_EQ(handle->get_inode(), file);
+  simulation.unblock_all_links();
+  simulation.run_for(kReclaimDelay);
+  EXPECT_EQ(look_up("file").value().size, 3);
+  EXPECT_EQ(read_text(*handle), "old");
+
+  handle.reset();
+  simulation.run_for(kReclaimDelay);
+  EXPECT_TRUE(run_task(writer->get_attributes({}, file)).has_error(ErrorCode::stale_inode));
+}
+
+TEST_P(ViewTest, AViewThatLagsBeyondTheLimitKeepsNoDeletedFile) {
+  EXPECT_EQ(read_text(*open_file(file)), "old");
+  stall_feed(GetParam());
+  replace_file();
+  simulation.run_for(client::OpenSet::kMaxViewLag + kReclaimDelay);
+  EXPECT_TRUE(run_task(writer->get_attributes({}, file)).has_error(ErrorCode::stale_inode));
+  EXPECT_EQ(read_text(*run_task(reader->open_file({}, {directory, "file"}, R_OK)).value()), "new");
+}
+
+TEST_P(ViewTest, AReadOnlyClientTakesNoLeaseAndNeedsNoQuorum) {
+  const auto handle = open_file(file);
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(look_up("file"));
+  reader_machine.set_paused(true);
+  const MonotonicTime start_time = simulation.get_time();
+  mutate(operation::Rename{{.path = "directory"}, {.path = "moved"}});
+  append_text(file, "er");
+  EXPECT_LT(simulation.get_time() - start_time, kMaxLag);
+  simulation.run_for(kMaxLag);
+  reader_machine.set_paused(false);
+  simulation.run_for(kMaxLag);
+  EXPECT_EQ(read_text(*handle), "older");
+
+  for (SimulatedNode* master : cluster.get_masters()) master->get_machine().crash_process();
+  simulation.run_for(30s);
+  const MonotonicTime outage_time = simulation.get_time();
+  EXPECT_EQ(read_text(*open_file(look_up("file").value().inode)), "older");
+  EXPECT_LT(simulation.get_time() - outage_time, kMaxLag);
+}
+
+TEST_P(ViewTest, TheViewFollowsChangesAfterEveryReadNodeHasStopped) {
+  const auto handle = open_file(file);
+  ASSERT_TRUE(look_up("marker").has_error(ErrorCode::not_found));
+  simulation.run_for(kMaxLag);
+  for (SimulatedNode* node : cluster.get_nodes()) {
+    if (!node->is_master()) node->get_machine().set_paused(true);
+  }
+  append_text(file, "er");
+  create_file({directory, "marker"});
+  const MonotonicTime start_time = simulation.get_time();
+  while (!look_up("marker") && simulation.get_time() < start_time + 10s) simulation.run_for(1ms);
+  EXPECT_LT(simulation.get_time() - start_time, 300ms);
+  EXPECT_EQ(cache->get_version(file).attributes.size, 5);
+
+  for (SimulatedNode* node : cluster.get_nodes()) node->get_machine().set_paused(false);
+  simulation.run_for(30s);
+  EXPECT_EQ(get_metric(get_node(GetParam()), "subscriptions"), 1);
+  EXPECT_EQ(sum_metric("subscriptions"), 1);
+}
+
+TEST_P(ViewTest, AWriterDoesNotWaitForTheFeedAfterEachChange) {
+  start_reader({.preferred_node = GetParam(), .is_writable = true});
+  const auto handle = open_file(file);
+  // The node then receives transactions only in bursts.
+  const auto delay_feed = [&]() -> Task<> {
+    while (true) {
+      stall_feed(GetParam());
+      co_await writer_machine.sleep_for(30ms);
+      simulation.unblock_all_links();
+      co_await writer_machine.sleep_for(1ms);
+    }
+  };
+  TaskScope tasks;
+  tasks.spawn(delay_feed());
+  size_t slow_lookup_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_TRUE(run_task(reader->mutate({}, operation::Create{{directory, name}, S_IFREG | 0644})));
+    const MonotonicTime start_time = simulation.get_time();
+    ASSERT_TRUE(look_up(name));
+    if (simulation.get_time() - start_time > 5ms) ++slow_lookup_count;
+  }
+  EXPECT_LE(slow_lookup_count, 3);
+}
+
+TEST_P(ViewTest, AnIdleClientGetsNoUpdatesForOtherFiles) {
+  const InodeId busy_file = create_file({directory, "busy"});
+  simulation.run_for(kMaxLag);
+  const auto handle = open_file(file);
+  ASSERT_TRUE(run_task(reader->lookup({}, kRootInode, "directory")));
+  ASSERT_TRUE(look_up("busy"));
+  simulation.run_for(kMaxLag);
+  const uint64_t frame_count = reader_machine.get_network().get_sent_frame_count();
+  for (int index = 0; index < 1000; ++index) {
+    append_text(busy_file, "x");
+    simulation.run_for(10ms);
+  }
+  EXPECT_LT(reader_machine.get_network().get_sent_frame_count() - frame_count, 25);
+  EXPECT_EQ(cache->call_count, 0);
+}
+
+TEST_P(ViewTest, TheNodeWatchesNoMoreThanTheClientCaches) {
+  constexpr size_t kFileCount = 2000;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    create_file({directory, std::to_string(index)});
+  }
+  simulation.run_for(kMaxLag);
+  start_reader({.preferred_node = GetParam(), .memory_limit = kMiB});
+  for (size_t index = 0; index < kFileCount; ++index) ASSERT_TRUE(look_up(std::to_string(index)));
+  simulation.run_for(3s);
+  EXPECT_GT(sum_metric("watched_inodes"), 0);
+  EXPECT_LT(sum_metric("watched_inodes"), kFileCount / 4);
+  cache.reset();
+  reader.reset();
+  simulation.run_for(20s);
+  EXPECT_EQ(sum_metric("watched_inodes"), 0);
+}
+
+TEST_P(ViewTest, ARestartedClientShowsNothingOlder) {
+  stall_feed(GetParam());
+  const Txid txid = mutate(operation::Unlink{{directory, "file"}}).txid;
+  ASSERT_TRUE(look_up("file"));
+  start_reader({.preferred_node = GetParam(), .minimum_txid = txid});
+  EXPECT_TRUE(look_up("file").has_error(ErrorCode::not_found));
+}
+
+TEST_P(ViewTest, AConnectionCannotExceedItsLimits) {
+  simulation.run_for(20s);  // The subscription from SetUp expires.
+  RpcChannel channel(reader_machine, reader_machine.get_network(),
+                     get_node(GetParam()).get_descriptor(), TrafficClass::control);
+  UpdateSubscriptionRequest request{.subscription = 1, .sequence = 1};
+  request.added.resize(kMaxListedInodeCount + 1, {file});
+  EXPECT_TRUE(run_task(channel.call(request, 10s)).has_error(ErrorCode::invalid_argument));
+
+  request.added.resize(kMaxListedInodeCount);
+  Result<SubscriptionUpdate> update;
+  for (uint64_t inode = 1'000'000; update && inode < 1'000'000 + 2 * kMaxWatchCount;) {
+    for (Watch& watch : request.added) watch = {InodeId{inode++}};
+    update = run_task(channel.call(request, 10s));
+    EXPECT_LE(sum_metric("watched_inodes"), kMaxWatchCount);
+    ++request.sequence;
+  }
+  EXPECT_TRUE(update.has_error(ErrorCode::overloaded));
+  EXPECT_EQ(sum_metric("watched_inodes"), 0);
+
+  request.sequence = 1;
+  for (request.subscription = 2; request.subscription < 10; ++request.subscription) {
+    ASSERT_TRUE(run_task(channel.call(request, 10s)));
+  }
+  EXPECT_EQ(sum_metric("subscriptions"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ViewTest, testing::Values("slave-1", "cache-1"));
+
+}  // namespace
+}  // namespace quorumfs
