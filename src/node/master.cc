@@ -1,6 +1,7 @@
 #include "node/master.h"
 
 #include "base/log.h"
+#include "base/text.h"
 #include "fs/apply/prefetcher.h"
 #include "fs/maintenance/maintenance.h"
 #include "node/capacity_monitor.h"
@@ -14,6 +15,7 @@
 #include "node/recall_service.h"
 #include "node/scrub_service.h"
 #include "node/upgrade_service.h"
+#include "node/volume_marker.h"
 #include "replication/chunks/chunk_compactor.h"
 
 namespace quorumfs::node {
@@ -68,6 +70,7 @@ class Master final : public Node, private consensus::StateMachine {
   Runtime& runtime_;
   const NodeOptions options_;
   const std::unique_ptr<btree::Tree> tree_;
+  VolumeMarker volume_marker_{environment_};
   RpcServer server_;
   consensus::AppliedState applied_state_;
   bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
@@ -113,6 +116,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
 Task<Status> Master::open_and_serve() {
   applier_.get_path_cache().limit_victim_size(options_.page_cache_size / 8);
   QFS_CO_TRY(co_await load_applied_state());
+  QFS_CO_TRY(co_await volume_marker_.load_volume());
   QFS_CO_TRY(co_await open_full_copy());
   QFS_CO_TRY(co_await open_log());
 
@@ -161,6 +165,13 @@ NodeStatus Master::get_status() {
     if (!member.is_voter) status.non_voters.push_back(member.node.id);
   }
   status.is_voter = std::ranges::count(status.non_voters, options_.self.id) == 0;
+  append_refusals(environment_, status);
+  if (log.clock_error != 0s) {
+    status.problems.push_back(fmt::format("has a clock that is {} {} the other masters' clocks",
+                                          format_duration(std::chrono::abs(log.clock_error)),
+                                          log.clock_error > 0s ? "ahead of" : "behind"));
+  }
+  status.metrics.emplace_back("clock_error_seconds", to_seconds(log.clock_error));
   status.metrics.emplace_back("term", log.term);
   status.metrics.emplace_back("takeovers_total", log.takeover_count);
   status.metrics.emplace_back("log_write_seconds", to_seconds(log.disk_latency));
@@ -181,6 +192,7 @@ Task<> Master::shut_down() {
   capacity_.reset();
   queries_.reset();
   mutations_.reset();
+  stop_maintenance();
   log_.reset();
   co_await full_copy_->wait_for_checkpoint();
 }
@@ -297,7 +309,8 @@ void Master::run_maintenance(const fs::AppliedEntry& entry) {
   if (!log_ || !log_->is_sequencer()) return stop_maintenance();
   if (!maintenance_) {
     const auto propose = std::bind_front(&Master::propose_command, this);
-    maintenance_.emplace(runtime_, *tree_, propose);
+    maintenance_.emplace(runtime_, fs::make_source_opener(*tree_), propose,
+                         [this] { return log_->get_cluster_time(); });
     compactor_.emplace(runtime_, *tree_, *chunks_, propose);
   }
   maintenance_->observe_entry(entry);

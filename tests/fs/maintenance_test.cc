@@ -14,10 +14,12 @@ class MaintenanceTest : public VolumeTest {
   }
 
   void start_maintenance() {
-    maintenance.emplace(machine, tree.get_opener(), [this](CommandBody command) {
+    const auto propose = [this](CommandBody command) {
       ++proposal_count;
       proposals.push_back(std::move(command));
-    });
+    };
+    maintenance.emplace(machine, tree.get_opener(), propose,
+                        [this] { return machine.get_wall_time(); });
   }
 
   AppliedEntry commit_commands(std::vector<CommandBody> commands) {

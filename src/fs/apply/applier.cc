@@ -6,6 +6,7 @@
 #include "fs/operations/totals.h"
 #include "fs/queries/query.h"
 #include "fs/schema/path_resolution.h"
+#include "fs/schema/term_starts.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -52,6 +53,9 @@ Result<Volume> read_volume(btree::RecordSource& source) {
 // Applies all of `entry` but its commands.
 Status begin_entry(Transaction& transaction, const consensus::LogEntry& entry) {
   Volume& volume = transaction.get_volume();
+  if (transaction.has_semantics(2) && entry.position.term != volume.position.term) {
+    transaction.put_value(make_term_start_key(entry.position.txid), entry.position);
+  }
   volume.position = entry.position;
   if (volume.inode_count == 0) {
     volume.time = entry.timestamp;

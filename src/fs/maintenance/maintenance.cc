@@ -55,10 +55,12 @@ Task<Result<std::optional<SnapshotAction>>> read_snapshot_action(
 
 }  // namespace
 
-Maintenance::Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunction propose)
+Maintenance::Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunction propose,
+                         TimeFunction get_time)
     : runtime_(runtime),
       open_source_(std::move(open_source)),
       propose_(std::move(propose)),
+      get_time_(std::move(get_time)),
       last_entry_time_(runtime.get_time()) {
   tasks_.spawn(run_timers());
   tasks_.spawn(run_snapshot_timer());
@@ -210,7 +212,7 @@ Txid Maintenance::get_orphan_watermark() const {
 Task<> Maintenance::run_snapshot_timer() {
   while (true) {
     have_snapshots_changed_ = false;
-    const WallTime now = runtime_.get_wall_time();
+    const WallTime now = get_time_();
     const auto result = co_await read_snapshot_action(open_source_(kNewestRoot), now);
     Duration delay = result.has_value() ? kMaxSnapshotDelay : kReadRetryInterval;
     if (const std::optional<SnapshotAction> action = result.value_or(std::nullopt)) {

@@ -15,10 +15,11 @@ class Maintenance {
  public:
   // Need not succeed: a command that is not applied is proposed again.
   using ProposeFunction = std::function<void(CommandBody)>;
+  // Returns the timestamp that an entry would get now.
+  using TimeFunction = std::function<WallTime()>;
 
-  Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunction propose);
-  Maintenance(Runtime& runtime, btree::Tree& tree, ProposeFunction propose)
-      : Maintenance(runtime, make_source_opener(tree), std::move(propose)) {}
+  Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunction propose,
+              TimeFunction get_time);
 
   // Call it for each entry, after the tree has applied its changes.
   void observe_entry(const AppliedEntry& entry);
@@ -47,6 +48,7 @@ class Maintenance {
   Runtime& runtime_;
   SourceOpener open_source_;
   ProposeFunction propose_;
+  TimeFunction get_time_;
 
   Txid observed_txid_ = 0;
   absl::btree_map<SessionId, TrackedSession> sessions_;
