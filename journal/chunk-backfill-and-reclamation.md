@@ -10,7 +10,8 @@ resync, without scanning 70 TB. The options below were compared by reasoning, no
 - **No local index.** An index of present chunks would need its own log and a second sync per write.
   A chunk verifies itself against its reference, so reading it is the test for presence. Two
   watermarks limit what is read after a restart, and losing either costs only time. Backfill, repair
-  and scrub are then one function: verify, or else fetch.
+  and scrub are then one function: verify, or else fetch. The backfill watermark was a mistake, since
+  *keeping* it while losing the files cost data: [segment-stamps.md](segment-stamps.md) replaced it.
 - **A chunk that reads back is synced before it counts.** After a process crash it may be only in
   the kernel's cache.
 - **Random segment IDs.** A counter is set back by an old disk, and a transaction per segment puts a
@@ -60,9 +61,8 @@ Backfill first went in table order, because no node knew what the others hold.
 | Asking each peer about each chunk | Chosen. It answers from its watermark or its recent pushes, or else reads the header |
 
 A round that fits in memory is grouped by count. A long diff takes one pass over the table for each count that
-occurs, and the last pass takes every chunk, so a wrong count can change only the order. That pass reads the
-chunks of earlier passes again from the local disk. If all peers are complete, the price is one more scan of
-the changed records. `ChunkBackfillOrder` checks both paths; their speed on a large table is not measured.
+occurs, with a limit that only rises, so a wrong count can change only the order. A pass skips what earlier ones
+finished. `ChunkBackfillOrder` checks both paths; their speed on a large table is not measured.
 
 ## Known limits
 

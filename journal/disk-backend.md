@@ -19,3 +19,17 @@ Threads start on demand, up to 32 in a pool.
 
 The price was one wake-up for each log flush. Log writes later moved to io_uring too: see
 [commit-latency.md](commit-latency.md).
+
+## Writes that outlive their process
+
+An io_uring write to a slow device can still be in flight after SIGKILL has ended the process and released its lock on the
+directory. It then overwrote the log of the next process. Going back to threads would cost a wake-up for each commit. But the
+request holds a reference to its open file, and `flock` lasts until the last reference is gone. So the log and the tree lock their
+own files, and the next process waits for that lock. `test_restart_waits_for_the_log_write_of_a_killed_process` holds a write in
+a loop device to show that the kernel behaves so.
+
+## One directory descriptor
+
+Files were opened by path. When a disk was mounted over the directory of a running node, the open log stayed on one filesystem and new
+segments went to the other. Every name is now resolved from the locked descriptor. That alone would keep the node on the hidden
+directory until its next start, so it also compares the path with the descriptor twice a second, and exits if they differ.
