@@ -54,9 +54,11 @@ class FaultInjector {
   void wipe_disk();
   void restore_old_disk();
   void restore_some_old_files();
+  void damage_segments_in_turn();
   void lose_disks_behind_backlog();
   void restore_old_disk_behind_partition();
   void flip_bits();
+  void fail_sector();
 
   // network_faults.cc
   void partition_network();
