@@ -20,7 +20,7 @@ using AnyRequest =
                  replication::FetchChunkBatchRequest, replication::ProbeChunksRequest,
                  replication::GetFeedPositionRequest, replication::PollFeedRequest,
                  replication::FillRequest, replication::PinRootRequest, replication::DiffRequest,
-                 replication::SplitRangeRequest, PingRequest>;
+                 replication::SplitRangeRequest, PingRequest, replication::GetProvenTxidRequest>;
 
 // In this order they succeed on an empty volume, apart from those that name an inode number.
 inline std::vector<Operation> list_example_operations() {

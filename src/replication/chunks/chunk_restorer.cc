@@ -60,6 +60,7 @@ Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan recor
   const auto copies =
       co_await store_.read_chunks(list_references(records), chunk::ReadPath::uncached);
   Records missing;
+  std::vector<size_t> damaged_indexes;
   std::optional<SegmentId> synced_segment;
   for (size_t index = 0; index < records.size(); ++index) {
     const fs::ChunkRecord& record = records[index];
@@ -71,8 +72,7 @@ Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan recor
         co_await files.sync_segment(id.segment);
       inventory_.record_held(id, reset_count);
     } else if (!copies[index] && was_held) {
-      QFS_LOG(warning, "repairing a damaged chunk: {} error={}", chunk::format_chunk_id(id),
-              copies[index].error());
+      damaged_indexes.push_back(index);
       inventory_.record_unavailable(record, /*is_denied_by_all=*/false);
       files.close_file(id.segment);  // The name may refer to another file now.
     }
@@ -81,6 +81,11 @@ Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan recor
     } else {
       missing.push_back(record);
     }
+  }
+  if (!damaged_indexes.empty()) {
+    const size_t index = damaged_indexes.front();
+    QFS_LOG(warning, "repairing damaged chunks: chunk_count={} first: {} error={}", damaged_indexes.size(),
+            chunk::format_chunk_id(records[index].chunk.id), copies[index].error());
   }
   co_return missing;
 }

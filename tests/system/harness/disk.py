@@ -128,8 +128,9 @@ def flip_bits(directory: Path, block_stride: int) -> None:
         with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
             stride = block_stride * BLOCK_SIZE
             for offset in range(stride - BLOCK_SIZE, path.stat().st_size, stride):
-                if block := os.pread(file.fileno(), BLOCK_SIZE, offset).rstrip(b"\0"):
-                    index = len(block) // 2
+                block = os.pread(file.fileno(), BLOCK_SIZE, offset)
+                if block != bytes(len(block)):
+                    index = len(block.rstrip(b"\0")) // 2
                     os.pwrite(file.fileno(), bytes([block[index] ^ 1]), offset + index)
                     flip_count += 1
             os.fsync(file)
