@@ -62,6 +62,12 @@ class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
     }
   }
 
+  void expedite_packets() {
+    for (Packet& packet : packets_) packet.arrival_time = machine_.get_time();
+    is_delivery_scheduled_ = false;
+    schedule_delivery();
+  }
+
   void schedule_delivery() {
     if (is_delivery_scheduled_ || !can_deliver()) return;
     is_delivery_scheduled_ = true;
@@ -84,7 +90,8 @@ class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
   void enqueue_packet(std::optional<Buffer> frame) {
     if (!is_open_) return;
     const Duration latency = machine_.get_simulation().draw_network_latency();
-    const MonotonicTime link_time = machine_.get_network().reserve_link(frame ? frame->size() : 0, traffic_class_);
+    const MonotonicTime link_time =
+        machine_.get_network().reserve_link(frame ? frame->size() : 0, traffic_class_);
     packets_.push_back({link_time + latency, std::move(frame)});
     schedule_delivery();
   }
@@ -164,8 +171,8 @@ Future<Result<std::unique_ptr<Connection>>> SimulatedNetwork::connect(std::strin
   return future;
 }
 
-void SimulatedNetwork::attempt_connection(const std::string& address, TrafficClass traffic_class, MonotonicTime deadline,
-                                          const ConnectFuture& future) {
+void SimulatedNetwork::attempt_connection(const std::string& address, TrafficClass traffic_class,
+                                          MonotonicTime deadline, const ConnectFuture& future) {
   const Simulation& simulation = machine_.get_simulation();
   bool has_silent_server = false;
   for (size_t index = simulation.get_machines().size(); index-- > 0;) {
@@ -220,14 +227,17 @@ std::vector<std::shared_ptr<SimulatedNetwork::Socket>> SimulatedNetwork::list_so
 void SimulatedNetwork::set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk) {
   receive_rate_ = bytes_per_second;
   limits_only_bulk_ = limits_only_bulk;
+  if (bytes_per_second > 0) return;
   link_idle_time_ = {};
+  for (const auto& socket : list_sockets()) socket->expedite_packets();
 }
 
 MonotonicTime SimulatedNetwork::reserve_link(size_t size, TrafficClass traffic_class) {
   const MonotonicTime now = machine_.get_time();
   received_bytes_ += size;
   if (receive_rate_ == 0 || (limits_only_bulk_ && traffic_class != TrafficClass::bulk)) return now;
-  const Duration duration = Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(receive_rate_);
+  const Duration duration =
+      Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(receive_rate_);
   link_idle_time_ = std::max(link_idle_time_, now) + duration;
   return size <= kMaxOvertakingFrameSize ? now + duration : link_idle_time_;
 }

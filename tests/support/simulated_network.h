@@ -24,8 +24,9 @@ class SimulatedNetwork : public Network {
   // Breaks every connection of this machine and drops the frames in flight in both directions.
   void reset_connections();
 
-  // Makes all connections toward this machine, or only the bulk ones, share one link. Zero is no
-  // limit. Small frames overtake the large ones of other connections, as with fair queueing.
+  // Makes all connections toward this machine, or only the bulk ones, share one link. Zero removes
+  // the limit, also for the frames that wait. Small frames overtake the large ones of other
+  // connections, as with fair queueing.
   void set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk = false);
 
   // Includes the frames that are on their way, and those that a reset discarded.
