@@ -22,6 +22,11 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} lacks file data."}
+      - alert: QuorumFSDataLost
+        expr: quorumfs_lost_chunks > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No master has some of the file data that {{ $labels.node }} lacks."}
       - alert: QuorumFSNodeBehind
         expr: quorumfs_applied_txid < scalar(max(quorumfs_applied_txid offset 2m))
         for: 5m
@@ -36,6 +41,26 @@ groups:
         expr: quorumfs_query_congestion_seconds > 300 or quorumfs_mutation_congestion_seconds > 300
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} has been overloaded for over 5 minutes."}
+      - alert: QuorumFSRequestsRefused
+        expr: rate(quorumfs_mutation_errors_total[5m]) > 1 or rate(quorumfs_query_errors_total[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} keeps refusing requests."}
+      - alert: QuorumFSConnectionLimit
+        expr: quorumfs_connections > 0.9 * quorumfs_max_client_connections
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is near its limit of connections."}
+      - alert: QuorumFSNodeProblem
+        expr: quorumfs_problems > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} reports a problem: see quorumfs status."}
+      - alert: QuorumFSVolumeNearlyFull
+        expr: max(quorumfs_volume_used_bytes / quorumfs_volume_capacity_bytes) > 0.9
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The volume is over 90% full. At 100%, writes fail."}
       - alert: QuorumFSDiskNearlyFull
         expr: quorumfs_disk_available_bytes / quorumfs_disk_total_bytes < 0.1
         for: 5m

@@ -12,6 +12,7 @@ namespace {
 
 // Each save rewrites all ranges, so a large cache saves less often.
 constexpr uint64_t kSavedBytesPerSecond = 4 * kMiB;
+constexpr Duration kSpaceInterval = 1s;
 
 // Records live in memory, and twice on disk while they are saved.
 uint64_t get_record_capacity(const NodeOptions& options) {
@@ -36,6 +37,7 @@ class Cache final : public ReadNode {
   Task<Status> apply_entry(replication::FeedEntry entry) override;
   Task<Status> catch_up() override;
   Task<> save_ranges_periodically();
+  Task<> measure_space_periodically();
 
   replication::RangeCache ranges_;
   replication::RangeFiller filler_;
@@ -43,6 +45,7 @@ class Cache final : public ReadNode {
   ScrubService scrubs_;
   std::unique_ptr<replication::ChunkService> chunks_;
   std::optional<QueryService> queries_;
+  Result<DiskSpace> disk_space_ = ErrorCode::unavailable;
   TaskScope tasks_;
 };
 
@@ -60,12 +63,17 @@ Task<Status> Cache::open_and_serve() {
   queries_.emplace(get_environment().runtime, get_server(), executor_, *chunks_, get_feed(),
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   tasks_.spawn(save_ranges_periodically());
+  tasks_.spawn(measure_space_periodically());
   co_return start_serving();
 }
 
 NodeStatus Cache::get_status() {
   NodeStatus status = ReadNode::get_status();
   status.data_complete = true;  // A cache is not required to hold any chunk.
+  if (disk_space_) {
+    status.metrics.emplace_back("disk_total_bytes", disk_space_->total_bytes);
+    status.metrics.emplace_back("disk_available_bytes", disk_space_->available_bytes);
+  }
   filler_.append_metrics(status.metrics);
   chunks_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
@@ -86,6 +94,13 @@ Task<Status> Cache::catch_up() {
   }
   filler_.skip_to_position(position.txid, position.root_digest);
   co_return {};
+}
+
+Task<> Cache::measure_space_periodically() {
+  while (true) {
+    disk_space_ = co_await get_environment().data_disk.get_space();
+    co_await get_environment().runtime.sleep_for(kSpaceInterval);
+  }
 }
 
 Task<> Cache::save_ranges_periodically() {

@@ -9,6 +9,7 @@
 #include "node/full_copy.h"
 #include "node/membership_service.h"
 #include "node/mutation_service.h"
+#include "node/network_status.h"
 #include "node/offline_read.h"
 #include "node/open_tree.h"
 #include "node/query_service.h"
@@ -85,8 +86,8 @@ class Master final : public Node, private consensus::StateMachine {
   std::optional<fs::Maintenance> maintenance_;
   std::optional<replication::ChunkCompactor> compactor_;
   std::unique_ptr<consensus::ReplicatedLog> log_;
-  std::optional<MutationService> mutations_;
   std::optional<QueryService> queries_;
+  std::optional<MutationService> mutations_;
   std::optional<CapacityMonitor> capacity_;
   std::optional<UpgradeService> upgrades_;
   ScrubService scrubs_;
@@ -120,9 +121,9 @@ Task<Status> Master::open_and_serve() {
   QFS_CO_TRY(co_await open_full_copy());
   QFS_CO_TRY(co_await open_log());
 
-  mutations_.emplace(runtime_, server_, *log_, *chunks_);
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
+  mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
                     applier_.get_volume(), options_.capacity);
   upgrades_.emplace(runtime_, server_, *log_, applier_.get_volume().semantics_version);
@@ -175,7 +176,10 @@ NodeStatus Master::get_status() {
   status.metrics.emplace_back("term", log.term);
   status.metrics.emplace_back("takeovers_total", log.takeover_count);
   status.metrics.emplace_back("log_write_seconds", to_seconds(log.disk_latency));
-  status.metrics.emplace_back("lag_transactions", std::max(log.commit_txid, txid) - txid);
+  if (status.state == NodeState::serving) {
+    status.metrics.emplace_back("lag_transactions", std::max(log.commit_txid, txid) - txid);
+  }
+  append_network_status(environment_.network, status);
   full_copy_->append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
   mutations_->append_metrics(status.metrics);
@@ -190,8 +194,8 @@ Task<> Master::shut_down() {
   tasks_.cancel_all();
   upgrades_.reset();
   capacity_.reset();
-  queries_.reset();
   mutations_.reset();
+  queries_.reset();
   stop_maintenance();
   log_.reset();
   co_await full_copy_->wait_for_checkpoint();

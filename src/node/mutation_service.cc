@@ -26,8 +26,13 @@ bool is_urgent(const Operation& operation) {
 }  // namespace
 
 MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                                 replication::MasterChunkReplica& chunks)
-    : runtime_(runtime), log_(log), chunks_(chunks), next_tag_(runtime.get_random()()) {
+                                 replication::MasterChunkReplica& chunks,
+                                 RevocationMonitor& revocations)
+    : runtime_(runtime),
+      log_(log),
+      chunks_(chunks),
+      revocations_(revocations),
+      next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
       kAllRoles, std::bind_front(&MutationService::handle_request, this));
   tasks_.spawn(forward_loss_notifications());
@@ -43,8 +48,7 @@ void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
 }
 
 void MutationService::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.emplace_back("mutations_total", mutation_count_);
-  metrics.emplace_back("mutation_seconds_total", to_seconds(total_latency_));
+  metrics_.append_metrics(metrics);
   metrics.emplace_back("written_bytes_total", written_bytes_);
   metrics.emplace_back("pending_mutations", admission_.get_request_count());
   metrics.emplace_back("mutation_congestion_seconds",
@@ -53,21 +57,28 @@ void MutationService::append_metrics(std::vector<Metric>& metrics) const {
 
 Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity& peer,
                                                              MutateRequest request) {
+  const MonotonicTime start_time = runtime_.get_time();
+  const size_t data_size = request.encoded_chunk.size();
+  Result<MutationResult> result = co_await admit_request(peer, request);
+  metrics_.record_request(start_time, result);
+  if (result) written_bytes_ += data_size;
+  co_return result;
+}
+
+Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& peer,
+                                                            MutateRequest& request) {
   const size_t data_size = request.encoded_chunk.size();
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
   QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
   if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
   if (!peer.allows_root) squash_root(request.caller);
 
-  const MonotonicTime start_time = runtime_.get_time();
   AdmissionQueue::Ticket ticket(admission_, peer, data_size);
   if (is_urgent(request.operation)) ticket.skip_queue();
   co_await ticket;
+  QFS_CO_TRY(co_await revocations_.check_peer(peer));
   Result<MutationResult> result = co_await commit_request(peer, request);
   if (result) result->is_congested = ticket.is_congested();
-  ++mutation_count_;
-  written_bytes_ += data_size;
-  total_latency_ += runtime_.get_time() - start_time;
   co_return result;
 }
 

@@ -4,6 +4,8 @@
 
 #include "consensus/replicated_log.h"
 #include "node/admission_queue.h"
+#include "node/request_metrics.h"
+#include "node/revocation_monitor.h"
 #include "protocol/client_messages.h"
 #include "protocol/rpc_server.h"
 #include "replication/chunks/chunk_service.h"
@@ -15,7 +17,7 @@ namespace quorumfs::node {
 class MutationService {
  public:
   MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                  replication::MasterChunkReplica& chunks);
+                  replication::MasterChunkReplica& chunks, RevocationMonitor& revocations);
 
   // Completes the requests that this master took. Moves their results out of `results`.
   void deliver_results(std::vector<fs::CommandResult>& results);
@@ -29,6 +31,7 @@ class MutationService {
   };
 
   Task<Result<MutationResult>> handle_request(const PeerIdentity& peer, MutateRequest request);
+  Task<Result<MutationResult>> admit_request(const PeerIdentity& peer, MutateRequest& request);
   Task<Result<MutationResult>> commit_request(const PeerIdentity& peer, MutateRequest& request);
   Task<Result<MutationResult>> commit_with_stored_chunk(fs::Command& command, Buffer encoded_chunk,
                                                         MonotonicTime deadline);
@@ -38,13 +41,13 @@ class MutationService {
   Runtime& runtime_;
   consensus::ReplicatedLog& log_;
   replication::MasterChunkReplica& chunks_;
+  RevocationMonitor& revocations_;
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;
   AdmissionQueue admission_{runtime_};
-  uint64_t mutation_count_ = 0;
+  RequestMetrics metrics_{runtime_, "mutation", "mutations"};
   uint64_t written_bytes_ = 0;
-  Duration total_latency_{};
   TaskScope tasks_;
 };
 

@@ -27,6 +27,7 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
       chunks_(chunks),
       feed_(feed),
       wait_until_readable_(std::move(wait_until_readable)),
+      revocations_(runtime, server.get_network(), executor, feed),
       subscriptions_(runtime, server, executor, feed, wait_until_readable_) {
   server.add_request_handler<QueryRequest>(kAllRoles,
                                            [this](const PeerIdentity& peer, QueryRequest request) {
@@ -35,8 +36,7 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
 }
 
 void QueryService::append_metrics(std::vector<Metric>& metrics) const {
-  metrics.emplace_back("queries_total", query_count_);
-  metrics.emplace_back("query_seconds_total", to_seconds(total_latency_));
+  metrics_.append_metrics(metrics);
   metrics.emplace_back("pending_queries", admission_.get_request_count());
   metrics.emplace_back("query_congestion_seconds",
                        to_seconds(admission_.get_congestion_duration()));
@@ -46,6 +46,13 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
                                                          QueryRequest request) {
   const MonotonicTime start_time = runtime_.get_time();
+  Result<QueryResponse> response = co_await answer_request(peer, request);
+  metrics_.record_request(start_time, response);
+  co_return response;
+}
+
+Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& peer,
+                                                         QueryRequest& request) {
   QFS_CO_TRY(admission_.check_capacity(peer));
   AdmissionQueue::Ticket ticket(admission_, peer);
   co_await ticket;
@@ -59,6 +66,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   const bool is_behind = request.is_lagging && feed_.get_txid() < request.minimum_txid;
   QFS_CO_TRY(co_await wait_until_readable_(request));
   const Duration feed_wait = is_behind ? runtime_.get_time() - admission_time : Duration();
+  QFS_CO_TRY(co_await revocations_.check_peer(peer));
   Result<QueryResponse> response = co_await executor_.run_query(request);
 
   const auto* read = std::get_if<query::ReadFile>(&request.query);
@@ -71,8 +79,6 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
     response->is_root_allowed = !request.caller.is_squashed;
     response->feed_wait = feed_wait;
   }
-  ++query_count_;
-  total_latency_ += runtime_.get_time() - start_time;
   co_return response;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "node/admission_queue.h"
+#include "node/request_metrics.h"
+#include "node/revocation_monitor.h"
 #include "node/subscription_service.h"
 #include "replication/chunks/chunk_service.h"
 #include "replication/feed/change_feed.h"
@@ -14,10 +16,12 @@ class QueryService {
                replication::ChunkService& chunks, replication::ChangeFeed& feed,
                WaitUntilReadable wait_until_readable);
 
+  RevocationMonitor& get_revocations() { return revocations_; }
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
   Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request);
+  Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request);
   Task<> attach_slices(const query::ReadFile& read, FileContents& contents);
   Task<Status> attach_slice(FileExtent& extent);
 
@@ -26,10 +30,10 @@ class QueryService {
   replication::ChunkService& chunks_;
   const replication::ChangeFeed& feed_;
   const WaitUntilReadable wait_until_readable_;
+  RevocationMonitor revocations_;
   SubscriptionService subscriptions_;
   AdmissionQueue admission_{runtime_};
-  uint64_t query_count_ = 0;
-  Duration total_latency_{};
+  RequestMetrics metrics_{runtime_, "query", "queries"};
 };
 
 }  // namespace quorumfs::node

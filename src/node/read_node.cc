@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "fs/schema/semantics_version.h"
+#include "node/network_status.h"
 #include "replication/feed/upstream_ranking.h"
 
 namespace quorumfs::node {
@@ -45,8 +46,11 @@ NodeStatus ReadNode::get_status() {
     status.state = NodeState::catching_up;
     status.state_reason = fmt::format("catching up from {}", upstream_.get_node()->name);
   }
-  const Txid highest_txid = std::max(upstream_.get_highest_txid().value_or(0), feed_.get_txid());
-  status.metrics.emplace_back("lag_transactions", highest_txid - feed_.get_txid());
+  if (upstream_.get_route().is_live) {
+    const Txid highest_txid = std::max(upstream_.get_highest_txid().value_or(0), feed_.get_txid());
+    status.metrics.emplace_back("lag_transactions", highest_txid - feed_.get_txid());
+  }
+  append_network_status(environment_.network, status);
   append_refusals(environment_, status);
   upstream_.append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);

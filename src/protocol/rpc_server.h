@@ -77,6 +77,8 @@ class RpcServer {
               });
   }
 
+  Network& get_network() const { return network_; }
+
   // A request that has no handler yet fails with `unavailable`.
   Status listen(const std::string& address);
 

@@ -73,6 +73,19 @@ TEST(ClusterHealthTest, DescribesMissingLostAndUnprovenData) {
             "Degraded: 3 of 3 masters are serving. Some file data is lost.");
 }
 
+TEST(ClusterHealthTest, SaysWhichMastersToStartAndThatTheLagIsUnknown) {
+  ClusterStatus cluster = make_cluster({"a", "b", "c"});
+  for (NodeStatus& status : cluster.nodes) status.state = NodeState::no_quorum;
+  cluster.nodes[1].state = cluster.nodes[2].state = NodeState::unreachable;
+  const ClusterHealth health = assess_health(cluster);
+  EXPECT_EQ(health.summary,
+            "Unavailable: writes and strict reads are refused. 1 of 3 masters answer, and 2 "
+            "must serve. Start or reconnect 1 of master-2, master-3. Slaves and caches that were "
+            "serving still answer lagging reads.");
+  EXPECT_THAT(health.problems, ElementsAre("master-2 is unreachable", "master-3 is unreachable"));
+  EXPECT_EQ(compute_lag(cluster.nodes[3], cluster.nodes), std::nullopt);
+}
+
 TEST(ClusterHealthTest, CountsOnlyVoters) {
   ClusterStatus cluster = make_cluster({"a", "b", "c", "d"});
   cluster.nodes[2].state = NodeState::unreachable;

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
 from pathlib import Path
 
@@ -68,6 +69,25 @@ def test_status_counts_the_remaining_failures(cluster: Cluster) -> None:
     result = cluster.run_client_command("status", check=False)
     assert result.returncode == 1
     assert result.stdout.startswith("Unavailable") and "master-3 is unreachable" in result.stdout
+
+
+def test_status_counts_only_voters(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=3, slaves=0, caches=0)
+    cluster.run_cluster_command("add", "master")
+    # The other masters refuse it, so its addition cannot finish.
+    run_quorumfs("credential", "revoke", "master-4", "--dir", cluster.directory)
+    command = [BINARY, "node", "add", "master-4", "--config", cluster.config_path]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(
+                lambda: "master-4" in cluster.run_client_command("status").stdout,
+                "master-4 is a member",
+            )
+        finally:
+            process.kill()
+    cluster.kill_nodes("master-3")
+    cluster.run_client_command("snapshot", "create", "written")
+    assert cluster.run_client_command("status").stdout.startswith("Degraded: 2 of 3 masters")
 
 
 def test_dead_master_is_replaced(start_cluster: ClusterFactory) -> None:

@@ -32,14 +32,6 @@ std::string format_seconds(double seconds) {
   return format_duration(std::chrono::duration_cast<Duration>(seconds * 1s));
 }
 
-std::string describe_outage(const NodeStatus& status) {
-  std::string text = status.state == NodeState::catching_up ? "is catching up"
-                     : status.state == NodeState::no_quorum ? "cannot reach a quorum"
-                                                            : "is unreachable";
-  if (!status.state_reason.empty()) text += ": " + status.state_reason;
-  return text;
-}
-
 std::optional<std::string> describe_backlog(const NodeStatus& status) {
   const double size = find_metric(status, "missing_bytes").value_or(0);
   if (size == 0) return std::nullopt;
@@ -68,12 +60,16 @@ std::vector<std::string> find_data_problems(const NodeStatus& status) {
   return problems;
 }
 
-// Each result continues a sentence that starts with the node's name.
-std::vector<std::string> find_node_problems(const NodeStatus& status, Txid lag) {
-  if (status.state != NodeState::serving) {
-    const std::optional<std::string> backlog = describe_backlog(status);
-    return {describe_outage(status) + (backlog ? fmt::format(" ({})", *backlog) : "")};
-  }
+std::string describe_outage(const NodeStatus& status) {
+  std::string text = status.state == NodeState::catching_up ? "is catching up"
+                     : status.state == NodeState::no_quorum ? "cannot reach a quorum"
+                                                            : "is unreachable";
+  if (!status.state_reason.empty()) text += ": " + status.state_reason;
+  if (const auto backlog = describe_backlog(status)) text += fmt::format(" ({})", *backlog);
+  return text;
+}
+
+std::vector<std::string> find_serving_problems(const NodeStatus& status, Txid lag) {
   const auto get_metric = [&](std::string_view name) {
     return find_metric(status, name).value_or(0);
   };
@@ -101,14 +97,13 @@ std::vector<std::string> find_node_problems(const NodeStatus& status, Txid lag) 
   return problems;
 }
 
-std::vector<std::string> find_problems(const ClusterStatus& cluster) {
+// If `lacks_masters`, the summary says why no node reaches a quorum.
+std::vector<std::string> find_problems(const ClusterStatus& cluster, bool lacks_masters) {
   std::vector<std::string> problems;
   for (const NodeStatus& status : cluster.nodes) {
-    std::vector<std::string> texts = find_node_problems(status, compute_lag(status, cluster.nodes));
-    if (!status.is_voter) {
-      texts.emplace_back("does not vote, because its addition or removal has not finished");
-    }
-    std::ranges::copy(status.problems, std::back_inserter(texts));
+    const std::vector<std::string> texts = lacks_masters && status.state == NodeState::no_quorum
+                                               ? status.problems
+                                               : list_node_problems(status, cluster.nodes);
     for (const std::string& text : texts) {
       problems.push_back(fmt::format("{} {}", status.node.name, text));
     }
@@ -149,17 +144,43 @@ std::string describe_tolerance(int failure_count, int spare_copy_count,
       count_masters_in_largest_rack(statuses) <= failure_count ? ", or any one rack" : "");
 }
 
+std::string describe_unavailability(const std::vector<NodeStatus>& statuses, int master_count,
+                                    const std::vector<std::string>& stopped_names) {
+  const int running_count = master_count - std::ssize(stopped_names);
+  const int majority = master_count / 2 + 1;
+  std::string text = fmt::format(
+      "Unavailable: writes and strict reads are refused. {} of {} masters answer, and {} must "
+      "serve.",
+      running_count, master_count, majority);
+  if (running_count < majority) {
+    text += fmt::format(" Start or reconnect {} of {}.", majority - running_count,
+                        fmt::join(stopped_names, ", "));
+  }
+  const auto is_running_read_node = [](const NodeStatus& status) {
+    return status.node.role != NodeRole::master && status.state != NodeState::unreachable;
+  };
+  if (std::ranges::any_of(statuses, is_running_read_node)) {
+    text += " Slaves and caches that were serving still answer lagging reads.";
+  }
+  return text;
+}
+
 }  // namespace
 
 ClusterHealth assess_health(const ClusterStatus& cluster) {
   const int master_count = std::ranges::count_if(cluster.nodes, is_voting_master);
   const int serving_count = std::ranges::count_if(cluster.nodes, is_serving_master);
   const int majority = master_count / 2 + 1;
-  ClusterHealth health{.problems = find_problems(cluster)};
+  std::vector<std::string> stopped_names;
+  for (const NodeStatus& status : cluster.nodes) {
+    if (is_voting_master(status) && status.state == NodeState::unreachable) {
+      stopped_names.push_back(status.node.name);
+    }
+  }
+  ClusterHealth health{
+      .problems = find_problems(cluster, master_count - std::ssize(stopped_names) < majority)};
   if (serving_count < majority) {
-    health.summary =
-        fmt::format("Unavailable: {} of {} masters are serving. Writes and strict reads need {}.",
-                    serving_count, master_count, majority);
+    health.summary = describe_unavailability(cluster.nodes, master_count, stopped_names);
     return health;
   }
   health.level = health.problems.empty() ? HealthLevel::healthy : HealthLevel::degraded;
@@ -183,10 +204,27 @@ std::optional<double> find_metric(const NodeStatus& status, std::string_view nam
   return metric == status.metrics.end() ? std::nullopt : std::optional(metric->value);
 }
 
-Txid compute_lag(const NodeStatus& status, const std::vector<NodeStatus>& all_statuses) {
-  if (status.state == NodeState::unreachable) return 0;
+std::optional<Txid> compute_lag(const NodeStatus& status,
+                                const std::vector<NodeStatus>& all_statuses) {
+  if (status.state == NodeState::unreachable ||
+      std::ranges::count(all_statuses, NodeState::serving, &NodeStatus::state) == 0) {
+    return std::nullopt;
+  }
   return std::ranges::max_element(all_statuses, {}, &NodeStatus::applied_txid)->applied_txid -
          status.applied_txid;
+}
+
+std::vector<std::string> list_node_problems(const NodeStatus& status,
+                                            const std::vector<NodeStatus>& all_statuses) {
+  std::vector<std::string> problems =
+      status.state == NodeState::serving
+          ? find_serving_problems(status, compute_lag(status, all_statuses).value_or(0))
+          : std::vector{describe_outage(status)};
+  if (!status.is_voter) {
+    problems.emplace_back("does not vote, because its addition or removal has not finished");
+  }
+  std::ranges::copy(status.problems, std::back_inserter(problems));
+  return problems;
 }
 
 }  // namespace quorumfs::cli

@@ -20,7 +20,13 @@ ClusterHealth assess_health(const ClusterStatus& cluster);
 std::string_view get_level_name(HealthLevel level);
 std::optional<double> find_metric(const NodeStatus& status, std::string_view name);
 
-// Returns how many transactions `status` is behind the most advanced node, or 0 if unreachable.
-Txid compute_lag(const NodeStatus& status, const std::vector<NodeStatus>& all_statuses);
+// Returns how many transactions `status` is behind the most advanced node. That is unknown if the
+// node is unreachable, or if no node is serving: the newest transaction may be on a stopped one.
+std::optional<Txid> compute_lag(const NodeStatus& status,
+                                const std::vector<NodeStatus>& all_statuses);
+
+// Each result continues a sentence that starts with the node's name.
+std::vector<std::string> list_node_problems(const NodeStatus& status,
+                                            const std::vector<NodeStatus>& all_statuses);
 
 }  // namespace quorumfs::cli

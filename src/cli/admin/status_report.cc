@@ -21,6 +21,7 @@ Json convert_statuses_to_json(const std::vector<NodeStatus>& statuses) {
   for (const NodeStatus& status : statuses) {
     Json metrics = Json::object();
     for (const Metric& metric : status.metrics) metrics[metric.name] = metric.value;
+    const std::optional<Txid> lag = compute_lag(status, statuses);
     nodes.push_back({{"name", status.node.name},
                      {"role", to_string(status.node.role)},
                      {"address", status.node.address},
@@ -29,11 +30,11 @@ Json convert_statuses_to_json(const std::vector<NodeStatus>& statuses) {
                      {"state_reason", status.state_reason},
                      {"is_sequencer", status.is_sequencer},
                      {"is_voter", status.node.role == NodeRole::master && status.is_voter},
-                     {"problems", status.problems},
+                     {"problems", list_node_problems(status, statuses)},
                      {"semantics_version", status.semantics_version},
                      {"max_semantics_version", status.max_semantics_version},
                      {"applied_txid", status.applied_txid},
-                     {"lag", compute_lag(status, statuses)},
+                     {"lag", lag ? Json(*lag) : Json()},
                      {"root_digest", to_string(status.root_digest)},
                      {"data_complete", status.data_complete},
                      {"metrics", std::move(metrics)}});
@@ -63,12 +64,13 @@ std::vector<TableRow> build_status_table(const std::vector<NodeStatus>& statuses
   std::vector<TableRow> rows = {{"NODE", "ROLE", "RACK", "STATE", "TXID", "LAG"}};
   for (const NodeStatus& status : statuses) {
     const bool is_reachable = status.state != NodeState::unreachable;
+    const std::optional<Txid> lag = compute_lag(status, statuses);
     rows.push_back({status.node.name,
                     fmt::format("{}{}", to_string(status.node.role),
                                 status.is_sequencer ? " (sequencer)" : ""),
                     escape_bytes(status.node.rack), std::string(to_string(status.state)),
                     is_reachable ? std::to_string(status.applied_txid) : "-",
-                    is_reachable ? std::to_string(compute_lag(status, statuses)) : "-"});
+                    lag ? std::to_string(*lag) : "unknown"});
   }
   return rows;
 }

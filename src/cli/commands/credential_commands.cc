@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
+#include "cli/commands/remote_command.h"
 #include "cli/deployment/deployment.h"
 #include "cli/output.h"
 
@@ -13,8 +14,12 @@ namespace {
 constexpr std::string_view kRoleNames[] = {"master", "read-node", "admin", "read-write",
                                            "read-only"};
 
+constexpr Duration kRevocationTimeout = 5s;  // For a read node to apply a committed revocation.
+constexpr Duration kPollInterval = 50ms;
+
 struct CredentialOptions {
   std::string directory;
+  std::string config_path;
   std::string name;
   std::string role_name;
   bool allows_root = false;
@@ -33,16 +38,77 @@ Status renew_credential(const CredentialOptions& options) {
   const Deployment deployment(options.directory);
   const PeerIdentity identity =
       QFS_TRY(deployment.renew_credential(options.name, options.validity));
-  fmt::print("Install {}, then restart the node or mount that uses it.\n",
+  fmt::print("Install {}. The node or mount that uses it loads it within seconds.\n",
              deployment.get_credential_directory(identity).native());
   return {};
 }
 
+// Includes the earlier ones, which may have been revoked only by file.
+Result<std::vector<uint64_t>> list_serial_numbers(const Authority& authority,
+                                                  const std::string& name) {
+  std::vector<uint64_t> serial_numbers = QFS_TRY(read_revocation_list(authority.get_directory()));
+  const std::vector<CertificateInfo> certificates = QFS_TRY(authority.find_certificates(name));
+  if (certificates.empty()) {
+    return make_error(ErrorCode::not_found, R"(no credential is named "{}")", escape_bytes(name));
+  }
+  for (const auto& [identity, expiry_time] : certificates) {
+    serial_numbers.push_back(identity.serial_number);
+  }
+  return serial_numbers;
+}
+
+Result<Txid> commit_revocation(const std::string& config_path,
+                               const operation::RevokeCredentials& revocation) {
+  Txid txid = 0;
+  QFS_TRY(run_remote_task(config_path, [&](client::Client& client) -> Task<Status> {
+    const Result<MutationResult> result = co_await client.mutate({}, revocation);
+    if (result.has_error(ErrorCode::version_mismatch)) {
+      co_return make_error(ErrorCode::version_mismatch, "it needs `quorumfs upgrade finalize`");
+    }
+    txid = QFS_CO_TRY(result).txid;
+    co_return {};
+  }));
+  return txid;
+}
+
+Task<Status> report_missing_nodes(AdminClient& admin, Txid txid) {
+  Runtime& runtime = admin.get_runtime();
+  const MonotonicTime deadline = runtime.get_time() + kRevocationTimeout;
+  const auto is_behind = [txid](const NodeStatus& status) {
+    return status.state == NodeState::serving && status.applied_txid < txid;
+  };
+  ClusterStatus cluster = co_await admin.fetch_cluster_status();
+  while (std::ranges::any_of(cluster.nodes, is_behind) && runtime.get_time() < deadline) {
+    co_await runtime.sleep_for(kPollInterval);
+    cluster = co_await admin.fetch_cluster_status();
+  }
+  for (const NodeStatus& status : cluster.nodes) {
+    if (status.applied_txid >= txid) continue;
+    fmt::print("{} has not confirmed the revocation. It applies it when it catches up.\n",
+               status.node.name);
+  }
+  co_return {};
+}
+
+// The files come last, because they could revoke this command's own credential.
 Status revoke_credentials(const CredentialOptions& options) {
-  QFS_TRY(Deployment(options.directory).revoke_credentials(options.name));
-  fmt::print("Install nodes/NAME/credential/{} on every node. No restart is needed.\n",
-             kRevocationListName);
-  return {};
+  const Deployment deployment(options.directory);
+  const std::string config_path =
+      options.config_path.empty() ? deployment.get_client_config_path(kAdminIdentity.name).native()
+                                  : options.config_path;
+  const Result<Txid> txid = commit_revocation(
+      config_path, {QFS_TRY(list_serial_numbers(deployment.get_authority(), options.name))});
+  QFS_TRY(deployment.revoke_credentials(options.name));
+  if (!txid) {
+    return make_error(
+        txid.error().code,
+        "the cluster did not confirm the revocation: {}. Repeat the command later, and "
+        "until then install nodes/NAME/credential/{} on every node",
+        txid.error(), kRevocationListName);
+  }
+  fmt::print("Revoked {} at txid {}.\n", options.name, *txid);
+  return run_remote_task(config_path,
+                         [&](AdminClient& admin) { return report_missing_nodes(admin, *txid); });
 }
 
 Status list_credentials(const CredentialOptions& options) {
@@ -84,6 +150,10 @@ void add_credential_commands(CLI::App& program) {
   for (auto [parser, options] : {issue, renew}) {
     add_duration_option(parser, "--validity", options.validity, "Time until it expires", 1s);
   }
+  revoke.parser
+      .add_option("--config", revoke.options.config_path,
+                  "An admin's client configuration; default: DIR/clients/admin/client.toml")
+      ->type_name("FILE");
   issue.parser.add_option("--role", issue.options.role_name, "What the client may do")
       ->check(CLI::IsMember({"admin", "read-write", "read-only"}))
       ->required();

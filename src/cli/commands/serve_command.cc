@@ -57,7 +57,7 @@ Task<> stop_node(Runtime& runtime, std::unique_ptr<node::Node> node) {
 }
 
 Task<Status> run_node(EventLoop& loop, node::Environment environment, const NodeConfig& config,
-                      const BootstrapToken& token, WallTime credential_expiry_time) {
+                      const BootstrapToken& token) {
   Network& network = environment.network;
   QFS_CO_TRY(co_await load_revocations(loop, network, config.credential_directory));
   TaskScope tasks;
@@ -65,11 +65,7 @@ Task<Status> run_node(EventLoop& loop, node::Environment environment, const Node
 
   std::unique_ptr<node::Node> node;
   StatusServer status_server(loop, network, config.options.nodes, [&] {
-    NodeStatus status =
-        node ? node->get_status() : NodeStatus{config.options.self, NodeState::catching_up};
-    status.metrics.emplace_back("credential_expiry_timestamp_seconds",
-                                to_seconds(credential_expiry_time.time_since_epoch()));
-    return status;
+    return node ? node->get_status() : NodeStatus{config.options.self, NodeState::catching_up};
   });
   QFS_CO_TRY(status_server.listen(config.http_address));
 
@@ -124,8 +120,8 @@ Status serve_node(const ServeOptions& options) {
     log_disk = QFS_TRY(open_local_disk(loop, config.log_directory));
   }
   const auto counter = QFS_TRY(open_mapped_counter(get_counter_path(config, credential)));
-  return loop.run_task(run_node(loop, {loop, *network, *data_disk, *log_disk, *counter}, config,
-                                token, certificate.expiry_time));
+  return loop.run_task(
+      run_node(loop, {loop, *network, *data_disk, *log_disk, *counter}, config, token));
 }
 
 }  // namespace

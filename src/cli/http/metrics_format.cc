@@ -14,6 +14,7 @@ std::string format_prometheus_metrics(const NodeStatus& status) {
   append_metric("serving", status.state == NodeState::serving);
   append_metric("is_sequencer", status.is_sequencer);
   append_metric("data_complete", status.data_complete);
+  append_metric("problems", status.problems.size());
   append_metric("applied_txid", status.applied_txid);
   for (const Metric& metric : status.metrics) append_metric(metric.name, metric.value);
   return text;

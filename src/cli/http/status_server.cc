@@ -4,6 +4,7 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <semaphore>
 
 #include "base/text.h"
 #include "cli/admin/status_report.h"
@@ -17,11 +18,30 @@ namespace {
 // A connection occupies a thread, so each serves one request and must send it promptly.
 constexpr size_t kThreadCount = 8;
 constexpr time_t kSocketTimeoutSeconds = 1;
-constexpr Duration kLoopTimeout = 10s;
+constexpr Duration kLoopTimeout = 5s;
 constexpr Duration kStopPollInterval = 50ms;
 
 constexpr int kMethodNotAllowed = 405;
 constexpr int kServiceUnavailable = 503;
+
+// Blocks the accepting thread while all others are busy. The library's queue has no bound, so its
+// connections could take all file descriptors of the node.
+class BoundedThreadPool final : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> serve_connection) override {
+    idle_threads_.acquire();
+    threads_.enqueue([this, serve_connection = std::move(serve_connection)] {
+      serve_connection();
+      idle_threads_.release();
+    });
+  }
+
+  void shutdown() override { threads_.shutdown(); }
+
+ private:
+  std::counting_semaphore<> idle_threads_{kThreadCount};
+  httplib::ThreadPool threads_{kThreadCount};
+};
 
 template <typename T>
 Task<> fulfill_promise(std::shared_ptr<std::promise<T>> promise, Task<T> task) {
@@ -51,8 +71,9 @@ StatusServer::StatusServer(EventLoop& loop, Network& network, std::vector<NodeDe
     : loop_(loop),
       admin_(loop, network, std::move(nodes)),
       get_local_status_(std::move(get_local_status)),
+      node_name_(get_local_status_().node.name),
       server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  server_->new_task_queue = [] { return new BoundedThreadPool; };
   server_->set_keep_alive_max_count(1)
       .set_keep_alive_timeout(kSocketTimeoutSeconds)
       .set_read_timeout(kSocketTimeoutSeconds)
@@ -106,6 +127,7 @@ void StatusServer::add_routes() {
     const Duration sample_time = std::chrono::system_clock::now().time_since_epoch();
     if (const auto cluster = run_on_loop(&StatusServer::fetch_cluster_status)) {
       Json report = convert_cluster_to_json(*cluster);
+      report["node"] = node_name_;
       report["time"] = to_seconds(sample_time);
       response.set_content(format_json(report), "application/json; charset=utf-8");
     } else {

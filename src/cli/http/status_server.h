@@ -35,6 +35,7 @@ class StatusServer {
   EventLoop& loop_;
   AdminClient admin_;
   std::function<NodeStatus()> get_local_status_;
+  const std::string node_name_;
   std::unique_ptr<httplib::Server> server_;
   std::thread thread_;
   std::atomic<bool> is_stopping_ = false;
