@@ -40,3 +40,13 @@ runs with the lowest real-time priority, so that it is scheduled within that tim
 
 After `SIGTERM` or `umount -f`, files can still be open. Closing the groups would let the kernel answer from
 their pages, so the supervisor stays and denies those reads until the filesystem is gone.
+
+## Other kernels
+
+A program with its own group counted the events of each call, with the daemon stopped during the raise. On Linux 6.1.197,
+6.12.124 and 7.3, none waits while the fence is lowered. While it is raised, `pread`, `sendfile`, `splice`, `copy_file_range`,
+`io_submit` and `io_uring` all wait, also at the end of the file, and page faults do not. On 6.1, `sendfile` waits twice.
+
+`scripts/test kernels` boots those kernels in QEMU. The first version ran the cluster in the guest too. Under emulation
+on a loaded host, a cluster then took 8-23 s to start, and each small file 170-300 ms. With the cluster on the host, a test's setup
+takes under 1 s. A `/dev/kvm` without hardware support accepted the guest and never booted it, so the script checks the CPU's flags.

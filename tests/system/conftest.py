@@ -11,6 +11,7 @@ import pytest
 
 from harness import Cluster, ClusterFactory, run_command
 from harness.disk import LoopDisk, move_to_loop_disks
+from harness.host_cluster import SHARED_DIRECTORY, HostCluster
 from harness.mount import enter_private_mount_namespace
 from harness.network import RoutedCluster, enter_namespace
 
@@ -50,7 +51,8 @@ def start_cluster(scratch_directory: Path) -> Iterator[ClusterFactory]:
     with contextlib.ExitStack() as cleanup:
 
         def start_new_cluster(**options: str | int) -> Cluster:
-            new_cluster = Cluster(scratch_directory / f"cluster-{next(indexes)}")
+            cluster_type = HostCluster if SHARED_DIRECTORY else Cluster
+            new_cluster = cluster_type(scratch_directory / f"cluster-{next(indexes)}")
             cleanup.callback(new_cluster.close)
             new_cluster.start_all_nodes(**(CLUSTER_OPTIONS | options))
             return new_cluster

@@ -54,7 +54,7 @@ def get_options(path: Path) -> set[str]:
 
 
 def test_generic_options_reach_the_kernel(cluster: Cluster, mount_point: Path) -> None:
-    base_options = {"user_id=0", "group_id=0", "allow_other"}
+    base_options = {"user_id=0", "group_id=0", "allow_other", "default_permissions"}
     expected_by_options = {
         "defaults,_netdev,nofail,X-mount.mkdir,iversion,silent": "rw,relatime",
         "suid,dev,strictatime": "rw",
@@ -160,7 +160,7 @@ def test_ordinary_user_mounts_through_fusermount(cluster: Cluster, mount_point: 
     program, device = mount_point.with_name("quorumfs"), mount_point.with_name("fuse")
     shutil.copy(BINARY, program)
     os.mknod(device, stat.S_IFCHR | 0o600, os.stat("/dev/fuse").st_rdev)
-    run_command("chown", "-R", USER_ID, cluster.directory, mount_point, device)
+    run_command("chown", "-R", USER_ID, cluster.directory.resolve(), mount_point, device)
     run_command("mount", "--bind", device, "/dev/fuse")  # Containers let only root open it.
     try:
         run_command(*RUN_AS_USER, program, "mount", "--config", cluster.config_path, mount_point)

@@ -10,9 +10,10 @@ from pathlib import Path
 
 from harness.command import BINARY, run_command
 from harness.polling import wait_until
-from harness.process import has_exited, list_processes
+from harness.process import has_exited, list_processes, read_process_counter
 
 CLONE_NEWNS = 0x20000
+DAEMON_NAMES = ("quorumfs", "mount.quorumfs", BINARY.name[:15])
 
 
 def enter_private_mount_namespace() -> None:
@@ -30,7 +31,7 @@ def is_mounted(path: Path) -> bool:
 
 
 def find_daemon_pid(path: Path) -> int | None:
-    return next(iter(list_processes("quorumfs", "mount.quorumfs", argument=str(path))), None)
+    return next(iter(list_processes(*DAEMON_NAMES, argument=str(path))), None)
 
 
 def find_supervisor_pid(path: Path) -> int | None:
@@ -41,7 +42,7 @@ def end_mount(path: Path) -> None:
     """Ends the mount at `path` and its processes, whatever state they are in."""
 
     def signal_processes(signal_number: int) -> bool:
-        pids = list_processes("qfs-supervisor", "quorumfs", "mount.quorumfs", argument=str(path))
+        pids = list_processes("qfs-supervisor", *DAEMON_NAMES, argument=str(path))
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
@@ -101,6 +102,15 @@ class Mount:
         os.kill(pid, signal_number)
         wait_until(lambda: has_exited(pid), f"the daemon with pid={pid} has exited")
         self.get_daemon_pid()
+
+    def kill_supervisor(self) -> None:
+        """Returns once the next supervisor has started the thread that watches the daemon."""
+        old_pid = self.get_supervisor_pid()
+        os.kill(old_pid, signal.SIGKILL)
+        wait_until(lambda: has_exited(old_pid), f"the supervisor with pid={old_pid} has exited")
+        pid = self.get_supervisor_pid()
+        # The others are its main thread and its logger.
+        wait_until(lambda: read_process_counter(pid, "status", "Threads") >= 3, "it is watching")
 
     def unmount(self) -> None:
         end_mount(self.path)
