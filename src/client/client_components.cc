@@ -113,7 +113,10 @@ Task<Result<std::shared_ptr<Session>>> ClientComponents::confirm_session() {
 
 Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Reference* file,
                                                             MutateRequest request, Buffer data) {
-  QFS_CO_TRY(check_writable());
+  // A pin changes no file, so a read-only client may hold one.
+  const bool is_pin = std::holds_alternative<operation::PinTree>(request.operation) ||
+                      std::holds_alternative<operation::RenewPins>(request.operation);
+  if (!is_pin || options.is_offline) QFS_CO_TRY(check_writable());
   if (data.size() > kMaxChunkSize) {
     co_return make_error(ErrorCode::invalid_argument,
                          "too much data for one mutation: size={} limit={}", data.size(),

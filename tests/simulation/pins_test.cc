@@ -119,9 +119,7 @@ TEST_F(Pins, UnusedViewEndsAndItsChunksAreReleased) {
 
 TEST_F(Pins, TreePinOfAReadOnlyClientSurvivesARestartOfEveryNode) {
   create_file();
-  const auto reader = cluster.create_client(
-      cluster.add_client_machine(CredentialRole::read_only),
-      {.preferred_node = cluster.get_nodes().back()->get_descriptor().name, .is_writable = true});
+  const auto reader = create_reader(*cluster.get_nodes().back());
   const auto pin = simulation.run_task(client::TreePin::acquire(*reader)).take_value();
   EXPECT_TRUE(pin->is_replicated());
   truncate_file();

@@ -119,6 +119,23 @@ def test_copier_works_before_finalization(golden_cluster: Cluster, scratch_direc
             assert (copy / "link").samefile(copy / "large")
 
 
+def test_pins_and_revocations_name_finalization_until_it_is_done(golden_cluster: Cluster) -> None:
+    cluster = golden_cluster
+    cluster.start_all_nodes()
+    commands: list[list[str]] = [
+        ["watch", "/", "--once"],
+        ["credential", "revoke", "read-only", f"--dir={cluster.directory}"],
+    ]
+    for command in commands:
+        assert "upgrade finalize" in cluster.run_client_command(*command, check=False).stderr
+    changes = cluster.run_client_command("diff", SNAPSHOTS[0]).stdout
+
+    cluster.run_client_command("upgrade", "finalize")
+    for command in commands:
+        cluster.run_client_command(*command)
+    assert changes and cluster.run_client_command("diff", SNAPSHOTS[0]).stdout == changes
+
+
 def test_finalize_waits_for_every_master(golden_cluster: Cluster) -> None:
     cluster = golden_cluster
     cluster.start_all_nodes()
