@@ -137,12 +137,11 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
                                         Txid view_txid) {
   const Location location{parent, std::move(name)};
   if (view_txid != 0) co_return co_await query(caller, query::GetAttributes{location}, view_txid);
-  auto cached = find_cached_entry(caller, parent, location.path);
-  if (!cached && !components_->view.is_current()) {
-    QFS_CO_TRY(co_await components_->view.wait_until_current());
-    cached = find_cached_entry(caller, parent, location.path);
-  }
-  if (cached) co_return std::move(*cached);
+  if (!is_view_current()) QFS_CO_TRY(co_await wait_for_view());
+  if (auto entry = find_leased_entry(caller, parent, location.path)) co_return std::move(*entry);
+  View& view = components_->view;
+  if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
+  if (auto entry = view.find_entry(caller, parent, location.path)) co_return std::move(*entry);
 
   const std::shared_ptr<Session> session =
       components_->get_leases(0) ? components_->session : nullptr;
@@ -158,12 +157,12 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
 
 Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                                 Txid view_txid) {
-  auto cached = find_cached_attributes(caller, {inode}, access_mask, view_txid);
-  if (!cached && view_txid == 0 && !components_->view.is_current()) {
-    QFS_CO_TRY(co_await components_->view.wait_until_current());
-    cached = find_cached_attributes(caller, {inode}, access_mask, view_txid);
+  if (view_txid == 0) {
+    if (const auto file = find_leased_file(caller, {inode}, access_mask)) co_return *file;
+    View& view = components_->view;
+    if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
+    if (const auto file = view.find_attributes(caller, inode, access_mask)) co_return *file;
   }
-  if (cached) co_return *cached;
   co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 
@@ -187,13 +186,10 @@ std::optional<LeaseHold> Client::hold_leased_entry(InodeId parent, std::string_v
   return LeaseHold(components_->session, parent, directory);
 }
 
-// A lease shows the own changes at once, which the open files may not show yet.
 std::optional<Result<Attributes>> Client::find_cached_entry(const Caller& caller, InodeId parent,
                                                             std::string_view name) {
-  if (LeaseManager* leases = components_->get_leases(0); leases != nullptr && is_view_current()) {
-    if (auto answer = leases->lookup(caller, parent, name)) return answer;
-  }
-  return components_->view.find_entry(caller, parent, name);
+  if (auto entry = find_leased_entry(caller, parent, name)) return entry;
+  return components_->view.find_entry(caller, parent, name, CallerDetail::partial);
 }
 
 std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
@@ -201,7 +197,16 @@ std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
                                                          uint32_t access_mask, Txid view_txid) {
   if (view_txid != 0 || !location.path.empty()) return std::nullopt;
   if (auto file = find_leased_file(caller, location, access_mask)) return file;
-  return components_->view.find_attributes(caller, location.base, access_mask);
+  return components_->view.find_attributes(caller, location.base, access_mask,
+                                           CallerDetail::partial);
+}
+
+// A lease shows the own changes at once, which the open files may not show yet.
+std::optional<Result<Attributes>> Client::find_leased_entry(const Caller& caller, InodeId parent,
+                                                            std::string_view name) {
+  LeaseManager* leases = components_->get_leases(0);
+  if (leases == nullptr || !is_view_current()) return std::nullopt;
+  return leases->lookup(caller, parent, name);
 }
 
 std::optional<Attributes> Client::find_leased_file(const Caller& caller, const Location& location,

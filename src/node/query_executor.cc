@@ -1,6 +1,7 @@
 #include "node/query_executor.h"
 
 #include "fs/schema/key.h"
+#include "protocol/acl.h"
 
 namespace quorumfs::node {
 namespace {
@@ -44,6 +45,16 @@ class ChangeTxidTracker final : public btree::RecordSource {
   Txid change_txid_ = 0;
 };
 
+// With it the client can check the access of its other callers.
+void attach_acl(btree::RecordSource& source, const Caller& caller, const Attributes& file,
+                QueryResponse& response) {
+  if (!file.has_access_acl) return;
+  const query::GetXattr read{{file.inode}, std::string(kAccessAclName)};
+  if (auto acl = fs::run_query(source, caller, read)) {
+    response.access_acls.push_back({file.inode, std::get<std::string>(std::move(*acl))});
+  }
+}
+
 // It uses no PathCache, which would hide the directories that the answer depends on.
 QueryResponse answer_lagging_query(btree::RecordSource& source, const QueryRequest& request) {
   ChangeTxidTracker tracker(source);
@@ -51,11 +62,15 @@ QueryResponse answer_lagging_query(btree::RecordSource& source, const QueryReque
                                                           nullptr, request.claim)};
   response.change_txid = tracker.get_change_txid();
   const auto* lookup = std::get_if<query::GetAttributes>(&request.query);
-  if (lookup != nullptr && !lookup->location.path.empty()) {
-    const query::GetAttributes stat{{lookup->location.base}};
-    if (const auto base = fs::run_query(source, request.caller, stat)) {
-      response.base = std::get<Attributes>(*base);
-    }
+  if (lookup == nullptr) return response;
+  if (response.answer) {
+    attach_acl(source, request.caller, std::get<Attributes>(*response.answer), response);
+  }
+  if (lookup->location.path.empty()) return response;
+  const query::GetAttributes stat{{lookup->location.base}};
+  if (const auto base = fs::run_query(source, request.caller, stat)) {
+    response.base = std::get<Attributes>(*base);
+    attach_acl(source, request.caller, *response.base, response);
   }
   return response;
 }

@@ -37,6 +37,11 @@ struct SessionClaim {
   uint64_t owner = 0;  // Set by the node that authenticates the client. See fs::compute_owner.
 };
 
+struct InodeAcl {
+  InodeId inode{};
+  std::string xattr_value;
+};
+
 struct QueryResponse {
   Txid txid = 0;  // The transaction that `answer` shows, an error included.
   Result<QueryAnswer> answer;
@@ -47,8 +52,9 @@ struct QueryResponse {
   // The remaining fields are set only for a request with `is_lagging`.
   // Unless it is zero, the answer is the same at each txid from this one to `txid`.
   Txid change_txid = 0;
-  std::optional<Attributes> base;  // Of `location.base`, for a GetAttributes with a path.
-  Duration feed_wait{};            // For how long the node was behind `minimum_txid`.
+  std::optional<Attributes> base;     // Of `location.base`, for a GetAttributes with a path.
+  std::vector<InodeAcl> access_acls;  // Of those files of a GetAttributes that have one.
+  Duration feed_wait{};               // For how long the node was behind `minimum_txid`.
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot

@@ -1,4 +1,5 @@
 // A lagging client's view, against real nodes.
+#include "protocol/acl.h"
 #include "protocol/subscription_messages.h"
 #include "simulation/client_fixture.h"
 #include "support/random_bytes.h"
@@ -108,6 +109,40 @@ TEST_P(ViewTest, CachedAnswersAreCheckedForEachCaller) {
   EXPECT_TRUE(run_task(reader->open_file(owner, {file}, R_OK)));
   EXPECT_TRUE(
       run_task(reader->open_file(member, {file}, R_OK)).has_error(ErrorCode::access_denied));
+}
+
+TEST_P(ViewTest, CachedAnswersFollowTheAcl) {
+  constexpr uint16_t kAll = R_OK | W_OK | X_OK;
+  const auto set_acl = [&](uint32_t allowed_uid) {
+    const Acl acl{{AclTag::owner, kAll},     {AclTag::named_user, kAll, allowed_uid},
+                  {AclTag::owning_group, 0}, {AclTag::named_group, 0, 50},
+                  {AclTag::mask, kAll},      {AclTag::other, X_OK}};
+    mutate(operation::SetXattr{{directory}, std::string(kAccessAclName), encode_acl(acl)});
+    simulation.run_for(kMaxLag);
+  };
+  const Caller first_member{1000, 1000, {50}};
+  const Caller second_member{1001, 1001, {50}};
+  set_acl(first_member.uid);
+  ASSERT_TRUE(look_up("file", first_member));
+  EXPECT_EQ(count_queries([&] { EXPECT_TRUE(look_up("file", first_member)); }), 0);
+  EXPECT_EQ(count_queries([&] { EXPECT_TRUE(look_up("file", {1002, 1002})); }), 0);
+  EXPECT_TRUE(look_up("file", second_member).has_error(ErrorCode::access_denied));
+  EXPECT_FALSE(reader->find_cached_entry({1001, 1001}, directory, "file"));  // Without its groups.
+
+  set_acl(second_member.uid);
+  EXPECT_TRUE(look_up("file", second_member));
+  EXPECT_TRUE(look_up("file", first_member).has_error(ErrorCode::access_denied));
+}
+
+TEST_P(ViewTest, ASquashedCredentialGetsNoCachedAnswerAsRoot) {
+  mutate(operation::SetAttributes{.location = {directory}, .mode = 0700, .uid = 1000});
+  simulation.run_for(kMaxLag);
+  const auto squashed = cluster.create_client(cluster.add_client_machine(CredentialRole::read_only),
+                                              {.preferred_node = GetParam()});
+  ASSERT_TRUE(run_task(squashed->lookup({1000, 1000}, directory, "file")));
+  simulation.run_for(kMaxLag);
+  EXPECT_TRUE(
+      run_task(squashed->lookup({}, directory, "file")).has_error(ErrorCode::access_denied));
 }
 
 TEST_P(ViewTest, NoCallShowsAChangeBeforeTheOpenFilesDo) {

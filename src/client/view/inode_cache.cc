@@ -58,6 +58,19 @@ const Attributes* InodeCache::find_attributes(InodeId inode) {
   return &entry->second.attributes;
 }
 
+void InodeCache::add_acl(const Attributes& file, Acl acl) {
+  Entry* entry = find_version(file);
+  if (entry == nullptr || !find_acl(file).empty()) return;
+  reserve_details(*entry, acl.size() * sizeof(AclEntry)).acl.assign(acl.begin(), acl.end());
+  evict_entries();
+}
+
+Acl InodeCache::find_acl(const Attributes& file) {
+  const Entry* entry = find_version(file);
+  if (entry == nullptr || !entry->details) return {};
+  return {entry->details->acl.begin(), entry->details->acl.end()};
+}
+
 void InodeCache::add_name(const Attributes& directory, std::string_view name, InodeId child) {
   Entry* entry = find_version(directory);
   if (entry == nullptr || find_name(directory, name)) return;

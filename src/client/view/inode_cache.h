@@ -7,12 +7,13 @@
 #include <functional>
 
 #include "base/notifier.h"
+#include "protocol/acl.h"
 #include "protocol/queries.h"
 
 namespace quorumfs::client {
 
-// What the client knows of one version of each of some inodes: its attributes, and some of its
-// names or extents. These facts never become wrong, since the attributes identify the version.
+// What the client knows of one version of each of some inodes: its attributes, its ACL, and some of
+// its names or extents. These facts never become wrong, since the attributes identify the version.
 // Whether that version is current follows from a Subscription, or from a lease. It does no I/O, and
 // evicts the least recently used inodes.
 class InodeCache {
@@ -33,6 +34,10 @@ class InodeCache {
   const Attributes* find_attributes(InodeId inode);
 
   // The remaining functions do nothing unless the cache holds exactly the given version.
+
+  // find_acl returns an empty ACL if it is not known.
+  void add_acl(const Attributes& file, Acl acl);
+  Acl find_acl(const Attributes& file);
 
   // `child` is zero if `name` is absent.
   void add_name(const Attributes& directory, std::string_view name, InodeId child);
@@ -55,6 +60,7 @@ class InodeCache {
   };
 
   struct Details {
+    std::vector<AclEntry> acl;
     absl::flat_hash_map<std::string, InodeId> names;
     absl::btree_map<uint64_t, ExtentRange> ranges;  // Disjoint, by their end.
   };

@@ -78,19 +78,19 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
 }
 
 std::optional<Attributes> View::find_attributes(const Caller& caller, InodeId inode,
-                                                uint32_t access_mask) {
+                                                uint32_t access_mask, CallerDetail detail) {
   if (!is_caching() || !is_current()) return std::nullopt;
   const Attributes* attributes = cache_.find_attributes(inode);
   if (attributes == nullptr || !is_valid(inode) ||
-      !is_access_certain(caller, *attributes, access_mask, is_root_allowed_)) {
+      !is_access_granted(caller, *attributes, access_mask, detail)) {
     return std::nullopt;
   }
   return *attributes;
 }
 
 std::optional<Result<Attributes>> View::find_entry(const Caller& caller, InodeId parent,
-                                                   std::string_view name) {
-  const std::optional<Attributes> directory = find_attributes(caller, parent, X_OK);
+                                                   std::string_view name, CallerDetail detail) {
+  const std::optional<Attributes> directory = find_attributes(caller, parent, X_OK, detail);
   const std::optional<InodeId> child =
       directory ? cache_.find_name(*directory, name) : std::nullopt;
   if (!child) return std::nullopt;
@@ -139,33 +139,46 @@ bool View::is_valid(InodeId inode) {
   return false;
 }
 
+// False may also mean that a node has to decide.
+bool View::is_access_granted(const Caller& caller, const Attributes& file, uint32_t access_mask,
+                             CallerDetail detail) {
+  if (is_access_certain(caller, file, access_mask, is_root_allowed_)) return true;
+  if (detail == CallerDetail::partial) return false;
+  Caller effective_caller = caller;
+  if (!is_root_allowed_) squash_root(effective_caller);
+  return has_access(effective_caller, file.get_permissions(), access_mask, cache_.find_acl(file));
+}
+
 void View::record_answer(const Query& query, const QueryResponse& response) {
   const Attributes* file = response.answer ? std::get_if<Attributes>(&*response.answer) : nullptr;
   if (const auto* contents =
           response.answer ? std::get_if<FileContents>(&*response.answer) : nullptr) {
     file = &contents->attributes;
   }
-  if (file != nullptr) record_version(*file, response.txid);
+  if (file != nullptr) record_version(*file, response);
 
   const auto* lookup = std::get_if<query::GetAttributes>(&query);
   if (lookup != nullptr && response.base && is_plain_name(lookup->location.path) &&
       (file != nullptr || response.answer.has_error(ErrorCode::not_found))) {
-    record_version(*response.base, response.txid);
+    record_version(*response.base, response);
     cache_.add_name(*response.base, lookup->location.path,
                     file != nullptr ? file->inode : InodeId{});
   }
 }
 
-// The version began at or before the view, and is valid up to `txid`.
-void View::record_version(const Attributes& attributes, Txid txid) {
+// The version began at or before the view, and is valid up to the txid of `response`.
+void View::record_version(const Attributes& attributes, const QueryResponse& response) {
   const InodeId inode = attributes.inode;
   if (const auto file = readers_.find_file(inode); file && file->attributes.inode == inode) {
     if (file->attributes != attributes || changed_files_.contains(inode)) return;
-  } else if (subscription_->get_last_valid_txid(inode) > txid) {
+  } else if (subscription_->get_last_valid_txid(inode) > response.txid) {
     return;  // The answer was delayed, and the cache has that version or a later one.
   }
-  subscription_->watch_version(attributes, txid);
+  subscription_->watch_version(attributes, response.txid);
   cache_.add_version(attributes);
+  for (const InodeAcl& acl : response.access_acls) {
+    if (acl.inode == inode) cache_.add_acl(attributes, decode_acl(acl.xattr_value).value_or(Acl()));
+  }
 }
 
 void View::record_feed_wait(Duration feed_wait) {

@@ -7,6 +7,9 @@
 
 namespace quorumfs::client {
 
+// Whether a Caller lists all its groups and capabilities, as one that is sent to a node must.
+enum class CallerDetail : uint8_t { partial, complete };
+
 // The transaction that a client shows, which never goes backward, whichever node answers.
 //
 // For most clients that is simply the highest txid that they have seen. A lagging client that
@@ -51,9 +54,11 @@ class View {
 
   // Each returns the answer at the view, if it is cached and `caller` is certain to have access.
   std::optional<Attributes> find_attributes(const Caller& caller, InodeId inode,
-                                            uint32_t access_mask);
+                                            uint32_t access_mask,
+                                            CallerDetail detail = CallerDetail::complete);
   std::optional<Result<Attributes>> find_entry(const Caller& caller, InodeId parent,
-                                               std::string_view name);
+                                               std::string_view name,
+                                               CallerDetail detail = CallerDetail::complete);
 
   // Keeps `file` current from now on, given a version that a call may show. Returns the version at
   // the view, which the caller must pass to the ExternalCache without suspending.
@@ -64,8 +69,10 @@ class View {
 
  private:
   bool is_valid(InodeId inode);
+  bool is_access_granted(const Caller& caller, const Attributes& file, uint32_t access_mask,
+                         CallerDetail detail);
   void record_answer(const Query& query, const QueryResponse& response);
-  void record_version(const Attributes& attributes, Txid txid);
+  void record_version(const Attributes& attributes, const QueryResponse& response);
   void record_feed_wait(Duration feed_wait);
   Destination get_reader_destination() const;
   Task<Status> wait_for_view(absl::FunctionRef<bool()> is_satisfied);
