@@ -33,9 +33,8 @@ struct ListingView {
 // - timeout (EIO) if a mutation may have run, or a query got no answer.
 //
 // Destroying a Task cancels the call; a cancelled mutation may or may not run. If the session
-// expires, the mutations in progress and the handles that relied on a lock fail with
-// session_expired, and all else continues in a new session. A `view_txid` is zero for the live
-// tree, or the txid of a snapshot.
+// expires, the handles that relied on a lock fail with session_expired, and all else continues in a
+// new session. A `view_txid` is zero for the live tree, or the txid of a snapshot.
 class Client {
  public:
   // Does no I/O. Fails with invalid_argument if `options` has no master or names an unknown node.

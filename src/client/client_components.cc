@@ -131,14 +131,19 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
     request.encoded_chunk = chunk::encode_chunk(data.view());
   }
 
-  const std::shared_ptr<Session> owner = QFS_CO_TRY(co_await confirm_session());
-  QFS_CO_TRY(file != nullptr ? LockManager::check_fence(*file)
-                             : locks.check_fence(request.operation));
-  auto* create = std::get_if<operation::Create>(&request.operation);
-  if (create != nullptr && S_ISDIR(create->mode) && leases) {
-    create->lease_scope = leases->prepare_new_directory(create->location);
-  }
-  auto result = co_await owner->submit(std::move(request));
+  std::shared_ptr<Session> owner;
+  Result<MutationResult> result;
+  do {
+    owner = QFS_CO_TRY(co_await confirm_session());
+    QFS_CO_TRY(file != nullptr ? LockManager::check_fence(*file)
+                               : locks.check_fence(request.operation));
+    auto* create = std::get_if<operation::Create>(&request.operation);
+    if (create != nullptr && S_ISDIR(create->mode) && leases) {
+      create->lease_scope = leases->prepare_new_directory(create->location);
+    }
+    result = co_await owner->submit(request);
+  } while (result.has_error(ErrorCode::session_expired) && owner->has_expired());
+
   if (result) {
     view.record_own_change(result->txid);
     if (result->needs_confirmations) QFS_CO_TRY(co_await wait_for_confirmations(*owner, *result));

@@ -13,8 +13,8 @@ struct ClientComponents {
   // Returns the current session, which may still be opening. Replaces one that has ended.
   const std::shared_ptr<Session>& get_session();
 
-  // Returns a confirmed session. A mutation is never moved to another session once it was sent, so
-  // a client that was paused must learn the fate of its session before it sends any.
+  // Returns a confirmed session. A mutation moves to another session only if it cannot have run, so
+  // a client that was paused should learn the fate of its session before it sends any.
   Task<Result<std::shared_ptr<Session>>> confirm_session();
 
   // For a lagging reader, which must work without a quorum: waits for a confirmed session only

@@ -142,8 +142,12 @@ Task<Result<MutationResult>> MutationService::commit_command(fs::Command& comman
     }
   }
 
-  // `retry` and the refusals promise that the request had no effect, so no copy may be unresolved.
-  if (pending.result && (proposal_count == 1 || !pending.result->has_error(ErrorCode::retry))) {
+  // These errors and the refusals promise that the request had no effect, so no copy may be
+  // unresolved.
+  const auto denies_effect = [](const Result<MutationResult>& result) {
+    return result.has_error(ErrorCode::retry) || result.has_error(ErrorCode::session_expired);
+  };
+  if (pending.result && (proposal_count == 1 || !denies_effect(*pending.result))) {
     Result<MutationResult>& result = *pending.result;
     if (result) result->membership_epoch = log_.get_membership().epoch;
     co_return std::move(result);

@@ -89,6 +89,10 @@ void ScriptedCluster::set_contents(std::string_view bytes) {
 Task<Result<MutationResult>> ScriptedCluster::handle_mutation(Node& node, MutateRequest request) {
   ++node.request_count;
   if (node.refusal) co_return *node.refusal;
+  if (request.id.session != SessionId{} &&
+      to_underlying(request.id.session) <= expired_session_count) {
+    co_return ErrorCode::session_expired;
+  }
   const std::pair key(request.id.session, request.id.sequence);
   if (key.first == SessionId{} || !results_.contains(key)) results_[key] = apply_mutation(request);
   const Result<MutationResult> result = results_[key];
@@ -105,7 +109,6 @@ Result<MutationResult> ScriptedCluster::apply_mutation(const MutateRequest& requ
     result.session = {SessionId{++session_count}, 15s};
     return result;
   }
-  if (to_underlying(request.id.session) <= expired_session_count) return ErrorCode::session_expired;
   mutations.push_back(request);
   if (const auto* create = std::get_if<operation::Create>(change)) {
     result.attributes = {

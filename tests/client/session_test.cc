@@ -135,11 +135,27 @@ TEST_F(ExpiryTest, ReportsTheOpenFilesToANewSessionWithoutACall) {
   EXPECT_EQ(list_operations<RenewSession>().back().opened_inodes, std::vector{file->get_inode()});
 }
 
-TEST_F(SessionTest, ASentMutationIsNotRepeatedInANewSession) {
-  start_client();
+TEST_F(ExpiryTest, ARefusedMutationRunsOnceInTheNextSession) {
   expired_session_count = session_count;
-  EXPECT_TRUE(run_task(unlink_file()).has_error(ErrorCode::session_expired));
-  EXPECT_TRUE(list_operations<operation::Unlink>().empty());
+  EXPECT_TRUE(run_task(unlink_file()));
+  EXPECT_EQ(list_operations<operation::Unlink>().size(), 1);
+}
+
+TEST_F(ExpiryTest, ARefusedMutationThatReliedOnALockIsNotRepeated) {
+  const auto file = open_file();
+  lock_file(*file, LockFamily::flock);
+  expired_session_count = session_count;
+  EXPECT_TRUE(is_fenced(*file));
+}
+
+TEST_F(ExpiryTest, AMutationThatMayHaveRunIsNotRepeated) {
+  nodes[0].delay = 1s;
+  BackgroundCall call(unlink_file());
+  simulation.run_for(1ms);
+  expired_session_count = session_count;
+  simulation.run_for(100ms);
+  EXPECT_TRUE(call.get_result().value().has_error(ErrorCode::timeout));
+  EXPECT_EQ(list_operations<operation::Unlink>().size(), 1);
 }
 
 TEST_F(SessionTest, ClosesASessionThatIsStillOpening) {

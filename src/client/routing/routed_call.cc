@@ -182,7 +182,8 @@ NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
 bool RoutedCall::admit_to_masters(MonotonicTime now) {
   // The first two mean that a node had no good copy of a chunk.
   return rejection_count_ > 0 || route_.first_rank > 0 ||
-         max_elapsed_ - timer_.get_elapsed() <= router_.get_timeout() - router_.get_configured_timeout() / 2 ||
+         max_elapsed_ - timer_.get_elapsed() <=
+             router_.get_timeout() - router_.get_configured_timeout() / 2 ||
          router_.admit_to_masters(route_.destination, now);
 }
 
@@ -258,6 +259,11 @@ void RoutedCall::record_success(NodeLink& link) {
 void RoutedCall::record_failure(NodeLink& link, Error error) {
   const FailureKind kind = classify_failure(error.code, is_mutation());
   if (kind == FailureKind::result) {
+    // An ended session no longer knows the result of another copy.
+    if (error.code == ErrorCode::session_expired && route_.may_have_run != nullptr) {
+      *route_.may_have_run =
+          may_have_run_ || std::ranges::count_if(copies_, &Copy::is_in_flight) > 1;
+    }
     error_ = std::move(error);
     return record_success(link);
   }
@@ -309,8 +315,9 @@ void RoutedCall::finish_without_result(bool is_rejected) {
     error_ = error_link_->is_silent() ? error_link_->get_silence_reason()
                                       : Error{ErrorCode::timeout, "no response"};
   }
-  const Duration elapsed =
-      is_rejected ? timer_.get_elapsed() : std::max(timer_.get_elapsed(), router_.get_configured_timeout());
+  const Duration elapsed = is_rejected
+                               ? timer_.get_elapsed()
+                               : std::max(timer_.get_elapsed(), router_.get_configured_timeout());
   const std::string details =
       fmt::format("waited={:.1f}s node={} error=\"{}\"", to_seconds(elapsed),
                   error_link_->get_node().name, error_);

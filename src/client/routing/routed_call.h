@@ -17,6 +17,7 @@ struct Route {
   bool is_balanced = false;  // Another master may take it if this client keeps the first one busy.
   Duration minimum_hedge_delay{};
   CallWindow::Slot* slot = nullptr;  // Null if the call is exempt from back-pressure.
+  bool* may_have_run = nullptr;  // Receives, after session_expired, whether the outcome is unknown.
 };
 
 // Decides when and where the copies of one request go. A new copy is sent:

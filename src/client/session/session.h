@@ -38,7 +38,8 @@ class Session final : public FileLeaseTable::Sender {
   // Reports the open set without delay, and waits until that is committed.
   Task<Status> report_open_set() override;
 
-  // Gives `request` its ID and runs it at most once. See Route for `has_timeout`.
+  // Gives `request` its ID and runs it at most once. See Route for `has_timeout`. If the session
+  // ends meanwhile, it fails with session_expired, or with timeout if `request` may have run.
   Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) override;
   Task<Result<MutationResult>> submit(MutateRequest request) {
     return submit(std::move(request), /*has_timeout=*/true);
