@@ -34,7 +34,6 @@ std::vector<std::string> split_options(std::string_view list) {
 // Returns false if `option` is unknown.
 bool apply_option(MountArguments& arguments, const std::string& option) {
   const std::pair<std::string_view, bool&> switches[] = {
-      {"cache-directories", arguments.mount.caches_directories},
       {"offline", arguments.is_offline},
       {"remount", arguments.is_remount},
       {"wait", arguments.mount.waits_for_cluster},
@@ -64,7 +63,6 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
                                       arguments.config_path};
   if (!arguments.node_name.empty()) command.push_back("--node=" + arguments.node_name);
   const std::pair<const char*, bool> switches[] = {
-      {"--cache-directories", options.caches_directories},
       {"--foreground", options.logs_to_stderr},
       {"--offline", arguments.is_offline},
       {"--writable", arguments.is_writable},

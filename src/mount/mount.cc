@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
+#include "mount/kernel/fuse_kernel.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/kernel/kernel_version.h"
 #include "mount/operations/snapshot_list.h"
@@ -73,17 +74,17 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   std::optional<RequestRejecter> rejecter;  // Outlives every thread that uses the mount.
   WorkerPool attach_thread("attach", 1);
   FanotifyFence fence(loop, resources);
-  fence.lower_fence();
   SharedRestartState restart_state(*resources.state);
+  FuseKernel kernel(loop, resources.device.get(), resources.state->device_number,
+                    restart_state.get_generation());
+  CacheOwner cache(client, kernel, fence, restart_state);
   MountState state{loop,
                    client,
-                   fence,
+                   cache,
                    restart_state,
                    NodeTable(resources.state->root, &resources.state->node_slots),
-                   InodeRefresher(loop, options.mount_point),
                    options.flags.has_parameter("default_permissions") ||
                        !can_identify_all_callers() || !keeps_entry_after_error(),
-                   (options.caches_directories || client.is_lagging()) && has_own_proc_filesystem(),
                    options.buffers_writes};
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };

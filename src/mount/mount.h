@@ -20,11 +20,6 @@ struct MountOptions {
   // The supervisor runs it after the daemon's death. It must call resume_mount with these options.
   std::vector<std::string> restart_command;
   bool logs_to_stderr = false;  // Tells the supervisor to do the same.
-  // Lets the kernel cache leased subdirectory entries, as it always does on a lagging mount, which
-  // saves an upcall for each path component. Off, because a pause of the daemon can extend an entry
-  // beyond its lease and so break P2 and P3. Turn it on for deep trees whose directories are not
-  // renamed or removed by other hosts. See journal/mount-kernel-caching.md.
-  bool caches_directories = false;
   // Acknowledges small writes from memory, so that many share one commit. Off, because P1, P3 and
   // P5 then hold only from fsync or close. Turn it on for scratch trees that are written in tiny
   // pieces. See journal/mount-writeback.md.

@@ -77,10 +77,14 @@ struct SetAttributes {
 
 // Writes the request's data.
 struct Write {
+  static constexpr size_t kMinFieldCount = 4;
+
   Location location;
   uint64_t offset = 0;
   bool appends = false;  // Ignores `offset` and writes at the end of the file.
   bool is_open = false;
+  // Unless zero, fails with would_block if the file has changed in a later transaction.
+  Txid unchanged_since_txid = 0;
 };
 
 // fallocate. No space is reserved, because every write allocates anew.

@@ -39,10 +39,10 @@ TEST(CallingThreadTest, ReadsTheStateOfAThreadWithAnyName) {
   const std::jthread thread([] {
     pthread_setname_np(pthread_self(), "a) S 1\n) S");
     const ThreadState state = read_thread_state(gettid()).value_or(ThreadState{});
-    EXPECT_TRUE(state.is_runnable);
-    EXPECT_FALSE(state.is_kernel_thread);
+    EXPECT_EQ(state.activity, ThreadActivity::runnable);
   });
-  EXPECT_FALSE(read_thread_state(INT32_MAX).value_or(ThreadState{.is_runnable = true}).is_runnable);
+  const ThreadState unknown_state{.activity = ThreadActivity::blocked};
+  EXPECT_EQ(read_thread_state(INT32_MAX).value_or(unknown_state).activity, ThreadActivity::idle);
 }
 
 TEST(CallingThreadTest, DerivesTheAccessMaskFromOpenFlags) {

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 add_library(quorumfs_simulation STATIC ${sources})
-target_link_libraries(quorumfs_simulation PUBLIC quorumfs_node quorumfs_client
+target_link_libraries(quorumfs_simulation PUBLIC quorumfs_node quorumfs_mount
                       quorumfs_test_support)
 
 add_executable(simulate simulate_main.cc)

@@ -30,7 +30,7 @@ struct Reader {
 class ViewWorkload : public Workload {
  public:
   void prepare_client(Actor& actor) override {
-    if (actor.client.is_lagging()) readers_.try_emplace(actor.index, actor);
+    if (!actor.is_mount) readers_.try_emplace(actor.index, actor);
   }
 
   Task<Status> create_files(Actor& actor) override {
@@ -42,6 +42,7 @@ class ViewWorkload : public Workload {
 
   Task<Status> run_step(Actor& actor) override {
     const auto reader = readers_.find(actor.index);
+    if (reader == readers_.end() && !actor.client.is_writable()) co_return {};
     if (reader == readers_.end()) co_return discard_value(co_await publish_size(actor));
     Random& random = actor.runtime.get_random();
     reader->second.cache.delay = random.draw_bool(0.5) ? 0ms : random.draw_duration(0ms, 30ms);

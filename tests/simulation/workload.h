@@ -28,6 +28,8 @@ struct Actor {
   client::Client& client;
   SimulatedMachine& runtime;
   ViolationLog& violations;
+  // A client has one ExternalCache. That of a mount is a CacheOwner.
+  bool is_mount = !client.is_lagging() || runtime.get_random().draw_bool(0.5);
 };
 
 // Issues operations and checks their results using only what clients can observe. It knows nothing
@@ -57,7 +59,7 @@ std::unique_ptr<Workload> create_file_workload();
 std::unique_ptr<Workload> create_overwrite_workload();
 // Names and attributes that are answered under leases: P3 and P4.
 std::unique_ptr<Workload> create_lease_workload();
-// The sizes of open files in a cache that leases keep current: P3.
+// The calls that the kernel answers from the sizes and pages of open files: P3 and P4.
 std::unique_ptr<Workload> create_open_file_workload();
 // The view of lagging clients, in their own caches and in an ExternalCache: P4.
 std::unique_ptr<Workload> create_view_workload();

@@ -53,7 +53,7 @@ void SimulatedMachine::lose_power() {
 }
 
 void SimulatedMachine::set_paused(bool is_paused) {
-  is_paused_ = is_paused;
+  if (std::exchange(is_paused_, is_paused)) resume_time_ = get_time();
   if (!is_paused) post_event({}, [] {});
 }
 

@@ -56,6 +56,7 @@ class SimulatedMachine : public Runtime {
   // SIGSTOP and SIGCONT.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
+  MonotonicTime get_resume_time() const { return resume_time_; }  // After the last pause.
 
   void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
 
@@ -86,6 +87,7 @@ class SimulatedMachine : public Runtime {
   bool is_aborting_ = false;
   std::optional<Error> abort_error_;
   MonotonicTime last_run_time_;
+  MonotonicTime resume_time_;
   std::vector<Callback> deferred_events_;
   SimulatedCounter runtime_counter_;
   SimulatedDisk disk_;

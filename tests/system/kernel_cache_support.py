@@ -1,13 +1,30 @@
 """Shared functions for tests of the calls that the kernel answers from its cache."""
 
+import concurrent.futures
+import contextlib
 import ctypes
 import fcntl
 import os
+import signal
 import struct
+import sys
 import termios
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+from harness import Cluster, wait_until
+from harness.mount import Mount
+
+T = TypeVar("T")
+Reader = Callable[[int], bytes]
 
 MAX_FILE_SIZE = 1 << 20
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
+# sendfile, splice, copy_file_range, io_submit and io_getevents.
+READ_CALL_NUMBERS = {str(number) for number in (40, 275, 326, SYS_IO_SUBMIT, SYS_IO_GETEVENTS)}
+DENY_FSOPEN = (sys.executable, str(Path(__file__).with_name("deny_fsopen.py")))
 # Successive sizes of one file: equal, larger and smaller, within a page and across pages.
 REPLACEMENT_SIZES = (3, 3, 6, 0, 2, 300_000, 300_000, 4096, 700_000, 1)
 
@@ -42,7 +59,9 @@ def read_asynchronously(descriptor: int) -> bytes:
             assert syscall(SYS_IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
             assert syscall(SYS_IO_GETEVENTS, context, one, one, event, None) == 1
             size = event[2]
-            if size <= 0:
+            if size < 0:
+                raise OSError(-size, os.strerror(-size))
+            if size == 0:
                 return data
             data += buffer.raw[:size]
     finally:
@@ -60,3 +79,42 @@ def replace_contents(descriptor: int, size: int) -> bytes:
     os.ftruncate(descriptor, size)
     os.utime(descriptor, (0, 0))
     return data
+
+
+def mount_reader(cluster: Cluster, node_name: str, *options: str, has_fence: bool = True) -> Mount:
+    return cluster.mount_node(node_name, *options, command_prefix=() if has_fence else DENY_FSOPEN)
+
+
+@contextlib.contextmanager
+def pause_daemon(mount: Mount) -> Iterator[None]:
+    pid = mount.get_daemon_pid()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        stat_path = Path(f"/proc/{pid}/stat")
+        wait_until(lambda: ") T " in stat_path.read_text(), "the daemon has stopped")
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def start_read(read: Callable[[], T]) -> concurrent.futures.Future[T]:
+    """Runs `read` on another thread, and returns once it has finished or waits in the kernel."""
+    future: concurrent.futures.Future[T] = concurrent.futures.Future()
+
+    def run_read() -> None:
+        try:
+            future.set_result(read())
+        except OSError as error:
+            future.set_exception(error)
+
+    thread = threading.Thread(target=run_read, daemon=True)
+    thread.start()
+
+    def is_blocked() -> bool:
+        with contextlib.suppress(OSError):
+            call = Path(f"/proc/self/task/{thread.native_id}/syscall").read_text()
+            return call.split()[0] in READ_CALL_NUMBERS
+        return False
+
+    wait_until(lambda: future.done() or is_blocked(), "the read has finished or is blocked")
+    return future

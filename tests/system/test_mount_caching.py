@@ -66,10 +66,9 @@ def test_a_leased_file_shows_its_first_xattr(cluster: Cluster) -> None:
         assert os.listxattr(first / name / "file") == ["user.name"]
 
 
-@pytest.mark.parametrize("options", [[], ["--cache-directories"]])
-def test_a_resumed_daemon_does_not_use_its_leases(cluster: Cluster, options: list[str]) -> None:
+def test_a_resumed_daemon_does_not_use_its_leases(cluster: Cluster) -> None:
     writer = cluster.mount_node("master-1").path
-    reader = cluster.mount_node("master-2", *options)
+    reader = cluster.mount_node("master-2")
     for name in ("written", "moved"):
         create_file(writer / name / "file")
         acquire_leases(reader.path / name / "file")
@@ -86,7 +85,7 @@ def test_a_resumed_daemon_does_not_use_its_leases(cluster: Cluster, options: lis
 
 def test_a_recall_waits_for_cached_directories(cluster: Cluster) -> None:
     writer = cluster.mount_node("master-1").path
-    reader = cluster.mount_node("master-2", "--cache-directories").path
+    reader = cluster.mount_node("master-2").path
     for name in map(str, range(10)):
         create_file(writer / name / "file")
         acquire_leases(reader / name / "file")
@@ -95,7 +94,7 @@ def test_a_recall_waits_for_cached_directories(cluster: Cluster) -> None:
 
 
 def test_entries_of_a_private_directory_are_not_cached(cluster: Cluster) -> None:
-    root = cluster.mount_node(None, "--cache-directories").path
+    root = cluster.mount_node().path
     create_file(root / "private/public/file")
     (root / "private").chmod(0o700)
     with open_descriptor(root, os.O_RDONLY) as root_descriptor:

@@ -1,14 +1,15 @@
 """Calls that the kernel answers from its cached size and pages, such as lseek and sendfile."""
 
 import concurrent.futures
-import errno
-import functools
+import contextlib
 import os
 import random
 import resource
 import signal
 import threading
 from collections.abc import Callable
+from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -18,12 +19,13 @@ from kernel_cache_support import (
     MAX_FILE_SIZE,
     REPLACEMENT_SIZES,
     get_unread_byte_count,
+    mount_reader,
     read_asynchronously,
     read_with_sendfile,
     read_with_splice,
     replace_contents,
 )
-from mount_support import expect_errno, mount_two_masters, open_descriptor, run_during_calls
+from mount_support import mount_two_masters, open_descriptor, run_during_calls
 
 
 Reader = Callable[[int], bytes]
@@ -87,15 +89,35 @@ def test_seeking_to_the_end_of_an_unlinked_file_leaves_the_mount_unused(cluster:
     )
 
 
-def test_seeking_fails_if_a_detached_mount_cannot_confirm_the_size(cluster: Cluster) -> None:
-    first, second = mount_two_masters(cluster)
-    with open_descriptor(first / "file") as remote, open_descriptor(second / "file") as local:
-        run_command("fusermount3", "-uz", second)
-        os.write(local, b"own")
-        assert os.lseek(local, 0, os.SEEK_END) == 3
-        os.write(remote, b"longer")
-        with expect_errno(errno.EIO):
-            os.lseek(local, 0, os.SEEK_END)
+@pytest.mark.needs_root
+@pytest.mark.parametrize("has_fence", [True, False])
+@pytest.mark.parametrize("fate", ["detached", "bound", "covered"])
+def test_mount_stays_current_without_its_mount_point(
+    cluster: Cluster, scratch_directory: Path, fate: str, has_fence: bool
+) -> None:
+    remote_path = cluster.mount_node("master-1").path / "file"
+    mount = mount_reader(cluster, "master-2", has_fence=has_fence)
+    root = mount.path
+    with contextlib.ExitStack() as stack:
+        if fate == "bound":
+            root = scratch_directory / "bound"
+            root.mkdir()
+            run_command("mount", "--bind", mount.path, root)
+            stack.callback(run_command, "umount", "--lazy", root)
+            run_command("umount", mount.path)
+        writer = stack.enter_context(open_descriptor(remote_path))
+        reader = stack.enter_context(open_descriptor(root / "file"))
+        if fate == "detached":
+            run_command("umount", "--lazy", root)
+        elif fate == "covered":
+            run_command("mount", "-t", "tmpfs", "none", root)
+            stack.callback(run_command, "umount", root)
+        for size in REPLACEMENT_SIZES:
+            data = replace_contents(writer, size)
+            assert read_with_sendfile(reader) == data
+            os.ftruncate(writer, size // 2)
+            assert os.lseek(reader, 0, os.SEEK_END) == size // 2
+            assert read_with_sendfile(reader) == data[: size // 2]
 
 
 def test_copying_to_the_end_includes_remote_appends(cluster: Cluster) -> None:
@@ -356,7 +378,7 @@ def test_appends_succeed_while_their_leases_lapse(cluster: Cluster) -> None:
                     os.kill(mount.daemon.pid, signal.SIGCONT)
 
     run_during_calls(
-        let_leases_expire, *(functools.partial(append_in_turn, str(index)) for index in range(16))
+        let_leases_expire, *(partial(append_in_turn, str(index)) for index in range(16))
     )
 
 

@@ -86,8 +86,6 @@ void add_mount_command(CLI::App& program) {
                   "Read the last committed state of --node, with no quorum");
   parser.add_flag("--wait", options.waits_for_cluster,
                   "Retry until the cluster answers, as a mount from /etc/fstab does");
-  parser.add_flag("--cache-directories", options.caches_directories,
-                  "Resolve paths faster on a strict mount; a pause can make them stale for 90 ms");
   parser.add_flag("--writeback", options.buffers_writes,
                   "Buffer small writes; they are durable and visible only after fsync or close");
   parser.add_flag("--foreground", options.logs_to_stderr, "Do not detach; log to stderr");

@@ -24,6 +24,13 @@ Result<Inode> resolve_file(Reader& reader, const OperationContext& context,
   return file;
 }
 
+Status check_unchanged(Transaction& transaction, InodeId file, Txid txid) {
+  if (txid == 0) return {};
+  if (!transaction.has_semantics(2)) return ErrorCode::version_mismatch;
+  const auto record = transaction.get_source().find_record(make_key(file, InodePart::attributes));
+  return record && record->txid > txid ? ErrorCode::would_block : Status();
+}
+
 OperationResult store_modified_file(const OperationContext& context, const Inode& previous,
                                     Inode& file, const MutationResult& result) {
   mark_modified(context, file);
@@ -83,6 +90,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   Transaction& transaction = context.transaction;
   const Inode previous =
       QFS_TRY(resolve_file(transaction, context, write.location, W_OK, write.is_open));
+  QFS_TRY(check_unchanged(transaction, previous.id, write.unchanged_since_txid));
   QFS_TRY(recall_parent_leases(context, previous));
   Inode file = previous;
   const uint64_t offset = write.appends ? file.size : write.offset;

@@ -7,13 +7,9 @@
 
 namespace quorumfs::mount {
 
-// The handle of a file that an InodeRefresher opens. It has no OpenFile.
-constexpr uint64_t kProbeHandle = 0;
-
 struct OpenFile {
   std::unique_ptr<client::FileHandle> handle;
-  bool is_readable = false;
-  bool has_read_pages = false;  // Into the kernel's page cache.
+  uint32_t access_mask = 0;
   // Those who took a lock through this file and have not closed it since.
   std::set<std::pair<LockFamily, uint64_t>> lock_owners;
   // The kernel sends the pieces of a large asynchronous write concurrently.

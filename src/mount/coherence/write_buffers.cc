@@ -59,6 +59,7 @@ Task<> WriteBuffers::send_buffer(InodeId inode) {
   Buffer data = Buffer::copy_from(std::exchange(buffer.data, {}));
   const auto result = co_await client_.mutate_file(handle, write, std::move(data));
   if (!result) buffer.file->write_status = result.error();
+  if (result) std::ignore = co_await on_commit_(*result);
   buffer.finished.notify_all();
   buffers_.erase(inode);
 }

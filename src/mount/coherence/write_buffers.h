@@ -13,7 +13,11 @@ namespace quorumfs::mount {
 // failure is stored in the `write_status` of the OpenFile, which must outlive its buffer.
 class WriteBuffers {
  public:
-  WriteBuffers(Runtime& runtime, client::Client& client) : runtime_(runtime), client_(client) {}
+  // A buffer counts as written once this has returned for its result.
+  using ResultHandler = absl::AnyInvocable<Task<Status>(const MutationResult&)>;
+
+  WriteBuffers(Runtime& runtime, client::Client& client, ResultHandler on_commit)
+      : runtime_(runtime), client_(client), on_commit_(std::move(on_commit)) {}
 
   // Returns false if the caller must write `data` itself; earlier writes have been sent by then.
   // An `offset` of nullopt appends.
@@ -39,6 +43,7 @@ class WriteBuffers {
 
   Runtime& runtime_;
   client::Client& client_;
+  ResultHandler on_commit_;
   std::map<InodeId, WriteBuffer> buffers_;
   TaskScope tasks_;
 };

@@ -25,12 +25,6 @@ FuseSession& get_session(fuse_req_t handle) {
   return *static_cast<FuseSession*>(fuse_req_userdata(handle));
 }
 
-// The kernel may queue the other requests, and deliver them after later ones of the same thread.
-bool blocks_caller(uint32_t opcode) {
-  return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_RELEASE &&
-         opcode != FUSE_RELEASEDIR;
-}
-
 // libfuse passes structures that live on its stack, so an operation gets copies of them. Strings
 // point into the message, which the request owns.
 template <typename T>
@@ -67,15 +61,13 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
   FuseSession& session = get_session(handle);
   const uint64_t file_handles[] = {0, get_file_handle(arguments)...};
   if (session.intercept_request(handle, file_handles)) return;
-  auto request = std::make_unique<Request>(session.state_, session.state_.nodes.get_node(node_id),
-                                           *fuse_req_ctx(handle),
-                                           std::move(session.current_message_), handle, node_id);
+  auto request = std::make_unique<Request>(
+      session.state_, session.state_.nodes.get_node(node_id), *fuse_req_ctx(handle),
+      std::move(session.current_message_), handle, Upcall{node_id, fuse_req_ctx(handle)->pid});
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
-  const bool is_blocking = blocks_caller(request->get_header().opcode);
-  session.state_.open_inodes.record_request(request->node, request->context.pid, is_blocking,
-                                            session.loop_.get_time());
-  if (is_blocking) {
-    session.state_.cached_entries.confirm_reply(request->context.pid);
+  // A truncating open asks for the file's capabilities before it sets the size for the last time.
+  if (request->get_header().opcode == FUSE_GETXATTR) {
+    session.state_.cache.record_nested_request(request->upcall);
   }
   auto operation = kOperation(*request, retain_argument(arguments)...);
   session.runner_.start_request(std::move(request), kKind, std::move(operation));
@@ -134,7 +126,7 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
           },
       .open = dispatch_request<open_file, mutation>,
       .read = dispatch_request<read_file, query>,
-      .write = dispatch_request<write_file, OperationKind::write>,
+      .write = dispatch_request<write_file, mutation>,
       .flush = dispatch_request<flush_file, mutation>,
       .release = dispatch_request<release_file, mutation>,
       .fsync = dispatch_request<sync_file, mutation>,
@@ -160,10 +152,7 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
 Status FuseSession::start_serving() {
   fuse_args arguments{};
   fuse_opt_add_arg(&arguments, "quorumfs");
-  fuse_lowlevel_ops operations = make_operation_table();
-  // By default a write is durable when it returns. After one ENOSYS the kernel's fsync only writes
-  // back mapped pages and reports their errors.
-  if (!state_.buffers_writes) operations.fsync = nullptr;
+  const fuse_lowlevel_ops operations = make_operation_table();
   session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), this));
   fuse_opt_free_args(&arguments);
   const fuse_custom_io io{
@@ -175,7 +164,6 @@ Status FuseSession::start_serving() {
                              fcntl(device_.get_descriptor(), F_DUPFD_CLOEXEC, 0)) != 0) {
     return make_error(ErrorCode::io_error, "cannot create a libfuse session");
   }
-  state_.session = session_.get();
   if (init_request_.size > 0) {
     is_replaying_init_ = true;
     process_message(Buffer::copy_from({init_request_.bytes.data(), init_request_.size}));
@@ -187,11 +175,10 @@ Status FuseSession::start_serving() {
 }
 
 void FuseSession::configure_connection(void* session, fuse_conn_info* connection) {
-  // sendfile and mmap use the page cache despite direct I/O. AUTO_INVAL_DATA lets stat refresh it.
   connection->want =
-      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC |
-                             FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS |
-                             FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_DONT_MASK);
+      connection->capable &
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
+       FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK);
   // This implies default_permissions. Without it, the kernel passes ACLs on and caches none.
   if (static_cast<FuseSession*>(session)->state_.kernel_checks_permissions) {
     connection->want |= FUSE_CAP_POSIX_ACL;

@@ -1,9 +1,6 @@
 #include "mount/fuse/request_runner.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <unistd.h>
-
-#include <csignal>
 
 #include "base/log.h"
 
@@ -36,24 +33,21 @@ Task<> wait_for_outcome(Request& request) {
   }
 }
 
-// Unlike InodeRefresher::is_probe_thread, it also knows a probe before its last lookup.
-bool is_daemon_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
-
 }  // namespace
 
-// A close shows no transaction, and an update waits for the daemon's probes.
-bool RequestRunner::must_update_open_files(const Request& request) {
-  if (!request.waits_for_open_files || request.resize || request.mount.client.is_view_current())
-    return false;
+bool RequestRunner::must_flush_writes(const Request& request) {
   const uint32_t opcode = request.get_header().opcode;
-  return opcode != FUSE_FLUSH && opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR &&
-         !is_daemon_thread(request.context.pid);
+  return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_SETATTR &&
+         request.mount.cache.has_early_writes(request.node.inode);
 }
 
-Task<Status> RequestRunner::update_open_files(Request& request) {
-  const Status status = co_await request.mount.client.wait_for_view();
-  if (!status && request.undo_open) request.undo_open();
-  co_return status;
+// On a lagging mount, the kernel's sizes and pages must be as new as a mutation that it shows. A
+// close shows none, and opens and writes have waited already.
+bool RequestRunner::must_wait_for_view(const Request& request, bool has_succeeded) {
+  if (request.upcall.is_reply_written || request.mount.client.is_view_current()) return false;
+  const uint32_t opcode = request.get_header().opcode;
+  if (opcode == FUSE_OPEN) return !has_succeeded;
+  return opcode != FUSE_WRITE && opcode != FUSE_FLUSH && opcode != FUSE_RELEASE;
 }
 
 bool RequestRunner::is_cluster_failure(const Error& error) {
@@ -80,9 +74,6 @@ void RequestRunner::send_error(Request& request, const Error& error) {
     QFS_LOG(warning, "request failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
             error);
   }
-  if (to_errno(error.code) == ESTALE) {
-    request.mount.lookups.get_lookups(request.context.pid).may_be_restarted = true;
-  }
   send_reply(request, to_errno(error.code));
 }
 
@@ -92,7 +83,7 @@ void RequestRunner::send_reply(Request& request, int error_number, BufferChain b
   request.state_changed.notify_all();
   replies_.record_caller(request.context.pid);
   replies_.send_reply(request.get_header().unique, error_number, std::move(body),
-                      std::move(request.is_reply_written));
+                      std::move(request.upcall.is_reply_written));
 }
 
 }  // namespace quorumfs::mount

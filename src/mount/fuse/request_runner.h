@@ -6,8 +6,8 @@
 
 namespace quorumfs::mount {
 
-// Only a query cannot take effect after it is abandoned, and only a write may pass buffered writes.
-enum class OperationKind : uint8_t { query, mutation, write };
+// Only a query cannot take effect after it is abandoned.
+enum class OperationKind : uint8_t { query, mutation };
 
 // Runs operations concurrently and answers each request exactly once: with the operation's result,
 // or with an error if it is interrupted or the runner is destroyed.
@@ -26,18 +26,14 @@ class RequestRunner {
  private:
   template <typename T>
   Task<> answer_request(Request& request, OperationKind kind, Task<Result<T>> operation) {
-    WriteBuffers& buffers = request.mount.write_buffers;
-    if (kind != OperationKind::write && buffers.has_buffer(request.node.inode)) {
-      co_await buffers.flush_buffer(request.node.inode);
-    }
+    CacheOwner& cache = request.mount.cache;
+    if (!cache.is_ready()) co_await cache.wait_until_ready();
+    if (must_flush_writes(request)) co_await cache.flush_writes(request.node.inode);
     Result<T> result = co_await operation;
-    if (must_update_open_files(request) && (result || !is_cluster_failure(result.error()))) {
-      const Status status = co_await update_open_files(request);
+    if (kind == OperationKind::mutation && must_wait_for_view(request, result.has_value()) &&
+        (result || !is_cluster_failure(result.error()))) {
+      const Status status = co_await request.mount.client.wait_for_view();
       if (!status) result = status.error();
-    }
-    CachedEntries& entries = request.mount.cached_entries;
-    if (!request.is_reply_written && !entries.are_all_leased()) {
-      co_await entries.wait_until_leased();
     }
     send_result(request, result);
   }
@@ -57,8 +53,8 @@ class RequestRunner {
     }
   }
 
-  static bool must_update_open_files(const Request& request);
-  static Task<Status> update_open_files(Request& request);
+  static bool must_flush_writes(const Request& request);
+  static bool must_wait_for_view(const Request& request, bool has_succeeded);
   static bool is_cluster_failure(const Error& error);
 
   Task<> supervise_request(std::unique_ptr<Request> request, OperationKind kind, Task<> task);

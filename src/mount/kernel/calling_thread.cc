@@ -18,9 +18,7 @@ constexpr int kMaxSystemCallReadCount = 1000;
 constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
 
 // In /proc/PID/stat, counted from the state.
-constexpr size_t kFlagsFieldIndex = 6;
 constexpr size_t kUserTimeFieldIndex = 11;
-constexpr uint64_t kKernelThreadFlag = 0x00200000;  // The kernel's PF_KTHREAD.
 
 constexpr int kInterruptingSignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGABRT, SIGKILL,
                                         SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
@@ -34,11 +32,12 @@ constexpr uint64_t kQueryCalls[] = {
 #endif
 };
 constexpr uint64_t kChangeCalls[] = {
-    SYS_fchmodat,  SYS_fchownat, SYS_utimensat, SYS_truncate, SYS_unlinkat, SYS_linkat,
-    SYS_symlinkat, SYS_mkdirat,  SYS_mknodat,   SYS_bind,     SYS_setxattr, SYS_lsetxattr,
+    SYS_fchmodat, SYS_fchownat,  SYS_utimensat,   SYS_truncate,     SYS_unlinkat,
+    SYS_linkat,   SYS_symlinkat, SYS_mkdirat,     SYS_mknodat,      SYS_bind,
+    SYS_setxattr, SYS_lsetxattr, SYS_removexattr, SYS_lremovexattr,
 #if defined(__x86_64__)
-    SYS_chmod,     SYS_chown,    SYS_lchown,    SYS_unlink,   SYS_rmdir,    SYS_link,
-    SYS_symlink,   SYS_mkdir,    SYS_mknod,
+    SYS_chmod,    SYS_chown,     SYS_lchown,      SYS_unlink,       SYS_rmdir,
+    SYS_link,     SYS_symlink,   SYS_mkdir,       SYS_mknod,
 #endif
 };
 constexpr uint64_t kRenameCalls[] = {
@@ -48,7 +47,11 @@ constexpr uint64_t kRenameCalls[] = {
     SYS_rename,
 #endif
 };
-constexpr uint64_t kSpliceCalls[] = {SYS_sendfile, SYS_splice, SYS_copy_file_range};
+// No 32-bit call with one of these numbers is a splice, a copy or an asynchronous read.
+constexpr uint64_t kDirectReadCalls[] = {SYS_read,    SYS_pread64, SYS_readv,   SYS_preadv,
+                                         SYS_preadv2, SYS_execve,  SYS_execveat};
+constexpr uint64_t kCachedReadCalls[] = {SYS_sendfile, SYS_splice, SYS_io_submit,
+                                         SYS_io_uring_enter};
 constexpr uint64_t kRemoveXattrAtCall = 466;  // Since Linux 6.13.
 constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
                                           kRemoveXattrAtCall};
@@ -77,16 +80,22 @@ bool is_metadata_change(uint64_t call_number) {
          absl::c_linear_search(kRenameCalls, call_number);
 }
 
+// With O_DIRECTORY, the open of a special file fails with ENOTDIR whatever its mode.
+uint32_t get_open_access(uint64_t open_flags) {
+  if ((open_flags & O_DIRECTORY) != 0) return 0;
+  return to_access_mask(static_cast<int>(open_flags) & ~kOpenForExecution);
+}
+
 std::optional<uint32_t> get_required_access(const SystemCall& call) {
   if (call.empty()) return std::nullopt;
   if (absl::c_linear_search(kQueryCalls, call[0]) || is_metadata_change(call[0])) return 0;
   switch (call[0]) {
 #if defined(__x86_64__)
     case SYS_open:
-      return to_access_mask(static_cast<int>(call[2]) & ~kOpenForExecution);
+      return get_open_access(call[2]);
 #endif
     case SYS_openat:
-      return to_access_mask(static_cast<int>(call[3]) & ~kOpenForExecution);
+      return get_open_access(call[3]);
     case SYS_connect:
     case SYS_sendto:
     case SYS_sendmsg:
@@ -110,19 +119,22 @@ bool has_own_proc_filesystem() {
 }
 
 std::optional<ThreadState> read_thread_state(pid_t thread_id) {
-  const Buffer text = read_proc_file(open_proc_file(thread_id, "stat"));
+  if (const auto state = read_thread_state(open_proc_file(thread_id, "stat"))) return state;
+  const bool has_exited = sched_getscheduler(thread_id) < 0 && errno == ESRCH;
+  return has_exited ? std::optional(ThreadState{}) : std::nullopt;
+}
+
+std::optional<ThreadState> read_thread_state(const FileDescriptor& stat_file) {
+  const Buffer text = read_proc_file(stat_file);
   // The command name is followed by a letter for the state, and then by numbers.
   const size_t name_end = text.view().rfind(") ");
-  if (name_end == std::string_view::npos) {
-    const bool has_exited = sched_getscheduler(thread_id) < 0 && errno == ESRCH;
-    return has_exited ? std::optional(ThreadState{}) : std::nullopt;
-  }
+  if (name_end == std::string_view::npos) return std::nullopt;
   const std::vector<std::string> fields =
       absl::StrSplit(std::string(text.view().substr(name_end + 2)), ' ');
-  const auto get_number = [&](size_t index) { return parse_numbers(fields.at(index), 10).at(0); };
-  return ThreadState{.is_runnable = fields.front() == "R",
-                     .is_kernel_thread = (get_number(kFlagsFieldIndex) & kKernelThreadFlag) != 0,
-                     .user_ticks = get_number(kUserTimeFieldIndex)};
+  ThreadState state{.user_ticks = parse_numbers(fields.at(kUserTimeFieldIndex), 10).at(0)};
+  if (fields.front() == "R") state.activity = ThreadActivity::runnable;
+  if (fields.front() == "D") state.activity = ThreadActivity::blocked;
+  return state;
 }
 
 bool has_interrupting_signal(pid_t thread_id) {
@@ -156,8 +168,11 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
   co_return is_metadata_change(call[0]) || (get_required_access(call).value_or(0) & W_OK) != 0;
 }
 
-Task<bool> is_splicing(Runtime& runtime, pid_t thread_id) {
-  return is_in_system_call(runtime, thread_id, kSpliceCalls);
+Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty()) co_return ReadCall::other;
+  if (absl::c_linear_search(kDirectReadCalls, call[0])) co_return ReadCall::direct;
+  co_return absl::c_linear_search(kCachedReadCalls, call[0]) ? ReadCall::cached : ReadCall::other;
 }
 
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {

@@ -5,25 +5,32 @@
 
 #include <optional>
 
+#include "io/file_descriptor.h"
 #include "io/runtime.h"
+#include "mount/kernel/kernel.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::mount {
 
-// The kernel reports this for every caller outside the daemon's PID namespace.
-constexpr pid_t kAnonymousThreadId = 0;
-
 // Returns true if /proc numbers threads as the kernel's requests do.
 bool has_own_proc_filesystem();
 
+enum class ThreadActivity : uint8_t {
+  runnable,
+  blocked,  // It sleeps uninterruptibly, as for a lock of the kernel.
+  idle,     // It sleeps interruptibly, is stopped or has exited.
+};
+
 struct ThreadState {
-  bool is_runnable = false;  // False also once the thread has exited.
-  bool is_kernel_thread = false;
+  ThreadActivity activity = ThreadActivity::idle;
   uint64_t user_ticks = 0;  // CPU time in user mode.
 };
 
 // Returns nullopt if the thread exists, but its state cannot be read.
 std::optional<ThreadState> read_thread_state(pid_t thread_id);
+
+// Returns nullopt if `stat_file`, a thread's file in /proc, cannot be read.
+std::optional<ThreadState> read_thread_state(const FileDescriptor& stat_file);
 
 // Returns true if the thread has a pending signal that is meant to end a call or the process,
 // unlike SIGCHLD, SIGWINCH or a profiler's timer. Also true if /proc does not show the thread.
@@ -46,8 +53,8 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id);
 // Returns true if the thread is blocked in a call that changes a path or opens it for writing.
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);
 
-// Returns true if the thread is blocked in a call that reads a file by splicing it.
-Task<bool> is_splicing(Runtime& runtime, pid_t thread_id);
+// Classifies the call in which the thread waits at the fence.
+Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id);
 
 // Returns true if the thread is blocked in removexattr or one of its variants.
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id);

@@ -5,10 +5,9 @@
 #include "base/buffer.h"
 #include "io/event_loop.h"
 #include "mount/kernel/fuse_device.h"
+#include "mount/kernel/kernel.h"
 
 namespace quorumfs::mount {
-
-using WriteFlag = std::atomic<bool>;
 
 // Writes replies to /dev/fuse. Each write wakes the caller, which takes several times longer than
 // answering from a lease, so a busy loop leaves the writes to other threads. Replies may reach the

@@ -20,56 +20,34 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
   return update;
 }
 
-// stat returns the reply itself. But lseek(SEEK_END), which passes a handle, and a sendfile or
-// copy_file_range after the stat use the size that the kernel has cached.
-bool needs_kernel_size(const Request& request, const fuse_file_info& info) {
-  const auto inode = request.mount.open_inodes.find_inode(request.node);
-  return inode && (info.fh != 0 || inode->reader_count > 0) &&
-         !request.mount.refresher.is_probe_thread(request.context.pid);
-}
-
 }  // namespace
 
+// Only lseek(SEEK_END) passes a handle.
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
-  std::optional<Attributes> probed;
-  if (request.mount.refresher.is_probe_thread(request.context.pid)) {
-    probed = request.mount.updater.find_probe_answer(node);
-  }
-  const auto result =
-      probed ? Result<Attributes>(*probed)
-             : co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
+  CacheOwner& cache = request.mount.cache;
+  auto query = node.is_live()
+                   ? cache.get_attributes(request.upcall, node.inode, /*seeks_end=*/info.fh != 0)
+                   : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
+  const Result<Attributes> result = co_await query;
   if (!result) co_return co_await convert_attribute_error(request, result.error());
-  const Attributes& attributes = *result;
-  if (needs_kernel_size(request, info)) {
-    const Status status = co_await request.mount.open_inodes.synchronize_size(
-        node, attributes.size, info.fh != 0 ? DiscardPolicy::retry : DiscardPolicy::fail);
-    if (!status && info.fh != 0) co_return status.error();
+  if (node.is_live() && S_ISREG(result->mode)) {
+    cache.record_size_reply(request.upcall.node_id, result->size, /*returns_entry=*/false);
   }
   co_return make_attribute_reply(
-      request, node,
-      node.is_snapshot_list() ? make_snapshot_list_attributes(attributes) : attributes);
+      node, node.is_snapshot_list() ? make_snapshot_list_attributes(*result) : *result);
 }
 
 Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values, int field_mask,
                                            fuse_file_info info) {
   operation::SetAttributes update = make_update(request.node, values, field_mask);
   update.is_open = update.size && info.fh != 0;
-  // The kernel checks no search permission for a cached entry.
-  const CachedEntries::Suspension suspension(request.mount.cached_entries, request.node.inode);
-  if (update.mode && S_ISDIR(values.st_mode) && !is_searchable_by_all({*update.mode})) {
-    co_await request.mount.cached_entries.wait_until_expired(request.node.inode);
-  }
-  request.start_resize(request.node);
   auto mutation = update.is_open
                       ? request.mount.client.mutate_file(request.get_file_handle(info), update)
                       : request.run_mutation(update);
-  const Attributes attributes = QFS_CO_TRY(client::get_result_attributes(co_await mutation));
-  if (const auto inode = request.mount.open_inodes.find_inode(request.node)) {
-    inode->size_limit.allow_size(attributes.size);  // The kernel cannot discard this reply.
-  }
-  if (update.size) QFS_CO_TRY(co_await request.mount.updater.update_aliases(request.node));
-  co_return make_attribute_reply(request, request.node, attributes);
+  const Attributes attributes = QFS_CO_TRY(co_await request.mount.cache.change_attributes(
+      request.upcall, request.node.inode, update.size.has_value(), std::move(mutation)));
+  co_return make_attribute_reply(request.node, attributes);
 }
 
 Task<Status> check_access(Request& request, int access_mask) {

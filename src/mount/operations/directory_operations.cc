@@ -46,7 +46,8 @@ bool append_entry(std::string& output, size_t max_size, const Node& directory,
 Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*info*/) {
   QFS_CO_TRY(co_await check_access(request, R_OK));
   auto directory = std::make_unique<OpenDirectory>(client::ListingView{request.node.view_txid});
-  const uint32_t flags = request.node.is_in_snapshot() ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE : 0;
+  const uint32_t flags =
+      CacheOwner::keeps_contents(request.node) ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE : 0;
   co_return fuse_open_out{request.mount.directories.add_object(std::move(directory)), flags};
 }
 

@@ -11,74 +11,43 @@ namespace {
 constexpr uint32_t kLiveOpenFlags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
 constexpr uint32_t kSnapshotOpenFlags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
 
-bool is_readable(int open_flags) { return (to_access_mask(open_flags) & R_OK) != 0; }
-
-// Returns the state of a live file, after adding a handle with `open_flags` to it.
-OpenInode& add_live_handle(MountState& mount, const Node& node, uint64_t node_id,
-                           const client::FileHandle& handle, int open_flags) {
-  OpenInode& inode = mount.open_inodes.add_handle(node, node_id, handle.get_attributes_at_open(),
-                                                  is_readable(open_flags));
-  inode.is_appended |= (open_flags & O_APPEND) != 0;
-  return inode;
+fuse_open_out register_file(MountState& mount, const Node& node,
+                            std::unique_ptr<client::FileHandle> handle, uint32_t access_mask) {
+  return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), access_mask)),
+          .open_flags = CacheOwner::keeps_contents(node) ? kSnapshotOpenFlags : kLiveOpenFlags};
 }
 
-std::unique_ptr<OpenFile> unregister_file(MountState& mount, const Node& node, uint64_t handle_id) {
-  std::unique_ptr<OpenFile> file = mount.files.take_object(handle_id);
-  if (!node.is_live()) return file;
-  mount.open_inodes.remove_handle(node, file->is_readable);
+std::unique_ptr<OpenFile> unregister_file(Request& request, uint64_t handle_id) {
+  std::unique_ptr<OpenFile> file = request.mount.files.take_object(handle_id);
+  if (request.node.is_live()) {
+    request.mount.cache.remove_handle(request.upcall.node_id, handle_id, file->access_mask);
+  }
   return file;
-}
-
-fuse_open_out register_file(Request& request, const Node& node,
-                            std::unique_ptr<client::FileHandle> handle, int open_flags) {
-  MountState& mount = request.mount;
-  const uint64_t handle_id = mount.files.add_object(
-      std::make_unique<OpenFile>(std::move(handle), is_readable(open_flags)));
-  request.undo_open = [&mount, node, handle_id] { unregister_file(mount, node, handle_id); };
-  return {.fh = handle_id, .open_flags = node.is_live() ? kLiveOpenFlags : kSnapshotOpenFlags};
-}
-
-Task<Status> finish_live_open(Request& request, client::FileHandle& handle, int open_flags) {
-  MountState& mount = request.mount;
-  OpenInode& inode = add_live_handle(mount, request.node, request.node_id, handle, open_flags);
-  absl::Cleanup remove_handle = [&] {
-    mount.open_inodes.remove_handle(request.node, is_readable(open_flags));
-  };
-  if (inode.handle_count == 1) mount.open_inodes.discard_replies(inode);  // Some may be untracked.
-  if (inode.is_suspended) {
-    QFS_CO_TRY(co_await mount.updater.update_for_caller(request.node.inode));
-  } else if (is_readable(open_flags) && (inode.reader_count == 1 || inode.refresh_count > 0)) {
-    // The kernel's size comes from a lookup, which is older than the open.
-    inode.distrust_written_size();
-    const Status status = co_await mount.open_inodes.synchronize_size(
-        request.node, handle.get_attributes_at_open().size, DiscardPolicy::fail);
-    // An update delays the writes that have made the kernel discard the size.
-    if (!status) QFS_CO_TRY(co_await mount.updater.update_for_caller(request.node.inode));
-  }
-  if ((open_flags & O_TRUNC) != 0) {
-    request.start_resize(request.node);
-    QFS_CO_TRY(co_await mount.client.mutate_file(
-        handle,
-        operation::SetAttributes{.location = handle.get_location(), .size = 0, .is_open = true}));
-    mount.open_inodes.record_reply(request.node, 0);
-    QFS_CO_TRY(co_await mount.updater.update_aliases(request.node));
-  }
-  std::move(remove_handle).Cancel();
-  co_return {};
 }
 
 }  // namespace
 
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
-  if (request.mount.refresher.is_probe_thread(request.context.pid)) {
-    co_return fuse_open_out{.fh = kProbeHandle, .open_flags = kLiveOpenFlags | FOPEN_NOFLUSH};
+  MountState& mount = request.mount;
+  const Node& node = request.node;
+  const uint32_t access_mask = to_access_mask(info.flags);
+  auto handle = QFS_CO_TRY(co_await mount.client.open_file(
+      request.get_caller(), node.get_location(), access_mask, node.view_txid));
+  if (!node.is_live()) co_return register_file(mount, node, std::move(handle), access_mask);
+
+  client::FileHandle& file = *handle;
+  QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall.node_id, file, access_mask));
+  const fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
+  absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };
+  co_await mount.cache.finish_open(request.upcall.node_id);
+  if ((info.flags & O_TRUNC) != 0) {
+    const operation::SetAttributes truncation{
+        .location = file.get_location(), .size = 0, .is_open = true};
+    const MutationResult result = QFS_CO_TRY(co_await mount.client.mutate_file(file, truncation));
+    QFS_CO_TRY(co_await mount.cache.finish_truncating_open(request.upcall, result, reply.fh));
   }
-  client::Client& client = request.mount.client;
-  const Location location = request.node.get_location();
-  auto handle = QFS_CO_TRY(co_await client.open_file(
-      request.get_caller(), location, to_access_mask(info.flags), request.node.view_txid));
-  if (request.node.is_live()) QFS_CO_TRY(co_await finish_live_open(request, *handle, info.flags));
-  co_return register_file(request, request.node, std::move(handle), info.flags);
+  std::move(undo_open).Cancel();
+  co_return reply;
 }
 
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
@@ -98,28 +67,35 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
     co_return ErrorCode::stale_inode;
   }
   auto handle = QFS_CO_TRY(convert_stale_directory(std::move(result)));
-  const Node node{handle->get_inode()};
-  const fuse_entry_out entry = make_entry_reply(request, node, handle->get_attributes_at_open());
-  add_live_handle(request.mount, node, entry.nodeid, *handle, info.flags);
-  request.start_resize(node);
-  co_return CreateReply{entry, register_file(request, node, std::move(handle), info.flags)};
+  MountState& mount = request.mount;
+  const client::FileHandle& file = *handle;
+  const Node node{file.get_inode()};
+  const uint32_t access_mask = to_access_mask(info.flags);
+  const fuse_open_out open = register_file(mount, node, std::move(handle), access_mask);
+  request.upcall.node_id = to_underlying(node.inode);
+  const Status status = mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh);
+  if (!status) {
+    mount.files.take_object(open.fh);
+    co_return status.error();
+  }
+  co_return CreateReply{make_entry_reply(request, node, file.get_attributes_at_open()), open};
 }
 
 // Sent by each close(2), which releases the process's fcntl locks, whichever descriptor took them.
 Task<Status> flush_file(Request& request, fuse_file_info info) {
-  if (info.fh == kProbeHandle) co_return {};
+  request.mount.cache.record_handle_use(request.upcall.node_id, info.fh);
   OpenFile& file = request.mount.files.get_object(info.fh);
   file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
   QFS_CO_TRY(co_await request.mount.client.release_locks(*file.handle, LockFamily::fcntl,
                                                          info.lock_owner));
+  QFS_CO_TRY(request.mount.cache.take_write_status(request.upcall.node_id));
   co_return file.write_status;
 }
 
 // The remaining owners are those of flock and open file description locks.
 Task<Status> release_file(Request& request, fuse_file_info info) {
-  if (info.fh == kProbeHandle) co_return {};
   MountState& mount = request.mount;
-  const std::unique_ptr<OpenFile> file = unregister_file(mount, request.node, info.fh);
+  const std::unique_ptr<OpenFile> file = unregister_file(request, info.fh);
   if (file->lock_owners.empty()) co_return {};
   const auto registration = mount.unlocking_inodes.insert(request.node.inode);
   const absl::Cleanup finish_unlock = [&] {

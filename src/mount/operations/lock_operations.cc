@@ -28,11 +28,18 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
     file.lock_owners.emplace(lock.family, lock.owner);
     co_await wait_for_closed_files(request);
   }
+  // Any request may release or weaken a lock, and the next holder must see the stores under it.
+  CacheOwner& cache = request.mount.cache;
+  const bool has_mappings = request.node.is_live();
+  if (has_mappings) co_await cache.synchronize_mappings(request.node.inode);
   // A signal must not fail a call that meets no conflict, so the first attempt does not wait.
   Status status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/false);
   if (waits && status.has_error(ErrorCode::would_block)) {
     request.start_lock_wait();
     status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);
+  }
+  if (status && has_mappings && lock.type != LockType::unlocked) {
+    co_await cache.synchronize_mappings(request.node.inode);
   }
   co_return status;
 }

@@ -21,8 +21,7 @@ class LookupHistory {
   struct Lookups {
     Lookup previous;
     Lookup current;
-    uint32_t attempted_move = 0;    // The alias number of a DirectoryTable::Move.
-    bool may_be_restarted = false;  // The thread's system call may already have met ESTALE.
+    uint32_t attempted_move = 0;  // The alias number of a DirectoryTable::Move.
   };
 
   // The reference is valid until the next call.

@@ -5,16 +5,13 @@
 #include <set>
 
 #include "client/client.h"
-#include "mount/coherence/cached_entries.h"
+#include "mount/coherence/cache_owner.h"
 #include "mount/coherence/directory_table.h"
 #include "mount/coherence/entry_table.h"
-#include "mount/coherence/kernel_cache_updater.h"
 #include "mount/coherence/node_table.h"
 #include "mount/coherence/open_file.h"
-#include "mount/coherence/write_buffers.h"
 #include "mount/kernel/caller_reader.h"
 #include "mount/kernel/calling_thread.h"
-#include "mount/kernel/fence.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/restart_state.h"
 #include "mount/operations/lookup_history.h"
@@ -54,26 +51,19 @@ class HandleTable {
 struct MountState {
   Runtime& runtime;
   client::Client& client;
-  Fence& fence;
+  CacheOwner& cache;
   RestartState& restart_state;
   NodeTable nodes;
-  InodeRefresher refresher;
   bool kernel_checks_permissions = false;  // As with default_permissions.
-  bool caches_directories = false;         // See MountOptions.
-  bool buffers_writes = false;
-  fuse_session* session = nullptr;  // For notifications. Set before the first request.
+  bool buffers_writes = false;             // See MountOptions.
   CallerReader callers{kernel_checks_permissions};
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};
   LookupHistory lookups;
   DirectoryTable cached_directories;
   EntryTable assigned_entries;
-  OpenInodeTable open_inodes{refresher, session};
   HandleTable<OpenFile> files{restart_state.get_generation()};
   HandleTable<OpenDirectory> directories{restart_state.get_generation()};
-  WriteBuffers write_buffers{runtime, client};
-  KernelCacheUpdater updater{client, refresher, open_inodes, write_buffers};
-  CachedEntries cached_entries{client};
 
   // The files whose locks are being released after close(2) has already returned.
   std::multiset<InodeId> unlocking_inodes;

@@ -1,6 +1,5 @@
 #include <cstdio>
 
-#include "mount/operations/entry_timeouts.h"
 #include "mount/operations/operations.h"
 
 namespace quorumfs::mount {
@@ -56,11 +55,15 @@ EntryTask create_symlink(Request& request, const char* name, const char* target)
 EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id) {
   const Node source = request.mount.nodes.get_node(source_id);
   if (!source.is_live()) co_return ErrorCode::cross_device;
-  co_return co_await add_entry(
-      request,
-      operation::Link{.source = source.get_location(),
-                      .destination = {request.node.inode, name},
-                      .is_protected = request.mount.protected_hardlinks.read_value() != 0});
+  const operation::Link link{.source = source.get_location(),
+                             .destination = {request.node.inode, name},
+                             .is_protected = request.mount.protected_hardlinks.read_value() != 0};
+  // The reply is about the file's own kernel inode, even if the source is an alias.
+  request.upcall.node_id = to_underlying(source.inode);
+  const Attributes attributes =
+      QFS_CO_TRY(convert_stale_directory(co_await request.mount.cache.change_attributes(
+          request.upcall, source.inode, /*truncates=*/false, request.run_mutation(link))));
+  co_return make_entry_reply(request, {attributes.inode}, attributes);
 }
 
 Task<Status> remove_file(Request& request, const char* name) {
@@ -68,11 +71,7 @@ Task<Status> remove_file(Request& request, const char* name) {
 }
 
 Task<Status> remove_directory(Request& request, const char* name) {
-  const CachedEntries::Suspension suspension(request.mount.cached_entries, request.node.inode);
-  const CachedEntries::Name names[] = {{request.node.inode, name}};
-  QFS_CO_TRY(co_await expire_entries(request, names));
-  co_return co_await remove_entry(request, name,
-                                  operation::RemoveDirectory{{request.node.inode, name}});
+  return remove_entry(request, name, operation::RemoveDirectory{{request.node.inode, name}});
 }
 
 Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
@@ -80,11 +79,6 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   const operation::RenameMode mode = QFS_CO_TRY(to_rename_mode(flags));
   const Node new_parent = request.mount.nodes.get_node(new_parent_id);
   if (!new_parent.is_live() || name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
-  CachedEntries& entries = request.mount.cached_entries;
-  const CachedEntries::Suspension suspensions[] = {{entries, request.node.inode},
-                                                   {entries, new_parent.inode}};
-  const CachedEntries::Name names[] = {{request.node.inode, name}, {new_parent.inode, new_name}};
-  QFS_CO_TRY(co_await expire_entries(request, names));
   // Clearing the history avoids a needless alias.
   const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};

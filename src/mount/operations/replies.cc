@@ -40,10 +40,8 @@ Node make_node(const Node& relative, const Attributes& attributes) {
   return node;
 }
 
-fuse_attr_out make_attribute_reply(Request& request, const Node& node,
-                                   const Attributes& attributes) {
-  if (S_ISREG(attributes.mode)) request.mount.open_inodes.record_reply(node, attributes.size);
-  return {.attr_valid = node.is_in_snapshot() ? kSnapshotCacheSeconds : 0,
+fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attributes) {
+  return {.attr_valid = CacheOwner::get_attribute_seconds(node),
           .attr = convert_attributes(node, attributes)};
 }
 
@@ -52,9 +50,14 @@ fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attri
     request.mount.cached_directories.add_reference(child.inode, request.node);
   }
   request.mount.assigned_entries.add_reference(child);
-  const fuse_attr_out reply = make_attribute_reply(request, child, attributes);
-  return {.nodeid = request.mount.nodes.acquire_id(child),
-          .entry_valid = request.node.has_cacheable_entries ? kSnapshotCacheSeconds : 0,
+  const uint64_t node_id = request.mount.nodes.acquire_id(child);
+  const bool is_live_file = S_ISREG(attributes.mode) && child.is_live();
+  CacheOwner& cache = request.mount.cache;
+  if (is_live_file) cache.record_size_reply(node_id, attributes.size, /*returns_entry=*/true);
+  const fuse_attr_out reply = make_attribute_reply(child, attributes);
+  return {.nodeid = node_id,
+          .generation = is_live_file ? cache.get_generation() : 0,
+          .entry_valid = CacheOwner::get_entry_seconds(request.node),
           .attr_valid = reply.attr_valid,
           .attr = reply.attr};
 }

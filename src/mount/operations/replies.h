@@ -1,4 +1,4 @@
-// Conversions to the kernel's reply structures, including how long it may cache them.
+// Conversions to the kernel's reply structures.
 #pragma once
 
 #include "mount/operations/request.h"
@@ -6,14 +6,10 @@
 
 namespace quorumfs::mount {
 
-// For anything in a snapshot. Of the live tree, the kernel keeps only CachedEntries.
-constexpr uint64_t kSnapshotCacheSeconds = 3600;
-
 // Returns the node of the file with `attributes` in the view of `relative`.
 Node make_node(const Node& relative, const Attributes& attributes);
 
-fuse_attr_out make_attribute_reply(Request& request, const Node& node,
-                                   const Attributes& attributes);
+fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attributes);
 
 // Describes `child`, an entry of the request's directory, and counts the kernel's reference to it.
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes);

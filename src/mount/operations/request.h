@@ -46,11 +46,6 @@ struct Request {
     return *mount.files.get_object(info.fh).handle;
   }
 
-  void start_resize(const Node& file) {
-    resize.emplace(mount.runtime, file.inode, mount.open_inodes.record_resize(file, context.pid),
-                   context.pid);
-  }
-
   // From now on any signal interrupts the request at once.
   void start_lock_wait() {
     waits_for_lock = true;
@@ -62,14 +57,10 @@ struct Request {
   fuse_ctx context;
   Buffer message;               // Owns the names and data that the operation's arguments point to.
   fuse_req_t handle = nullptr;  // Null once the request has been answered.
-  uint64_t node_id = 0;         // The kernel's ID of `node`.
+  Upcall upcall;                // It starts with the kernel's ID of `node`.
   bool is_interrupted = false;
   bool waits_for_lock = false;
   Notifier state_changed;
-  std::shared_ptr<WriteFlag> is_reply_written;  // Set if CachedEntries tracks the reply.
-  std::optional<PendingResize> resize;          // Also set by fallocate and copy_file_range.
-  bool waits_for_open_files = true;             // See OpenFileValidator.
-  absl::AnyInvocable<void()> undo_open;         // Called if that wait fails.
 };
 
 }  // namespace quorumfs::mount

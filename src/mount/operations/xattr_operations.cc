@@ -126,12 +126,6 @@ Task<Status> set_xattr(Request& request, const char* name, const char* value, si
   } else if (flags != 0) {
     co_return ErrorCode::invalid_argument;
   }
-  // The kernel checks no search permission for a cached entry.
-  std::optional<CachedEntries::Suspension> suspension;
-  if (update.name == kAccessAclName) {
-    suspension.emplace(request.mount.cached_entries, request.node.inode);
-    co_await request.mount.cached_entries.wait_until_expired(request.node.inode);
-  }
   QFS_CO_TRY(co_await request.run_mutation(std::move(update)));
   co_return {};
 }

@@ -1,4 +1,4 @@
-"""Directory entries that the kernel caches for a lagging mount."""
+"""The kernel uses no entry of the live tree without asking the daemon."""
 
 import contextlib
 import errno
@@ -12,7 +12,6 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.mount import Mount
-from harness.process import read_process_counter
 from mount_support import expect_errno, open_descriptor, switch_user
 
 # O_PATH sends no request after the last lookup.
@@ -20,20 +19,10 @@ OPEN_PATH = "os.close(os.open(sys.argv[1], os.O_PATH))"
 OPEN_REPEATEDLY = f"while True:\n with contextlib.suppress(OSError): {OPEN_PATH}"
 
 
-def wait_until_cached(mount: Mount, path: str) -> None:
-    def count_replies() -> int:
-        return read_process_counter(mount.daemon.pid, "io", "syscw")
-
-    def resolves_without_upcalls() -> bool:
-        os.listdir(mount.path)  # Advances the view.
-        initial_count = count_replies()
-        with contextlib.suppress(FileNotFoundError):
-            for _ in range(10):
-                os.close(os.open(mount.path / path, os.O_PATH))
-            return count_replies() - initial_count < 8
-        return False
-
-    wait_until(resolves_without_upcalls, f"the kernel caches {path}")
+def use_repeatedly(mount: Mount, path: str) -> None:
+    wait_until((mount.path / path).exists, f"{path} is visible")
+    for _ in range(10):
+        os.close(os.open(mount.path / path, os.O_PATH))
 
 
 @contextlib.contextmanager
@@ -76,7 +65,7 @@ def test_view_after_a_rename_lacks_the_old_name(cluster: Cluster, pauses_daemon:
     with open_descriptor(reader.path / "marker") as marker:
         for name in map(str, range(4)):
             (writer / name).mkdir()
-            wait_until_cached(reader, name)
+            use_repeatedly(reader, name)
             with run_scripts(OPEN_REPEATEDLY, reader.path / name):
                 with pause_before_next_reply(reader) if pauses_daemon else contextlib.nullcontext():
                     (writer / name).rename(writer / f"moved-{name}")
@@ -84,18 +73,7 @@ def test_view_after_a_rename_lacks_the_old_name(cluster: Cluster, pauses_daemon:
                 assert not can_resolve(reader.path / name)
 
 
-@pytest.mark.parametrize("script", ["time.sleep(600)", "while True: pass", "os._exit(0)"])
-def test_entry_expires_without_a_further_request(cluster: Cluster, script: str) -> None:
-    writer = cluster.mount_node("master-1").path
-    reader = cluster.mount_node("cache-1")
-    (writer / "old").mkdir()
-    wait_until_cached(reader, "old")
-    with run_scripts(script, reader.path / "old"):
-        (writer / "old").rename(writer / "new")
-        wait_until((reader.path / "new").exists, "the mount shows the rename")
-
-
-def test_own_changes_of_cached_entries_succeed(cluster: Cluster) -> None:
+def test_own_changes_of_entries_in_use_succeed(cluster: Cluster) -> None:
     mount = cluster.mount_node("cache-1", "--writable")
     source, destination = mount.path / "source", mount.path / "destination"
     source.mkdir()
@@ -104,9 +82,9 @@ def test_own_changes_of_cached_entries_succeed(cluster: Cluster) -> None:
         for _ in range(10):
             for path in (source, destination):
                 path.mkdir(exist_ok=True)
-                wait_until_cached(mount, path.name)
+                use_repeatedly(mount, path.name)
             source.rename(destination)
-            wait_until_cached(mount, destination.name)
+            use_repeatedly(mount, destination.name)
             destination.rmdir()
             assert not can_resolve(source) and not can_resolve(destination)
 
@@ -115,10 +93,10 @@ def test_own_changes_of_cached_entries_succeed(cluster: Cluster) -> None:
 def test_own_change_ends_the_search_permission_at_once(cluster: Cluster, change: str) -> None:
     mount = cluster.mount_node("cache-1", "--writable")
     (mount.path / "parent").mkdir(0o755 if change == "chmod" else 0o700)
-    cached_path = "parent/child" if change == "chmod" else "child"
-    (mount.path / cached_path).mkdir()
+    used_path = "parent/child" if change == "chmod" else "child"
+    (mount.path / used_path).mkdir()
     with open_descriptor(mount.path, os.O_RDONLY) as root_descriptor:
-        wait_until_cached(mount, cached_path)
+        use_repeatedly(mount, used_path)
         if change == "chmod":
             (mount.path / "parent").chmod(0o700)
         else:

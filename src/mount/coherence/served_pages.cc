@@ -1,0 +1,78 @@
+#include "mount/coherence/served_pages.h"
+
+namespace quorumfs::mount {
+
+void ServedPages::record_read(uint64_t node_id, ByteRange range, std::string_view bytes) {
+  for (uint64_t offset = range.begin; offset < range.end; offset += page_size_) {
+    store_page({node_id, offset}, bytes.substr(0, page_size_));
+    bytes.remove_prefix(std::min(bytes.size(), page_size_));
+  }
+}
+
+void ServedPages::record_write(uint64_t node_id, uint64_t offset, std::string_view bytes,
+                               ChangeVisitor visit_change) {
+  for (size_t page_index = 0; page_index * page_size_ < bytes.size(); ++page_index) {
+    const PageId id{node_id, offset + page_index * page_size_};
+    const std::string_view written = bytes.substr(page_index * page_size_, page_size_);
+    const auto page = pages_.find(id);
+    if (page == pages_.end()) {
+      visit_change(id.second, written);
+      continue;
+    }
+    std::string served = page->second.contents;
+    served.resize(page_size_);
+    for (size_t begin = 0; begin < written.size(); ++begin) {
+      size_t end = begin;
+      while (end < written.size() && written[end] != served[end]) ++end;
+      if (end > begin) visit_change(id.second + begin, written.substr(begin, end - begin));
+      begin = end;
+    }
+    store_page(id, served.replace(0, written.size(), written));
+  }
+}
+
+std::vector<ServedPages::Span> ServedPages::list_oldest_spans(size_t memory_size) const {
+  std::vector<PageId> ids;
+  size_t total_size = 0;
+  for (const Page& page : pages_by_age_) {
+    if (total_size >= memory_size) break;
+    total_size += page.get_memory_size();
+    ids.push_back(page.id);
+  }
+  std::ranges::sort(ids);
+  std::vector<Span> spans;
+  for (const auto& [node_id, offset] : ids) {
+    if (spans.empty() || spans.back().node_id != node_id || spans.back().range.end != offset) {
+      spans.push_back({node_id, {offset, offset}, next_sequence_});
+    }
+    spans.back().range.end += page_size_;
+  }
+  return spans;
+}
+
+void ServedPages::remove_span(const Span& span) {
+  auto page = pages_.lower_bound({span.node_id, span.range.begin});
+  while (page != pages_.end() && page->first < PageId{span.node_id, span.range.end}) {
+    if (page->second.sequence >= span.sequence) {
+      ++page;
+      continue;
+    }
+    memory_size_ -= page->second.get_memory_size();
+    page = pages_.erase(page);
+  }
+}
+
+void ServedPages::store_page(PageId id, std::string_view contents) {
+  const auto [entry, is_new] = pages_.try_emplace(id);
+  Page& page = entry->second;
+  if (!is_new) memory_size_ -= page.get_memory_size();
+  page.id = id;
+  page.sequence = next_sequence_++;
+  page.contents = std::string(contents.substr(0, contents.find_last_not_of('\0') + 1));
+  page.contents.shrink_to_fit();
+  memory_size_ += page.get_memory_size();
+  page.unlink();
+  pages_by_age_.push_back(page);
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/notifier.h"
+#include "mount/kernel/kernel.h"
+
+namespace quorumfs::mount {
+
+// The contents with which the kernel received the pages that a shared mapping may change. The
+// kernel writes back whole pages, and only the bytes that differ from these were stored. See
+// journal/mapped-pages.md.
+class ServedPages {
+ public:
+  // Receives the offset and the contents of a run of changed bytes.
+  using ChangeVisitor = absl::FunctionRef<void(uint64_t offset, std::string_view bytes)>;
+
+  // Adjacent pages of one file, as they were before `sequence`.
+  struct Span {
+    uint64_t node_id = 0;
+    ByteRange range;
+    uint64_t sequence = UINT64_MAX;
+  };
+
+  explicit ServedPages(uint64_t page_size) : page_size_(page_size) {}
+
+  // Includes the index. A page of zeros costs only its entry there.
+  size_t get_memory_size() const { return memory_size_; }
+
+  // Records the reply to a READ of whole pages. The kernel pads `bytes` with zeros.
+  void record_read(uint64_t node_id, ByteRange range, std::string_view bytes);
+
+  // Visits the changes in a write-back of `bytes` at the page boundary `offset`, and makes them the
+  // served contents. An unknown page counts as wholly changed.
+  void record_write(uint64_t node_id, uint64_t offset, std::string_view bytes,
+                    ChangeVisitor visit_change);
+
+  // Returns the least recently served pages that occupy `memory_size` bytes.
+  std::vector<Span> list_oldest_spans(size_t memory_size) const;
+
+  // Keeps the pages that were recorded since `span` was listed. The kernel must have no others.
+  void remove_span(const Span& span);
+
+ private:
+  using PageId = std::pair<uint64_t, uint64_t>;  // The node ID and the page's offset.
+
+  struct Page : AutoUnlinkHook {
+    size_t get_memory_size() const { return kEntrySize + contents.size(); }
+
+    static constexpr size_t kEntrySize = 128;
+
+    PageId id;
+    uint64_t sequence = 0;
+    std::string contents;  // Without trailing zeros.
+  };
+
+  void store_page(PageId id, std::string_view contents);
+
+  const uint64_t page_size_;
+  AutoUnlinkList<Page> pages_by_age_;
+  std::map<PageId, Page> pages_;
+  uint64_t next_sequence_ = 0;
+  size_t memory_size_ = 0;
+};
+
+}  // namespace quorumfs::mount

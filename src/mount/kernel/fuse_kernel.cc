@@ -1,0 +1,247 @@
+#include "mount/kernel/fuse_kernel.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <thread>
+
+#include "mount/kernel/calling_thread.h"
+#include "mount/kernel/libfuse.h"
+#include "mount/kernel/proc_files.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// Each unanswered READ can block a thread, and its answer may depend on the job of another.
+constexpr size_t kMaxThreadCount = 1024;
+constexpr Duration kCheckInterval = 1ms;
+// A thread also sleeps uninterruptibly for short locks, so one observation does not suffice.
+constexpr size_t kMinBlockedCheckCount = 3;
+// Of CPU time in user mode. One tick could be a rounding step.
+constexpr uint64_t kMinProgressTicks = 2;
+constexpr int kFuseHandleType = 0x81;  // The kernel's FILEID_INO64_GEN.
+
+// The notification is followed by `missing_size` bytes that cannot be read. Errors are expected.
+template <typename Body>
+void write_notification(int device, fuse_notify_code code, Body body, size_t missing_size = 0) {
+  fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + sizeof(body) + missing_size),
+                         .error = code};
+  const iovec pieces[] = {
+      {&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, missing_size}};
+  std::ignore = writev(device, pieces, std::size(pieces));
+}
+
+void invalidate_attributes(int device, uint64_t node_id) {
+  write_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
+}
+
+void invalidate_pages(int device, uint64_t node_id, ByteRange range) {
+  // A length of zero extends to the last page.
+  const uint64_t length = range.end > INT64_MAX ? 0 : range.end - range.begin;
+  write_notification(device, FUSE_NOTIFY_INVAL_INODE,
+                     fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(range.begin),
+                                                 static_cast<int64_t>(length)});
+}
+
+// fuse_notify_store raises the size, then locks the page, and only then copies the data. So a store
+// whose one byte cannot be read changes nothing but the size.
+void store_missing_byte(int device, uint64_t node_id, uint64_t offset) {
+  write_notification(device, FUSE_NOTIFY_STORE,
+                     fuse_notify_store_out{.nodeid = node_id, .offset = offset, .size = 1}, 1);
+}
+
+// Opens the kernel's inode with O_PATH, through a detached mount of the connection's superblock.
+// The mount ends with the descriptor and the calling thread, whose working directory it becomes.
+Result<std::vector<FileDescriptor>> open_inode(int device, uint64_t node_id, uint32_t generation) {
+  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  if (!context.is_open() ||
+      fsconfig(context.get(), FSCONFIG_SET_STRING, "fd", std::to_string(device).c_str(), 0) != 0 ||
+      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return make_system_error(errno, "cannot find the mount's superblock");
+  }
+  const FileDescriptor root(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  if (!root.is_open() || unshare(CLONE_FS) != 0 || fchdir(root.get()) != 0) {
+    return make_system_error(errno, "cannot enter a detached mount");
+  }
+  const uint32_t words[] = {static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id),
+                            generation};
+  alignas(file_handle) char storage[sizeof(file_handle) + sizeof(words)];
+  auto* handle = new (storage) file_handle{sizeof(words), kFuseHandleType};
+  std::memcpy(handle->f_handle, words, sizeof(words));
+  std::vector<FileDescriptor> files;
+  if (!files.emplace_back(open_by_handle_at(AT_FDCWD, handle, O_PATH | O_CLOEXEC)).is_open()) {
+    return make_system_error(errno, "open_by_handle_at failed");
+  }
+  return files;
+}
+
+// Opens, with O_PATH, each descriptor that `user` has of its file. They may be of several aliases.
+Result<std::vector<FileDescriptor>> borrow_descriptors(FileUser user, dev_t device_number) {
+  std::vector<FileDescriptor> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(make_proc_path(user.thread_id, "fd"), error), end;
+       !error && entry != end; entry.increment(error)) {
+    FileDescriptor file(open(entry->path().c_str(), O_PATH | O_CLOEXEC));
+    struct statx attributes{};
+    if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0 &&
+        makedev(attributes.stx_dev_major, attributes.stx_dev_minor) == device_number &&
+        attributes.stx_ino == user.inode_number) {
+      files.push_back(std::move(file));
+    }
+  }
+  if (files.empty()) return ErrorCode::not_found;
+  return files;
+}
+
+Result<uint64_t> read_size(const FileDescriptor& file, int flags) {
+  struct statx attributes{};
+  if (statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_SIZE, &attributes) != 0) {
+    return make_system_error(errno, "statx failed");
+  }
+  return attributes.stx_size;
+}
+
+// Leaves the calling thread with one descriptor, a clone of `device`, and returns it. A thread that
+// waits for a page cannot be killed. If it held the daemon's descriptors, the supervisor would not
+// notice the daemon's death, and without a supervisor the READ of that page would never end.
+int isolate_descriptors(int device) {
+  if (close_range(device + 1, UINT32_MAX, CLOSE_RANGE_UNSHARE) != 0) return device;
+  close_range(0, device - 1, 0);
+  const int clone = open("/dev/fuse", O_RDWR | O_CLOEXEC);
+  if (clone < 0 || ioctl(clone, FUSE_DEV_IOC_CLONE, &device) != 0) return device;
+  close(device);
+  return clone;
+}
+
+}  // namespace
+
+FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation)
+    : loop_(loop),
+      device_(device),
+      device_number_(device_number),
+      generation_(generation),
+      can_observe_callers_(has_own_proc_filesystem()),
+      threads_("fuse-notify", kMaxThreadCount) {}
+
+uint64_t FuseKernel::get_page_size() const { return getpagesize(); }
+
+void FuseKernel::discard_replies(uint64_t node_id) { invalidate_attributes(device_, node_id); }
+
+// The pool's threads need the descriptors of the event loop, so each job gets a new thread.
+void FuseKernel::start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) {
+  threads_.submit_job([this, node_id, range, on_finished = std::move(on_finished)]() mutable {
+    std::thread([&] { invalidate_pages(isolate_descriptors(device_), node_id, range); }).join();
+    loop_.post(std::move(on_finished));
+  });
+}
+
+Task<> FuseKernel::raise_size(uint64_t node_id, uint64_t size) {
+  std::ignore = co_await run_until_blocked([node_id, size](int device) {
+    store_missing_byte(device, node_id, size - 1);
+    // The store leaves an empty page, which readahead would skip.
+    invalidate_pages(device, node_id, {size - 1, size});
+    return size;
+  });
+}
+
+// The open that follows drops the empty page.
+void FuseKernel::raise_size_without_readers(uint64_t node_id, uint64_t size) {
+  if (size > 0) store_missing_byte(device_, node_id, size - 1);
+}
+
+Task<Result<uint64_t>> FuseKernel::refresh_size(uint64_t node_id, FileUser user) {
+  const auto is_final = [](const Result<uint64_t>& size) {
+    return size || size.has_error(ErrorCode::io_error);
+  };
+  if (is_privileged_) {
+    const auto size =
+        co_await refresh_through(node_id, [node_id, generation = generation_](int device) {
+          return open_inode(device, node_id, generation);
+        });
+    if (is_final(size)) co_return size;
+    if (size.has_error(ErrorCode::not_permitted)) is_privileged_ = false;
+  }
+  if (can_observe_callers_ && user.thread_id != kAnonymousThreadId) {
+    const auto size = co_await refresh_through(
+        node_id, [user, number = device_number_](int) { return borrow_descriptors(user, number); });
+    if (is_final(size)) co_return size;
+  }
+  co_return ErrorCode::not_supported;
+}
+
+Task<Result<uint64_t>> FuseKernel::refresh_through(uint64_t node_id, FileOpener open_files) {
+  const auto make_job = [&](bool requests_attributes) {
+    return [=](int device) -> Result<uint64_t> {
+      uint64_t size = 0;
+      const std::vector<FileDescriptor> files = QFS_TRY(open_files(device));
+      for (const FileDescriptor& file : files) {
+        if (requests_attributes) QFS_TRY(read_size(file, AT_STATX_FORCE_SYNC));
+        invalidate_attributes(device, node_id);
+        size = std::max(size, QFS_TRY(read_size(file, AT_STATX_DONT_SYNC)));
+      }
+      return size;
+    };
+  };
+  // After it has changed the size, the kernel waits for the file's locked pages.
+  Result<uint64_t> size = co_await run_until_blocked(make_job(true));
+  while (size.has_error(ErrorCode::would_block)) size = co_await run_until_blocked(make_job(false));
+  co_return size;
+}
+
+// Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
+// interruptibly nor runs in user mode.
+ReplyState FuseKernel::check_reply(SentReply& reply) {
+  if (!can_observe_callers_ || reply.thread_id == kAnonymousThreadId) {
+    return ReplyState::unobservable;
+  }
+  if (!*reply.is_written) return ReplyState::pending;
+  const std::optional<ThreadState> thread = read_thread_state(reply.thread_id);
+  if (!thread) return ReplyState::unobservable;
+  if (!reply.initial_user_ticks) reply.initial_user_ticks = thread->user_ticks;
+  const bool has_progressed = thread->user_ticks >= *reply.initial_user_ticks + kMinProgressTicks;
+  if (has_progressed || thread->activity == ThreadActivity::idle) return ReplyState::applied;
+  return thread->activity == ThreadActivity::blocked ? ReplyState::blocked : ReplyState::pending;
+}
+
+Task<ReadCall> FuseKernel::classify_call(pid_t thread_id) {
+  if (!can_observe_callers_) co_return ReadCall::other;
+  co_return co_await find_read_call(loop_, thread_id);
+}
+
+Task<Result<uint64_t>> FuseKernel::run_until_blocked(Job job) {
+  struct Progress {
+    FileDescriptor stat_file;
+    std::atomic<bool> has_started = false;
+  };
+  const auto progress = std::make_shared<Progress>();
+  const auto outcome =
+      loop_.offload_to(threads_, [device = device_, progress, job = std::move(job)]() mutable {
+        Result<uint64_t> result = ErrorCode::io_error;
+        std::thread([&] {
+          progress->stat_file =
+              FileDescriptor(open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
+          const int own_device = isolate_descriptors(device);
+          progress->has_started = true;
+          result = job(own_device);
+        }).join();
+        return result;
+      });
+  for (size_t blocked_count = 0; !outcome.is_ready();) {
+    const auto thread =
+        progress->has_started ? read_thread_state(progress->stat_file) : std::nullopt;
+    blocked_count = thread && thread->activity == ThreadActivity::blocked ? blocked_count + 1 : 0;
+    if (blocked_count == kMinBlockedCheckCount) co_return ErrorCode::would_block;
+    co_await loop_.wait_for(outcome.get_notifier(), kCheckInterval);
+  }
+  co_return co_await outcome;
+}
+
+}  // namespace quorumfs::mount

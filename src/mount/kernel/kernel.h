@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+#include <sys/types.h>
+
+#include <algorithm>
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "base/task.h"
+
+namespace quorumfs::mount {
+
+// The kernel reports this for every caller outside the daemon's PID namespace.
+constexpr pid_t kAnonymousThreadId = 0;
+
+// Set once the kernel has received a reply.
+using WriteFlag = std::atomic<bool>;
+
+// The bytes of a file from `begin` up to `end`.
+struct ByteRange {
+  bool is_empty() const { return begin >= end; }
+  bool operator==(const ByteRange&) const = default;
+
+  // Returns the smallest range that contains this one and `other`.
+  ByteRange join_range(ByteRange other) const {
+    if (is_empty() || other.is_empty()) return is_empty() ? other : *this;
+    return {std::min(begin, other.begin), std::max(end, other.end)};
+  }
+
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+constexpr ByteRange kWholeFile{0, UINT64_MAX};
+
+// A reply that its caller applies whenever the scheduler next runs it.
+struct SentReply {
+  pid_t thread_id = kAnonymousThreadId;
+  std::shared_ptr<WriteFlag> is_written;
+  std::optional<uint64_t> initial_user_ticks;  // Maintained by Kernel::check_reply.
+};
+
+// A thread that is blocked in a call on a descriptor of the file with `inode_number`.
+struct FileUser {
+  pid_t thread_id = kAnonymousThreadId;
+  uint64_t inode_number = 0;
+};
+
+enum class ReplyState : uint8_t {
+  pending,
+  blocked,  // The caller has run since, and now waits for a lock of the kernel.
+  applied,
+  unobservable,
+};
+
+enum class ReadCall : uint8_t {
+  direct,  // It reaches the daemon whatever the kernel has cached, as read(2) does.
+  cached,  // It consults the cached size and pages after the fence, as sendfile does.
+  other,   // It may have consulted the size before the fence, as copy_file_range does.
+};
+
+// The means by which a daemon changes the size and the pages that the kernel caches for a file.
+// None needs a path. A `node_id` that the kernel does not know is ignored. The rules of the kernel
+// that they rely on are in tests/simulation/kernel_model.h.
+class Kernel {
+ public:
+  using Callback = absl::AnyInvocable<void()>;
+
+  virtual ~Kernel() = default;
+
+  virtual uint64_t get_page_size() const = 0;
+
+  // Makes the kernel ignore the size in the reply to each LOOKUP, GETATTR and READ that has begun.
+  virtual void discard_replies(uint64_t node_id) = 0;
+
+  // Discards replies and removes the pages of `range` in ascending order. At each page it waits for
+  // the answer to an unanswered READ, and for the WRITE of any changes. `on_finished` runs on the
+  // event loop.
+  virtual void start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) = 0;
+
+  // Returns once the kernel's size is at least `size`. It waits for no READ.
+  virtual Task<> raise_size(uint64_t node_id, uint64_t size) = 0;
+
+  // The same for a file of which no READ can be in progress.
+  virtual void raise_size_without_readers(uint64_t node_id, uint64_t size) = 0;
+
+  // Makes the kernel send a GETATTR, then discards replies, and returns the size that the kernel
+  // has after that. It waits for no READ. An unprivileged daemon borrows the descriptor of `user`,
+  // and fails with not_supported if /proc does not show it.
+  virtual Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) = 0;
+
+  virtual ReplyState check_reply(SentReply& reply) = 0;
+
+  // Classifies the call in which `thread_id` waits at the fence. An unknown call is `other`.
+  virtual Task<ReadCall> classify_call(pid_t thread_id) = 0;
+};
+
+}  // namespace quorumfs::mount

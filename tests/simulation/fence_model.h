@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+
+#include "mount/kernel/fence.h"
+#include "support/simulated_machine.h"
+
+namespace quorumfs {
+
+// A Fence whose supervisor never pauses. Its handler runs on the machine of the daemon.
+class FenceModel final : public mount::Fence {
+ public:
+  using SizeRefresher = std::function<Task<Result<uint64_t>>()>;
+
+  FenceModel(SimulatedMachine& daemon, bool is_available)
+      : daemon_(daemon), is_available_(is_available) {}
+
+  // Returns at once unless the fence is raised. Fails with not_permitted if the call is denied.
+  Task<Status> pass_fence(uint64_t node_id, pid_t thread_id, SizeRefresher refresh_size);
+
+  bool is_available() const override { return is_available_; }
+  void set_deadline(MonotonicTime deadline) override;
+  void raise_fence() override { is_raised_ = is_available_; }
+  void lower_fence() override;
+  bool is_raised() const override;
+  void set_call_handler(CallHandler handler) override { handler_ = std::move(handler); }
+
+ private:
+  SimulatedMachine& daemon_;
+  const bool is_available_;
+  bool is_raised_ = false;
+  MonotonicTime deadline_ = MonotonicTime::max();
+  size_t queued_call_count_ = 0;
+  CallHandler handler_;
+};
+
+}  // namespace quorumfs

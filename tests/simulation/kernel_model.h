@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/semaphore.h"
+#include "mount/kernel/kernel.h"
+#include "support/simulated_machine.h"
+
+namespace quorumfs {
+
+// The sizes and pages of Linux's FUSE client, which keeps running while the daemon is paused:
+//
+// - Each request samples a counter that rises whenever anything touches a size. The kernel ignores
+//   the size of a GETATTR, or of a short READ, if the inode's counter has passed that sample.
+// - Each reply is applied by its caller, after a delay without a bound.
+// - A READ holds the locks of its pages, and a drop of pages waits for them in ascending order.
+// - A drop writes a dirty page back first, which a truncation holds back until its reply.
+//
+// MountModel has the system calls.
+class KernelModel final : public mount::Kernel {
+ public:
+  static constexpr uint64_t kPageSize = 16;
+
+  struct Page {
+    std::string data;  // Empty unless the page is up to date.
+    bool is_locked = false;
+    bool is_dirty = false;
+  };
+
+  struct Inode {
+    uint64_t node_id = 0;
+    uint64_t size = 0;
+    uint64_t attribute_version = 0;
+    bool is_truncating = false;
+    std::map<uint64_t, Page> pages;  // By offset.
+    Semaphore lock{1};
+    Notifier state_changed;
+  };
+
+  // The requests that a notification can cause.
+  struct Requests {
+    std::function<Task<>(Inode&, uint64_t offset, std::string data)> write_page;
+    std::function<Task<Status>(Inode&)> fetch_attributes;
+  };
+
+  struct Options {
+    bool is_privileged = true;
+    bool shows_callers = true;  // False for callers outside the daemon's PID namespace.
+  };
+
+  // The kernel's own work runs on `runtime`, and in `tasks`.
+  KernelModel(Runtime& runtime, TaskScope& tasks, SimulatedMachine& daemon, Options options,
+              Requests requests)
+      : runtime_(runtime),
+        tasks_(tasks),
+        daemon_(daemon),
+        options_(options),
+        requests_(std::move(requests)) {}
+
+  Inode& get_inode(uint64_t node_id);
+  uint64_t get_attribute_version() const { return attribute_version_; }
+
+  // Returns the ID under which the daemon sees a new thread, which must end with finish_thread.
+  pid_t start_thread(mount::ReadCall call);
+  void finish_thread(pid_t thread_id) { threads_.erase(thread_id); }
+
+  // Usually short, but a thread can wait for a core for several commits.
+  TimedAwaiter wait_for_core();
+
+  // Sets the size as a reply does, and drops the pages if it changes.
+  Task<> apply_size(Inode& inode, uint64_t size);
+  void extend_size(Inode& inode, uint64_t size);
+  void apply_short_read(Inode& inode, uint64_t size, uint64_t sampled_version);
+
+  Task<> drop_pages(Inode& inode, mount::ByteRange range);
+  Task<> write_back_pages(Inode& inode, mount::ByteRange range);
+
+  uint64_t get_page_size() const override { return kPageSize; }
+  void discard_replies(uint64_t node_id) override;
+  void start_page_drop(uint64_t node_id, mount::ByteRange range, Callback on_finished) override;
+  Task<> raise_size(uint64_t node_id, uint64_t size) override;
+  void raise_size_without_readers(uint64_t node_id, uint64_t size) override;
+  Task<Result<uint64_t>> refresh_size(uint64_t node_id, mount::FileUser user) override;
+  mount::ReplyState check_reply(mount::SentReply& reply) override;
+  Task<mount::ReadCall> classify_call(pid_t thread_id) override;
+
+ private:
+  Task<> visit_pages(Inode& inode, mount::ByteRange range, bool removes_pages);
+  Task<> run_page_drop(uint64_t node_id, mount::ByteRange range, Callback on_finished);
+  Task<> run_refresh(Inode& inode, Future<Status> outcome);
+
+  Runtime& runtime_;
+  TaskScope& tasks_;
+  SimulatedMachine& daemon_;
+  const Options options_;
+  const Requests requests_;
+  std::map<uint64_t, Inode> inodes_;
+  uint64_t attribute_version_ = 0;
+  std::map<pid_t, mount::ReadCall> threads_;  // Those in a system call.
+  pid_t last_thread_id_ = 0;
+};
+
+}  // namespace quorumfs

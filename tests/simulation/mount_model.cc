@@ -1,0 +1,322 @@
+#include "simulation/mount_model.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace quorumfs {
+namespace {
+
+using mount::ByteRange;
+using mount::Upcall;
+
+constexpr uint64_t kPageSize = KernelModel::kPageSize;
+constexpr uint64_t kMaxReadaheadSize = 3 * kPageSize;
+constexpr Duration kTransferDelay = 20us;
+constexpr size_t kMaxServedSize = 4 * kKiB;  // Small enough to cause evictions.
+
+Task<Result<MutationResult>> observe_mutation(Task<Result<MutationResult>> mutation,
+                                              Result<MutationResult>& result) {
+  result = co_await mutation;
+  co_return result;
+}
+
+}  // namespace
+
+MountModel::MountModel(Runtime& kernel_runtime, SimulatedMachine& daemon, client::Client& client,
+                       KernelModel::Options options)
+    : daemon_(daemon),
+      client_(client),
+      access_mask_(client.is_writable() ? R_OK | W_OK : R_OK),
+      kernel_(kernel_runtime, kernel_tasks_, daemon, options,
+              {std::bind_front(&MountModel::write_page, this),
+               [this](KernelModel::Inode& inode) { return fetch_attributes(inode, false); }}),
+      fence_(daemon, options.is_privileged),
+      cache_(client, kernel_, fence_, grants_, kMaxServedSize) {}
+
+template <typename T>
+Task<Result<T>> MountModel::send_request(uint64_t node_id, pid_t thread_id, Handler<T> handler) {
+  const Future<Result<T>> reply;
+  daemon_.post_event(kTransferDelay, [=, this] {
+    daemon_tasks_.spawn(answer_request<T>({node_id, thread_id}, handler, reply));
+  });
+  Result<T> result = co_await reply;
+  co_await kernel_.wait_for_core();
+  co_return result;
+}
+
+template <typename T>
+Task<> MountModel::answer_request(Upcall upcall, Handler<T> handler, Future<Result<T>> reply) {
+  reply.set_value(co_await handler(upcall));
+  if (upcall.is_reply_written) *upcall.is_reply_written = true;
+}
+
+MountModel::Descriptor MountModel::add_file(uint64_t node_id,
+                                            std::unique_ptr<client::FileHandle> handle) {
+  files_[++last_handle_].handle = std::move(handle);
+  return {node_id, last_handle_};
+}
+
+Task<Result<MountModel::Descriptor>> MountModel::answer_open(Upcall& upcall, InodeId file,
+                                                             ReplyObserver on_truncation) {
+  auto handle = QFS_CO_TRY(co_await client_.open_file({}, {file}, access_mask_));
+  client::FileHandle& opened = *handle;
+  QFS_CO_TRY(cache_.add_opened_handle(upcall.node_id, opened, access_mask_));
+  const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
+  co_await cache_.finish_open(upcall.node_id);
+  if (!on_truncation) co_return descriptor;
+  const operation::SetAttributes truncation{.location = {file}, .size = 0, .is_open = true};
+  Result<MutationResult> result = co_await client_.mutate_file(opened, truncation);
+  Status status = result ? Status() : result.error();
+  if (result) status = co_await cache_.finish_truncating_open(upcall, *result, descriptor.handle);
+  on_truncation(status ? result : status.error());
+  if (status) co_return descriptor;
+  cache_.remove_handle(upcall.node_id, descriptor.handle, access_mask_);
+  files_.erase(descriptor.handle);
+  co_return status.error();
+}
+
+Task<Result<MountModel::Descriptor>> MountModel::open_file(InodeId file) {
+  KernelModel::Inode& inode = kernel_.get_inode(to_underlying(file));
+  QFS_CO_TRY(co_await fetch_attributes(inode, /*seeks_end=*/false));  // In place of the LOOKUP.
+  const Thread thread(kernel_);
+  const Descriptor descriptor = QFS_CO_TRY(co_await send_request<Descriptor>(
+      inode.node_id, thread.get_id(),
+      [&](Upcall& upcall) { return answer_open(upcall, file, nullptr); }));
+  co_await kernel_.drop_pages(inode, mount::kWholeFile);
+  co_return descriptor;
+}
+
+Task<Status> MountModel::truncate_by_open(InodeId file, ReplyObserver on_reply) {
+  KernelModel::Inode& inode = kernel_.get_inode(to_underlying(file));
+  Descriptor descriptor;
+  {
+    const Thread thread(kernel_);
+    descriptor = QFS_CO_TRY(co_await send_request<Descriptor>(
+        inode.node_id, thread.get_id(),
+        [&](Upcall& upcall) { return answer_open(upcall, file, on_reply); }));
+    inode.size = 0;
+    co_await kernel_.apply_size(inode, 0);
+    co_await kernel_.drop_pages(inode, mount::kWholeFile);
+  }
+  co_await close_file(descriptor);
+  co_return {};
+}
+
+Task<Result<MountModel::Descriptor>> MountModel::create_file(Location location) {
+  const Thread thread(kernel_);
+  const operation::Create create{
+      .location = std::move(location), .mode = S_IFREG | 0644, .access_mask = access_mask_};
+  const auto answer_create = [&](Upcall& upcall) -> Task<Result<Descriptor>> {
+    auto handle = QFS_CO_TRY(co_await client_.create_file({}, create));
+    const client::FileHandle& file = *handle;
+    upcall.node_id = to_underlying(file.get_inode());
+    const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
+    QFS_CO_TRY(cache_.add_created_handle(upcall, file, access_mask_, descriptor.handle));
+    co_return descriptor;
+  };
+  const Descriptor descriptor =
+      QFS_CO_TRY(co_await send_request<Descriptor>(0, thread.get_id(), answer_create));
+  co_await kernel_.apply_size(kernel_.get_inode(descriptor.node_id), 0);
+  co_return descriptor;
+}
+
+Task<> MountModel::close_file(Descriptor file) {
+  if (mapped_handles_[file.node_id] == file.handle) std::ignore = co_await sync_mapping(file);
+  std::ignore = co_await send_request<void>(file.node_id, 0, [&](Upcall&) -> Task<Status> {
+    co_await cache_.flush_writes(InodeId{file.node_id});
+    cache_.remove_handle(file.node_id, file.handle, access_mask_);
+    files_.erase(file.handle);
+    co_return {};
+  });
+}
+
+Task<Status> MountModel::fetch_attributes(KernelModel::Inode& inode, bool seeks_end) {
+  const uint64_t sampled_version = kernel_.get_attribute_version();
+  const Thread thread(kernel_);
+  const uint64_t size = QFS_CO_TRY(co_await send_request<uint64_t>(
+      inode.node_id, thread.get_id(), [&](Upcall& upcall) -> Task<Result<uint64_t>> {
+        const InodeId file{inode.node_id};
+        co_await cache_.flush_writes(file);
+        const Attributes attributes =
+            QFS_CO_TRY(co_await cache_.get_attributes(upcall, file, seeks_end));
+        cache_.record_size_reply(inode.node_id, attributes.size, /*returns_entry=*/false);
+        co_return attributes.size;
+      }));
+  if (inode.attribute_version > sampled_version || inode.is_truncating) co_return {};
+  // The caller does not wait for the drop, which stands for a refresh that reports it as blocked.
+  const bool has_changed = inode.size != size;
+  inode.size = size;
+  kernel_.discard_replies(inode.node_id);
+  if (has_changed) kernel_tasks_.spawn(kernel_.drop_pages(inode, mount::kWholeFile));
+  co_return {};
+}
+
+Task<Status> MountModel::stat_file(Descriptor file) {
+  return fetch_attributes(kernel_.get_inode(file.node_id), /*seeks_end=*/false);
+}
+
+Task<Result<uint64_t>> MountModel::seek_end(Descriptor file) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  const Semaphore::Permit permit = co_await inode.lock.acquire();
+  QFS_CO_TRY(co_await fetch_attributes(inode, /*seeks_end=*/true));
+  co_return inode.size;
+}
+
+Task<Status> MountModel::pass_fence(Descriptor file, const Thread& thread) {
+  return fence_.pass_fence(file.node_id, thread.get_id(),
+                           [this, file] { return refresh_for_fence(file); });
+}
+
+Task<Result<uint64_t>> MountModel::refresh_for_fence(Descriptor file) {
+  const Future<Result<uint64_t>> outcome;
+  kernel_tasks_.spawn(forward_size(file, outcome));
+  co_return co_await outcome;
+}
+
+Task<> MountModel::forward_size(Descriptor file, Future<Result<uint64_t>> outcome) {
+  const Result<uint64_t> size = co_await seek_end(file);
+  daemon_.post_event(kTransferDelay, [outcome, size] { outcome.set_value(size); });
+}
+
+Task<Status> MountModel::read_pages(Descriptor file, ByteRange range) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  for (uint64_t offset = range.begin; offset < range.end; offset += kPageSize) {
+    inode.pages[offset].is_locked = true;
+  }
+  const uint64_t sampled_version = kernel_.get_attribute_version();
+  co_await kernel_.wait_for_core();
+  const auto bytes = co_await send_request<BufferChain>(file.node_id, 0, [&](Upcall&) {
+    cache_.record_handle_use(file.node_id, file.handle);
+    return cache_.read_pages(file.node_id, *files_.at(file.handle).handle, range);
+  });
+  std::string data(bytes ? flatten_chain(*bytes).view() : "");
+  if (bytes && range.begin + data.size() < range.end) {
+    kernel_.apply_short_read(inode, range.begin + data.size(), sampled_version);
+  }
+  data.resize(range.end - range.begin);
+  for (uint64_t offset = range.begin; offset < range.end; offset += kPageSize) {
+    inode.pages.at(offset) = {bytes ? data.substr(offset - range.begin, kPageSize) : ""};
+  }
+  inode.state_changed.notify_all();
+  co_return bytes ? Status() : bytes.error();
+}
+
+// A missing page is read ahead, and read again by itself if that fails.
+Task<Status> MountModel::load_page(Descriptor file, uint64_t offset) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  while (true) {
+    const auto page = inode.pages.find(offset);
+    if (page == inode.pages.end()) {
+      ByteRange range{offset, offset + kPageSize};
+      while (range.end < std::min(inode.size, offset + kMaxReadaheadSize) &&
+             !inode.pages.contains(range.end)) {
+        range.end += kPageSize;
+      }
+      std::ignore = co_await read_pages(file, range);
+    } else if (!page->second.data.empty()) {
+      co_return {};
+    } else if (page->second.is_locked) {
+      co_await inode.state_changed.wait();
+    } else {
+      QFS_CO_TRY(co_await read_pages(file, {offset, offset + kPageSize}));
+    }
+  }
+}
+
+Task<Result<std::string>> MountModel::splice_page(Descriptor file, uint64_t offset) {
+  const Thread thread(kernel_, mount::ReadCall::cached);
+  QFS_CO_TRY(co_await pass_fence(file, thread));
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  const uint64_t page_offset = offset - offset % kPageSize;
+  if (offset < inode.size) QFS_CO_TRY(co_await load_page(file, page_offset));
+  if (offset >= inode.size) co_return std::string();
+  co_return inode.pages.at(page_offset).data.substr(offset - page_offset, inode.size - offset);
+}
+
+Task<Result<bool>> MountModel::is_copy_at_end(Descriptor file, uint64_t offset) {
+  const Thread thread(kernel_, mount::ReadCall::other);
+  const bool is_at_end = offset >= kernel_.get_inode(file.node_id).size;
+  QFS_CO_TRY(co_await pass_fence(file, thread));
+  co_return is_at_end;
+}
+
+Task<Status> MountModel::write_file(Descriptor file, std::optional<uint64_t> offset,
+                                    std::string data, ReplyObserver on_reply) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  const Semaphore::Permit permit = co_await inode.lock.acquire();
+  const Thread thread(kernel_);
+  const uint64_t begin = offset.value_or(inode.size);
+  co_await kernel_.drop_pages(inode, {begin, begin + data.size()});
+  const auto answer_write = [&](Upcall& upcall) -> Task<Status> {
+    cache_.record_handle_use(file.node_id, file.handle);
+    const Status status = co_await cache_.write_file(upcall, files_.at(file.handle), begin,
+                                                     Buffer::copy_from(data), !offset, false);
+    on_reply(status ? Result<MutationResult>({client_.get_observed_txid()}) : status.error());
+    co_return status;
+  };
+  const Status status = co_await send_request<void>(file.node_id, thread.get_id(), answer_write);
+  kernel_.extend_size(inode, status ? begin + data.size() : 0);
+  co_return status;
+}
+
+Task<Status> MountModel::set_attributes(Descriptor file, std::optional<uint64_t> size,
+                                        ReplyObserver on_reply) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  const Semaphore::Permit permit = co_await inode.lock.acquire();
+  std::optional<Thread> thread(kernel_);
+  operation::SetAttributes update{.location = {InodeId{file.node_id}}, .size = size};
+  if (!size) update.mode = 0644;
+  inode.is_truncating = size.has_value();
+  const auto answer_update = [&](Upcall& upcall) -> Task<Result<Attributes>> {
+    Result<MutationResult> result = ErrorCode::timeout;
+    const auto attributes =
+        co_await cache_.change_attributes(upcall, update.location.base, size.has_value(),
+                                          observe_mutation(client_.mutate({}, update), result));
+    if (on_reply) on_reply(attributes ? result : attributes.error());
+    co_return attributes;
+  };
+  const auto attributes =
+      co_await send_request<Attributes>(file.node_id, thread->get_id(), answer_update);
+  thread.reset();  // It cannot sleep before it has set the size.
+  inode.is_truncating = false;
+  inode.state_changed.notify_all();
+  co_await kernel_.apply_size(inode, QFS_CO_TRY(attributes).size);
+  co_return {};
+}
+
+Task<Status> MountModel::store_byte(Descriptor file, uint64_t offset, std::optional<char> value) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  const uint64_t page_offset = offset - offset % kPageSize;
+  while (offset < inode.size) {
+    QFS_CO_TRY(co_await load_page(file, page_offset));
+    KernelModel::Page& page = inode.pages.at(page_offset);
+    if (page.is_locked) {
+      co_await inode.state_changed.wait();
+      continue;
+    }
+    mapped_handles_[file.node_id] = file.handle;
+    page.is_dirty = true;
+    if (value) page.data[offset - page_offset] = *value;
+    co_return {};
+  }
+  co_return ErrorCode::no_such_offset;
+}
+
+Task<> MountModel::write_page(KernelModel::Inode& inode, uint64_t offset, std::string data) {
+  std::ignore = co_await send_request<void>(inode.node_id, 0, [&](Upcall&) -> Task<Status> {
+    client::FileHandle& file = *files_.at(mapped_handles_.at(inode.node_id)).handle;
+    co_await cache_.write_pages(inode.node_id, file, offset, Buffer::copy_from(data));
+    co_return {};
+  });
+}
+
+Task<Status> MountModel::sync_mapping(Descriptor file) {
+  co_await kernel_.write_back_pages(kernel_.get_inode(file.node_id), mount::kWholeFile);
+  co_return co_await send_request<void>(file.node_id, 0, [&](Upcall&) -> Task<Status> {
+    co_await cache_.flush_writes(InodeId{file.node_id});
+    QFS_CO_TRY(cache_.take_write_status(file.node_id));
+    co_return co_await client_.wait_for_view();
+  });
+}
+
+}  // namespace quorumfs
