@@ -18,8 +18,6 @@ class CapacityMonitor {
                   consensus::ReplicatedLog& log, DiskReserve& reserve, const fs::Volume& volume,
                   uint64_t configured_capacity);
 
-  bool has_space(uint64_t size) const { return volume_.check_space(size).has_value(); }
-
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:

@@ -123,7 +123,8 @@ Task<Status> Master::open_and_serve() {
 
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
-  mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations());
+  mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations(),
+                     applier_.get_volume());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
                     applier_.get_volume(), options_.capacity);
   upgrades_.emplace(runtime_, server_, *log_, applier_.get_volume().semantics_version);

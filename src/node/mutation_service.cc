@@ -27,11 +27,12 @@ bool is_urgent(const Operation& operation) {
 
 MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
                                  replication::MasterChunkReplica& chunks,
-                                 RevocationMonitor& revocations)
+                                 RevocationMonitor& revocations, const fs::Volume& volume)
     : runtime_(runtime),
       log_(log),
       chunks_(chunks),
       revocations_(revocations),
+      volume_(volume),
       next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
       kAllRoles, std::bind_front(&MutationService::handle_request, this));
@@ -105,6 +106,13 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Comma
   // A late refusal would miss the client's timeout, which turns EROFS into EIO.
   if (log_.get_availability() == consensus::Availability::no_quorum) {
     co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
+  }
+  // Full disks would stall the transfer until the deadline, which turns ENOSPC into EIO.
+  if (!volume_.check_space(encoded_chunk.size())) {
+    std::get<fs::ClientMutation>(command.body).data =
+        fs::UnstoredChunk{static_cast<uint32_t>(encoded_chunk.size())};
+    auto result = co_await commit_command(command, deadline);
+    if (!result.has_error(ErrorCode::retry)) co_return result;
   }
   // The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
   Result<fs::StoredChunk> stored;

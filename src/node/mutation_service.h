@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "consensus/replicated_log.h"
+#include "fs/schema/records.h"
 #include "node/admission_queue.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
@@ -16,8 +17,10 @@ namespace quorumfs::node {
 // applied here, and replies with the result of that apply.
 class MutationService {
  public:
+  // `volume` follows the applied state.
   MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                  replication::MasterChunkReplica& chunks, RevocationMonitor& revocations);
+                  replication::MasterChunkReplica& chunks, RevocationMonitor& revocations,
+                  const fs::Volume& volume);
 
   // Completes the requests that this master took. Moves their results out of `results`.
   void deliver_results(std::vector<fs::CommandResult>& results);
@@ -42,6 +45,7 @@ class MutationService {
   consensus::ReplicatedLog& log_;
   replication::MasterChunkReplica& chunks_;
   RevocationMonitor& revocations_;
+  const fs::Volume& volume_;
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;
