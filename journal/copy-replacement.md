@@ -28,9 +28,23 @@ carries the expected size and checks it first.
 
 A new file of up to 1 MiB is not staged, because one `Create` carries all its data. It takes two mutations, as
 before, and a lookup first if its directory already existed. A local file uses `O_TMPFILE` and `linkat`.
-That costs one more call on a worker thread, and a fetch now saves the query for the xattrs of each file that
-has none. Linux has no link that replaces, so a complete local file has a temporary name between two system
+Linux has no link that replaces, so a complete local file has a temporary name between two system
 calls. Mounts and NFS lack `O_TMPFILE` and use the temporary name throughout. SIGINT and SIGTERM remove it.
+
+These are the requests for each of 5,000 files of 4 KiB in 50 directories, from the masters' counters:
+
+| Copy | Mutations and queries before | After |
+| --- | --- | --- |
+| In, new names | 2 and 0 | 2 and 0 |
+| In, over existing files | 4 and 1 | 3 and 1 |
+| Out, new names | 0 and 2 | 0 and 1 |
+| Out, over existing files | 0 and 3 | 0 and 1 |
+| Clone | 3 and 1 | 4 and 0 |
+
+The fetch no longer asks for the xattrs of a file that has none. But it took 1.7 to 2.2 s of the client's CPU
+time where it had taken 1.2 to 1.8 s, on a busy machine whose elapsed times varied too much to compare. A profile
+showed `O_TMPFILE`, `linkat` and the wake-ups of worker threads. The mode and times of a small file are now set in
+the call that creates it, which removes one wake-up; the figures include that.
 
 Before `upgrade finalize`, the servers answer `not_supported` and not `version_mismatch`. The router takes the
 latter for a fault of one node, tries the others, and reports a timeout if a hedged copy is still in flight.

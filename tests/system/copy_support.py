@@ -38,7 +38,7 @@ def pause_command(
     cluster: Cluster, io_counter: str, *arguments: Argument
 ) -> Iterator["subprocess.Popen[bytes]"]:
     """Runs a command in short steps, and pauses it once `io_counter` has passed 4 MiB."""
-    command = [BINARY, *map(str, arguments), "--config", cluster.config_path]
+    command = [str(part) for part in [BINARY, *arguments, "--config", cluster.config_path]]
     with subprocess.Popen(command) as process:
         try:
             os.kill(process.pid, signal.SIGSTOP)

@@ -99,10 +99,10 @@ def test_hole_after_many_extents_stays_a_hole(cluster: Cluster, scratch_director
     extent_count, copy = 8300, scratch_directory / "copy"
     with (cluster.mount_node().path / "file").open("wb", buffering=0) as file:
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            offsets = range(0, extent_count * 512, 512)
-            list(pool.map(functools.partial(os.pwrite, file.fileno(), b"x" * 512), offsets))
+            offsets = range(0, extent_count * 4096, 4096)
+            list(pool.map(functools.partial(os.pwrite, file.fileno(), b"x" * 4096), offsets))
         file.truncate(256 * MIB)
-        assert file.seek(0, os.SEEK_HOLE) == extent_count * 512
+        assert file.seek(0, os.SEEK_HOLE) == extent_count * 4096
     cluster.run_client_command("cp", "quorumfs:/file", copy)
     assert copy.stat().st_size == 256 * MIB
-    assert copy.stat().st_blocks * 512 <= 8 * MIB
+    assert copy.stat().st_blocks * 512 <= 40 * MIB

@@ -71,7 +71,9 @@ def test_restarted_node_is_readable_only_offline(cluster: Cluster, source: Path,
     copy = source.with_name("copy")
     assert copy_offline(cluster, name, copy) == cluster.get_statuses()[name].applied_txid
     assert describe_tree(copy) == describe_tree(source)
-    expect_failure(cluster, "", "cp", "--node", name, "quorumfs:/tree", source.with_name("strict"))
+    expect_failure(
+        cluster, "--offline", "cp", "--node", name, "quorumfs:/tree", source.with_name("strict")
+    )
     assert not source.with_name("strict").exists()
 
     mount = cluster.mount_node(name, "--offline")

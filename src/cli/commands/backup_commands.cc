@@ -42,7 +42,7 @@ Task<Result<backup::SnapshotIdentity>> identify_snapshot(client::Client& client,
 // FIFO, and stdout under any name.
 std::optional<std::filesystem::path> find_replaceable_path(const std::string& path) {
   std::error_code error;
-  const std::filesystem::path target =
+  std::filesystem::path target =
       std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   if (path.empty() || error) return std::nullopt;
   struct stat status{};

@@ -121,7 +121,12 @@ Task<Status> pin_and_copy(client::Client& client, TerminationSignal& signal,
   if (!parse_operand(options.source).is_in_cluster) {
     co_return co_await copy_operands(client, nullptr, signal, options);
   }
-  const auto pin = QFS_CO_TRY(co_await client::TreePin::acquire(client));
+  auto acquired = co_await client::TreePin::acquire(client);
+  if (!options.is_offline &&
+      (acquired.has_error(ErrorCode::no_quorum) || acquired.has_error(ErrorCode::timeout))) {
+    acquired.error().message += "; without a quorum, --offline reads one master or slave";
+  }
+  const auto pin = QFS_CO_TRY(std::move(acquired));
   if (options.is_offline) {
     fmt::print("Offline read of {} at txid {}\n", options.node_name, pin->get_txid());
     std::ignore = std::fflush(stdout);  // An error remains, for the end of the command.

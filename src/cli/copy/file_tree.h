@@ -48,7 +48,8 @@ class FileTree {
                                              const Attributes& original, Buffer data) = 0;
 
   // The same for a file that gets `name` only from link_file, and otherwise ends with this process.
-  // Fails with not_supported if the filesystem has no such files of that type.
+  // Fails with not_supported if the filesystem has no such files of that type. If `data` is the
+  // whole file, the result may already have the mode and times of `original`.
   virtual Task<Result<TreeFile>> create_unnamed_file(const TreeFile& directory,
                                                      const std::string& name,
                                                      const Attributes& original, Buffer data) = 0;

@@ -64,6 +64,13 @@ Status write_path(const std::string& path, int flags, uint64_t offset, const Buf
   return file.close();
 }
 
+Status set_descriptor_mode_and_times(const FileDescriptor& descriptor, const std::string& path,
+                                     const Attributes& model) {
+  const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
+  QFS_TRY(check_system_call(fchmod(descriptor.get(), model.mode & ALLPERMS), "chmod", path));
+  return check_system_call(futimens(descriptor.get(), times), "futimens", path);
+}
+
 }  // namespace
 
 Result<TreeFile> find_file(const std::string& path) {
@@ -164,12 +171,17 @@ Result<TreeFile> create_file(const std::string& path, const Attributes& original
 }
 
 Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
-                                     const Buffer& data) {
+                                     const Attributes& original, const Buffer& data) {
   static const bool has_descriptor_directory = access(kDescriptorDirectory, X_OK) == 0;
   if (!has_descriptor_directory) return ErrorCode::not_supported;
   const std::string path = join_path(directory_path, name);
   FileDescriptor descriptor = QFS_TRY(open_descriptor(directory_path, O_TMPFILE | O_WRONLY));
   QFS_TRY(write_fully(descriptor, path, 0, {data}, /*flags=*/0));
+  // Nobody else can open the file, so most small ones need no further call before their link.
+  if (original.size > 0 && data.size() == original.size &&
+      (original.mode & ~ACCESSPERMS) == S_IFREG && (original.mode & S_IWUSR) != 0) {
+    std::ignore = set_descriptor_mode_and_times(descriptor, path, original);
+  }
   TreeFile file = QFS_TRY(describe_descriptor(descriptor, path));
   file.attributes.has_xattrs = flistxattr(descriptor.get(), nullptr, 0) > 0;
   file.descriptor = std::make_shared<FileDescriptor>(std::move(descriptor));
@@ -228,13 +240,12 @@ Status remove_xattr(const TreeFile& file, const std::string& name) {
 
 Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& model) {
   const std::string& path = file.path;
-  const mode_t mode = model.mode & ALLPERMS;
-  const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
   if (file.descriptor) {
-    QFS_TRY(check_system_call(fchmod(file.descriptor->get(), mode), "chmod", path));
-    QFS_TRY(check_system_call(futimens(file.descriptor->get(), times), "futimens", path));
+    QFS_TRY(set_descriptor_mode_and_times(*file.descriptor, path, model));
     return QFS_TRY(describe_descriptor(*file.descriptor, path)).attributes.mode;
   }
+  const mode_t mode = model.mode & ALLPERMS;
+  const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
   if (!S_ISLNK(model.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
   QFS_TRY(check_system_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW),
                             "utimensat", path));

@@ -23,7 +23,7 @@ std::string get_access_path(const TreeFile& file);
 Result<TreeFile> create_file(const std::string& path, const Attributes& original,
                              const Buffer& data);
 Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
-                                     const Buffer& data);
+                                     const Attributes& original, const Buffer& data);
 Status link_file(const TreeFile& file, const std::string& path);
 Status rename_file(const std::string& path, const std::string& new_path);
 Status unlink_file(const std::string& path);

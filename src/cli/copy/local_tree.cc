@@ -51,7 +51,8 @@ class LocalTree final : public FileTree {
     if (!S_ISREG(original.mode) || devices_without_unnamed_files_.contains(directory.device)) {
       co_return ErrorCode::not_supported;
     }
-    auto file = co_await run_blocking(local::create_unnamed_file, directory.path, name, data);
+    auto file =
+        co_await run_blocking(local::create_unnamed_file, directory.path, name, original, data);
     if (file.has_error(ErrorCode::not_supported)) {
       devices_without_unnamed_files_.insert(directory.device);
     }

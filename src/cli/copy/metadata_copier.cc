@@ -25,11 +25,18 @@ class MetadataCopier {
     if (S_ISDIR(model_.mode)) QFS_CO_TRY(co_await remove_inherited_acl(kDefaultAclName, xattrs));
     std::ranges::partition(xattrs, [](const Xattr& xattr) { return xattr.name != kAccessAclName; });
     for (const Xattr& xattr : xattrs) QFS_CO_TRY(co_await copy_xattr(xattr));
-    QFS_CO_TRY(co_await copy_mode_and_times());
+    if (!xattrs.empty() || !has_mode_and_times()) QFS_CO_TRY(co_await copy_mode_and_times());
     co_return std::move(losses_);
   }
 
  private:
+  // See FileTree::create_unnamed_file.
+  bool has_mode_and_times() const {
+    const Attributes& current = copy_.attributes;
+    return copy_.descriptor && current.mode == model_.mode &&
+           current.access_time == model_.access_time && current.modify_time == model_.modify_time;
+  }
+
   Status record_loss(std::string_view subject, const Error& error) {
     if (affects_all_files(error.code)) return error;
     losses_.descriptions.push_back(fmt::format("{}: {}", subject, error));

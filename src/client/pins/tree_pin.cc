@@ -15,7 +15,8 @@ Task<Result<std::unique_ptr<TreePin>>> TreePin::acquire(Client& client, Duration
   std::unique_ptr<TreePin> pin(new TreePin(client, lifetime));
   Result<Txid> txid = co_await pin->pin_in_cluster();
   pin->is_replicated_ = txid.has_value();
-  if (txid.has_error(ErrorCode::version_mismatch) || (!txid && client.is_lagging())) {
+  // A refusal, as by a full volume, must not stop a read. A strict one needs a quorum anyway.
+  if (!txid && (client.is_lagging() || !txid.has_error(ErrorCode::no_quorum))) {
     txid = co_await pin->pin_on_node();
   }
   pin->txid_ = QFS_CO_TRY(txid);

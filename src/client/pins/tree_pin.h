@@ -7,9 +7,10 @@ namespace quorumfs::client {
 
 // Keeps the whole tree readable at one txid for as long as it exists. Pass that as `view_txid`.
 //
-// The pin is replicated if the cluster can do that. Otherwise (before `upgrade finalize`, or for a
-// lagging or offline client without a quorum) it is one on the answering node, within the limits of
-// replication/pins/pin_service.h. Once a pin is lost, reads fail with txid_not_covered.
+// The pin is replicated if the cluster can do that. Otherwise (before `upgrade finalize`, on a full
+// volume, or for a lagging or offline client without a quorum) it is one on the answering node,
+// within the limits of replication/pins/pin_service.h. Once a pin is lost, reads fail with
+// txid_not_covered.
 class TreePin {
  public:
   // A replicated pin outlasts a paused or killed process by `lifetime`. `client` outlives the pin.
