@@ -55,5 +55,11 @@ Two rules came from reading the kernel, and contradict acl(5) or intuition. Linu
 empty, so a named user then gets the others' bits. And creating a name needs write and search permission from
 one entry, so two groups cannot supply one each.
 
+With the mask left out of the check (`scripts/check-planted-bugs --system acl-ignores-mask`), the test fails in its
+first seed.
+
+`cp -a` of 200 files in 11 directories took 866 commits instead of 859, and the same 39 queries: it now removes the
+default ACL of each directory. `ls -lR` of them on a strict mount took no more queries than before.
+
 The backup receiver had to change too. It removed old xattrs only from files that already existed, but a new
 file now inherits an ACL from its directory.
