@@ -26,8 +26,8 @@ std::pair<int, int> read_kernel_version() {
 
 // The oldest version on which it was observed. 6.1 and 6.12 drop the entry.
 bool keeps_entry_after_error() {
-  static const bool kKeepsEntry = read_kernel_version() >= std::pair(7, 3);
-  return kKeepsEntry;
+  static const bool keeps_entry = read_kernel_version() >= std::pair(7, 3);
+  return keeps_entry;
 }
 
 }  // namespace quorumfs::mount
