@@ -30,7 +30,7 @@ With gigabytes free that never happens, since the tree asks for a checkpoint at 
 
 ## What failed
 
-The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected two versions that had looked right:
+The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected three versions that had looked right:
 
 - **Measuring by the clock.** Every 100 ms near the limit was not enough: in 6 of 6 seeds the creates overran the reserve, since a byte of
   metadata costs up to four bytes of disk and the usage counts one. A measurement now also starts when the tree has grown by a sixteenth
@@ -39,6 +39,8 @@ The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected two versi
 - **Pins that measured for themselves.** 8 of 8 seeds then failed during `chmod`, with no snapshot at all. The frequent checkpoints made
   it worse: the history for `watch` kept each of their roots until its own next measurement, a second later, and the tree grew from 3.2 to
   7.2 MB in 66 ms. One class now measures the disk and tells the pins and the chunk store.
+- **Large chunks that always stop at the reserve.** Changes under a snapshot use the reserve by design. A slave that was behind at that
+  time could then never fetch its last chunks, and a replaced disk would not have filled either. That limit now ends while the volume uses its reserve.
 
 ## What remains
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "btree/tree_reader.h"
+#include "fs/schema/reader.h"
+
 namespace quorumfs::node {
 namespace {
 
@@ -63,6 +66,10 @@ void DiskReserve::append_metrics(std::vector<Metric>& metrics) const {
 }
 
 Task<Status> DiskReserve::measure_space() {
+  btree::TreeReader source(tree_);
+  const Result<bool> is_in_use = co_await btree::run_read(
+      source, [&]() -> Result<bool> { return fs::Reader(source).read_volume().is_reserve_in_use; });
+  is_in_use_ = is_in_use.value_or(false);
   DiskSpace space = QFS_CO_TRY(co_await disk_.get_space());
   new_page_limit_ = space.available_bytes < kMinCheckpointBytes
                         ? UINT64_MAX

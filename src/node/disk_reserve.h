@@ -28,6 +28,9 @@ class DiskReserve {
   // left. The available bytes exclude the pages that are still to be written.
   const std::optional<DiskSpace>& get_space() const { return space_; }
   const ReserveLevels& get_levels() const { return levels_; }
+  // What large chunks must leave free. Once the volume uses its reserve, no new ones are accepted,
+  // and a node that lacks some may fill its disk as far as its peers have.
+  uint64_t get_chunk_level() const { return is_in_use_ ? 0 : levels_.tree_level; }
   auto wait_for_measurement() { return space_measured_.wait(); }
 
   // Call it before each transaction. If it returns false, await wait_for_checkpoint_start first.
@@ -48,6 +51,7 @@ class DiskReserve {
   const std::function<void()> on_measurement_;
   std::optional<DiskSpace> space_;
   ReserveLevels levels_;
+  bool is_in_use_ = false;  // As the volume states it.
   uint64_t new_page_limit_ = UINT64_MAX;
   uint64_t tree_size_limit_ = UINT64_MAX;  // Reaching it starts the next measurement.
   Notifier tree_grew_;

@@ -75,7 +75,7 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
 
 void FullCopy::record_measurement() {
   pins_.record_available_bytes(reserve_.get_space()->available_bytes);
-  parts_.chunks.set_reserved_size(reserve_.get_levels().tree_level);
+  parts_.chunks.set_reserved_size(reserve_.get_chunk_level());
 }
 
 void FullCopy::record_resync() {
