@@ -34,11 +34,9 @@ std::vector<std::string> split_options(std::string_view list) {
 // Returns false if `option` is unknown.
 bool apply_option(MountArguments& arguments, const std::string& option) {
   const std::pair<std::string_view, bool&> switches[] = {
-      {"offline", arguments.is_offline},
-      {"remount", arguments.is_remount},
-      {"wait", arguments.mount.waits_for_cluster},
-      {"writable", arguments.is_writable},
-      {"writeback", arguments.mount.buffers_writes}};
+      {"hard", arguments.mount.is_hard},   {"offline", arguments.is_offline},
+      {"remount", arguments.is_remount},   {"wait", arguments.mount.waits_for_cluster},
+      {"writable", arguments.is_writable}, {"writeback", arguments.mount.buffers_writes}};
   for (const auto& [name, value] : switches) {
     if (option == name) return value = true;
   }
@@ -47,6 +45,8 @@ bool apply_option(MountArguments& arguments, const std::string& option) {
     arguments.node_name = option.substr(key.size() + 1);
   } else if (option.starts_with("snapshot=")) {
     arguments.mount.snapshot_name = option.substr(key.size() + 1);
+  } else if (option == "soft") {
+    arguments.mount.is_hard = false;
   } else if (option == "nowait") {
     arguments.mount.waits_for_cluster = false;
   } else if (!arguments.mount.flags.apply_option(option)) {
@@ -64,6 +64,7 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
   if (!arguments.node_name.empty()) command.push_back("--node=" + arguments.node_name);
   const std::pair<const char*, bool> switches[] = {
       {"--foreground", options.logs_to_stderr},
+      {"--hard", options.is_hard},
       {"--offline", arguments.is_offline},
       {"--writable", arguments.is_writable},
       {"--writeback", options.buffers_writes},

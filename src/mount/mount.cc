@@ -12,6 +12,7 @@
 #include "mount/kernel/fuse_mount.h"
 #include "mount/kernel/kernel_version.h"
 #include "mount/operations/snapshot_list.h"
+#include "mount/supervisor/client_handover.h"
 #include "mount/supervisor/descriptor_events.h"
 #include "mount/supervisor/supervisor_link.h"
 
@@ -92,9 +93,11 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   QFS_CO_TRY(session.start_serving());
   QFS_CO_TRY(co_await supervisor.start_supervision());
   QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
+  if (options.is_hard) client.disable_timeout();
   on_ready();
 
   TaskScope scope;
+  scope.spawn(close_dead_sessions(client, *resources.state));
   scope.spawn(forward_signal(signal, resources.stop_event.get()));
   scope.spawn(finish_on_stop(loop, resources.stop_event.get(), session.get_outcome()));
   const Status status = co_await session.get_outcome();
@@ -111,14 +114,13 @@ void unmount_if_ended(const MountResources& resources, const MountOptions& optio
 }
 
 Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptions options,
-                             absl::AnyInvocable<void(Txid)> on_ready) {
+                             MountResources& resources, absl::AnyInvocable<void(Txid)> on_ready) {
   options.mount_point = QFS_CO_TRY(resolve_mount_point(options.mount_point));
   const Node root = QFS_CO_TRY(co_await wait_for_root(client, options));
   const Txid root_txid = client.get_observed_txid();
   if (geteuid() == 0) options.flags.apply_option("allow_other");
   if (!client.is_writable() || !root.is_live()) options.flags.apply_option("ro");
 
-  MountResources resources = QFS_CO_TRY(MountResources::create(options.restart_command));
   FuseMount mount =
       QFS_CO_TRY(create_mount(options.source_name, options.mount_point, options.flags));
   resources.device = std::move(mount.device);
@@ -149,9 +151,11 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
 
 Task<Status> serve_mount(EventLoop& loop, Network& network, client::ClientOptions client_options,
                          MountOptions options, absl::AnyInvocable<void(Txid)> on_ready) {
-  const auto client = QFS_CO_TRY(client::Client::create(loop, network, std::move(client_options)));
+  MountResources resources = QFS_CO_TRY(MountResources::create(options.restart_command));
+  const auto client =
+      QFS_CO_TRY(create_client(loop, network, std::move(client_options), *resources.state));
   const Status status =
-      co_await mount_and_serve(loop, *client, std::move(options), std::move(on_ready));
+      co_await mount_and_serve(loop, *client, std::move(options), resources, std::move(on_ready));
   co_await client->close_session();
   co_return status;
 }
@@ -160,7 +164,8 @@ Task<Status> resume_mount(EventLoop& loop, Network& network, client::ClientOptio
                           MountOptions options) {
   MountResources resources = QFS_CO_TRY(MountResources::inherit());
   options.mount_point = resources.state->mount_point.data();
-  const auto client = QFS_CO_TRY(client::Client::create(loop, network, std::move(client_options)));
+  const auto client =
+      QFS_CO_TRY(create_client(loop, network, std::move(client_options), *resources.state));
   ++resources.state->generation;
   const Status status =
       co_await run_daemon(loop, *client, options, resources, [] { return Status(); }, [] {});

@@ -15,6 +15,7 @@ struct MountOptions {
   std::string snapshot_name;             // Mounts this snapshot instead of the live tree.
   // A mount by root always has allow_other, because the servers check each caller's permissions.
   MountFlags flags;
+  bool is_hard = false;  // Calls wait for a quorum instead of failing after the client's timeout.
   // Retries until the cluster answers, instead of failing after the client's timeout.
   bool waits_for_cluster = false;
   // The supervisor runs it after the daemon's death. It must call resume_mount with these options.

@@ -1,19 +1,22 @@
 """A mount outlives its daemon and its supervisor, and ends without leaving either behind."""
 
+import contextlib
 import errno
+import fcntl
 import os
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster, ClusterFactory, run_command, wait_until
 from harness.mount import Mount, find_daemon_pid, find_supervisor_pid, is_mounted
-from harness.process import get_cpu_seconds, has_exited, read_process_counter
+from harness.process import get_cpu_seconds, read_process_counter
 from kernel_cache_support import read_with_sendfile
 from mount_support import expect_errno, open_descriptor
 
@@ -75,13 +78,14 @@ def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(cluster: Cluster)
     mount.kill_daemon()
     with open_descriptor(mount.path / "new") as new_file, os.scandir(mount.path):
         os.write(new_file, b"new")
-        for call in (
+        calls: list[Callable[[], object]] = [
             lambda: os.pread(old_file, 3, 0),
             lambda: os.pwrite(old_file, b"bad", 0),
             lambda: os.ftruncate(old_file, 0),
             lambda: os.listdir(old_directory),
             lambda: os.close(old_file),
-        ):
+        ]
+        for call in calls:
             with expect_errno(errno.EIO):
                 call()
         os.close(old_directory)
@@ -191,10 +195,7 @@ def test_daemon_and_supervisor_replace_each_other(cluster: Cluster) -> None:
     mount = cluster.mount_node()
     for _ in range(2):
         with open_descriptor(mount.path / "file") as descriptor:
-            supervisor_pid = mount.get_supervisor_pid()
-            os.kill(supervisor_pid, signal.SIGKILL)
-            wait_until(lambda: has_exited(supervisor_pid), "the supervisor has exited")
-            mount.get_supervisor_pid()
+            mount.kill_supervisor()
             os.write(descriptor, b"contents")
         mount.kill_daemon()
         assert (mount.path / "file").read_text() == "contents"
@@ -266,3 +267,106 @@ def test_supervisor_is_small_and_sleeps_while_the_mount_is_used(cluster: Cluster
     assert read_process_counter(pid, "status", "voluntary_ctxt_switches") <= wake_count + 2
     assert get_cpu_seconds(pid) <= cpu_seconds + 0.02
     assert read_process_counter(pid, "status", "RssAnon") < 16 * 1024
+
+
+def test_locks_of_a_dead_daemon_end_before_its_session_expires(cluster: Cluster) -> None:
+    mount, other = cluster.mount_node(), cluster.mount_node()
+    for _ in range(2):
+        holder = os.open(mount.path / "lock", os.O_RDWR | os.O_CREAT)
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        mount.kill_daemon()
+        with open_descriptor(other.path / "lock") as waiter:
+            fcntl.flock(waiter, fcntl.LOCK_EX)
+        with expect_errno(errno.EIO):
+            os.close(holder)
+    wait_until(
+        lambda: mount.log_path.read_text().count("closed the session of a dead daemon") == 2,
+        "both sessions were closed and did not expire",
+    )
+
+
+def test_restarted_daemon_refuses_another_cluster(
+    cluster: Cluster, start_cluster: ClusterFactory
+) -> None:
+    other_cluster = start_cluster(masters=1, slaves=0, caches=0)
+    link = cluster.directory.with_name("link")
+    link.symlink_to(cluster.directory)
+    mount = cluster.mount_node(config_path=link / "client.toml")
+    link.unlink()
+    link.symlink_to(other_cluster.directory)
+    mount.daemon.kill()
+    mount.daemon.wait()
+    with expect_errno(errno.EIO):
+        (mount.path / "directory").mkdir()
+    assert "names another cluster" in mount.log_path.read_text()
+
+
+@pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
+def test_fence_holds_reads_through_a_bind_mount_and_a_new_supervisor(
+    cluster: Cluster, bind_point: Path, options: tuple[str, ...]
+) -> None:
+    mount, path = cluster.mount_node(None, *options), cluster.mount_node().path / "file"
+    path.write_text("old")
+    run_command("mount", "--bind", mount.path, bind_point)
+    run_command("umount", mount.path)
+    with open_descriptor(bind_point / "file", os.O_RDONLY) as reader, ThreadPoolExecutor() as pool:
+        for text in ("new", "longer"):
+            assert read_with_sendfile(reader) == path.read_bytes()
+            mount.kill_supervisor()
+            mount.daemon.send_signal(signal.SIGSTOP)
+            try:
+                path.write_text(text)
+                read = pool.submit(read_with_sendfile, reader)
+                assert not wait([read], timeout=1).done
+            finally:
+                mount.daemon.send_signal(signal.SIGCONT)
+            assert read.result() == text.encode()
+
+
+def test_fence_holds_reads_without_the_supervisor_while_the_quorum_is_lost(
+    cluster: Cluster,
+) -> None:
+    mount = cluster.mount_node()
+    (mount.path / "file").write_text("contents")
+    with open_descriptor(mount.path / "file", os.O_RDONLY) as reader:
+        assert read_with_sendfile(reader) == b"contents"
+        os.kill(mount.get_supervisor_pid(), signal.SIGSTOP)
+        cluster.kill_nodes("master-1", "master-2")
+        time.sleep(1)  # The lease term.
+        with pytest.raises(OSError):
+            read_with_sendfile(reader)
+
+
+@pytest.mark.parametrize("ending", ["daemon killed", "forced unmount"])
+def test_cached_pages_are_not_served_after_their_daemon(cluster: Cluster, ending: str) -> None:
+    mount, path = cluster.mount_node(), cluster.mount_node().path / "file"
+    path.write_text("old")
+    reader = os.open(mount.path / "file", os.O_RDONLY)
+    assert read_with_sendfile(reader) == b"old"
+    if ending == "daemon killed":
+        mount.kill_daemon()
+    else:
+        run_command("umount", "--force", "--lazy", mount.path)
+    path.write_text("new")
+    with pytest.raises(OSError):
+        read_with_sendfile(reader)
+    if ending == "daemon killed":
+        with open_descriptor(mount.path / "file", os.O_RDONLY) as new_reader:
+            assert read_with_sendfile(new_reader) == b"new"
+        path.write_text("newest")
+        with pytest.raises(OSError):
+            read_with_sendfile(reader)
+    with contextlib.suppress(OSError):
+        os.close(reader)
+
+
+def test_restarted_lagging_mount_does_not_go_backward(cluster: Cluster) -> None:
+    mount = cluster.mount_node("slave-1")
+    cluster.stop_node("slave-1")
+    (cluster.mount_node().path / "file").touch()
+    wait_until((mount.path / "file").exists, "the mount shows the file through a master")
+    cluster.kill_nodes("master-1", "master-2", "master-3")
+    cluster.start_node("slave-1")
+    mount.kill_daemon()
+    with expect_errno(errno.EIO):
+        (mount.path / "file").stat()

@@ -84,6 +84,7 @@ void add_mount_command(CLI::App& program) {
   parser.add_option("--snapshot", options.snapshot_name, "Mount this snapshot");
   parser.add_flag("--offline", arguments.is_offline,
                   "Read the last committed state of --node, with no quorum");
+  parser.add_flag("--hard", options.is_hard, "Let calls wait for a quorum instead of failing");
   parser.add_flag("--wait", options.waits_for_cluster,
                   "Retry until the cluster answers, as a mount from /etc/fstab does");
   parser.add_flag("--writeback", options.buffers_writes,

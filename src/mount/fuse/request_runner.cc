@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "mount/kernel/calling_process.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -18,17 +19,31 @@ void record_interrupt(fuse_req_t /*handle*/, void* data) {
   request.state_changed.notify_all();
 }
 
+// Without a quorum, these could keep a killed process from exiting or umount(8) from starting.
+bool can_block_cleanup(const Request& request) {
+  const fuse_in_header header = request.get_header();
+  return header.opcode == FUSE_FLUSH || header.opcode == FUSE_STATFS ||
+         (header.opcode == FUSE_GETATTR && header.nodeid == FUSE_ROOT_ID);
+}
+
+bool must_abandon_request(const Request& request) {
+  const pid_t thread_id = request.context.pid;
+  if (request.is_interrupted && has_interrupting_signal(thread_id)) return true;
+  return can_block_cleanup(request) &&
+         (is_being_killed(thread_id) || is_unmount_program(thread_id));
+}
+
 // Returns when the request has been answered or must be abandoned.
 Task<> wait_for_outcome(Request& request) {
   Runtime& runtime = request.mount.runtime;
   MonotonicTime check_time = runtime.get_time() + kMinInterruptibleAge;
-  while (request.handle != nullptr && !request.is_interrupted) {
+  while (request.handle != nullptr && !request.is_interrupted && !can_block_cleanup(request)) {
     co_await request.state_changed.wait();
   }
   // The kernel reports only the first signal, so later ones have to be polled.
   while (request.handle != nullptr && !request.waits_for_lock) {
     if (co_await runtime.wait_until(request.state_changed, check_time)) continue;
-    if (has_interrupting_signal(request.context.pid)) break;
+    if (must_abandon_request(request)) break;
     check_time = runtime.get_time() + kSignalCheckInterval;
   }
 }

@@ -141,12 +141,10 @@ Task<> FanotifyFence::receive_events() {
       if (has_input(group.get())) co_await receive_event(group.get());
     }
     is_in_round_ = false;
+    if (backlog_round_count_ == 0) continue;
     // A killed caller takes its event out of the queue.
-    if (backlog_round_count_ > 0 &&
-        (--backlog_round_count_ == 0 || groups_.get_max_queue_length() == 0)) {
-      backlog_round_count_ = 0;
-      is_raised_ = false;
-    }
+    backlog_round_count_ = std::min(backlog_round_count_ - 1, groups_.get_max_queue_length());
+    if (backlog_round_count_ == 0) is_raised_ = false;
   }
 }
 

@@ -18,7 +18,7 @@ Result<FenceGroups> FenceGroups::create() {
     group =
         FileDescriptor(fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC | FAN_NONBLOCK |
                                          FAN_REPORT_TID | FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS,
-                                     O_RDONLY | O_NONBLOCK | O_LARGEFILE | O_CLOEXEC));
+                                     O_RDONLY | O_NONBLOCK | O_CLOEXEC));
     if (!group.is_open()) {
       return make_system_error(errno, errno == EMFILE
                                           ? "fs.fanotify.max_user_groups must allow two per mount"

@@ -15,17 +15,15 @@ namespace quorumfs::mount {
 namespace {
 
 // A child finds its descriptors at these numbers.
-enum InheritedDescriptor : uint8_t {
-  kDevice = STDERR_FILENO + 1,
-  kMemory,
-  kFenceTimer,
-  kStopEvent,
-  kDeathEvent,
-  kParent,
-  kFirstFenceGroup,
-  kSecondFenceGroup,
-  kFirstUnusedDescriptor,
-};
+constexpr int kDevice = 3;
+constexpr int kMemory = 4;
+constexpr int kFenceTimer = 5;
+constexpr int kStopEvent = 6;
+constexpr int kDeathEvent = 7;
+constexpr int kParent = 8;
+constexpr int kFirstFenceGroup = 9;
+constexpr int kSecondFenceGroup = 10;
+constexpr int kFirstUnusedDescriptor = 11;
 
 Result<FileDescriptor> check_descriptor(int descriptor, std::string_view function_name) {
   if (descriptor < 0) return make_system_error(errno, fmt::format("{} failed", function_name));
@@ -40,7 +38,7 @@ Result<FileDescriptor> open_process(pid_t pid) {
   return check_descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), "pidfd_open");
 }
 
-FileDescriptor adopt_descriptor(InheritedDescriptor descriptor) {
+FileDescriptor adopt_descriptor(int descriptor) {
   fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   return FileDescriptor(descriptor);
 }
