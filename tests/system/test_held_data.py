@@ -53,7 +53,9 @@ def list_segments(directory: Path) -> list[Path]:
 
 
 def remove_segment(path: Path, _older: Path) -> None:
-    path.unlink()
+    """Keeps the files of small chunks, so that something on the disk is up to date."""
+    if not path.name.startswith("0"):
+        path.unlink()
 
 
 def truncate_segment(path: Path, _older: Path) -> None:
@@ -82,6 +84,7 @@ def test_changed_segments_are_refilled_before_the_cluster_is_healthy(
     for name in MASTERS:
         run_command("cp", "-a", get_chunk_directory(masters, name), masters.directory / name)
     write_file(masters, "second", 8 * MIB)
+    write_file(masters, "small", 20_000)
     time.sleep(2 * STAMP_SECONDS)
     for name in MASTERS:
         masters.stop_node(name)
