@@ -13,6 +13,9 @@ Seeds run in parallel from 1; the table has the first that failed. Seeds change 
 | A diff that ignores deletions | Seed 4: a membership change never finishes | The returning master never serves |
 | No cycle check | Seed 5: a client gets `corruption` | Crossing renames make both directories unreachable |
 | A stale disk that votes | Seed 5: a stale listing | An acknowledged file gives `ENOENT` |
+| A master that serves without the chunks it acknowledged | Seed 5: chunks are lost | The rolled-back master serves |
+| One file's stamp covers all files | Seed 3: chunks are lost | A file is unreadable after each master lost segments in turn |
+| The higher of a torn file's stamps counts | Seed 3: a scrub finds no good copy | The same, with torn segments |
 
 A seventh, a write that does not wait for the file's readers, came with [open-file-leases.md](open-file-leases.md).
 

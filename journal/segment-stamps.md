@@ -78,3 +78,12 @@ the chunk back, synced successfully, and counted it. Every verification now open
 
 Repairing a packed chunk in an unreadable block failed too, since the kernel reads a block before it changes a part of it.
 The node writes the whole block as zeros and forgets the file's stamp, which makes it fetch the neighbors as well.
+
+## Other files that were trusted because they existed
+
+| File | Finding |
+| --- | --- |
+| `initialized` | Its absence made a master stale, and its presence proved nothing. The rule above replaced it |
+| `tree/pages` | A torn copy opens, and its digests match, because they are in the parents of the reused pages. A master that is stale, or whose tree starts before its log, now reads all pages first. That costs the size of the tree, but only after a known restore. A slave, and a restore that nothing exposes, still depend on reads and scrubs |
+| `chunks/reclaim.state` | A wrong one only delays the release of space until the next scrub |
+| A cache's files | Every read is verified against its reference |

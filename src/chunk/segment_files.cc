@@ -34,7 +34,8 @@ Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::strin
   for (const std::string& name : names) {
     uint64_t id = 0;
     if (absl::SimpleHexAtoi(name.substr(0, name.find('.')), &id) &&
-        get_segment_path(directory, SegmentId{id}, layout) == directory + "/" + name) {
+        get_segment_path(directory, SegmentId{id}, layout) ==
+            fmt::format("{}/{}", directory, name)) {
       ids.insert(SegmentId{id});
     }
   }
@@ -61,6 +62,7 @@ Task<Status> SegmentFiles::load_segments() {
     co_return {};
   };
   std::vector<Task<Status>> readers;
+  readers.reserve(kConcurrentStampReadCount);
   for (size_t index = 0; index < kConcurrentStampReadCount; ++index) {
     readers.push_back(load_stamps(index));
   }

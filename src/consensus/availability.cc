@@ -67,7 +67,8 @@ std::optional<std::string_view> AvailabilityTracker::find_quorum_problem() const
     });
   };
   if (has_majority(DiskState::unverified)) {
-    return "too many masters have rebooted to rule out a restored disk; start the other masters, "
+    return "too many masters have rebooted or lack file data to rule out a restored disk; start "
+           "the other masters, "
            "or run `quorumfs node trust-disk` for each master whose disk was not restored";
   }
   if (has_majority(DiskState::stale)) {
@@ -131,7 +132,8 @@ LogStatus AvailabilityTracker::make_status() const {
           .commit_txid = state_.log.get_commit_txid(),
           .durable_txid = state_.log.get_durable_txid(),
           .disk_latency = state_.get_current_disk_latency(),
-          .membership = state_.log.get_membership()};
+          .membership = state_.log.get_membership(),
+          .has_gap = state_.has_log_gap()};
 }
 
 }  // namespace quorumfs::consensus

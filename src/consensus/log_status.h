@@ -33,6 +33,7 @@ struct LogStatus {
   uint64_t takeover_count = 0;  // Changes of sequencer seen since this master started.
   Duration clock_error{};       // How far the local clock is ahead, or zero if it agrees.
   Membership membership;
+  bool has_gap = false;  // The log starts after the applied state.
 };
 
 }  // namespace quorumfs::consensus

@@ -12,8 +12,7 @@ constexpr uint64_t kMaxSequenceGap = uint64_t{1} << 32;
 
 }  // namespace
 
-Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, bool bootstraps,
-                                                 bool has_new_data_disk) {
+Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, bool bootstraps) {
   if (log_size < kMinLogSize) {
     co_return make_error(ErrorCode::invalid_argument, "log is too small: log_size={} minimum={}",
                          log_size, kMinLogSize);
@@ -48,10 +47,6 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
     recovered.disk_version = {recovered.hard_state.incarnation, write_sequence_};
     const DiskState disk_state = co_await determine_disk_state(is_intact);
     recovered.hard_state.disk_state = std::max(recovered.hard_state.disk_state, disk_state);
-    if (has_new_data_disk && !bootstraps) {
-      QFS_LOG(warning, "the data directory is new, although the log is not");
-      recovered.hard_state.disk_state = DiskState::stale;
-    }
   }
   recovered.log.merge_commit_history(superblock_.commit_history);
   co_await write_superblock(recovered.hard_state, recovered.log.get_commit_history(), 0);

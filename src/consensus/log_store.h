@@ -19,8 +19,7 @@ class LogStore {
   // Reads or creates the log, and persists its disk state. `bootstraps` applies only to an empty
   // disk, and another `log_size` than the log's fails with invalid_argument. Call it once, before
   // any other method.
-  Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps,
-                                         bool has_new_data_disk = false);
+  Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps);
 
   // Replaces the entries after batch.previous, or all entries if the log lacks that position.
   // Requires has_space() and a batch within LogLimits::batch_size.

@@ -320,8 +320,8 @@ Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment 
   QFS_CO_TRY(
       identity.bind_volume(get_volume(environment.state_machine.get_applied_state().membership)));
   const bool bootstraps = options.bootstraps && identity.get_volume() == kNoVolume;
-  RecoveredLog recovered = QFS_CO_TRY(co_await store->recover_log(
-      environment.disk, options.log_size, bootstraps, options.has_new_data_disk));
+  RecoveredLog recovered =
+      QFS_CO_TRY(co_await store->recover_log(environment.disk, options.log_size, bootstraps));
   QFS_CO_TRY(identity.bind_volume(get_volume(recovered.log.get_committed_membership())));
   co_return std::make_unique<LogDriver>(environment, options, std::move(store),
                                         std::move(recovered));

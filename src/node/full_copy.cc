@@ -51,6 +51,22 @@ void FullCopy::report_damage(const Error& error) {
   callbacks_.request_resync();
 }
 
+Task<> FullCopy::verify_opened_tree() {
+  constexpr Duration kRetryInterval = 1s;
+  const auto lock = co_await verification_mutex_.acquire();
+  while (!is_opened_tree_verified_) {
+    const Result<btree::VerifyReport> report = co_await btree::verify_tree(parts_.tree);
+    is_opened_tree_verified_ = report.has_value();
+    if (!report) {
+      co_await runtime_.sleep_for(kRetryInterval);
+    } else if (report->damaged_page_count > 0) {
+      report_damage(make_error(ErrorCode::corruption,
+                               "the restored tree has damaged pages: count={}",
+                               report->damaged_page_count));
+    }
+  }
+}
+
 Task<Status> FullCopy::run_scrub(ScrubProgress& progress) {
   QFS_CO_TRY(co_await scrub_pages(progress));
   QFS_CO_TRY(co_await scrub_records(progress));

@@ -40,6 +40,11 @@ class FullCopy {
   // Reports a page that cannot be read.
   void report_damage(const Error& error);
 
+  // Reads every page of the tree that was found at start, once, and reports any damage. A copy of a
+  // running node can pair a superblock with pages that were reused later, and nothing else shows
+  // it.
+  Task<> verify_opened_tree();
+
   // Verifies and repairs all pages and chunks, and checks the invariants of the filesystem.
   Task<Status> run_scrub(ScrubProgress& progress);
 
@@ -64,6 +69,8 @@ class FullCopy {
   Checkpointer checkpointer_;
   DiskReserve reserve_;
   Notifier resync_finished_;
+  bool is_opened_tree_verified_ = parts_.tree.get_txid() == 0;
+  Semaphore verification_mutex_{1};
 };
 
 }  // namespace quorumfs::node

@@ -26,9 +26,6 @@ using consensus::Availability;
 
 constexpr Duration kReadBarrierTimeout = 2s;
 
-// An empty file. Without it the data directory is new, even if a separate log directory is not.
-constexpr const char* kMarkerPath = "initialized";
-
 NodeState to_node_state(Availability availability) {
   if (availability == Availability::serving) return NodeState::serving;
   return availability == Availability::catching_up ? NodeState::catching_up : NodeState::no_quorum;
@@ -50,7 +47,7 @@ class Master final : public Node, private consensus::StateMachine {
     return prefetcher_.prefetch_entry(entry);
   }
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
-  Task<> wait_for_data(Txid txid) override { return chunks_->wait_for_data(txid); }
+  Task<> wait_for_data(Txid txid) override;
   Task<> wait_for_acknowledged_data(Txid txid) override {
     return chunks_->wait_for_acknowledged_data(txid);
   }
@@ -59,6 +56,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<Status> open_log();
   Task<Status> wait_until_readable(const QueryRequest& request);
   Task<Status> load_applied_state();
+  Task<> verify_restored_tree();
   Task<Error> handle_read_error(Error error);
   void propose_command(fs::CommandBody body);
   void run_maintenance(const fs::AppliedEntry& entry);
@@ -74,6 +72,7 @@ class Master final : public Node, private consensus::StateMachine {
   VolumeMarker volume_marker_{environment_};
   RpcServer server_;
   consensus::AppliedState applied_state_;
+  bool was_tree_behind_log_ = false;  // At start, which only a restore of the tree causes.
   bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
   fs::Applier applier_;
   fs::Prefetcher prefetcher_;
@@ -134,7 +133,6 @@ Task<Status> Master::open_and_serve() {
         co_return get_status();
       });
   tasks_.spawn(checkpoint_when_log_fills());
-  QFS_CO_TRY(co_await environment_.data_disk.open_file(kMarkerPath, {.create = true}));
   co_return server_.listen(options_.listen_address);
 }
 
@@ -221,6 +219,7 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
 
 Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
   stop_maintenance();
+  co_await verify_restored_tree();
   for (const NodeDescriptor& node : options_.nodes) {
     if (node.role == NodeRole::slave && !has_forked_) sources.push_back(node);
   }
@@ -232,6 +231,18 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
     co_return co_await handle_read_error(status.error());
   }
   co_return {};
+}
+
+Task<> Master::wait_for_data(Txid txid) {
+  co_await verify_restored_tree();
+  co_await chunks_->wait_for_data(txid);
+}
+
+Task<> Master::verify_restored_tree() {
+  if (was_tree_behind_log_ ||
+      (log_ && log_->get_status().disk_state == consensus::DiskState::stale)) {
+    co_await full_copy_->verify_opened_tree();
+  }
 }
 
 Task<Status> Master::open_full_copy() {
@@ -276,8 +287,6 @@ Task<Status> Master::open_full_copy() {
 Task<Status> Master::open_log() {
   std::vector<NodeDescriptor> seeds = options_.nodes;
   std::erase_if(seeds, [](const NodeDescriptor& node) { return node.role != NodeRole::master; });
-  const auto marker = co_await environment_.data_disk.open_file(kMarkerPath, {});
-  if (!marker.has_error(ErrorCode::not_found)) QFS_CO_TRY(marker);
   const fs::Command select_version{.body = fs::RaiseSemanticsVersion{fs::kMaxSemanticsVersion}};
   log_ = QFS_CO_TRY(co_await consensus::open_replicated_log(
       {runtime_, environment_.network, server_, environment_.log_disk, environment_.runtime_counter,
@@ -286,8 +295,8 @@ Task<Status> Master::open_log() {
        std::move(seeds),
        options_.bootstraps,
        options_.log_size,
-       !marker,
        {encode_to_buffer(select_version)}}));
+  was_tree_behind_log_ = log_->get_status().has_gap;
   co_return {};
 }
 

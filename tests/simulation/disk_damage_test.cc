@@ -14,14 +14,13 @@ class DiskDamage : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(cluster.wait_for_convergence()); }
 
+  void create_file(std::string_view data) {
+    const operation::Create create{{.path = std::to_string(file_count++)}, S_IFREG | 0644};
+    ASSERT_TRUE(simulation.run_task(client->mutate({}, create, Buffer::copy_from(data))));
+  }
+
   void create_files(int count, size_t size) {
-    const auto client = cluster.create_client(cluster.get_admin_machine(), {});
-    for (int index = 0; index < count; ++index) {
-      const operation::Create create{{.path = std::to_string(file_count++)}, S_IFREG | 0644};
-      const Buffer data = Buffer::copy_from(make_random_bytes(simulation.get_random(), size));
-      ASSERT_TRUE(simulation.run_task(client->mutate({}, create, data)));
-    }
-    simulation.run_task(client->close_session());
+    for (; count > 0; --count) create_file(make_random_bytes(simulation.get_random(), size));
   }
 
   bool serves_within(const SimulatedNode& node, Duration timeout) {
@@ -53,6 +52,8 @@ class DiskDamage : public testing::Test {
   SimulatedCluster cluster{simulation, {.slave_count = 0, .cache_count = 0}};
   const std::vector<SimulatedNode*> masters = cluster.get_masters();
   SimulatedNode& victim = *masters[0];
+  const std::unique_ptr<client::Client> client =
+      cluster.create_client(cluster.get_admin_machine(), {});
   int file_count = 0;
 };
 
@@ -96,9 +97,15 @@ TEST_F(DiskDamage, RebootedMasterBesideCompletePeersServesBeforeItHasBackfilled)
   EXPECT_FALSE(victim.get_status().data_complete);
 }
 
-// The copy read the superblocks and the manifests, and the pages only after they had been reused.
-TEST_F(DiskDamage, TornCopyOfTheTreeIsRepairedBeforeTheMasterCountsAsComplete) {
-  create_files(1000, 100);
+// The parameter says whether the log is restored too.
+class TornTree : public DiskDamage, public testing::WithParamInterface<bool> {};
+
+// The copy read the superblocks first, and a page only after it had been reused.
+TEST_P(TornTree, IsRepairedBeforeTheMasterServes) {
+  constexpr std::string_view kMarker = "in a leaf that never changes";
+  create_files(500, 100);
+  create_file(kMarker);
+  create_files(500, 100);
   simulation.run_for(3s);
   Image image = get_disk(victim).save_image();
   create_files(100, 100);
@@ -107,12 +114,15 @@ TEST_F(DiskDamage, TornCopyOfTheTreeIsRepairedBeforeTheMasterCountsAsComplete) {
   SparseBytes& pages = image.at("tree/pages");
   const Buffer bytes = pages.read(0, pages.get_size());
   for (size_t offset = 0;
-       (offset = bytes.view().find("500", offset + 1)) != std::string_view::npos;) {
-    pages.write(offset, "501");
+       (offset = bytes.view().find(kMarker, offset + 1)) != std::string_view::npos;) {
+    pages.write(offset, "reused");
   }
-  get_disk(victim).restore_image(image);
+  get_disk(victim).restore_files(
+      image, [&](const std::string& path) { return GetParam() || !path.starts_with("log/"); });
   expect_nothing_to_repair();
 }
+
+INSTANTIATE_TEST_SUITE_P(Logs, TornTree, testing::Bool());
 
 struct Sector {
   std::string path;
@@ -151,7 +161,8 @@ INSTANTIATE_TEST_SUITE_P(
                     std::vector<Sector>{{"log/entries", kDiskBlockSize}},
                     list_sectors("log/entries", 2 * kDiskBlockSize, 2 * kMiB),
                     list_sectors("chunks/0000000000000001.segment", 0, 64 * kKiB),
-                    std::vector<Sector>{{"chunks/reclaim.state"}}));
+                    std::vector<Sector>{{"chunks/reclaim.state"}},
+                    std::vector<Sector>{{"volume"}}));
 
 }  // namespace
 }  // namespace quorumfs
