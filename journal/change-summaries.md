@@ -1,5 +1,7 @@
 # Change summaries
 
+[The lagging view](lagging-view.md) has replaced this design.
+
 ## Problem
 
 A lagging mount [holds each reply](lagging-open-files.md) until its open files are checked up to the observed

@@ -25,5 +25,5 @@ for the negative answer that precedes each create. [Leases on files](lease-scope
 do store results, but answer nothing while a mutation of the slot is in flight, and an unknown outcome
 distrusts every lease.
 
-A lagging client uses a lease only once its view has reached the txid of the grant. The leased facts
+Only a writable lagging client has leases, on the directories that it creates. It uses one only once its view has reached the txid of the grant. The leased facts
 hold at every txid from there to the present, so the answer fits its view without waiting for its cache.

@@ -1,5 +1,7 @@
 # Open files on a lagging mount
 
+[The lagging view](lagging-view.md) has replaced this design.
+
 **Problem.** The kernel answers `sendfile` and `splice` from its pages, and ends `copy_file_range` and
 asynchronous reads at its cached size, with no upcall. So a process could see a marker file, and then miss an
 earlier append to a file that it had open, which breaks P4. Only a poll of one file per second limited that.

@@ -1,5 +1,7 @@
 # Leases on open files
 
+[One deadline](lease-deadline.md) has since replaced the suspension of each file.
+
 ## Problem
 
 P3 says that a read sees every acknowledged write. But the kernel answers some reads without an upcall:

@@ -74,6 +74,12 @@ def test_lagging_mount_repeats_calls_without_queries(cluster: Cluster) -> None:
     # A node that a loaded machine stalls costs the mount its subscription, and so one more pass.
     wait_until(lambda: count_queries_of_one_pass() < 10, "a pass is answered from the view")
 
+    with open_descriptor(lagging / names[0], os.O_RDONLY) as descriptor:
+        (strict / names[0]).write_text("changed")
+        (strict / f"{names[1]}.absent").touch()
+        wait_until((lagging / f"{names[1]}.absent").exists, "the cached absence ends")
+        assert os.pread(descriptor, 100, 0) == b"changed"
+
 
 @pytest.mark.slow
 def test_expired_session_fences_only_what_relied_on_a_lock(cluster: Cluster) -> None:
