@@ -177,15 +177,6 @@ Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_
   co_return {};
 }
 
-std::optional<LeaseHold> Client::hold_leased_entry(InodeId parent, std::string_view name,
-                                                   InodeId directory) {
-  const Caller unrelated_user{.uid = UINT32_MAX, .gid = UINT32_MAX};
-  LeaseManager* leases = components_->get_leases(0);
-  const auto answer = leases ? leases->lookup(unrelated_user, parent, name) : std::nullopt;
-  if (!answer || !*answer || (*answer)->inode != directory) return std::nullopt;
-  return LeaseHold(components_->session, parent, directory);
-}
-
 std::optional<Result<Attributes>> Client::find_cached_entry(const Caller& caller, InodeId parent,
                                                             std::string_view name) {
   if (auto entry = find_leased_entry(caller, parent, name)) return entry;

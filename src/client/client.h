@@ -6,7 +6,6 @@
 #include "client/config/client_options.h"
 #include "client/routing/query_answer.h"
 #include "client/session/file_handle.h"
-#include "client/session/lease_hold.h"
 #include "client/view/external_cache.h"
 #include "io/network.h"
 #include "io/runtime.h"
@@ -108,10 +107,6 @@ class Client {
   // granted.
   std::optional<Attributes> find_cached_attributes(const Caller& caller, const Location& location,
                                                    uint32_t access_mask, Txid view_txid);
-
-  // Returns a hold if leases prove that every user who looks up `name` finds `directory`.
-  std::optional<LeaseHold> hold_leased_entry(InodeId parent, std::string_view name,
-                                             InodeId directory);
 
   // Returns current attributes after checking `access_mask`, with no round trip if they are cached.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,

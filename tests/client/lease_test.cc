@@ -6,6 +6,8 @@
 namespace quorumfs::client {
 namespace {
 
+constexpr int kBurstSize = 10;
+
 class LeaseTest : public ScriptedCluster {
  public:
   LeaseTest() { start_client(); }
@@ -17,15 +19,26 @@ class LeaseTest : public ScriptedCluster {
     return query_count == previous_count;
   }
 
-  void acquire_leases() {
-    for (int index = 0; index < 3; ++index) is_lookup_local();
+  // Looks `name` up in a burst, which makes the client request leases.
+  void repeat_lookups(const std::string& name) {
+    for (int index = 0; index < kBurstSize; ++index) is_lookup_local(kRootInode, name);
     simulation.run_for(2ms);
   }
 
+  void acquire_leases() { repeat_lookups("directory"); }
+
   void acquire_entries() {
     listed_names = {"file", "file-2"};
-    for (int index = 0; index < 3; ++index) is_lookup_local(kRootInode, "file");
-    simulation.run_for(2ms);
+    repeat_lookups("file");
+  }
+
+  // Returns whether the client comes to answer the lookup itself, if it keeps being asked.
+  bool becomes_local() {
+    for (int index = 0; index < 100 && !is_lookup_local(); ++index) {
+      acquire_leases();
+      simulation.run_for(100ms);
+    }
+    return is_lookup_local();
   }
 
   InodeId create_file(Location location, uint32_t type) {
@@ -36,10 +49,6 @@ class LeaseTest : public ScriptedCluster {
 
   Task<Result<MutationResult>> rename_directory(const std::string& path = "directory") {
     return client->mutate({}, operation::Rename{{.path = path}, {.path = "other"}});
-  }
-
-  std::optional<LeaseHold> hold_directory() {
-    return client->hold_leased_entry(kRootInode, "directory", get_inode("directory"));
   }
 
   void recall_lease() {
@@ -58,13 +67,18 @@ TEST_F(LeaseTest, RepeatedLookupsStayLocalWhileInUse) {
   }
 }
 
-TEST_F(LeaseTest, AnIdleClientReleasesItsLeasesAndSendsOnlyHeartbeats) {
+TEST_F(LeaseTest, AnIdleClientReleasesItsLeasesAndSendsNoMoreThanOneThatHadNone) {
+  const auto count_idle_frames = [&] {
+    const uint64_t frame_count = client_machine.get_network().get_sent_frame_count();
+    simulation.run_for(10min);
+    return client_machine.get_network().get_sent_frame_count() - frame_count;
+  };
+  const uint64_t frame_count_without_leases = count_idle_frames();
   acquire_leases();
-  simulation.run_for(40s);
-  EXPECT_EQ(list_operations<operation::ReleaseLeases>().at(0).inodes.size(), 2);
-  const uint64_t frame_count = client_machine.get_network().get_sent_frame_count();
-  simulation.run_for(30s);
-  EXPECT_LE(client_machine.get_network().get_sent_frame_count() - frame_count, 22);
+  simulation.run_for(10min);
+  EXPECT_EQ(list_operations<operation::ReleaseLeases>().at(0).inodes.size(),
+            list_operations<operation::AcquireLease>().size());
+  EXPECT_LE(count_idle_frames(), frame_count_without_leases * 21 / 20);
 }
 
 TEST_F(LeaseTest, ANodeDecidesIfThePermissionIsNotCertain) {
@@ -108,9 +122,7 @@ TEST_F(LeaseTest, ARecallReleasesTheLeaseAndDelaysTheNext) {
   recall_lease();
   acquire_leases();
   EXPECT_FALSE(is_lookup_local());
-  simulation.run_for(2s);
-  acquire_leases();
-  EXPECT_TRUE(is_lookup_local());
+  EXPECT_TRUE(becomes_local());
 }
 
 TEST_F(LeaseTest, AGrantThatArrivesAfterItsRecallIsIgnored) {
@@ -180,9 +192,7 @@ TEST_F(LeaseTest, AGrantIsIgnoredWhileACancelledRenameMayStillRun) {
   for (Node& node : nodes) node.delay = 0s;
   acquire_leases();
   EXPECT_FALSE(is_lookup_local());
-  simulation.run_for(1s);
-  acquire_leases();
-  EXPECT_TRUE(is_lookup_local());
+  EXPECT_TRUE(becomes_local());
 }
 
 TEST_F(LeaseTest, AbsentNamesInANewDirectoryNeedNoRoundTrip) {
@@ -195,15 +205,21 @@ TEST_F(LeaseTest, AbsentNamesInANewDirectoryNeedNoRoundTrip) {
   EXPECT_FALSE(is_lookup_local(directory, "absent"));
 }
 
-TEST_F(LeaseTest, FrequentRecallsSuspendRequestsForEntries) {
+TEST_F(LeaseTest, AClientWhoseLeasesKeepBeingRecalledDelaysFewWriters) {
+  // Returns true if another client's change in a new directory has to recall a lease.
+  const auto create_contended_directory = [&] {
+    const InodeId directory = create_file({.path = "directory"}, S_IFDIR);
+    simulation.run_for(1ms);  // An idle session first has to renew its term.
+    const bool is_leased = is_lookup_local(directory, "absent");
+    if (is_leased) recall_lease();
+    return is_leased;
+  };
   size_t recall_count = 0;
-  while (is_lookup_local(create_file({.path = "directory"}, S_IFDIR), "absent")) {
-    recall_lease();
-    ASSERT_LT(++recall_count, 40);
-  }
-  EXPECT_GT(recall_count, 30);
-  simulation.run_for(1s);
-  EXPECT_TRUE(is_lookup_local(create_file({.path = "directory-2"}, S_IFDIR), "absent"));
+  for (int index = 0; index < 1000; ++index) recall_count += create_contended_directory() ? 1 : 0;
+  EXPECT_LT(recall_count, 40);
+
+  simulation.run_for(1min);
+  for (int index = 0; index < 20; ++index) EXPECT_TRUE(create_contended_directory());
 }
 
 TEST_F(LeaseTest, OneListingAnswersLookupStatAndOpen) {
@@ -245,34 +261,6 @@ TEST_F(LeaseTest, AnOwnWriteSuspendsOnlyItsFile) {
   simulation.run_for(1ms);
   EXPECT_TRUE(is_lookup_local(kRootInode, "file-2"));
   EXPECT_FALSE(is_lookup_local(kRootInode, "file"));
-}
-
-TEST_F(LeaseTest, AHeldLeaseIsUnusedAfterItsRecallAndReleasedAfterTheHold) {
-  acquire_leases();
-  auto hold = hold_directory();
-  ASSERT_TRUE(hold);
-  recalled_directories = {get_inode("directory")};
-  ++txid;
-  simulation.run_for(30ms);
-  EXPECT_FALSE(is_lookup_local());
-  EXPECT_FALSE(hold_directory());
-  EXPECT_FALSE(recalled_directories.empty());
-  hold.reset();
-  simulation.run_for(3ms);
-  EXPECT_TRUE(recalled_directories.empty());
-}
-
-TEST_F(LeaseTest, AHoldIsValidOnlyWithinTheTermAndTheEpoch) {
-  acquire_leases();
-  const auto hold = hold_directory();
-  const auto is_valid_for = [&](Duration duration) {
-    return hold && hold->is_valid_until(client->get_runtime().get_time() + duration);
-  };
-  EXPECT_TRUE(is_valid_for(0s));
-  EXPECT_FALSE(is_valid_for(kLeaseTerm));
-  ++lease_epoch;
-  simulation.run_for(500ms);
-  EXPECT_FALSE(is_valid_for(0s));
 }
 
 }  // namespace

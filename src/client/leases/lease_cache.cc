@@ -86,12 +86,6 @@ bool LeaseCache::has_binding(InodeId directory) {
   return lease != nullptr && !lease->binding.path.empty();
 }
 
-void LeaseCache::remove_hold(InodeId directory) {
-  if (--hold_counts_.at(directory) > 0) return;
-  hold_counts_.erase(directory);
-  hold_ended_.notify_all();
-}
-
 std::vector<InodeId> LeaseCache::age_leases(uint32_t max_age, size_t max_count) {
   std::vector<std::pair<uint32_t, InodeId>> unused;
   for (auto& [directory, lease] : leases_) {

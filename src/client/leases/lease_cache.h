@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/notifier.h"
 #include "client/leases/entry_cache.h"
 #include "client/view/plain_name.h"
 #include "protocol/client_messages.h"
@@ -51,12 +50,6 @@ class LeaseCache {
   bool has_binding(InodeId directory);
   bool has_entries(InodeId directory) { return covers_response(directory, UINT64_MAX, UINT64_MAX); }
 
-  // See LeaseHold.
-  void add_hold(InodeId directory) { ++hold_counts_[directory]; }
-  void remove_hold(InodeId directory);
-  bool is_held(InodeId directory) const { return hold_counts_.contains(directory); }
-  auto wait_for_hold_end() { return hold_ended_.wait(); }
-
   // Counts all leases that the cluster has granted, trusted or not.
   size_t get_lease_count() const { return leases_.size(); }
 
@@ -101,8 +94,6 @@ class LeaseCache {
   absl::flat_hash_map<InodeId, Lease> leases_;
   absl::flat_hash_map<std::pair<InodeId, std::string>, InodeId> children_;
   EntryCache entries_;  // Of the leases with LeaseScope::entries.
-  absl::flat_hash_map<InodeId, size_t> hold_counts_;
-  Notifier hold_ended_;
 
   uint64_t version_ = 0;
   std::array<Slot, 8192> slots_;

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
-#include "client/leases/pending_change.h"
 #include "client/routing/node_call.h"
 #include "client/routing/query_answer.h"
 
@@ -245,12 +244,8 @@ Task<> LeaseManager::release_leases(std::vector<InodeId> directories) {
     const auto begin = directories.end() - std::min(directories.size(), kMaxReleaseCount);
     const MutateRequest release{.operation = operation::ReleaseLeases{{begin, directories.end()}}};
     directories.erase(begin, directories.end());
-    PendingChange suspension(cache_, release);  // Ends the use of the leases at once.
-    for (const InodeId directory : std::get<operation::ReleaseLeases>(release.operation).inodes) {
-      while (cache_.is_held(directory)) co_await cache_.wait_for_hold_end();
-    }
-    // After a failure the cluster revokes the leases by expiry.
-    suspension.record_result(co_await session_.submit(release, /*has_timeout=*/false));
+    // The session ends the use of the leases at once. After a failure the cluster revokes them.
+    std::ignore = co_await session_.submit(release, /*has_timeout=*/false);
   }
 }
 
