@@ -40,7 +40,7 @@ So `chmod` does not know about ACLs, and the two cannot disagree.
 
 ## The comparison with ext4
 
-`test_permissions_against_ext4.py` makes the same random calls on a mount and on an ext4 image, with random
+`test_permissions_against_ext4.py` makes the same random calls on a mount and on ext4, with random
 uids, groups, capabilities and user namespaces. It compares each result, and then all modes, owners and
 xattrs. The first 10,000 calls on each of two mounts found no difference in the servers' rules, and these in the mount:
 

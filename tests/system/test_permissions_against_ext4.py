@@ -191,10 +191,13 @@ def compare_random_calls(seed: int, root: Path, ext4_root: Path, is_caller_visib
 
 @pytest.fixture
 def ext4_directory(scratch_directory: Path) -> Iterator[Path]:
-    if not Path("/dev/loop-control").exists():
-        pytest.skip("an ext4 image needs loop devices")
     image, directory = scratch_directory / "ext4.image", scratch_directory / "ext4"
     directory.mkdir()
+    if "ext4" in run_command("findmnt", "--output=FSTYPE", "--target", directory).stdout:
+        yield directory
+        return
+    if not Path("/dev/loop-control").exists():
+        pytest.skip("an ext4 image needs loop devices")
     run_command("mkfs.ext4", "-q", "-b", "4096", image, "32M")
     run_command("mount", "-o", "loop", image, directory)
     with contextlib.ExitStack() as cleanup:
