@@ -41,6 +41,7 @@ void FaultInjector::resume_superseded_master() {
   }
   SimulatedMachine& machine = original.get_machine();
   machine.set_paused(random_.draw_bool(0.8));
+  machine.get_network().reset_connections();
   SimulatedNode& replacement = cluster_.replace_machine(original);
   if (random_.draw_bool(0.5)) {
     replacement.get_machine().get_disk().restore_image(machine.get_disk().save_image());
