@@ -11,7 +11,7 @@ constexpr uint64_t kMaxRecordSize = 2 * kMiB;
 
 struct Preamble {
   std::array<char, 8> magic = {'Q', 'F', 'S', 'B', 'A', 'C', 'K', 'P'};
-  uint64_t version = 1;
+  uint64_t version = 2;  // Version 1 lacks DeclareBaseDirectory.
 };
 
 struct RecordPrefix {
@@ -41,7 +41,7 @@ Result<backup::Header> BackupStream::read_header() {
   if (preamble.magic != Preamble().magic) {
     return make_error(ErrorCode::corruption, "the input is not a backup stream");
   }
-  if (preamble.version != Preamble().version) {
+  if (preamble.version == 0 || preamble.version > Preamble().version) {
     return make_error(ErrorCode::version_mismatch,
                       "unsupported backup stream: version={} supported_version={}",
                       preamble.version, Preamble().version);
