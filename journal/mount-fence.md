@@ -22,6 +22,9 @@ need a path, and each event supplies one: the first read through each bind mount
 path, and lowers the fence for that mount. Ignore masks on inodes would work too, but would cost every file's
 first read three more upcalls.
 
+That first read fails if the kernel cannot open its file for the event, as for a dead daemon's handle, and the error is then
+`EPERM`. So a restarted daemon also lowers the fence through the mount point, if that still shows the mount.
+
 ## Why there are two groups
 
 The daemon checks its deadline and then adds the ignore mask. If it is paused in between, the supervisor

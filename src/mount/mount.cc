@@ -76,6 +76,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   WorkerPool attach_thread("attach", 1);
   FanotifyFence fence(loop, resources);
   SharedRestartState restart_state(*resources.state);
+  const bool has_old_readers = !restart_state.list_grants().empty();
   FuseKernel kernel(loop, resources.device.get(), resources.state->device_number,
                     restart_state.get_generation());
   CacheOwner cache(client, kernel, fence, restart_state);
@@ -93,10 +94,12 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   QFS_CO_TRY(session.start_serving());
   QFS_CO_TRY(co_await supervisor.start_supervision());
   QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
-  if (options.is_hard) client.disable_timeout();
   on_ready();
 
   TaskScope scope;
+  if (has_old_readers) {  // They keep the mount busy anyway.
+    scope.spawn(fence.lower_for_mount_point(options.mount_point, resources.state->device_number));
+  }
   scope.spawn(close_dead_sessions(client, *resources.state));
   scope.spawn(forward_signal(signal, resources.stop_event.get()));
   scope.spawn(finish_on_stop(loop, resources.stop_event.get(), session.get_outcome()));
@@ -141,8 +144,11 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
     shared.is_attached = true;
     return {};
   };
-  const Status status =
-      co_await run_daemon(loop, client, options, resources, attach, [&] { on_ready(root_txid); });
+  const auto finish_start = [&] {
+    if (options.is_hard) client.disable_timeout();
+    on_ready(root_txid);
+  };
+  const Status status = co_await run_daemon(loop, client, options, resources, attach, finish_start);
   unmount_if_ended(resources, options);
   co_return status;
 }
@@ -167,6 +173,7 @@ Task<Status> resume_mount(EventLoop& loop, Network& network, client::ClientOptio
   const auto client =
       QFS_CO_TRY(create_client(loop, network, std::move(client_options), *resources.state));
   ++resources.state->generation;
+  if (options.is_hard) client->disable_timeout();
   const Status status =
       co_await run_daemon(loop, *client, options, resources, [] { return Status(); }, [] {});
   unmount_if_ended(resources, options);

@@ -76,6 +76,14 @@ def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(cluster: Cluster)
     old_directory = os.open(mount.path, os.O_RDONLY)
     os.write(old_file, b"old")
     mount.kill_daemon()
+    assert (mount.path / "old").stat().st_size == 3
+
+    def read_fails_with_eio() -> bool:
+        with pytest.raises(OSError) as failure:
+            os.pread(old_file, 3, 0)
+        return failure.value.errno == errno.EIO
+
+    wait_until(read_fails_with_eio, "the fence is lowered, so that it causes no EPERM")
     with open_descriptor(mount.path / "new") as new_file, os.scandir(mount.path):
         os.write(new_file, b"new")
         calls: list[Callable[[], object]] = [

@@ -150,9 +150,14 @@ Status remount_filesystem(const std::string& mount_point, const MountFlags& flag
   return {};
 }
 
+FileDescriptor open_mount_root(const std::string& mount_point, dev_t device_number) {
+  FileDescriptor root(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
+  const Result<dev_t> shown_number = get_device_number(root.get(), "");
+  return shown_number && *shown_number == device_number ? std::move(root) : FileDescriptor();
+}
+
 void detach_mount(const std::string& mount_point, dev_t device_number) {
-  const Result<dev_t> shown_number = get_device_number(AT_FDCWD, mount_point);
-  if (!shown_number || *shown_number != device_number) return;
+  if (!open_mount_root(mount_point, device_number).is_open()) return;
   if (umount2(mount_point.c_str(), MNT_DETACH) == 0) return;
   const char* arguments[] = {"fusermount3", "-uzq", "--", mount_point.c_str(), nullptr};
   pid_t pid = 0;

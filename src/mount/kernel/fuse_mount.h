@@ -27,6 +27,10 @@ Status attach_mount(const FileDescriptor& detached_root, const std::string& moun
 // Replaces the flags of the QuorumFS mount at `mount_point`.
 Status remount_filesystem(const std::string& mount_point, const MountFlags& flags);
 
+// Returns an O_PATH descriptor, or none if `mount_point` no longer shows the filesystem with
+// `device_number`. The mount is busy while it is open.
+FileDescriptor open_mount_root(const std::string& mount_point, dev_t device_number);
+
 // Unmounts lazily, unless `mount_point` no longer shows the filesystem with `device_number`.
 void detach_mount(const std::string& mount_point, dev_t device_number);
 

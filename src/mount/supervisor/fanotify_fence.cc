@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "io/posix_time.h"
+#include "mount/kernel/fuse_mount.h"
 #include "mount/supervisor/descriptor_events.h"
 
 namespace quorumfs::mount {
@@ -50,7 +51,8 @@ class FanotifyFence::Call final : public BlockedCall {
   // Later reads through the same mount cause no event.
   Future<bool> lower_for_mount() {
     return fence_.loop_.offload_to(fence_.event_thread_, [&fence = fence_, file = file_]() mutable {
-      fence.groups_.lower_for_mount(*std::exchange(file, {}), [&] { return !fence.is_raised(); });
+      fence.groups_.lower_for_mount(*std::exchange(file, {}), nullptr,
+                                    [&] { return !fence.is_raised(); });
       return true;
     });
   }
@@ -125,6 +127,14 @@ bool FanotifyFence::claim_open(pid_t thread_id, uint64_t node_id) {
   return true;
 }
 
+Task<> FanotifyFence::lower_for_mount_point(std::string mount_point, dev_t device_number) {
+  while (is_raised()) co_await state_changed_.wait();
+  event_thread_.submit_job([this, mount_point = std::move(mount_point), device_number] {
+    const FileDescriptor root = open_mount_root(mount_point, device_number);
+    if (root.is_open()) groups_.lower_for_mount(root, ".", [this] { return !is_raised(); });
+  });
+}
+
 bool FanotifyFence::has_expired() const {
   return MonotonicTime(read_clock(CLOCK_BOOTTIME)) >= raise_time_.load();
 }
@@ -144,7 +154,9 @@ Task<> FanotifyFence::receive_events() {
     if (backlog_round_count_ == 0) continue;
     // A killed caller takes its event out of the queue.
     backlog_round_count_ = std::min(backlog_round_count_ - 1, groups_.get_max_queue_length());
-    if (backlog_round_count_ == 0) is_raised_ = false;
+    if (backlog_round_count_ > 0) continue;
+    is_raised_ = false;
+    state_changed_.notify_all();
   }
 }
 

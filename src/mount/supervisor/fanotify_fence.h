@@ -26,6 +26,11 @@ class FanotifyFence final : public Fence {
   // succeed at once and leave the kernel's caches as they are.
   bool claim_open(pid_t thread_id, uint64_t node_id);
 
+  // Once the fence is lowered, spares the mount at `mount_point` the events of its first read. The
+  // kernel cannot open a dead daemon's file for an event, and would fail its read with EPERM
+  // instead of EIO.
+  Task<> lower_for_mount_point(std::string mount_point, dev_t device_number);
+
  private:
   class Call;
 

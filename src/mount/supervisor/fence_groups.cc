@@ -70,14 +70,14 @@ void FenceGroups::raise_fence() const {
   }
 }
 
-void FenceGroups::lower_for_mount(const FileDescriptor& file,
+void FenceGroups::lower_for_mount(const FileDescriptor& file, const char* path,
                                   absl::FunctionRef<bool()> may_lower) const {
   constexpr unsigned kFlags =
       FAN_MARK_ADD | FAN_MARK_MOUNT | FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY;
   if (!may_lower()) return;
   for (const FileDescriptor& group : groups) {
     // After a failure, the next read through this mount tries again.
-    std::ignore = fanotify_mark(group.get(), kFlags, FAN_ACCESS_PERM, file.get(), nullptr);
+    std::ignore = fanotify_mark(group.get(), kFlags, FAN_ACCESS_PERM, file.get(), path);
     if (!may_lower()) return raise_fence();
   }
 }

@@ -33,9 +33,10 @@ struct FenceGroups {
 
   void raise_fence() const;
 
-  // `may_lower` must turn false before a raise that has to last. One thread at a time may call
-  // this, and it may send a request to the daemon.
-  void lower_for_mount(const FileDescriptor& file, absl::FunctionRef<bool()> may_lower) const;
+  // `path` is null, or "." for an O_PATH directory. `may_lower` must turn false before a raise that
+  // has to last. One thread at a time may call this, and it may send a request to the daemon.
+  void lower_for_mount(const FileDescriptor& file, const char* path,
+                       absl::FunctionRef<bool()> may_lower) const;
 
   // Denies the events that were read as a descriptor of at most `max_descriptor`.
   void deny_read_events(int max_descriptor) const;
