@@ -86,6 +86,28 @@ TEST_F(OpenFileLeaseTest, ANewSessionRestoresTheLeasesAndTheOpenSet) {
   EXPECT_EQ(read_text(*files[1]), "x");
 }
 
+TEST_F(OpenFileLeaseTest, AnOpenReturnsEachOwnChangeThatFinishedBeforeIt) {
+  start_reader({});
+  const InodeId file = create_file({.path = "file"});
+  ASSERT_TRUE(run_task(reader->connect()));
+  // The term has then ended, so the open waits for a renewal after it has read the attributes.
+  simulation.run_for(2s);
+  uint64_t size = 0;
+  const auto append_repeatedly = [&]() -> Task<> {
+    const operation::Write append{.location = {file}, .appends = true};
+    while (true) {
+      size = (co_await reader->mutate({}, append, Buffer::copy_from("x"))).value().attributes->size;
+    }
+  };
+  const auto open_and_check = [&]() -> Task<> {
+    const auto handle = (co_await cache->open_file(file)).value();
+    EXPECT_GE(handle->get_attributes_at_open().size, size);
+  };
+  TaskScope tasks;
+  tasks.spawn(append_repeatedly());
+  run_task(open_and_check());
+}
+
 TEST_F(OpenFileLeaseTest, TheDeadlineEndsWithTheLastOpenFile) {
   open_new_files(2);
   const InodeId file = files[0]->get_inode();

@@ -111,6 +111,12 @@ bool FileLeaseTable::record_grant(const MutationResult& result) {
   return true;
 }
 
+void FileLeaseTable::record_own_change(const MutationResult& result) {
+  if (result.attributes && leases_.contains(result.attributes->inode)) {
+    record_version({result.txid, *result.attributes});
+  }
+}
+
 Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
                                                       FileVersion version) {
   const InodeId inode = file.get_inode();

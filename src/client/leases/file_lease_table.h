@@ -51,6 +51,9 @@ class FileLeaseTable {
   // Records the lease in `result`. Returns false if a release may have followed the grant.
   bool record_grant(const MutationResult& result);
 
+  // An own change causes no recall, so an open in progress learns of it here.
+  void record_own_change(const MutationResult& result);
+
   // Waits until `file` is leased and the deadline covers it. Returns `version` or a later one,
   // which the caller must pass to the ExternalCache without suspending.
   Task<Result<FileVersion>> expose_file(ReaderTable::File& file, FileVersion version);

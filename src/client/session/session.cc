@@ -173,7 +173,9 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
                          make_expiry_error());
   }
   if (change) change->record_result(result);
-  if (result) router_.observe_membership_epoch(result->membership_epoch);
+  if (!result) co_return result;
+  file_leases_.record_own_change(*result);
+  router_.observe_membership_epoch(result->membership_epoch);
   co_return result;
 }
 
