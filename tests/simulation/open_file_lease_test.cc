@@ -22,7 +22,7 @@ class OpenFileLeaseTest : public ClientFixture {
       co_return {};
     };
     std::vector<Task<Status>> opens;
-    for (size_t index = 0; index < count; ++index) opens.push_back(open_new_file(index));
+    while (opens.size() < count) opens.push_back(open_new_file(opens.size()));
     ASSERT_TRUE(run_task(run_concurrently(std::move(opens))));
     ASSERT_TRUE(cache->may_answer());
   }

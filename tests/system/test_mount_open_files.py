@@ -110,14 +110,14 @@ def test_expired_session_fences_only_what_relied_on_a_lock(cluster: Cluster) -> 
         assert cat.communicate(b"text")[0] == b"text" and cat.returncode == 0
         os.pwrite(unlocked, b"N", 0)
         os.fchmod(unlocked, 0o600)
-        for change in (
-            lambda: os.write(locked, b"x"),
-            lambda: os.ftruncate(locked, 1),
-            lambda: os.fchmod(locked, 0o600),
-            lambda: os.setxattr(locked, "user.name", b"value"),
-        ):
-            with expect_errno(errno.EIO):
-                change()
+        with expect_errno(errno.EIO):
+            os.write(locked, b"x")
+        with expect_errno(errno.EIO):
+            os.ftruncate(locked, 1)
+        with expect_errno(errno.EIO):
+            os.fchmod(locked, 0o600)
+        with expect_errno(errno.EIO):
+            os.setxattr(locked, "user.name", b"value")
 
         # The new session has leased the file, and reports it open.
         with open_descriptor(other / "unlocked", os.O_WRONLY | os.O_APPEND) as writer:

@@ -305,6 +305,7 @@ Task<Status> FileLeaseTable::restore_batch(std::vector<InodeId> files) {
   // While a file is in the ReaderTable, its lease is not released.
   std::vector<std::shared_ptr<ReaderTable::File>> readers;
   std::erase_if(files, [&](InodeId file) { return !lapsed_files_.contains(file); });
+  readers.reserve(files.size());
   for (const InodeId file : files) readers.push_back(readers_.find_file(file));
 
   const uint64_t epoch = directories_->get_epoch();
@@ -334,6 +335,7 @@ Task<Status> FileLeaseTable::acquire_batch(const std::vector<InodeId>& files) {
       co_return {};
     };
     std::vector<Task<Status>> requests;
+    requests.reserve(files.size());
     for (const InodeId file : files) requests.push_back(acquire_one(file));
     co_return co_await run_concurrently(std::move(requests));
   }
