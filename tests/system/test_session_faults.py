@@ -134,6 +134,7 @@ def test_huge_lagging_listing_fails_over_only_if_unchanged(cluster: Cluster) -> 
         assert next(unchanged).name == next(changed).name
         cluster.kill_nodes("slave-1")
         assert len(list(unchanged)) == file_count - 1
+        (directory.parent / "other").touch()  # The next checkpoint is then newer than the view.
         cluster.stop_all_nodes()  # No node retains the view now.
         cluster.start_all_nodes()
         (directory / "new").touch()
