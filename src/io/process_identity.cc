@@ -9,7 +9,9 @@ namespace {
 
 constexpr size_t kMaxRefusalCount = 256;
 constexpr Duration kRefusalLifetime = 3s;
-constexpr Duration kMinConflictDuration = 500ms;
+// A process that keeps running sends several heartbeats a second.
+constexpr Duration kMaxRefusalGap = 1s;
+constexpr Duration kMinConflictDuration = 1500ms;
 constexpr Duration kLogInterval = 1min;
 
 std::string describe_refusal(const std::string& name, const std::string& host, const Error& error) {
@@ -87,7 +89,7 @@ void ProcessIdentity::record_refusal(const PeerIdentity& peer, const Error& erro
   }
   const auto [entry, is_new] = refusals_.try_emplace(key);
   Refusal& refusal = entry->second;
-  if (is_new || !refusal.is_current(now)) refusal.first_time = now;
+  if (is_new || now - refusal.last_time >= kMaxRefusalGap) refusal.first_time = now;
   refusal.last_time = now;
   refusal.error = error;
   refusal.is_node = peer.role == CredentialRole::master || peer.role == CredentialRole::read_node;

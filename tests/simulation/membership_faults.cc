@@ -55,8 +55,10 @@ void FaultInjector::resume_superseded_master() {
   }
   std::ranges::copy_if(clients_.machines, std::back_inserter(side),
                        [this](const SimulatedMachine*) { return random_.draw_bool(0.5); });
+  // The reset arrives before the partition, and the next connections reach the original.
+  replacement.get_machine().get_network().reset_connections();
+  simulation_.run_for(4ms);
   simulation_.isolate_machines(side);
-  for (SimulatedMachine* member : side) member->get_network().reset_connections();
   machine.set_paused(false);
   simulation_.run_for(random_.draw_duration(200ms, 1500ms));
   simulation_.unblock_all_links();
