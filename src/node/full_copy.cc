@@ -28,6 +28,8 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
 
 Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
                                          std::span<const fs::EmbeddedChunk> embedded_chunks) {
+  QFS_ASSERT(changes.txid == parts_.feed.get_txid() + 1, "txid={} feed_txid={}", changes.txid,
+             parts_.feed.get_txid());
   if (!reserve_.admit_transaction()) co_await reserve_.wait_for_checkpoint_start();
   if (!embedded_chunks.empty()) co_await parts_.chunks.wait_for_buffer_space();
   if (const Status status = co_await parts_.tree.apply(changes); !status) {
@@ -40,6 +42,8 @@ Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
 
 Task<Status> FullCopy::run_resync(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
   QFS_CO_TRY(co_await resync_.run(std::move(sources), minimum_txid));
+  QFS_ASSERT(parts_.tree.get_txid() >= minimum_txid, "txid={} minimum_txid={}",
+             parts_.tree.get_txid(), minimum_txid);
   resync_finished_.notify_all();
   co_return {};
 }
@@ -102,6 +106,8 @@ void FullCopy::record_resync() {
 }
 
 void FullCopy::record_checkpoint(Txid txid) {
+  QFS_ASSERT(txid <= parts_.tree.get_txid(), "checkpoint_txid={} txid={}", txid,
+             parts_.tree.get_txid());
   pins_.record_checkpoint();
   if (callbacks_.on_checkpoint) callbacks_.on_checkpoint(txid);
 }

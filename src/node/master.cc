@@ -206,6 +206,10 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
   QFS_CO_TRY(co_await full_copy_->apply_transaction(applied->changes.change_set,
                                                     applied->embedded_chunks));
 
+  QFS_ASSERT(tree_->get_txid() == entry.position.txid, "tree_txid={} entry_txid={}",
+             tree_->get_txid(), entry.position.txid);
+  QFS_ASSERT(!entry.membership || entry.membership->epoch == applied_state_.membership.epoch + 1,
+             "txid={} applied_epoch={}", entry.position.txid, applied_state_.membership.epoch);
   applied_state_.position = entry.position;
   if (entry.membership) applied_state_.membership = *entry.membership;
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());

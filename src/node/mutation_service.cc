@@ -133,7 +133,8 @@ Task<Result<MutationResult>> MutationService::commit_command(fs::Command& comman
                                                              MonotonicTime deadline) {
   command.tag = next_tag_++;
   PendingCommand pending;
-  commands_by_tag_[command.tag] = &pending;
+  const bool is_new = commands_by_tag_.emplace(command.tag, &pending).second;
+  QFS_ASSERT(is_new, "duplicate command: tag={}", command.tag);
   pending_commands_.push_back(pending);
   const absl::Cleanup erase_command = [&] { commands_by_tag_.erase(command.tag); };
 
