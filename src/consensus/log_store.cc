@@ -9,6 +9,18 @@ namespace {
 
 constexpr uint64_t kMaxReadSize = 4 * kMiB;
 constexpr uint64_t kMaxSequenceGap = uint64_t{1} << 32;
+// Each new log starts at a random sequence, so only the copies of one log are this close.
+constexpr uint64_t kMaxFirstSequence = uint64_t{1} << 63;
+constexpr uint64_t kMaxCopyDistance = uint64_t{1} << 44;
+
+// A counter that another log has left is no evidence for or against the log at `sequence`.
+std::optional<uint64_t> load_own_counter(const RuntimeCounter& counter, uint64_t sequence) {
+  const std::optional<uint64_t> value = counter.load();
+  if (value && std::max(*value, sequence) - std::min(*value, sequence) > kMaxCopyDistance) {
+    return std::nullopt;
+  }
+  return value;
+}
 
 }  // namespace
 
@@ -23,7 +35,7 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
   if (!has_superblock) {
     const bool is_new_cluster = bootstraps && file_->get_allocated_size() == 0;
     superblock_ = {
-        .write_sequence = runtime_.get_random().draw_index(kMaxSequenceGap),
+        .write_sequence = runtime_.get_random().draw_index(kMaxFirstSequence),
         .ring_size = align_down(log_size, kDiskBlockSize),
         .salt = runtime_.get_random()(),
         .is_bootstrapped = is_new_cluster,
@@ -111,7 +123,7 @@ Task<uint64_t> LogStore::find_highest_sequence() {
 }
 
 Task<DiskState> LogStore::determine_disk_state(bool is_intact) {
-  const std::optional<uint64_t> counter = counter_.load();
+  const std::optional<uint64_t> counter = load_own_counter(counter_, write_sequence_);
   const uint64_t recovered_sequence = write_sequence_;
   // The process may have ended between a write and the update of the counter.
   if (is_intact && (counter == recovered_sequence || counter == recovered_sequence - 1)) {
@@ -125,11 +137,12 @@ Task<DiskState> LogStore::determine_disk_state(bool is_intact) {
   if (is_intact && !counter && highest_sequence <= recovered_sequence + 1) {
     co_return DiskState::unverified;
   }
-  if (superblock_.hard_state.disk_state == DiskState::stale) co_return DiskState::stale;
-  QFS_LOG(warning,
-          "the log is damaged or an older copy: write_sequence={} highest_sequence={} "
-          "runtime_counter={} end_offset={}",
-          recovered_sequence, highest_sequence, counter.value_or(0), end_.offset);
+  if (superblock_.hard_state.disk_state != DiskState::stale) {
+    QFS_LOG(warning,
+            "the log is damaged or an older copy: write_sequence={} highest_sequence={} "
+            "runtime_counter={} end_offset={}",
+            recovered_sequence, highest_sequence, counter.value_or(0), end_.offset);
+  }
   co_return DiskState::stale;
 }
 

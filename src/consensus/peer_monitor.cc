@@ -114,7 +114,7 @@ bool PeerMonitor::accept_process(Peer& peer, uint64_t run_id) {
 void PeerMonitor::handle_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   peer.report = heartbeat.report;
   // Any other disk may be a temporary one, whose version says nothing about the real disk.
-  if (peer.report.disk_state == DiskState::verified) {
+  if (peer.report.disk_state == DiskState::verified && peer.report.commit.txid > 0) {
     peer.disk_version = std::max(peer.disk_version, peer.report.disk_version);
   }
   peer.lists_self_as_member = heartbeat.is_receiver_member;

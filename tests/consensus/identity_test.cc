@@ -136,6 +136,24 @@ TEST_F(IdentityTest, StartOnAnEmptyMountPointLeavesTheRealDiskUsable) {
   EXPECT_TRUE(wait_until_serving());
 }
 
+TEST_F(IdentityTest, StartOnAnEmptyMountPointWithATokenLeavesTheRealDiskUsable) {
+  TestMaster& master = *followers[0];
+  master.kill_process();
+  const SimulatedDisk::Image image = master.machine.get_disk().save_image();
+  master.wipe_disk();
+  master.start_process(/*bootstraps=*/true);
+  for (const TestMaster& peer : masters) simulation.block_link(peer.machine, master.machine);
+  simulation.run_for(1s);
+  master.kill_process();
+  simulation.unblock_all_links();
+
+  master.machine.get_disk().restore_image(image);
+  master.start_process();
+  master.process->set_data_missing(true);
+  simulation.run_for(5s);
+  EXPECT_EQ(get_status(master).disk_state, DiskState::unverified);
+}
+
 TEST_F(IdentityTest, ReinstalledMajorityDoesNotOverwriteTheSurvivors) {
   ASSERT_LT(commit_commands(*sequencer, 10), kCommitDuration);
   const Txid txid = get_highest_applied_txid();
