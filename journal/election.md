@@ -33,7 +33,7 @@ count again under that log's membership. Here a master that would lose fetches t
 campaigns. Any master that reaches a majority can still take over, but the vote is plain Raft, and the usual
 takeover fetches nothing.
 
-Votes then need no incarnation. A master that lost its disk counts again only after a quorum has committed its
+A vote that was forgotten then needs no incarnation ([identity.md](identity.md) covers a process that outlives its replacement). A master that lost its disk counts again only after a quorum has committed its
 new incarnation. A candidate that holds its forgotten vote campaigned with a log that lacks that entry, so
 that quorum refuses it, and its campaign ends if its log changes. The model checks a forgotten vote with five
 masters and one entry, and with three masters and two. Five masters with two entries did not finish in 13

@@ -27,6 +27,20 @@ Two first attempts with real processes caught nothing:
   drops nothing that has reached it. Only the simulator catches a missing flush of the log.
 - Without the cycle check, the Stall scenario's recorded load passed twice. It takes the dedicated test.
 
+## Untidy faults
+
+The first faults lost a whole disk or nothing, ended within 6 s, and waited for `data_complete` before the next loss. The simulator now
+restores any subset of a node's files, resumes superseded masters, slows links, keeps disks full, crashes clients and outlasts sessions. It
+destroys the next disk as soon as the last one's master serves. New workloads take locks, and run as users under a quota.
+
+A superseded process that counts is caught in 3 of the first 19 seeds, by stale reads and by a lock that two clients hold. The first two
+versions of that fault never forked the cluster. The peers' connections stayed with the suspended machine for the 3 s until they reconnect,
+so the replacement had not caught up when the split began. Then the resets that should have moved them back were held up by the partition
+itself. A fault proves nothing until its planted bug is caught.
+
+The first planted bug, an incarnation that does not rise, was caught only because it also broke the disk versions. It was replaced by one
+that forks.
+
 ## Fuzzing
 
 Random bytes rarely decode and never pass a checksum. So each input is an encoded value, most mutations
