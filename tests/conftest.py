@@ -5,3 +5,6 @@ import pytest
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full-size", action="store_true", help="use full data sizes and durations")
+    parser.addoption(
+        "--rounds", type=int, default=1, help="how often the recorded tests repeat their faults"
+    )

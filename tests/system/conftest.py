@@ -89,3 +89,8 @@ def disks(cluster: Cluster) -> Iterator[dict[str, LoopDisk]]:
 @pytest.fixture
 def is_full_size(request: pytest.FixtureRequest) -> bool:
     return bool(request.config.getoption("--full-size"))
+
+
+@pytest.fixture
+def round_count(request: pytest.FixtureRequest) -> int:
+    return int(request.config.getoption("--rounds"))

@@ -1,40 +1,22 @@
 """Masters whose wall clocks are wrong."""
 
 import json
-import os
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, run_command, wait_until
+from harness import Cluster, ClusterFactory, wait_until
+from harness.clock import restart_with_settable_clocks, set_clock_error
 
 MASTERS = ["master-1", "master-2", "master-3"]
 
 
-def set_clock_error(cluster: Cluster, name: str, seconds: int) -> None:
-    path = cluster.directory / f"{name}.clock"
-    path.with_suffix(".new").touch()
-    os.utime(path.with_suffix(".new"), (seconds, seconds))
-    path.with_suffix(".new").replace(path)
-
-
 @pytest.fixture
-def cluster(start_cluster: ClusterFactory, monkeypatch: pytest.MonkeyPatch) -> Cluster:
+def cluster(start_cluster: ClusterFactory) -> Cluster:
     """Three masters whose clocks follow set_clock_error."""
     new_cluster = start_cluster(masters=3, slaves=0, caches=0)
-    new_cluster.stop_all_nodes()
-    library_path = new_cluster.directory / "clock_offset.so"
-    source_path = Path(__file__).with_name("harness") / "clock_offset.c"
-    run_command("gcc", "-shared", "-fPIC", "-o", library_path, source_path)
-    for name in MASTERS:
-        set_clock_error(new_cluster, name, 0)
-        with monkeypatch.context() as patch:
-            patch.setenv("LD_PRELOAD", str(library_path))
-            patch.setenv("CLOCK_OFFSET_FILE", str(new_cluster.directory / f"{name}.clock"))
-            patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
-            new_cluster.start_node(name)
-    new_cluster.wait_until_serving()
+    restart_with_settable_clocks(new_cluster)
     return new_cluster
 
 

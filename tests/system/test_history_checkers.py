@@ -12,8 +12,9 @@ import pytest
 
 from harness.history import checkers
 from harness.history.checkers import History
-from harness.history.contents import CORRUPT_PREFIX, decode_value, encode_value
+from harness.history.contents import CORRUPT_PREFIX, ZERO_VALUE, decode_value, encode_value
 from harness.history.models import apply_operation
+from harness.history.open_files import RECORD_SIZE
 from harness.history.operation import Operation, parse_history, record_call
 
 KEYS = {"read": "x", "write": "x", "put": "files", "append": "appends", "snapshot": ""}
@@ -60,7 +61,61 @@ def make_audit(key: str, *values: str) -> Operation:
     return make_call("audit", "audit", key=key, result=list(values))
 
 
+def make_change(argument: object, name: str = "f", client: str = "A", **fields: Any) -> Operation:
+    call = "ftruncate" if isinstance(argument, int) else "pwrite"
+    return make_call(client, "change", argument, key=f"{client}/{name}", call=call, **fields)
+
+
+def make_read(client: str, call: str, *values: str, key: str = "A/f", start: int = 0) -> Operation:
+    """The kernel can pad appends if `call` ends in a plus sign."""
+    argument = [start, call.endswith("+")]
+    return make_call(client, "data", argument, key=key, call=call.rstrip("+"), result=list(values))
+
+
+def make_size(client: str, call: str, record_count: int) -> Operation:
+    return make_call(client, "size", key="A/f", call=call, result=record_count * RECORD_SIZE)
+
+
+def make_mask(client: str, call: str, mask: str) -> Operation:
+    return make_call(client, "bytes", [0, 8], key="mapped", call=call, result=mask)
+
+
+FIRST, OVERWRITE, EXTEND = (make_change(each) for each in ([0, ["a"]], [0, ["b"]], [1, ["c"]]))
+SLOW_OVERWRITE, SLOW_EXTEND = (replace(each, end_time=4.9) for each in (OVERWRITE, EXTEND))
+OTHER_FILE = make_change([0, ["g"]], "g")
+OTHER_WRITER = make_change([0, ["g"]], client="B")
+OLD_PAGES, NEW_PAGES = 16 * ["old"], 16 * ["new"]
+TWO_PAGE_WRITES = [make_change([0, OLD_PAGES]), make_change([0, NEW_PAGES])]
+READ_NEW_PAGES = make_read("B", "pread", *NEW_PAGES)
+STORE = make_call("A", "set", 1, key="mapped", call="msync")
+MAPPED_AUDIT = make_mask("audit", "read", "2")
+
 VALID_HISTORIES = {
+    "sendfile during a write": [
+        FIRST,
+        SLOW_OVERWRITE,
+        make_read("B", "pread", "b"),
+        make_read("C", "sendfile", "a"),
+        make_size("B", "lseek", 1),
+        make_read("B", "pread", "b"),
+    ],
+    "zeros during a truncation": [
+        FIRST,
+        make_change(0, outcome="EIO"),
+        make_read("B", "splice", ZERO_VALUE),
+        make_read("B", "pread", "a"),
+    ],
+    "zeros during an append on some kernels": [
+        FIRST,
+        replace(EXTEND, outcome="EIO"),
+        make_read("B", "sendfile+", "a", ZERO_VALUE),
+    ],
+    "view advances between two pages": [
+        *TWO_PAGE_WRITES,
+        make_read("cache", "splice", *OLD_PAGES[:8], *NEW_PAGES[:8]),
+        READ_NEW_PAGES,
+    ],
+    "lagging mapping": [STORE, make_mask("cache", "mmap", "0"), MAPPED_AUDIT],
     "concurrent read": [SLOW_WRITE, READ_OLD, READ_NEW],
     "late unknown write": [replace(WRITE, outcome="EIO"), READ_OLD, READ_NEW],
     "dropped unknown write": [replace(WRITE, outcome="pending"), READ_OLD],
@@ -106,9 +161,87 @@ INVALID_HISTORIES = {
     "durability: corrupt file": [make_audit("files", CORRUPT_PREFIX)],
     "durability: duplicate": [*APPENDS, make_audit("appends", "1", "2", "2")],
     "durability: order": [*APPENDS, make_audit("appends", "2", "1")],
+    "file_data: no audit of a sequence": [FIRST],
+    "file_data: no audit of a store": [STORE],
     "refusals: register": [replace(WRITE, outcome="EROFS"), LAGGING_NEW],
     "refusals: file": [replace(PUT, outcome="EROFS"), make_audit("files", "1")],
 }
+
+
+# The last call of each history is wrong.
+WRONG_FILE_READS = {
+    **{
+        f"stale {call}": [FIRST, OVERWRITE, make_read("B", call, "a")]
+        for call in ("pread", "io_uring", "aio", "sendfile", "splice+", "copy_file_range")
+    },
+    "stale fstat": [FIRST, EXTEND, make_size("B", "fstat", 1)],
+    "stale lseek": [FIRST, make_change(0), make_size("B", "lseek", 1)],
+    "early end": [FIRST, EXTEND, make_read("B", "copy_file_range", start=1)],
+    "short asynchronous read": [FIRST, EXTEND, make_read("B", "io_uring", "a")],
+    "reverted pread": [
+        FIRST,
+        SLOW_OVERWRITE,
+        make_read("B", "pread", "b"),
+        make_read("C", "pread", "a"),
+    ],
+    "refused change": [replace(FIRST, outcome="EROFS"), make_read("cache", "pread", "a")],
+    "zeros without a change": [FIRST, make_read("B", "sendfile+", ZERO_VALUE)],
+    "zeros during an overwrite": [FIRST, SLOW_OVERWRITE, make_read("B", "sendfile+", ZERO_VALUE)],
+    "zeros during an append": [FIRST, SLOW_EXTEND, make_read("B", "sendfile", "a", ZERO_VALUE)],
+    "zeros from pread": [FIRST, SLOW_EXTEND, make_read("B", "pread+", "a", ZERO_VALUE)],
+    "backward across calls": [
+        FIRST,
+        EXTEND,
+        make_size("cache", "fstat", 2),
+        make_read("cache", "sendfile", start=1),
+    ],
+    "backward across files": [
+        FIRST,
+        OTHER_FILE,
+        make_read("cache", "aio", "g", key="A/g"),
+        make_read("cache", "splice"),
+    ],
+    "backward across writers": [
+        FIRST,
+        OTHER_WRITER,
+        make_read("cache", "aio", "g", key="B/f"),
+        make_size("cache", "lseek", 0),
+    ],
+    "backward across workloads": [FIRST, WRITE, LAGGING_NEW, make_read("cache", "sendfile")],
+    "own change": [
+        make_change([0, ["a"]], client="cache"),
+        make_read("cache", "sendfile", key="cache/f"),
+    ],
+    "new data at an old size": [
+        FIRST,
+        make_change([0, ["b", "c"]]),
+        make_read("cache", "sendfile", "b"),
+        make_read("cache", "sendfile", start=1),
+    ],
+    "half a write": [*TWO_PAGE_WRITES, make_read("cache", "aio", *OLD_PAGES[:8], *NEW_PAGES[:8])],
+    "torn page": [*TWO_PAGE_WRITES, make_read("cache", "splice", "old", "new")],
+    "backward between two pages": [
+        *TWO_PAGE_WRITES,
+        make_read("cache", "splice", *NEW_PAGES[:8], *OLD_PAGES[:8]),
+    ],
+    "missed append": [
+        *APPENDS,
+        make_audit("appends", "1", "2"),
+        make_read("B", "io_uring", "1", key="appends"),
+    ],
+    "lost store": [STORE, make_mask("audit", "read", "0")],
+    "stale mapping after an open": [STORE, make_mask("B", "mmap", "0")],
+    "byte that nobody set": [make_mask("B", "pread", "1")],
+    "reverted byte": [STORE, make_mask("cache", "pread", "2"), make_mask("cache", "mmap", "0")],
+}
+
+
+@pytest.mark.parametrize("name", WRONG_FILE_READS)
+def test_wrong_file_read_is_reported(name: str) -> None:
+    *others, wrong_read = history = make_history(*WRONG_FILE_READS[name])
+    violations = list(checkers.check_file_data(history))
+    assert any(str(wrong_read) in each for each in violations)
+    assert not any(str(read) in each for read in others if read.result for each in violations)
 
 
 @pytest.mark.parametrize("name", VALID_HISTORIES)

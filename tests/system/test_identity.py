@@ -1,10 +1,6 @@
 """Replaced, cloned, reinstalled and foreign nodes, which all hold a valid certificate."""
 
-import contextlib
 import os
-import shutil
-import subprocess
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -20,14 +16,13 @@ from harness.disk import (
 )
 from harness.network import (
     MASTERS,
+    SPARE_HOST,
     SUBNETS,
     RoutedCluster,
-    enter_namespace,
     get_client_host,
     run_ip_commands,
+    run_twin,
 )
-
-SPARE_HOST = get_client_host("cache-1")
 
 
 def wait_for_status_text(cluster: Cluster, text: str) -> str:
@@ -38,23 +33,6 @@ def wait_for_status_text(cluster: Cluster, text: str) -> str:
         return next((line for line in lines if text in line), None)
 
     return wait_until(find_line, f"status says {text!r}", timeout=20)
-
-
-@contextlib.contextmanager
-def run_twin(cluster: RoutedCluster, name: str, copies_data: bool) -> Iterator[None]:
-    """Runs a second process with the credential and the address of `name` on SPARE_HOST."""
-    directory = cluster.directory / "twin"
-    ignored = shutil.ignore_patterns("runtime", *([] if copies_data else ["data"]))
-    shutil.copytree(cluster.directory / "nodes" / name, directory, ignore=ignored)
-    with enter_namespace(cluster.namespaces[SPARE_HOST]), (directory / "log").open("w") as log:
-        run_ip_commands(f"address add {SUBNETS[name]}.2/32 dev lo")
-        twin = subprocess.Popen([BINARY, "serve", "--config", directory / "node.toml"], stderr=log)
-    try:
-        yield
-    finally:
-        twin.kill()
-        twin.wait()
-        print((directory / "log").read_text())
 
 
 def test_superseded_master_that_resumes_completes_no_quorum(routed_cluster: RoutedCluster) -> None:

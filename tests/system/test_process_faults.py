@@ -59,11 +59,11 @@ def test_read_nodes_are_paused_and_killed(cluster: Cluster) -> None:
 
 def test_mount_daemons_are_paused_beyond_their_leases(cluster: Cluster) -> None:
     with run_checked_load(cluster) as load:
-        for name in ("mount-master-3", "mount-cache-1"):
-            os.kill(load.daemon_pids[name], signal.SIGSTOP)
+        for node in ("master-3", "cache-1"):
+            os.kill(load.mounts[node].daemon.pid, signal.SIGSTOP)
             time.sleep(STALL_DURATION)
-            load.wait_for_progress(*(load.recorders.keys() - {name}))
-            os.kill(load.daemon_pids[name], signal.SIGCONT)
+            load.wait_for_progress(*(load.recorders.keys() - {f"mount-{node}"}))
+            os.kill(load.mounts[node].daemon.pid, signal.SIGCONT)
 
 
 @pytest.mark.parametrize("reboots", [False, True], ids=["restart", "reboot"])

@@ -1,6 +1,7 @@
 """Recorded load on a cluster, whose history is checked when the load ends."""
 
 import contextlib
+import os
 import subprocess
 import sys
 import time
@@ -10,11 +11,23 @@ from pathlib import Path
 from harness.cluster import Cluster
 from harness.command import Argument
 from harness.history.checkers import History, check_history, summarize_history
-from harness.history.operation import load_history, parse_history
+from harness.history.operation import Operation, load_history, parse_history
 from harness.history.workload import prepare_tree
+from harness.mount import Mount
 from harness.polling import wait_until
 
 PROGRESS_OPERATION_COUNT = 20
+TAIL_SIZE = 50_000
+
+
+def is_allowed_failure(operation: Operation) -> bool:
+    """The fence denies a read with EPERM, and a page fault in a system call fails with EFAULT."""
+    errors = ["EIO", "EROFS"]
+    if operation.kind in ("data", "bytes", "read"):
+        errors.append("EPERM")
+    if operation.call in ("mmap", "msync"):
+        errors.append("EFAULT")
+    return operation.outcome in errors and operation.kind != "audit"
 
 
 class Recorder:
@@ -28,11 +41,15 @@ class Recorder:
         self.process = subprocess.Popen(list(map(str, command)), cwd=Path(__file__).parents[1])
 
     def read_operations(self, start_time: float) -> History:
-        """Returns those of the most recent operations that started after `start_time`."""
+        """Returns the operations that started after `start_time`."""
         with self.output_path.open("rb") as file:
-            file.seek(max(0, self.output_path.stat().st_size - 200_000))
-            operations = parse_history(file.read().splitlines(True)[1:])
-        return [operation for operation in operations if operation.start_time > start_time]
+            end_offset, size = file.seek(0, os.SEEK_END), TAIL_SIZE
+            while True:
+                file.seek(max(0, end_offset - size))
+                operations = parse_history(file.read().splitlines(True)[1:])
+                if size >= end_offset or any(each.end_time < start_time for each in operations):
+                    return [each for each in operations if each.start_time > start_time]
+                size *= 4
 
     def has_progressed(self, start_time: float) -> bool:
         assert self.process.poll() is None, f"the recorder of {self.output_path} has exited"
@@ -48,19 +65,28 @@ class Recorder:
 class Load:
     """Clients of every kind. A recorder is named after its access path and preferred node."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, uses_open_files: bool = False) -> None:
         self.cluster = cluster
+        self.file_workloads = ("open-files", "mappings") if uses_open_files else ()
         self.directory = cluster.directory.with_name(f"{cluster.directory.name}-history")
         self.recorders: dict[str, Recorder] = {}
-        self.daemon_pids: dict[str, int] = {}
+        self.mounts: dict[str, Mount] = {}  # By preferred node.
+        self.allows_enospc = False
+        self.history: History = []  # Set by check_promises.
 
-    def start_clients(self) -> None:
+    def prepare_history(self) -> None:
         self.directory.mkdir()
         mount = self.cluster.mount_node()
         prepare_tree(mount.path)
         mount.unmount()
         self.cluster.wait_for_equal_digests()
-        self._add_mount("master-1", [], "--snapshot-config", self.cluster.config_path)
+
+    def start_clients(self, creates_snapshots: bool) -> None:
+        """Continues the history of an earlier load on the cluster, if there was one."""
+        if not self.directory.exists():
+            self.prepare_history()
+        options = [f"--snapshot-config={self.cluster.config_path}"] if creates_snapshots else []
+        self._add_mount("master-1", [], *options)
         self._add_library("master-2")
         self._add_mount("master-3", [])
         self._add_library("master-4")
@@ -97,18 +123,19 @@ class Load:
         for name in (node.name for node in nodes if node.role == "master"):
             options = f"--config={self.cluster.config_path}", f"--node={name}"
             self._start_recorder(f"audit-{name}", "audit", *options).wait_for_exit()
+        for workload in self.file_workloads:
+            options = f"--mount={self.cluster.mount_node().path}", f"--workload={workload}"
+            self._start_recorder(f"audit-{workload}", "audit", *options).wait_for_exit()
 
-        history = load_history(self.directory.iterdir())
+        history = self.history = load_history(self.directory.iterdir())
         print(summarize_history(history))
         violations = check_history(history)
         assert not violations, "\n".join(violations[:10])
         failures = [operation for operation in history if not operation.has_result]
+        if self.allows_enospc:
+            failures = [failure for failure in failures if failure.outcome != "ENOSPC"]
         if allows_errors:
-            failures = [
-                failure
-                for failure in failures
-                if failure.outcome not in ("EIO", "EROFS") or failure.kind == "audit"
-            ]
+            failures = [failure for failure in failures if not is_allowed_failure(failure)]
         assert not failures, "\n".join(map(str, failures[:10]))
         # This also fails if a member has exited.
         self.cluster.run_client_command("scrub")
@@ -119,9 +146,13 @@ class Load:
 
     def _add_mount(self, node: str, mount_options: list[str], *options: Argument) -> None:
         mount = self.cluster.mount_node(node, *mount_options)
-        self.daemon_pids[f"mount-{node}"] = mount.daemon.pid
+        self.mounts[node] = mount
+        arguments: list[Argument] = ["record", "--mount", mount.path, *options]
         with self.cluster.enter_client_host(node):
-            self._start_recorder(f"mount-{node}", "record", "--mount", mount.path, *options)
+            self._start_recorder(f"mount-{node}", *arguments)
+            for workload in self.file_workloads:
+                selection = f"--workload={workload}", f"--writer-index={len(self.mounts)}"
+                self._start_recorder(f"{workload}-{node}", *arguments, *selection)
 
     def _add_library(self, node: str, *options: Argument) -> None:
         access = f"--config={self.cluster.config_path}", f"--node={node}"
@@ -134,10 +165,15 @@ class Load:
 
 
 @contextlib.contextmanager
-def run_checked_load(cluster: Cluster, allows_errors: bool = False) -> Iterator[Load]:
-    """Runs the body under load. `allows_errors` permits EIO and EROFS, for a lost quorum."""
-    with contextlib.closing(Load(cluster)) as load:
-        load.start_clients()
+def run_checked_load(
+    cluster: Cluster,
+    allows_errors: bool = False,
+    uses_open_files: bool = False,
+    creates_snapshots: bool = True,
+) -> Iterator[Load]:
+    """Runs the body under load. `allows_errors` is for a lost quorum or mount daemon."""
+    with contextlib.closing(Load(cluster, uses_open_files)) as load:
+        load.start_clients(creates_snapshots)
         load.wait_for_progress()
         yield load
         load.check_promises(allows_errors)

@@ -9,11 +9,13 @@ import ctypes
 import itertools
 import json
 import os
+import shutil
+import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.command import run_command, run_quorumfs
+from harness.command import BINARY, run_command, run_quorumfs
 
 CLONE_NEWNET = 0x40000000
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -29,6 +31,7 @@ def get_client_host(node: str) -> str:
 SUBNETS = {
     host: f"10.0.{index}" for index, host in enumerate([*NODES, *map(get_client_host, NODES)])
 }
+SPARE_HOST = get_client_host("cache-1")
 
 
 def open_current_namespace() -> int:
@@ -108,6 +111,9 @@ class RoutedCluster(Cluster):
         shaping = ["tbf", "rate", rate, "burst", "64kb", "latency", "100ms"]
         run_command("tc", "qdisc", "add", "dev", self._get_interface(host), "root", *shaping)
 
+    def remove_rate_limit(self, host: str) -> None:
+        run_command("tc", "qdisc", "delete", "dev", self._get_interface(host), "root")
+
     def count_inbound_bytes(self, host: str) -> int:
         """Counts from the call of limit_inbound_rate."""
         output = run_command("tc", "-s", "-j", "qdisc", "show", "dev", self._get_interface(host))
@@ -143,6 +149,23 @@ class RoutedCluster(Cluster):
                 "link set eth0 up",
                 f"route add default via {subnet}.1",
             )
+
+
+@contextlib.contextmanager
+def run_twin(cluster: RoutedCluster, name: str, copies_data: bool) -> Iterator[None]:
+    """Runs a second process with the credential and the address of `name` on SPARE_HOST."""
+    directory = cluster.directory / "twin"
+    ignored = shutil.ignore_patterns("runtime", *([] if copies_data else ["data"]))
+    shutil.copytree(cluster.directory / "nodes" / name, directory, ignore=ignored)
+    with enter_namespace(cluster.namespaces[SPARE_HOST]), (directory / "log").open("w") as log:
+        run_ip_commands(f"address add {SUBNETS[name]}.2/32 dev lo")
+        twin = subprocess.Popen([BINARY, "serve", "--config", directory / "node.toml"], stderr=log)
+    try:
+        yield
+    finally:
+        twin.kill()
+        twin.wait()
+        print((directory / "log").read_text())
 
 
 def run_ip_commands(*commands: str) -> None:

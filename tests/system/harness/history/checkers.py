@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import replace
 
 from harness.history.drivers import UNKNOWN_INODE
+from harness.history.file_checkers import check_mapped_bytes, check_open_files
 from harness.history.linearizability import Search
 from harness.history.models import MODELED_KINDS
 from harness.history.operation import Operation
@@ -26,7 +27,7 @@ def group_operations(
 
 def list_observed_values(operation: Operation) -> list[str | int]:
     """Returns the unique values and inode numbers that a read has shown."""
-    if operation.is_mutation or operation.outcome != "ok":
+    if operation.is_mutation or operation.outcome != "ok" or operation.call:
         return []
     if operation.kind == "list":
         return list(operation.result.values())
@@ -83,6 +84,12 @@ def check_lagging_views(history: History) -> Iterator[str]:
                 operation = replace(operation, start_time=view_times[finished_count])
             relaxed_history.append(operation)
     return search_each_key(relaxed_history)
+
+
+def check_file_data(history: History) -> Iterator[str]:
+    """P1, P3, P4 and P5 for the calls of open_files.py and mapped_bytes.py."""
+    yield from check_open_files(history, ViewBounds(history).get_lower_bound)
+    yield from check_mapped_bytes(history)
 
 
 def check_snapshots(history: History) -> Iterator[str]:
@@ -154,6 +161,7 @@ def check_history(history: History, clock_uncertainty: float = 0) -> list[str]:
         check_refusals,
         check_linearizability,
         check_lagging_views,
+        check_file_data,
         check_snapshots,
     )
     return [f"{check.__name__}: {violation}" for check in checkers for violation in check(history)]
@@ -166,4 +174,6 @@ def summarize_history(history: History) -> str:
     for is_lagging, group in group_operations(modeled, lambda each: each.is_lagging).items():
         latency = max(operation.end_time - operation.start_time for operation in group)
         summary += f" max_{'lagging' if is_lagging else 'strict'}_latency={latency:.3f}s"
-    return summary
+    results = (operation for operation in history if operation.call and operation.has_result)
+    counts = collections.Counter(f"{each.kind}:{each.call}" for each in results)
+    return f"{summary} successful_calls={dict(sorted(counts.items()))}"

@@ -6,6 +6,7 @@ import hashlib
 SIZES = {"inline": 600, "log": 20_000, "chunk": 100_000}
 APPEND_SIZE = 64
 INITIAL_VALUE = "initial"
+ZERO_VALUE = "zeros"
 CORRUPT_PREFIX = "corrupt:"
 
 
@@ -20,6 +21,12 @@ def decode_value(data: bytes, size: int) -> str:
     if data == encode_value(value, size):
         return value
     return f"{CORRUPT_PREFIX} size={len(data)} expected_size={size} header={value!r}"
+
+
+def decode_records(data: bytes, record_size: int) -> list[str]:
+    records = (data[offset : offset + record_size] for offset in range(0, len(data), record_size))
+    zeros = bytes(record_size)
+    return [ZERO_VALUE if each == zeros else decode_value(each, record_size) for each in records]
 
 
 def get_size(name: str) -> int:

@@ -8,12 +8,14 @@ import dataclasses
 import errno
 import json
 import math
+import threading
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, BinaryIO
 
 MUTATION_KINDS = {"write", "create", "unlink", "rename", "put", "append", "snapshot"}
+MUTATION_KINDS |= {"change", "set"}  # Of open_files.py and mapped_bytes.py.
 # These errors are results of the namespace operations, not failures.
 NAMESPACE_ERRORS = {"create": "EEXIST", "unlink": "ENOENT", "rename": "ENOENT", "stat": "ENOENT"}
 
@@ -31,6 +33,12 @@ class Operation:
     end_time: float = math.inf
     outcome: str = "pending"  # Or "ok", or the name of an errno.
     result: Any = None
+    call: str = ""  # The system call or interface, where a kind has several.
+
+    def derive_call(self, kind: str, key: str, call: str, argument: object) -> "Operation":
+        """Returns an operation of the same client, whose worker is the calling thread."""
+        worker = f"{self.worker}-{threading.get_native_id()}"
+        return Operation(self.client, worker, kind, key, argument, self.is_lagging, call=call)
 
     @property
     def is_mutation(self) -> bool:
@@ -46,7 +54,7 @@ class Operation:
 
     @property
     def is_refused(self) -> bool:
-        return self.is_mutation and self.outcome == "EROFS"
+        return self.is_mutation and self.outcome in ("EROFS", "ENOSPC")
 
     @property
     def is_indeterminate(self) -> bool:
@@ -54,15 +62,18 @@ class Operation:
         return self.is_mutation and not self.has_result and not self.is_refused
 
 
-def record_call(output: BinaryIO, operation: Operation, call: Callable[[], object]) -> None:
+def record_call(output: BinaryIO, operation: Operation, call: Callable[[], object]) -> Operation:
     """Runs `call` and appends both lines to `output`, an unbuffered file in append mode."""
-    fields = dataclasses.asdict(operation) | {"start_time": time.time(), "end_time": None}
+    fields = dataclasses.asdict(operation)
+    fields |= {"start_time": time.time(), "end_time": None}
     output.write(json.dumps(fields).encode() + b"\n")
     try:
         fields |= {"result": call(), "outcome": "ok"}
     except OSError as error:
         fields["outcome"] = errno.errorcode[error.errno]
-    output.write(json.dumps(fields | {"end_time": time.time()}).encode() + b"\n")
+    fields["end_time"] = time.time()
+    output.write(json.dumps(fields).encode() + b"\n")
+    return Operation(**fields)
 
 
 def parse_history(lines: Iterable[bytes]) -> list[Operation]:

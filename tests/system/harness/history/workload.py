@@ -9,6 +9,7 @@ appends           gets unique records through O_APPEND
 import errno
 import functools
 import itertools
+import os
 import random
 from collections.abc import Callable
 from pathlib import Path
@@ -19,26 +20,31 @@ from harness.history.contents import (
     APPEND_SIZE,
     INITIAL_VALUE,
     SIZES,
+    decode_records,
     decode_value,
     encode_value,
     get_size,
 )
 from harness.history.drivers import Driver, MountDriver
 from harness.history.operation import Operation, record_call
+from harness.history.system_calls import has_io_uring, rename_with_io_uring
 
 ROOT = "history"
 SNAPSHOT_PREFIX = "history-"  # Other snapshots may predate ROOT, or be deleted at any time.
 REGISTER_KEYS = [f"registers/{index}.{size}" for index in range(2) for size in SIZES]
 DIRECTORY_KEYS = [f"directories/{index}" for index in range(6)]
 NAMES = ("a", "b", "c")
+MAPPED_FILE_SIZE = 4 * 2**20
 
 
 def prepare_tree(mount_path: Path) -> None:
     """Creates the state in which every history starts."""
     root = mount_path / ROOT
-    for key in ("", "registers", "directories", "files", *DIRECTORY_KEYS):
+    for key in ("", "registers", "directories", "files", "sequences", "outputs", *DIRECTORY_KEYS):
         (root / key).mkdir()
     (root / "appends").touch()
+    (root / "mapped").touch()
+    os.truncate(root / "mapped", MAPPED_FILE_SIZE)
     for key in REGISTER_KEYS:
         (root / key).write_bytes(encode_value(INITIAL_VALUE, get_size(key)))
     for path in root.rglob("*"):
@@ -129,7 +135,14 @@ class Worker:
             "rename": lambda path: self.driver.rename_file(f"{path}/{name}", f"{path}/{new_name}"),
         }
         kind = random.choice(list(calls))
-        self._record(kind, key, [name, new_name] if kind == "rename" else name, calls[kind])
+        argument = [name, new_name] if kind == "rename" else name
+        uses_io_uring = kind == "rename" and has_io_uring() and random.random() < 0.5
+        if uses_io_uring and isinstance(self.driver, MountDriver):
+            paths = [self.driver.root / ROOT / key / each for each in argument]
+            operation = self.make_operation(kind, key, argument, call="io_uring")
+            record_call(self.output, operation, lambda: rename_with_io_uring(*paths))
+        else:
+            self._record(kind, key, argument, calls[kind])
 
     def _put_file(self) -> None:
         name = f"{next(self.values)}.{random.choice(list(SIZES))}"
@@ -162,8 +175,4 @@ class Worker:
         ]
 
     def _read_records(self, path: str) -> list[str]:
-        data = self.driver.read_file(path)
-        return [
-            decode_value(data[offset : offset + APPEND_SIZE], APPEND_SIZE)
-            for offset in range(0, len(data), APPEND_SIZE)
-        ]
+        return decode_records(self.driver.read_file(path), APPEND_SIZE)
