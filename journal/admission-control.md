@@ -111,3 +111,10 @@ since it answered their pings. The allowed lag was 10,000. It is now 1,000, and 
   179 ms at 50,000 ops/s. With 200,000 offered, goodput was 49,000 for one second and then 63,000 to 69,000, with no failure.
   That machine has 32 cores. On 8-core masters, handshakes may still compete with the event loop ([scale.md](scale.md)).
 - The window has no slow start. If all 1,800 clients started 1,024 calls at once, the nodes would first have to refuse most of them.
+
+## A congested master is not demoted
+
+At the start of an overload, the master with the longest queue lost its hedges and was demoted by nearly every client. In one seed of the
+simulator's overload test it then ran at an eighth of its capacity for half a second beside two congested ones, and 10,727 queries finished where 10,752
+are required. A lost hedge no longer counts against a master while congestion is being reported, since the clients balance by queue length anyway. That seed
+now finishes 11,809. Eleven others gave 11,259 to 12,143, against 11,597 to 12,261 before, so only the outlier gains.

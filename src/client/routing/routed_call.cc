@@ -250,7 +250,12 @@ void RoutedCall::record_success(NodeLink& link) {
   for (const Copy& copy : copies_) {
     // After a takeover all copies finish together, which says nothing about their nodes.
     const bool is_much_slower = copy.is_viable() && now - copy.send_time > 3 * latency;
-    if (is_much_slower && copy.link->record_lost_hedge(now)) router_.demote_node(*copy.link);
+    // In an overload the slower master only has the longer queue, and none may be left idle.
+    const bool is_queued = copy.link->is_master() && route_.slot != nullptr &&
+                           route_.slot->get_congestion_time() >= copy.send_time;
+    if (is_much_slower && !is_queued && copy.link->record_lost_hedge(now)) {
+      router_.demote_node(*copy.link);
+    }
   }
   is_finished_ = true;
   observer_.notifier.notify_all();
