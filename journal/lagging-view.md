@@ -78,9 +78,18 @@ reads the three through its cache, its queries and an external cache that is inv
 | A changed inode stays in the cache | 14 |
 | The view moves past a file that was opened during the update | 1 |
 
-Through a mount, a second pass over 200 files and 200 absent names now takes fewer than 10 queries. Speed was not measured.
+One run of `find -printf %s` over 61,879 files and directories, through a mount of a slave. The machine was too loaded to measure speed.
+
+| Measure | Result |
+| --- | --- |
+| Queries of the first pass; of the second | 63,761; 1,879, about one listing for each directory |
+| Growth of the daemon's memory | 20 MiB, or 330 bytes for each file. With a `memory_limit` of 32 MiB, 3.6 MiB |
+| CPU time of the idle daemon | 0.3 to 1 ms per second, for its heartbeat and its poll |
 
 ## Not done
+
+A node that misses one probe costs its mounts their subscriptions, and so one query for each inode that they use again. A saturated
+node soon gets more time for its probes, but whether that prevents a feedback loop at the peak was not measured.
 
 Strict clients keep their extents in the same cache, under the lease on a directory's entries. Their names and attributes are
 still in `EntryCache`. That lease does not cover the directory's own attributes, and its names survive own changes, so they do not

@@ -308,6 +308,10 @@ Task<Status> FileLeaseTable::restore_batch(std::vector<InodeId> files) {
   readers.reserve(files.size());
   for (const InodeId file : files) readers.push_back(readers_.find_file(file));
 
+  // A covered file may have been opened during a release, which would undo the grant.
+  if (std::ranges::any_of(files, [&](InodeId file) { return get_lease(file).is_releasing; })) {
+    co_return ErrorCode::retry;
+  }
   const uint64_t epoch = directories_->get_epoch();
   QFS_CO_TRY(co_await acquire_batch(files));
   QFS_CO_TRY(co_await refresh_files(files));

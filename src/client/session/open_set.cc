@@ -1,5 +1,7 @@
 #include "client/session/open_set.h"
 
+#include "base/assert.h"
+
 namespace quorumfs::client {
 namespace {
 
@@ -57,6 +59,8 @@ operation::RenewSession OpenSet::take_heartbeat(Txid view_txid) {
         pending_opens_.empty() ? next_watermark_ : pending_opens_.front().get_minimum_txid();
     watermark_ = std::max(watermark_, txid);
   }
+  QFS_ASSERT(watermark_ <= std::max(view_txid, overdue_txid_) && watermark_ <= committed_txid_,
+             "watermark={} view_txid={} committed_txid={}", watermark_, view_txid, committed_txid_);
   heartbeat.open_watermark = watermark_;
   return heartbeat;
 }

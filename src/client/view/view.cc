@@ -229,7 +229,8 @@ Task<Status> View::advance_to(Txid txid, bool may_skip_updates) {
 
 void View::move_to(Txid txid) {
   if (txid <= txid_) return;
-  QFS_ASSERT(!is_invalidating_, "txid={} view_txid={}", txid, txid_);
+  QFS_ASSERT(!is_invalidating_ && changed_files_.empty(),
+             "the view passes a change of an open file: txid={} view_txid={}", txid, txid_);
   require_txid(txid);
   txid_ = txid;
   subscription_->raise_minimum_txid(txid);
