@@ -78,7 +78,8 @@ A stale log no longer stores the counter. That leaves the empty mount point with
 starts at a random 63-bit sequence, and a distant counter counts as absent. That keeps the counter's format, and errs only toward `unverified`.
 
 Peers store each other's disk versions with every superblock, and 250 ms after a peer becomes unreachable; at once, the write would
-precede the term's write of a takeover. They record only verified disks that hold a commit, or the random sequence of a temporary
+precede the term's write of a takeover. That alone failed a system test, whose rolling restart of four peers was over before any had saved
+the version. Saving every change would make idle masters write in turn without end, so heartbeats carry all the versions instead. They record only verified disks that hold a commit, or the random sequence of a temporary
 directory would make the real disk look old. The price: masters that are all restored from backups of different ages expose each other, and a
 stale majority does not start.
 

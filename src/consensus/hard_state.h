@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <vector>
 
@@ -22,6 +23,11 @@ struct PeerDiskVersion {
 
   bool operator==(const PeerDiskVersion&) const = default;
 };
+
+inline DiskVersion find_disk_version(const std::vector<PeerDiskVersion>& versions, NodeId node) {
+  const auto entry = std::ranges::find(versions, node, &PeerDiskVersion::node);
+  return entry == versions.end() ? DiskVersion() : entry->version;
+}
 
 // What a master persists besides its entries. It needs no record of its vote, because it never
 // votes in the term that it finds at start.

@@ -28,9 +28,9 @@ struct Heartbeat {
   std::optional<Duration> echo_time;   // The probe_time that this heartbeat replies to.
   bool is_stalled = false;             // Asks the receiver to probe its peers now.
   bool is_receiver_member = false;
-  WallTime local_time;  // On the sender's own wall clock.
-  // What the sender knows of the receiver.
-  DiskVersion receiver_disk_version;
+  WallTime local_time;                         // On the sender's own wall clock.
+  std::vector<PeerDiskVersion> disk_versions;  // Of the other members, the receiver included.
+  // From the sender's membership.
   uint64_t receiver_incarnation = 0;
   uint64_t receiver_claim_id = 0;
 };

@@ -15,11 +15,6 @@ constexpr Duration kContactLifetime = 10s;
 constexpr Duration kVersionSaveDelay = 250ms;
 constexpr Duration kMaxClockSampleDelay = 500ms;
 
-DiskVersion find_saved_version(const HardState& hard_state, NodeId id) {
-  const auto saved = std::ranges::find(hard_state.peer_disk_versions, id, &PeerDiskVersion::node);
-  return saved == hard_state.peer_disk_versions.end() ? DiskVersion() : saved->version;
-}
-
 // Returns whether peers act on the difference between two reports, so that it must not wait.
 bool is_urgent_change(const PeerReport& before, const PeerReport& after) {
   return before.sequencer != after.sequencer || before.disk_state != after.disk_state ||
@@ -44,10 +39,10 @@ void PeerMonitor::add_members() {
 
 void PeerMonitor::replace_peer(const NodeDescriptor& node) {
   state_.transport.close_connection(node.id);
-  Peer& peer =
-      state_.peers[node.id] = {.node = node,
-                               .disk_version = find_saved_version(state_.hard_state, node.id),
-                               .connection_check_time = state_.now};
+  Peer& peer = state_.peers[node.id] = {
+      .node = node,
+      .disk_version = find_disk_version(state_.hard_state.peer_disk_versions, node.id),
+      .connection_check_time = state_.now};
   peer.detector.record_message(state_.now);
 }
 
@@ -78,7 +73,7 @@ void PeerMonitor::check_connection(Peer& peer) {
   peer.detector.check_timeouts(state_.now);
   if (!peer.detector.is_reachable()) {
     if (state_.now - peer.connection_check_time >= kVersionSaveDelay &&
-        peer.disk_version > find_saved_version(state_.hard_state, peer.node.id) &&
+        peer.disk_version > find_disk_version(state_.hard_state.peer_disk_versions, peer.node.id) &&
         find_member(state_.log.get_membership(), peer.node.id) != nullptr) {
       save_disk_versions();
     }
@@ -90,13 +85,17 @@ void PeerMonitor::check_connection(Peer& peer) {
 }
 
 void PeerMonitor::save_disk_versions() {
+  if (state_.log.get_membership().members.empty()) return;
+  state_.hard_state.peer_disk_versions = list_disk_versions();
+}
+
+std::vector<PeerDiskVersion> PeerMonitor::list_disk_versions() const {
   const Membership& membership = state_.log.get_membership();
-  if (membership.members.empty()) return;
   std::vector<PeerDiskVersion> versions;
   for (const auto& [id, peer] : state_.peers) {
     if (find_member(membership, id) != nullptr) versions.push_back({id, peer.disk_version});
   }
-  state_.hard_state.peer_disk_versions = std::move(versions);
+  return versions;
 }
 
 bool PeerMonitor::accept_process(Peer& peer, uint64_t run_id) {
@@ -116,6 +115,11 @@ void PeerMonitor::handle_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   // Any other disk may be a temporary one, whose version says nothing about the real disk.
   if (peer.report.disk_state == DiskState::verified && peer.report.commit.txid > 0) {
     peer.disk_version = std::max(peer.disk_version, peer.report.disk_version);
+  }
+  // A master that restarts learns again what it had not saved yet.
+  for (const auto& [id, version] : heartbeat.disk_versions) {
+    if (Peer* other = state_.find_peer(id))
+      other->disk_version = std::max(other->disk_version, version);
   }
   peer.lists_self_as_member = heartbeat.is_receiver_member;
   if (heartbeat.echo_time) {
@@ -181,7 +185,7 @@ void PeerMonitor::send_heartbeat(Peer& peer, bool is_probe, std::optional<Durati
                       .is_stalled = is_stalled_,
                       .is_receiver_member = member != nullptr,
                       .local_time = WallTime(state_.now.time_since_epoch() + state_.clock_offset),
-                      .receiver_disk_version = peer.disk_version,
+                      .disk_versions = list_disk_versions(),
                       .receiver_incarnation = member == nullptr ? 0 : member->incarnation,
                       .receiver_claim_id = member == nullptr ? 0 : member->claim_id};
   if (is_probe) {

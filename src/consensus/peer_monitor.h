@@ -35,6 +35,7 @@ class PeerMonitor {
   void check_connection(Peer& peer);
   bool is_expired(const Peer& peer) const;
   MonotonicTime get_next_probe_time(const Peer& peer) const;
+  std::vector<PeerDiskVersion> list_disk_versions() const;
   PeerReport make_report() const;
   void send_heartbeat(Peer& peer, bool is_probe, std::optional<Duration> echo_time);
 

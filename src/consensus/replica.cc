@@ -176,7 +176,8 @@ void Replica::update_identity() {
 void Replica::handle_any_term_message(Peer& peer, Message& message) {
   const Overloads handlers{
       [&](Heartbeat& heartbeat) {
-        recovery_.check_disk_version(peer, heartbeat.receiver_disk_version);
+        recovery_.check_disk_version(peer,
+                                     find_disk_version(heartbeat.disk_versions, state_.self.id));
         recovery_.check_incarnation(heartbeat.receiver_incarnation, heartbeat.receiver_claim_id);
         update_identity();
         peer_monitor_.handle_heartbeat(peer, heartbeat);

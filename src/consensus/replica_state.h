@@ -32,8 +32,8 @@ struct Peer {
   FailureDetector detector;
   PeerReport report;
   PeerProgress progress;
-  bool lists_self_as_member = true;      // Whether the peer's membership includes this master.
-  DiskVersion disk_version;              // The highest that it has reported for a verified disk.
+  bool lists_self_as_member = true;  // Whether the peer's membership includes this master.
+  DiskVersion disk_version;          // The highest that any master has seen it report as verified.
   std::optional<Duration> clock_offset;  // Its wall clock minus the local monotonic clock.
   MonotonicTime probe_time;
   MonotonicTime connection_check_time;  // When it was last reachable, or its connection replaced.

@@ -107,9 +107,27 @@ TEST_F(IdentityTest, PeersRememberADiskVersionAcrossTheirRestarts) {
   simulation.run_for(1s);
   restored.cut_power();
   simulation.run_for(2s);
-  for (TestMaster* peer : {sequencer, followers[1], followers[2], followers[3]}) {
+  for (TestMaster* peer : {sequencer, followers[1], followers[2], followers[3]})
     peer->kill_process();
+  for (TestMaster* peer : {sequencer, followers[1], followers[2], followers[3]})
     start_and_open(*peer);
+  restored.machine.get_disk().restore_image(image);
+  restored.start_process();
+  restored.process->set_data_missing(true);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_status(restored).disk_state, DiskState::stale);
+}
+
+TEST_F(IdentityTest, PeersPassOnADiskVersionDuringAFastRollingRestart) {
+  TestMaster& restored = *followers[0];
+  const SimulatedDisk::Image image = restored.machine.get_disk().save_image();
+  ASSERT_LT(commit_command(*sequencer), kCommitDuration);
+  simulation.run_for(1s);
+  restored.cut_power();
+  for (TestMaster* peer : {followers[1], followers[2], followers[3], sequencer}) {
+    peer->kill_process();
+    peer->start_process();
+    ASSERT_TRUE(simulation.run_until([&] { return peer->is_serving(); }));
   }
   restored.machine.get_disk().restore_image(image);
   restored.start_process();
