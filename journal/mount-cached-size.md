@@ -1,5 +1,7 @@
 # lseek(SEEK_END) and the kernel's cached size
 
+[kernel-cache-owner.md](kernel-cache-owner.md) has replaced this design.
+
 **Problem.** `fuse_file_llseek` sends GETATTR, and then reads `i_size`. `fuse_change_attributes` discards a
 reply if `attr_version` has risen since the request, and applying any reply raises it. So an older `stat`
 reply that is applied late wins. Source references are to Linux 6.12.124; experiments ran on 7.3.0.

@@ -1,5 +1,7 @@
 # Kernel caching of directory entries
 
+[kernel-cache-owner.md](kernel-cache-owner.md) has replaced this design.
+
 **Problem.** Under leases, each path component still costs an upcall. In the studio workload that made
 10.2 upcalls per operation, and [saturated the busiest daemon](mount-throughput.md).
 

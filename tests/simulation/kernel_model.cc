@@ -116,8 +116,18 @@ Task<Result<uint64_t>> KernelModel::refresh_size(uint64_t node_id, mount::FileUs
 }
 
 Task<> KernelModel::run_refresh(Inode& inode, Future<Status> outcome) {
-  const Status status = co_await requests_.fetch_attributes(inode);
+  const Status status = co_await requests_.fetch_attributes(inode, /*seeks_end=*/false);
   daemon_.post_event(kMaxWakeUpTime, [outcome, status] { outcome.set_value(status); });
+}
+
+void KernelModel::start_seek(uint64_t node_id, mount::FileUser /*user*/, Callback on_finished) {
+  tasks_.spawn(run_seek(get_inode(node_id), std::move(on_finished)));
+}
+
+Task<> KernelModel::run_seek(Inode& inode, Callback on_finished) {
+  const Semaphore::Permit permit = co_await inode.lock.acquire();
+  std::ignore = co_await requests_.fetch_attributes(inode, /*seeks_end=*/true);
+  daemon_.post_event(kMaxWakeUpTime, std::move(on_finished));
 }
 
 mount::ReplyState KernelModel::check_reply(mount::SentReply& reply) {
@@ -128,7 +138,7 @@ mount::ReplyState KernelModel::check_reply(mount::SentReply& reply) {
 
 Task<mount::ReadCall> KernelModel::classify_call(pid_t thread_id) {
   const auto thread = threads_.find(thread_id);
-  co_return thread == threads_.end() ? mount::ReadCall::other : thread->second;
+  co_return thread == threads_.end() ? mount::ReadCall::unknown : thread->second;
 }
 
 }  // namespace quorumfs

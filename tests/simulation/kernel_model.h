@@ -41,7 +41,7 @@ class KernelModel final : public mount::Kernel {
   // The requests that a notification can cause.
   struct Requests {
     std::function<Task<>(Inode&, uint64_t offset, std::string data)> write_page;
-    std::function<Task<Status>(Inode&)> fetch_attributes;
+    std::function<Task<Status>(Inode&, bool seeks_end)> fetch_attributes;
   };
 
   struct Options {
@@ -82,12 +82,14 @@ class KernelModel final : public mount::Kernel {
   Task<> raise_size(uint64_t node_id, uint64_t size) override;
   void raise_size_without_readers(uint64_t node_id, uint64_t size) override;
   Task<Result<uint64_t>> refresh_size(uint64_t node_id, mount::FileUser user) override;
+  void start_seek(uint64_t node_id, mount::FileUser user, Callback on_finished) override;
   mount::ReplyState check_reply(mount::SentReply& reply) override;
   Task<mount::ReadCall> classify_call(pid_t thread_id) override;
 
  private:
   Task<> visit_pages(Inode& inode, mount::ByteRange range, bool removes_pages);
   Task<> run_page_drop(uint64_t node_id, mount::ByteRange range, Callback on_finished);
+  Task<> run_seek(Inode& inode, Callback on_finished);
   Task<> run_refresh(Inode& inode, Future<Status> outcome);
 
   Runtime& runtime_;

@@ -29,7 +29,7 @@ MountModel::MountModel(Runtime& kernel_runtime, SimulatedMachine& daemon, client
       access_mask_(client.is_writable() ? R_OK | W_OK : R_OK),
       kernel_(kernel_runtime, kernel_tasks_, daemon, options,
               {std::bind_front(&MountModel::write_page, this),
-               [this](KernelModel::Inode& inode) { return fetch_attributes(inode, false); }}),
+               std::bind_front(&MountModel::fetch_attributes, this)}),
       fence_(daemon, options.is_privileged),
       cache_(client, kernel_, fence_, grants_, kMaxServedSize) {}
 
@@ -185,10 +185,12 @@ Task<Status> MountModel::read_pages(Descriptor file, ByteRange range) {
   }
   const uint64_t sampled_version = kernel_.get_attribute_version();
   co_await kernel_.wait_for_core();
-  const auto bytes = co_await send_request<BufferChain>(file.node_id, 0, [&](Upcall&) {
-    cache_.record_handle_use(file.node_id, file.handle);
-    return cache_.read_pages(file.node_id, *files_.at(file.handle).handle, range);
-  });
+  const Thread thread(kernel_);
+  const auto bytes =
+      co_await send_request<BufferChain>(file.node_id, thread.get_id(), [&](Upcall& upcall) {
+        cache_.record_handle_use(file.node_id, file.handle);
+        return cache_.read_pages(upcall, *files_.at(file.handle).handle, range);
+      });
   std::string data(bytes ? flatten_chain(*bytes).view() : "");
   if (bytes && range.begin + data.size() < range.end) {
     kernel_.apply_short_read(inode, range.begin + data.size(), sampled_version);
@@ -234,7 +236,7 @@ Task<Result<std::string>> MountModel::splice_page(Descriptor file, uint64_t offs
 }
 
 Task<Result<bool>> MountModel::is_copy_at_end(Descriptor file, uint64_t offset) {
-  const Thread thread(kernel_, mount::ReadCall::other);
+  const Thread thread(kernel_, mount::ReadCall::copy);
   const bool is_at_end = offset >= kernel_.get_inode(file.node_id).size;
   QFS_CO_TRY(co_await pass_fence(file, thread));
   co_return is_at_end;

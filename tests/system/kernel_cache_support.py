@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import os
 import signal
 import struct
@@ -66,6 +67,23 @@ def read_asynchronously(descriptor: int) -> bytes:
             data += buffer.raw[:size]
     finally:
         syscall(SYS_IO_DESTROY, context)
+
+
+def make_copier(output: int) -> Reader:
+    """Returns a reader that uses copy_file_range, to a region of `output` for each call."""
+    offsets = itertools.count(0, MAX_FILE_SIZE)
+
+    def copy(descriptor: int) -> bytes:
+        base, size = next(offsets), 0
+        while count := os.copy_file_range(descriptor, output, MAX_FILE_SIZE, size, base + size):
+            size += count
+        return os.pread(output, size, base)
+
+    return copy
+
+
+def supports_shared_mappings() -> bool:
+    return tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 6)
 
 
 def get_unread_byte_count(descriptor: int) -> int:

@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import os
 import random
-import resource
 import signal
 import threading
 from collections.abc import Callable
@@ -14,32 +13,55 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, run_command, wait_until
-from harness.network import RoutedCluster
+from harness.mount import Mount
 from kernel_cache_support import (
+    DENY_FSOPEN,
     MAX_FILE_SIZE,
     REPLACEMENT_SIZES,
+    Reader,
     get_unread_byte_count,
     mount_reader,
+    pause_daemon,
     read_asynchronously,
     read_with_sendfile,
     read_with_splice,
     replace_contents,
+    start_read,
 )
-from mount_support import mount_two_masters, open_descriptor, run_during_calls
+from mount_support import (
+    mount_in_pid_namespace,
+    mount_two_masters,
+    open_descriptor,
+    run_during_calls,
+)
 
 
-Reader = Callable[[int], bytes]
+def list_changes(writer: int) -> list[Callable[[], object]]:
+    """Each is one mutation. Together they keep, raise and lower the size, in and across pages."""
+
+    def write_bytes(offset: int, size: int) -> None:
+        os.pwrite(writer, os.urandom(size), offset)
+
+    return [
+        *(partial(write_bytes, *each) for each in ((0, 3), (3, 3), (100, 1), (0, 300_000))),
+        *(partial(write_bytes, *each) for each in ((200_000, 1), (299_999, 2))),
+        partial(os.copy_file_range, writer, writer, 5000, 0, 400_000),
+        partial(os.posix_fallocate, writer, 0, 500_000),
+        *(partial(os.ftruncate, writer, size) for size in (4096, 10, 20, 0)),
+        partial(write_bytes, 0, 2),
+    ]
 
 
-def get_context_switch_count() -> int:
-    usage = resource.getrusage(resource.RUSAGE_THREAD)
-    return usage.ru_nvcsw + usage.ru_nivcsw
-
-
-def check_each_write_is_seen(writer: int, reader: int, read: Reader) -> None:
-    for size in REPLACEMENT_SIZES:
-        data = replace_contents(writer, size)
-        assert read(reader) == data
+def check_changes_reach_the_kernel(writer: int, reader: int, mount: Mount, read: Reader) -> None:
+    """The daemon is stopped as each change returns, so that no later update can hide a miss."""
+    for change in list_changes(writer):
+        read(reader)  # Caches the pages.
+        change()
+        with pause_daemon(mount):
+            expected = os.pread(writer, MAX_FILE_SIZE, 0)
+            assert get_unread_byte_count(reader) >= len(expected)
+            future = start_read(partial(read, reader))
+        assert future.result() == expected
 
 
 def check_each_append_is_copied(writer: int, source: int, destination: int) -> None:
@@ -48,13 +70,22 @@ def check_each_append_is_copied(writer: int, source: int, destination: int) -> N
         assert os.copy_file_range(source, destination, MAX_FILE_SIZE) == 1
 
 
-def test_seeking_to_the_end_sees_remote_appends_and_truncations(cluster: Cluster) -> None:
-    first, second = mount_two_masters(cluster)
+@pytest.mark.needs_root
+@pytest.mark.parametrize("has_fence", [True, False])
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_WRONLY])
+def test_seeking_to_the_end_sees_remote_appends_and_truncations(
+    cluster: Cluster, flags: int, has_fence: bool
+) -> None:
+    first = cluster.mount_node("master-1").path
+    second = mount_reader(cluster, "master-2", has_fence=has_fence).path
     (first / "log").touch()
 
     def resize_and_seek() -> None:
-        with open_descriptor(first / "log") as writer, open_descriptor(second / "log") as reader:
-            for index in range(1, 200):
+        with (
+            open_descriptor(first / "log") as writer,
+            open_descriptor(second / "log", flags) as reader,
+        ):
+            for index in range(1, 100):
                 os.pwrite(writer, b"x", 2 * index)
                 assert os.lseek(reader, 0, os.SEEK_END) == 2 * index + 1
                 os.ftruncate(writer, index)
@@ -257,31 +288,73 @@ def test_open_during_own_overwrites_sees_remote_appends(cluster: Cluster) -> Non
 
 
 @pytest.mark.parametrize("node_name", ["master-2", "cache-1"])
-def test_stat_of_a_growing_file_exposes_no_padding(cluster: Cluster, node_name: str) -> None:
+def test_sendfile_after_an_append_shows_no_padding(cluster: Cluster, node_name: str) -> None:
+    """Each append meets a cached last page, and replies to stat that carry the new size."""
     path = cluster.mount_node("master-1").path / "log"
     path.write_bytes(b"x")
     reader_path = cluster.mount_node(node_name).path / "log"
-    wait_until(reader_path.exists, "the file is visible")
+    wait_until(lambda: reader_path.exists() and reader_path.stat().st_size, "the file is visible")
     with (
         open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer,
         open_descriptor(reader_path, os.O_RDONLY) as reader,
     ):
 
-        def append_repeatedly() -> None:
-            for _ in range(200):
+        def append_and_send() -> None:
+            for size in range(1, 150):
+                while os.fstat(reader).st_size < size:  # Only a lagging mount repeats it.
+                    assert node_name == "cache-1"
+                assert read_with_sendfile(reader) == b"x" * size
                 os.write(writer, b"x")
 
-        def send_during_appends() -> None:
-            with concurrent.futures.ThreadPoolExecutor() as executor:
-                appends = executor.submit(append_repeatedly)
-                while not appends.done():
-                    switch_count = get_context_switch_count()
-                    data = read_with_sendfile(reader)
-                    # A descheduled caller may combine a dropped page with the next size.
-                    assert 0 not in data or get_context_switch_count() > switch_count
-                appends.result()
+        run_during_calls(append_and_send, reader_path.stat, partial(read_with_sendfile, reader))
 
-        run_during_calls(send_during_appends, reader_path.stat, lambda: os.fstat(reader))
+
+@pytest.mark.needs_root
+@pytest.mark.parametrize("kind", ["fence", "no_fence", "pid_namespace"])
+@pytest.mark.parametrize("call", ["fchmod", "link", "fallocate", "clone", "overwrite"])
+def test_late_replies_to_own_calls_hide_no_remote_change(
+    cluster: Cluster, kind: str, call: str
+) -> None:
+    path = cluster.mount_node("master-1").path / "log"
+    path.write_bytes(b"x")
+    if kind == "pid_namespace":
+        root = mount_in_pid_namespace(cluster, "master-2")
+    else:
+        root = mount_reader(cluster, "master-2", has_fence=kind == "fence").path
+    (root / "source").write_bytes(b"x")
+    with (
+        open_descriptor(path) as writer,
+        open_descriptor(root / "log") as reader,
+        open_descriptor(root / "source") as source,
+    ):
+        calls: dict[str, Callable[[], object]] = {
+            "fchmod": partial(os.fchmod, reader, 0o644),
+            "link": lambda: os.link(root / "log", root / os.urandom(8).hex()),
+            "fallocate": partial(os.posix_fallocate, reader, 0, 1),
+            "clone": partial(os.copy_file_range, source, reader, 1, 0, 0),
+            "overwrite": partial(os.pwrite, reader, b"x", 0),
+        }
+
+        def resize_and_read() -> None:
+            for size in range(2, 40):
+                os.pwrite(writer, b"x" * 2 * size, 0)
+                assert read_with_sendfile(reader) == b"x" * 2 * size
+                os.ftruncate(writer, size)
+                assert read_with_sendfile(reader) == b"x" * size
+                assert os.lseek(reader, 0, os.SEEK_END) == size
+
+        run_during_calls(resize_and_read, calls[call], random.random, random.random)
+
+
+@pytest.mark.needs_root
+def test_truncation_is_seen_with_neither_a_fence_nor_visible_callers(cluster: Cluster) -> None:
+    path = cluster.mount_node("master-1").path / "file"
+    prefix = ("unshare", "--pid", "--kill-child", *DENY_FSOPEN)
+    root = cluster.mount_node("master-2", command_prefix=prefix).path
+    with open_descriptor(path) as writer, open_descriptor(root / "file") as reader:
+        for size in REPLACEMENT_SIZES:
+            data = replace_contents(writer, size)
+            assert read_with_sendfile(reader) == data
 
 
 def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:
@@ -303,24 +376,24 @@ def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("read", [read_with_sendfile, read_with_splice])
 @pytest.mark.parametrize("link_count", [0, 1, 2])
-def test_splicing_sees_each_remote_write(cluster: Cluster, read: Reader, link_count: int) -> None:
-    first, second = mount_two_masters(cluster)
-    (first / "file").write_bytes(b"old")
-    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+def test_splicing_sees_each_remote_change(cluster: Cluster, read: Reader, link_count: int) -> None:
+    path, mount = cluster.mount_node("master-1").path / "file", cluster.mount_node("master-2")
+    path.write_bytes(b"old")
+    with open_descriptor(path) as writer, open_descriptor(mount.path / "file") as reader:
         if link_count == 0:
-            (first / "file").unlink()
+            path.unlink()
         elif link_count == 2:
-            (first / "link").hardlink_to(first / "file")
-        check_each_write_is_seen(writer, reader, read)
+            path.with_name("link").hardlink_to(path)
+        check_changes_reach_the_kernel(writer, reader, mount, read)
 
 
-def test_sendfile_sees_each_remote_write_during_other_sendfile_calls(cluster: Cluster) -> None:
-    first, second = mount_two_masters(cluster)
-    (first / "file").write_bytes(b"old")
-    with open_descriptor(first / "file") as writer, open_descriptor(second / "file") as reader:
+def test_sendfile_sees_each_remote_change_during_other_sendfile_calls(cluster: Cluster) -> None:
+    path, mount = cluster.mount_node("master-1").path / "file", cluster.mount_node("master-2")
+    path.write_bytes(b"old")
+    with open_descriptor(path) as writer, open_descriptor(mount.path / "file") as reader:
         run_during_calls(
-            lambda: check_each_write_is_seen(writer, reader, read_with_sendfile),
-            *[lambda: read_with_sendfile(reader)] * 2,
+            partial(check_changes_reach_the_kernel, writer, reader, mount, read_with_sendfile),
+            *[partial(read_with_sendfile, reader)] * 2,
         )
 
 
@@ -380,26 +453,6 @@ def test_appends_succeed_while_their_leases_lapse(cluster: Cluster) -> None:
     run_during_calls(
         let_leases_expire, *(partial(append_in_turn, str(index)) for index in range(16))
     )
-
-
-@pytest.mark.slow
-def test_isolated_mount_does_not_answer_from_the_kernel_cache(
-    routed_cluster: RoutedCluster,
-) -> None:
-    first, second = mount_two_masters(routed_cluster)
-    (first / "spliced").write_bytes(b"old")
-    with open_descriptor(second / "empty") as empty, open_descriptor(second / "spliced") as spliced:
-        assert read_with_sendfile(spliced) == b"old"
-        routed_cluster.isolate_nodes("master-2", includes_clients=True)
-        for name in ("empty", "spliced"):
-            (first / name).write_bytes(b"newer")
-        with concurrent.futures.ThreadPoolExecutor() as executor:
-            reads = [executor.submit(read_with_sendfile, each) for each in (empty, spliced)]
-            finished_reads = concurrent.futures.wait(reads, timeout=1).done
-            routed_cluster.heal_network()
-        assert not finished_reads
-        assert [read.result() for read in reads] == [b"newer"] * 2
-        assert os.lseek(empty, 0, os.SEEK_END) == 5
 
 
 def test_sendfile_is_current_after_fstat(cluster: Cluster) -> None:

@@ -14,8 +14,10 @@ from harness import Cluster, wait_until
 from kernel_cache_support import (
     MAX_FILE_SIZE,
     REPLACEMENT_SIZES,
+    Reader,
     read_asynchronously,
     read_with_sendfile,
+    read_with_splice,
     replace_contents,
 )
 from mount_support import mount_two_masters, open_descriptor, run_during_calls
@@ -202,3 +204,23 @@ def test_more_open_files_than_one_query_checks_stay_current(cluster: Cluster) ->
         # These calls cause no upcall, so only the periodic check can end the wait.
         (strict / names[-2]).write_bytes(b"data")
         wait_until(lambda: read_with_sendfile(readers[-2]) == b"data", "the idle mount is current")
+
+
+@pytest.mark.parametrize("node_name", ["cache-1", "slave-1", "master-2"])
+@pytest.mark.parametrize("read", [read_with_sendfile, read_with_splice, read_asynchronously])
+def test_copy_that_shows_a_rewrite_ends_at_its_size(
+    cluster: Cluster, node_name: str, read: Reader
+) -> None:
+    """Each file is rewritten between its open and its first read, which may still find the old."""
+    strict, other = cluster.mount_node("master-1").path, cluster.mount_node(node_name).path
+    for index, sizes in enumerate([(1000, 2000), (2000, 1000), (1000, 300_000), (300_000, 10)] * 2):
+        old, new = b"A" * sizes[0], b"B" * sizes[1]
+        (strict / str(index)).write_bytes(old)
+        wait_for_new_marker(strict, other)
+        with open_descriptor(other / str(index), os.O_RDONLY) as reader:
+            (strict / str(index)).write_bytes(new)
+            cluster.wait_for_equal_digests()
+            copy = read(reader)
+            assert copy == new or not copy.startswith(b"B")
+            wait_for_new_marker(strict, other)
+            assert read(reader) == new

@@ -16,6 +16,11 @@ Task<Status> visit_remaining(size_t& next_index, size_t count,
   co_return {};
 }
 
+Task<> update_for_invalidation(CachedInode& inode) {
+  co_await inode.update_or_fence();
+  co_await inode.wait_briefly_for_replies();
+}
+
 }  // namespace
 
 CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
@@ -226,9 +231,9 @@ Task<Result<BufferChain>> CacheOwner::read_file(uint64_t node_id, client::FileHa
   co_return std::move(data.bytes);
 }
 
-Task<Result<BufferChain>> CacheOwner::read_pages(uint64_t node_id, client::FileHandle& file,
+Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::FileHandle& file,
                                                  ByteRange range) {
-  return find_inode(node_id)->read_pages(file, range);
+  return find_inode(upcall.node_id)->read_pages(file, range, upcall.thread_id);
 }
 
 // No page of any of the files is filled from the first record until its own round has finished, and
@@ -241,8 +246,8 @@ Task<Status> CacheOwner::invalidate_files(std::span<const client::FileVersion> f
       inodes.push_back(std::move(inode));
     }
   }
-  co_await visit_concurrently(inodes.size(),
-                              [&](size_t index) { return inodes[index]->update_or_fence(); });
+  co_await visit_concurrently(
+      inodes.size(), [&](size_t index) { return update_for_invalidation(*inodes[index]); });
   for (const auto& inode : inodes) inode->start_reduction();
   if (context_.client.is_lagging()) co_return {};
   for (const auto& inode : inodes) co_await inode->wait_for_reduction();

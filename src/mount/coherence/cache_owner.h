@@ -73,7 +73,8 @@ class CacheOwner final : public client::ExternalCache {
 
   // Answer a READ into the caller's buffer, and one into the page cache.
   Task<Result<BufferChain>> read_file(uint64_t node_id, client::FileHandle& file, ByteRange range);
-  Task<Result<BufferChain>> read_pages(uint64_t node_id, client::FileHandle& file, ByteRange range);
+  Task<Result<BufferChain>> read_pages(const Upcall& upcall, client::FileHandle& file,
+                                       ByteRange range);
 
   // Answers a WRITE from the caller's buffer. One that `appends` ignores the kernel's `offset`.
   // `may_buffer` allows WriteBuffers.

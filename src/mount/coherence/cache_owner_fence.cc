@@ -43,7 +43,7 @@ Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, uint64_t fence_pe
     }
     co_await inode->update_kernel();
   } while (!context_.is_lease_valid());
-  co_return kind == ReadCall::cached || !inode->has_grown_since(fence_period);
+  co_return !inode->must_deny_call(kind, fence_period);
 }
 
 // The sizes stay inflated afterwards, until a reply reduces them.

@@ -76,10 +76,15 @@ Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t off
 Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& result,
                                       ByteRange changed_range, uint64_t end_offset) {
   const auto inode = find_inode(upcall.node_id);
-  const bool may_extend = inode->expect_size(end_offset);
+  inode->expect_size(end_offset);
   QFS_CO_TRY(co_await wait_for_change(record_change(upcall.node_id, result, changed_range, true)));
+  // The file may have been truncated since, or an append may have begun at too large a size.
+  while (inode->is_readable() && inode->may_expose_padding(end_offset)) {
+    inode->record_stale_pages(kWholeFile);
+    co_await inode->update_kernel();
+  }
   inode->expect_size(end_offset);  // Again, because a refresh may have reset the bounds.
-  if (may_extend && inode->is_readable()) {
+  if (inode->is_readable()) {
     record_binding_reply(upcall, {BindingReply::Kind::write, end_offset}, /*truncates=*/false);
   }
   co_return {};

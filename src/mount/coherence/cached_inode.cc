@@ -52,7 +52,7 @@ void CachedInode::initialize_size() {
 void CachedInode::record_invalidation(const client::FileVersion& version) {
   discard_replies();
   const bool has_grown = version.attributes.size > version_.attributes.size;
-  if (has_grown && !context_.is_lease_valid()) grown_fence_period_ = context_.fence_period;
+  if (has_grown && !context_.is_lease_valid()) lapse_fence_period_ = context_.fence_period;
   // The lower bound counts own writes before the kernel does.
   distrust_size();
   record_version(version, kWholeFile);
@@ -72,18 +72,17 @@ void CachedInode::record_stale_pages(ByteRange range) {
   if (has_pages_ || !page_reads_.empty()) stale_range_ = stale_range_.join_range(range);
 }
 
-bool CachedInode::expect_size(uint64_t end_offset) {
-  const bool may_extend = end_offset > min_size_;
+void CachedInode::expect_size(uint64_t end_offset) {
+  has_unapplied_extension_ |= end_offset > min_size_;
   raise_max_size(end_offset);
   min_size_ = std::max(min_size_, end_offset);
   may_discard_read_ = true;
-  has_unapplied_extension_ |= may_extend;
-  return may_extend;
 }
 
 void CachedInode::record_size_reply(uint64_t size) {
   // The kernel would raise its size before it drops the zeros that pad the last page.
-  const bool exposes_padding = has_pages_ && min_size_ == max_size_ && size > max_size_;
+  const bool exposes_padding =
+      min_size_ == max_size_ && size > max_size_ && may_expose_padding(size);
   if (is_readable() && (context_.is_suspended || exposes_padding)) return discard_replies();
   widen_bounds(size);
 }
@@ -127,8 +126,7 @@ Task<> CachedInode::update_kernel() {
   const uint64_t round_count = started_round_count_ + (needs_update() ? 1 : 0);
   start_update();
   while (is_updating_ && finished_round_count_ < round_count) co_await state_changed_.wait();
-  while (must_wait_for_replies())
-    co_await context_.runtime.wait_until(state_changed_, reply_deadline_);
+  co_await wait_for_unfenced_replies();
 }
 
 Task<> CachedInode::update_or_fence() {
@@ -139,13 +137,12 @@ Task<> CachedInode::update_or_fence() {
       co_await state_changed_.wait();
     } else if (!co_await context_.runtime.wait_for(state_changed_, kUnblockedDropTime)) {
       context_.add_fence_holder();
-      grown_fence_period_ = context_.fence_period;
+      reply_fence_period_ = context_.fence_period;
       context_.tasks.spawn(lower_fence_after_update(shared_from_this()));
       co_return;
     }
   }
-  while (must_wait_for_replies())
-    co_await context_.runtime.wait_until(state_changed_, reply_deadline_);
+  co_await wait_for_unfenced_replies();
 }
 
 Task<> CachedInode::lower_fence_after_update(std::shared_ptr<CachedInode> /*self*/) {
@@ -180,7 +177,9 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
       discard_replies();
       raise_max_size(size);
       min_size_ = std::max(min_size_, size);
+      is_raising_ = true;
       co_await context_.kernel.raise_size(node_id_, size);
+      is_raising_ = false;
       raise_max_size(size);  // Again, because a truncation may have reset the bounds.
       if (is_newer(version_, shown_version_) && version_.attributes.size < size) start_reduction();
     }
@@ -244,8 +243,26 @@ Task<Status> CachedInode::reduce_size(uint64_t size, pid_t thread_id) {
     const uint64_t kernel_size = QFS_CO_TRY(co_await context_.kernel.refresh_size(node_id_, user));
     max_size_ = std::max(kernel_size, max_size_in_refresh_);
     if (kernel_size <= max_size_in_refresh_) break;  // The kernel has applied a recent reply.
+    start_seek(thread_id);
   }
   co_return {};
+}
+
+// Its hold of the inode's lock proves that earlier replies were applied. It also ends a series of
+// fallocate calls, during each of which the kernel ignores a refresh.
+void CachedInode::start_seek(pid_t thread_id) {
+  if (std::exchange(is_seeking_, true)) return;
+  const FileUser user{thread_id, to_underlying(version_.attributes.inode)};
+  context_.kernel.start_seek(node_id_, user, [self = weak_from_this()] {
+    if (const auto inode = self.lock()) inode->is_seeking_ = false;
+  });
+}
+
+// After a lapse, an unknown call counts as a copy. In normal operation it does not, or containers
+// could not read.
+bool CachedInode::must_deny_call(ReadCall kind, uint64_t fence_period) const {
+  if (kind == ReadCall::copy && reply_fence_period_ >= fence_period) return true;
+  return kind != ReadCall::cached && lapse_fence_period_ >= fence_period;
 }
 
 Task<> CachedInode::wait_for_refresh() {

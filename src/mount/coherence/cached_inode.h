@@ -45,7 +45,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t get_node_id() const { return node_id_; }
   const client::FileVersion& get_version() const { return version_; }
   uint64_t get_max_size() const { return max_size_; }
-  bool may_have_smaller_size(uint64_t size) const { return min_size_ < size; }
+  bool may_have_smaller_size(uint64_t size) const { return min_size_ < size || is_raising_; }
   bool is_open() const { return handle_count_ > 0; }
   bool is_readable() const { return reader_count_ > 0; }
 
@@ -70,11 +70,17 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
 
   // The same for a caller that a truncation may wait for. It raises the fence instead of waiting.
   Task<> update_or_fence();
+
+  // Lets another host's change avoid a reliance on the fence, if the replies are applied soon.
+  Task<> wait_briefly_for_replies();
+
   void set_truncating(bool is_truncating);
 
-  // Records an own write, after whose reply the kernel raises its size to `end_offset`. Returns
-  // true if that may extend the file.
-  bool expect_size(uint64_t end_offset);
+  // Records an own write, after whose reply the kernel raises its size to `end_offset`.
+  void expect_size(uint64_t end_offset);
+
+  // True if a kernel size of `size` would show the zeros that pad the last page.
+  bool may_expose_padding(uint64_t size) const { return has_pages_ && size > get_target_size(); }
 
   // Records a reply that the kernel ignores if its size has changed since the request began.
   void record_size_reply(uint64_t size);
@@ -97,9 +103,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Makes the next update raise the size, even if the kernel should have it.
   void distrust_size() { min_size_ = 0; }
 
-  // True if a call that reached the fence in `fence_period` may have found a size below an
-  // acknowledged one.
-  bool has_grown_since(uint64_t fence_period) const { return grown_fence_period_ >= fence_period; }
+  // True if a call of that `kind`, which reached the fence in `fence_period`, must be denied
+  // because it may have been shortened to an outdated size.
+  bool must_deny_call(ReadCall kind, uint64_t fence_period) const;
 
   // Makes the kernel fetch the file's size, unless it has at most `size`. The file may have grown
   // by then. Fails like Kernel::refresh_size, for which `thread_id` is the user.
@@ -113,7 +119,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<> wait_for_refresh();
 
   // Answers a READ into the page cache.
-  Task<Result<BufferChain>> read_pages(client::FileHandle& file, ByteRange range);
+  Task<Result<BufferChain>> read_pages(client::FileHandle& file, ByteRange range, pid_t thread_id);
 
   // Null until set_page_writer.
   PageWriter* get_page_writer() const { return page_writer_.get(); }
@@ -135,6 +141,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void set_dropping(bool is_dropping);
   Task<> drop_pages(ByteRange range);
   ByteRange find_unlocked_range(ByteRange range) const;
+  void start_seek(pid_t thread_id);
   Task<> run_reduction(std::shared_ptr<CachedInode> self);
 
   // cached_inode_replies.cc
@@ -142,7 +149,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void retire_replies(absl::FunctionRef<bool(BindingReply&)> is_applied);
   void check_conflicting_replies();
   void start_watching_replies();
-  bool must_wait_for_replies() const;
+  bool is_awaiting_replies() const;
+  Task<> wait_for_unfenced_replies();
   Task<> watch_replies(std::shared_ptr<CachedInode> self);
 
   // cached_inode_reads.cc
@@ -169,7 +177,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t max_size_in_refresh_ = 0;  // Of the sizes that were sent since a refresh began.
   absl::InlinedVector<BindingReply, 1> binding_replies_;
   MonotonicTime reply_deadline_;
-  uint64_t grown_fence_period_ = 0;
+  // The last fence periods in which the kernel's size may have been below an acknowledged one.
+  uint64_t lapse_fence_period_ = 0;
+  uint64_t reply_fence_period_ = 0;
 
   ByteRange stale_range_;
   AutoUnlinkList<PageRead> page_reads_;
@@ -181,9 +191,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // An update is a series of rounds, each of which drops pages and then raises the size.
   bool is_updating_ = false;
   bool is_dropping_ = false;
+  bool is_raising_ = false;
   bool is_truncating_ = false;
   bool is_refreshing_ = false;
   bool is_reducing_ = false;
+  bool is_seeking_ = false;
   bool is_watching_replies_ = false;
   uint64_t started_round_count_ = 0;
   uint64_t finished_round_count_ = 0;

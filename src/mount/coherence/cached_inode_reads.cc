@@ -17,7 +17,8 @@ bool includes_version(const client::FileVersion& version, const client::FileVers
 
 }  // namespace
 
-Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, ByteRange range) {
+Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, ByteRange range,
+                                                  pid_t thread_id) {
   PageRead read{.range = range};
   page_reads_.push_back(read);
   state_changed_.notify_all();
@@ -44,9 +45,11 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
       deadline = MonotonicTime::max();
       continue;
     }
-    if (must_wait_for_replies()) {
+    // A reply may yet give the kernel the size of another version. The fence holds back no store to
+    // a mapping, which is lost if it lies beyond that size.
+    if (is_awaiting_replies() && (mapper_count_ > 0 || !context_.fence.is_available())) {
       co_await context_.runtime.wait_until(state_changed_, reply_deadline_);
-      continue;  // A reply may yet give the kernel the size of another version.
+      continue;
     }
     reads_newest = data || !reads_newest;
     if (!data) continue;
@@ -55,7 +58,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     const uint64_t file_size = data->version.attributes.size;
     if (file_size < range.end && max_size_ > file_size) {
       if (can_refresh) {
-        const Status status = co_await reduce_size(file_size);
+        const Status status = co_await reduce_size(file_size, thread_id);
         can_refresh = !status.has_error(ErrorCode::not_supported);
         if (can_refresh) QFS_CO_TRY(status);
         continue;
@@ -89,8 +92,9 @@ Task<Result<std::optional<client::FileData>>> CachedInode::read_newest_version(
 Task<std::optional<client::FileData>> CachedInode::read_shown_version(client::FileHandle& file,
                                                                       ByteRange range) {
   if (!co_await context_.client.wait_for_view()) co_return std::nullopt;
+  co_await update_kernel();
   const Semaphore::Permit permit = co_await round_mutex_.acquire();
-  if (!context_.client.is_view_current()) co_return std::nullopt;
+  if (!context_.client.is_view_current() || has_unapplied_extension_) co_return std::nullopt;
   const client::FileVersion version = shown_version_;
   const Future<Result<client::FileData>> outcome;
   TaskScope scope;

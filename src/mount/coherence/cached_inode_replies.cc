@@ -9,9 +9,10 @@ namespace {
 constexpr Duration kMinCheckInterval = 1ms;
 constexpr Duration kMaxCheckInterval = 16ms;
 constexpr Duration kMaxFencedCheckInterval = 1s;
-// Without a fence, a reply cannot be awaited for ever: /proc may not show its caller, and that may
+// A reply cannot be awaited for ever: /proc may not show its caller, and that may
 // itself wait for a READ that waits for the reply.
 constexpr Duration kMaxApplyTime = 1s;
+constexpr Duration kBriefWaitTime = 100ms;
 
 }  // namespace
 
@@ -23,6 +24,9 @@ void CachedInode::record_binding_reply(BindingReply reply, bool truncates) {
     shown_version_ = version_;
   }
   if (reply.kind != BindingReply::Kind::write) widen_bounds(reply.size);
+  if (reply.kind == BindingReply::Kind::open && is_conflicting(reply)) {
+    reply_fence_period_ = context_.fence_period;
+  }
   binding_replies_.push_back(std::move(reply));
   start_watching_replies();
 }
@@ -80,6 +84,9 @@ void CachedInode::check_conflicting_replies() {
     // Only these callers set the size before they can sleep.
     if (state == ReplyState::blocked) return reply.kind == BindingReply::Kind::attributes;
     if (state != ReplyState::unobservable) return state == ReplyState::applied;
+    if (context_.fence.is_available() && reply.kind != BindingReply::Kind::open) {
+      start_seek(kAnonymousThreadId);
+    }
     return !context_.fence.is_available() &&
            context_.runtime.get_time() >= reply.send_time + kMaxApplyTime;
   });
@@ -91,13 +98,26 @@ void CachedInode::start_watching_replies() {
   reply_deadline_ = binding_replies_.back().send_time + kMaxApplyTime;
   if (std::exchange(is_watching_replies_, true)) return;
   context_.add_fence_holder();
-  grown_fence_period_ = context_.fence_period;
   context_.tasks.spawn(watch_replies(shared_from_this()));
 }
 
-bool CachedInode::must_wait_for_replies() const {
-  return is_watching_replies_ && !context_.fence.is_available() &&
-         context_.runtime.get_time() < reply_deadline_;
+bool CachedInode::is_awaiting_replies() const {
+  return is_watching_replies_ && context_.runtime.get_time() < reply_deadline_;
+}
+
+Task<> CachedInode::wait_for_unfenced_replies() {
+  while (is_awaiting_replies() && !context_.fence.is_available()) {
+    co_await context_.runtime.wait_until(state_changed_, reply_deadline_);
+  }
+}
+
+Task<> CachedInode::wait_briefly_for_replies() {
+  const MonotonicTime deadline =
+      std::min(reply_deadline_, context_.runtime.get_time() + kBriefWaitTime);
+  while (is_watching_replies_ && context_.runtime.get_time() < deadline) {
+    co_await context_.runtime.wait_until(state_changed_, deadline);
+  }
+  if (is_watching_replies_) reply_fence_period_ = context_.fence_period;
 }
 
 Task<> CachedInode::watch_replies(std::shared_ptr<CachedInode> /*self*/) {

@@ -1,5 +1,8 @@
 #include "mount/fuse/fuse_session.h"
 
+#include <unistd.h>
+
+#include <csignal>
 #include <cstring>
 
 #include "base/log.h"
@@ -17,12 +20,18 @@ constexpr uint32_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV
 constexpr uint32_t kAllowMmapFlag2 = 1U << (36 - 32);
 constexpr unsigned kAllowMmapMinorVersion = 39;
 
-// Reading a fence event opens its file. That open must not wait, and must not drop any page.
+// Reading a fence event opens its file, and so does Kernel::start_seek. Those opens must not wait,
+// and must not drop any page.
 constexpr fuse_open_out kFenceOpenReply{
     .fh = kFenceHandle, .open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
 
 FuseSession& get_session(fuse_req_t handle) {
   return *static_cast<FuseSession*>(fuse_req_userdata(handle));
+}
+
+bool is_daemon_thread(pid_t thread_id) {
+  static const pid_t process_id = getpid();
+  return thread_id != kAnonymousThreadId && tgkill(process_id, thread_id, 0) == 0;
 }
 
 // libfuse passes structures that live on its stack, so an operation gets copies of them. Strings
@@ -76,7 +85,9 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
 bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t> file_handles) {
   fuse_in_header header{};
   std::memcpy(&header, current_message_.data(), sizeof(header));
-  if (header.opcode == FUSE_OPEN && fence_.claim_open(fuse_req_ctx(handle)->pid, header.nodeid)) {
+  const pid_t thread_id = fuse_req_ctx(handle)->pid;
+  if (header.opcode == FUSE_OPEN &&
+      (fence_.claim_open(thread_id, header.nodeid) || is_daemon_thread(thread_id))) {
     fuse_reply_buf(handle, reinterpret_cast<const char*>(&kFenceOpenReply),
                    sizeof(kFenceOpenReply));
     return true;

@@ -170,9 +170,10 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
 
 Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
-  if (call.empty()) co_return ReadCall::other;
+  if (call.empty()) co_return ReadCall::unknown;
   if (absl::c_linear_search(kDirectReadCalls, call[0])) co_return ReadCall::direct;
-  co_return absl::c_linear_search(kCachedReadCalls, call[0]) ? ReadCall::cached : ReadCall::other;
+  if (call[0] == SYS_copy_file_range) co_return ReadCall::copy;
+  co_return absl::c_linear_search(kCachedReadCalls, call[0]) ? ReadCall::cached : ReadCall::unknown;
 }
 
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {

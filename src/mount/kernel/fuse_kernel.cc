@@ -58,9 +58,10 @@ void store_missing_byte(int device, uint64_t node_id, uint64_t offset) {
                      fuse_notify_store_out{.nodeid = node_id, .offset = offset, .size = 1}, 1);
 }
 
-// Opens the kernel's inode with O_PATH, through a detached mount of the connection's superblock.
+// Opens the kernel's inode through a detached mount of the connection's superblock.
 // The mount ends with the descriptor and the calling thread, whose working directory it becomes.
-Result<std::vector<FileDescriptor>> open_inode(int device, uint64_t node_id, uint32_t generation) {
+Result<std::vector<FileDescriptor>> open_inode(int device, uint64_t node_id, uint32_t generation,
+                                               int flags) {
   const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
   if (!context.is_open() ||
       fsconfig(context.get(), FSCONFIG_SET_STRING, "fd", std::to_string(device).c_str(), 0) != 0 ||
@@ -77,14 +78,15 @@ Result<std::vector<FileDescriptor>> open_inode(int device, uint64_t node_id, uin
   auto* handle = new (storage) file_handle{sizeof(words), kFuseHandleType};
   std::memcpy(handle->f_handle, words, sizeof(words));
   std::vector<FileDescriptor> files;
-  if (!files.emplace_back(open_by_handle_at(AT_FDCWD, handle, O_PATH | O_CLOEXEC)).is_open()) {
+  if (!files.emplace_back(open_by_handle_at(AT_FDCWD, handle, flags | O_CLOEXEC)).is_open()) {
     return make_system_error(errno, "open_by_handle_at failed");
   }
   return files;
 }
 
-// Opens, with O_PATH, each descriptor that `user` has of its file. They may be of several aliases.
-Result<std::vector<FileDescriptor>> borrow_descriptors(FileUser user, dev_t device_number) {
+// Opens each descriptor that `user` has of its file. They may be of several aliases.
+Result<std::vector<FileDescriptor>> borrow_descriptors(FileUser user, dev_t device_number,
+                                                       int flags) {
   std::vector<FileDescriptor> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(make_proc_path(user.thread_id, "fd"), error), end;
@@ -94,7 +96,8 @@ Result<std::vector<FileDescriptor>> borrow_descriptors(FileUser user, dev_t devi
     if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0 &&
         makedev(attributes.stx_dev_major, attributes.stx_dev_minor) == device_number &&
         attributes.stx_ino == user.inode_number) {
-      files.push_back(std::move(file));
+      const std::string path = fmt::format("/proc/thread-self/fd/{}", file.get());
+      files.emplace_back(open(path.c_str(), flags | O_CLOEXEC));
     }
   }
   if (files.empty()) return ErrorCode::not_found;
@@ -135,12 +138,9 @@ uint64_t FuseKernel::get_page_size() const { return getpagesize(); }
 
 void FuseKernel::discard_replies(uint64_t node_id) { invalidate_attributes(device_, node_id); }
 
-// The pool's threads need the descriptors of the event loop, so each job gets a new thread.
 void FuseKernel::start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) {
-  threads_.submit_job([this, node_id, range, on_finished = std::move(on_finished)]() mutable {
-    std::thread([&] { invalidate_pages(isolate_descriptors(device_), node_id, range); }).join();
-    loop_.post(std::move(on_finished));
-  });
+  start_job([node_id, range](int device) { invalidate_pages(device, node_id, range); },
+            std::move(on_finished));
 }
 
 Task<> FuseKernel::raise_size(uint64_t node_id, uint64_t size) {
@@ -164,14 +164,15 @@ Task<Result<uint64_t>> FuseKernel::refresh_size(uint64_t node_id, FileUser user)
   if (is_privileged_) {
     const auto size =
         co_await refresh_through(node_id, [node_id, generation = generation_](int device) {
-          return open_inode(device, node_id, generation);
+          return open_inode(device, node_id, generation, O_PATH);
         });
     if (is_final(size)) co_return size;
     if (size.has_error(ErrorCode::not_permitted)) is_privileged_ = false;
   }
   if (can_observe_callers_ && user.thread_id != kAnonymousThreadId) {
-    const auto size = co_await refresh_through(
-        node_id, [user, number = device_number_](int) { return borrow_descriptors(user, number); });
+    const auto size = co_await refresh_through(node_id, [user, number = device_number_](int) {
+      return borrow_descriptors(user, number, O_PATH);
+    });
     if (is_final(size)) co_return size;
   }
   co_return ErrorCode::not_supported;
@@ -196,6 +197,17 @@ Task<Result<uint64_t>> FuseKernel::refresh_through(uint64_t node_id, FileOpener 
   co_return size;
 }
 
+// FuseSession answers the open of a daemon's thread at once, and keeps the pages.
+void FuseKernel::start_seek(uint64_t node_id, FileUser user, Callback on_finished) {
+  const auto seek_end = [this, node_id, user](int device) {
+    auto files = open_inode(device, node_id, generation_, O_RDONLY);
+    if (!files && can_observe_callers_) files = borrow_descriptors(user, device_number_, O_RDONLY);
+    if (!files) return;
+    for (const FileDescriptor& file : *files) lseek(file.get(), 0, SEEK_END);
+  };
+  start_job(seek_end, std::move(on_finished));
+}
+
 // Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
 // interruptibly nor runs in user mode.
 ReplyState FuseKernel::check_reply(SentReply& reply) {
@@ -212,8 +224,16 @@ ReplyState FuseKernel::check_reply(SentReply& reply) {
 }
 
 Task<ReadCall> FuseKernel::classify_call(pid_t thread_id) {
-  if (!can_observe_callers_) co_return ReadCall::other;
+  if (!can_observe_callers_) co_return ReadCall::unknown;
   co_return co_await find_read_call(loop_, thread_id);
+}
+
+// The pool's threads need the descriptors of the event loop, so each job gets a new thread.
+void FuseKernel::start_job(absl::AnyInvocable<void(int device)> job, Callback on_finished) {
+  threads_.submit_job([this, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
+    std::thread([&] { job(isolate_descriptors(device_)); }).join();
+    loop_.post(std::move(on_finished));
+  });
 }
 
 Task<Result<uint64_t>> FuseKernel::run_until_blocked(Job job) {

@@ -22,6 +22,7 @@ class FuseKernel final : public Kernel {
   Task<> raise_size(uint64_t node_id, uint64_t size) override;
   void raise_size_without_readers(uint64_t node_id, uint64_t size) override;
   Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) override;
+  void start_seek(uint64_t node_id, FileUser user, Callback on_finished) override;
   ReplyState check_reply(SentReply& reply) override;
   Task<ReadCall> classify_call(pid_t thread_id) override;
 
@@ -32,6 +33,8 @@ class FuseKernel final : public Kernel {
 
   // `open_files` returns descriptors of the kernel's inode, and runs on the job's thread.
   Task<Result<uint64_t>> refresh_through(uint64_t node_id, FileOpener open_files);
+
+  void start_job(absl::AnyInvocable<void(int device)> job, Callback on_finished);
 
   // Fails with would_block once `job` waits for a page. It then continues in the background.
   Task<Result<uint64_t>> run_until_blocked(Job job);

@@ -59,7 +59,8 @@ enum class ReplyState : uint8_t {
 enum class ReadCall : uint8_t {
   direct,  // It reaches the daemon whatever the kernel has cached, as read(2) does.
   cached,  // It consults the cached size and pages after the fence, as sendfile does.
-  other,   // It may have consulted the size before the fence, as copy_file_range does.
+  copy,    // It has consulted the size before the fence, as copy_file_range does.
+  unknown,
 };
 
 // The means by which a daemon changes the size and the pages that the kernel caches for a file.
@@ -92,9 +93,12 @@ class Kernel {
   // and fails with not_supported if /proc does not show it.
   virtual Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) = 0;
 
+  // Starts an lseek(SEEK_END), whose GETATTR holds the inode's lock, if refresh_size is supported.
+  virtual void start_seek(uint64_t node_id, FileUser user, Callback on_finished) = 0;
+
   virtual ReplyState check_reply(SentReply& reply) = 0;
 
-  // Classifies the call in which `thread_id` waits at the fence. An unknown call is `other`.
+  // Classifies the call in which `thread_id` waits at the fence.
   virtual Task<ReadCall> classify_call(pid_t thread_id) = 0;
 };
 

@@ -15,7 +15,7 @@ Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offs
   CacheOwner& cache = request.mount.cache;
   const uint64_t node_id = request.upcall.node_id;
   cache.record_handle_use(node_id, info.fh);
-  return info.lock_owner == 0 ? cache.read_pages(node_id, file, {offset, offset + size})
+  return info.lock_owner == 0 ? cache.read_pages(request.upcall, file, {offset, offset + size})
                               : cache.read_file(node_id, file, {offset, offset + size});
 }
 

@@ -1,0 +1,37 @@
+# Writing mapped pages back
+
+## Problem
+
+The kernel writes back whole pages. One process wrote byte 0 of a page with `pwrite` while another stored to byte 2,048 through a mapping, and
+251 to 298 of 300 acknowledged writes were lost. SQLite in WAL mode keeps its index in a shared mapping: of 200 commits
+that two hosts had acknowledged, at most 100 were stored.
+
+## Finding the stored bytes
+
+| Option | Result |
+| --- | --- |
+| Compare with the file's current contents | Wrong: it cannot tell a store from another writer's change |
+| Keep a hash for each small block | Rejected. It loses a write to a neighboring byte |
+| Keep the version from which the page came | Rejected. The nodes keep an old version for seconds, and a page can stay clean for days |
+| Keep a copy of each page as it was served | Chosen |
+
+Only a file that is open for reading and writing can get a writable mapping, and its open drops the earlier pages. So only its pages are copied.
+Trailing zeros are not stored, which makes a linker's new output almost free. At three quarters of 128 MiB, the oldest quarter is dropped from the kernel,
+which writes it back, and is forgotten afterwards. A mapping of more than that is therefore faulted in again as it is used.
+
+## Committing them
+
+New random data equals the old in one byte of 256, so 1 MiB has about 4,000 runs of changed bytes, and far more over zeros. A commit for each is too slow, and a
+write with a mask would make apply read file data or store extents of one byte. So the daemon reads the gaps, and writes the whole span on the condition
+that the file has not changed since. After four conflicts, or before `upgrade finalize`, it writes each run by itself, which is always right.
+The blocks of one file are committed one after another, since they would fail each other's condition.
+
+## Locks
+
+Each lock request first drops the file's pages, which writes the stores back, and a granted lock drops them again. A drop writes one page
+at a time, in ascending order. SQLite's header is in the first page, and must not appear before the index behind it. So the pages of one drop
+are collected and committed together, the last block first.
+
+A commit waits until the other hosts have dropped their pages, and their drops wait for their own commits. Two hosts with dirty pages would
+deadlock. So a write-back is answered early while a drop is in progress. Every other request about the file waits for it, and `fsync` and `close` report its failure.
+That costs each `fsync` an upcall, which the mount used to refuse once with `ENOSYS`.

@@ -1,0 +1,55 @@
+// The open file workload by itself. Without faults, a call that fails has met a deadlock.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "simulation/simulated_cluster.h"
+#include "simulation/workload.h"
+#include "support/seeds.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int kStepCount = 100;
+
+Task<> run_steps(Workload& workload, Actor& actor) {
+  for (int count = 0; count < kStepCount; ++count) {
+    const Status status = co_await workload.run_step(actor);
+    actor.violations.expect(status.has_value(), "a call failed: client={}: {}", actor.index,
+                            status ? Error() : status.error());
+  }
+}
+
+class KernelCacheTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(KernelCacheTest, ContendedCallsAreExactAndSucceed) {
+  Simulation simulation(GetParam());
+  SimulatedCluster cluster(simulation, {.master_count = 3});
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  ViolationLog violations;
+  std::vector<std::unique_ptr<client::Client>> clients;
+  std::deque<Actor> actors;
+  const std::unique_ptr<Workload> workload = create_open_file_workload();
+  for (const SimulatedNode* node : cluster.get_nodes()) {
+    SimulatedMachine& machine = cluster.add_client_machine();
+    clients.push_back(cluster.create_client(
+        machine, {.preferred_node = node->get_descriptor().name, .is_writable = true}));
+    workload->prepare_client(
+        actors.emplace_back(actors.size(), *clients.back(), machine, violations, true));
+  }
+  ASSERT_TRUE(simulation.run_task(workload->create_files(actors.front())));
+  ASSERT_TRUE(cluster.wait_for_convergence());
+
+  TaskScope tasks;
+  for (Actor& actor : actors) tasks.spawn(run_steps(*workload, actor));
+  simulation.run_task(tasks.join_all());
+  simulation.run_for(5s);
+  EXPECT_TRUE(simulation.run_task(workload->verify_final_state(actors.front())));
+  EXPECT_THAT(violations.get_violations(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KernelCacheTest, testing::ValuesIn(list_seeds(1, 8)));
+
+}  // namespace
+}  // namespace quorumfs

@@ -1,0 +1,163 @@
+"""The calls that the kernel answers, while the daemon is paused, dead or without a quorum."""
+
+import contextlib
+import errno
+import mmap
+import os
+import resource
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.mount import Mount
+from harness.network import RoutedCluster
+from harness.process import read_process_counter
+from kernel_cache_support import (
+    Reader,
+    make_copier,
+    mount_reader,
+    pause_daemon,
+    read_asynchronously,
+    read_with_sendfile,
+    read_with_splice,
+    start_read,
+)
+from mount_support import open_descriptor
+
+pytestmark = pytest.mark.needs_root
+
+OLD_CONTENTS = {"empty": b"", "grown": b"old", "same": b"older", "shrunk": b"the oldest"}
+NEW_CONTENTS = b"newer"
+
+
+@contextlib.contextmanager
+def open_cached_files(writer: Path, reader: Path) -> Iterator[list[tuple[int, int]]]:
+    """Yields the two mounts' descriptors of each of OLD_CONTENTS, with the pages cached."""
+    with contextlib.ExitStack() as stack:
+        files = []
+        for name, contents in OLD_CONTENTS.items():
+            (writer / name).write_bytes(contents)
+            pair = [os.open(root / name, os.O_RDWR) for root in (writer, reader)]
+            for descriptor in pair:
+                stack.callback(os.closerange, descriptor, descriptor + 1)  # It ignores EIO.
+            assert read_with_sendfile(pair[1]) == contents
+            files.append((pair[0], pair[1]))
+        yield files
+
+
+def rewrite_files(files: list[tuple[int, int]]) -> None:
+    for writer, _ in files:
+        os.pwrite(writer, NEW_CONTENTS, 0)
+        os.ftruncate(writer, len(NEW_CONTENTS))
+
+
+def list_readers(output: int) -> list[Reader]:
+    return [read_with_sendfile, read_with_splice, read_asynchronously, make_copier(output)]
+
+
+def check_reads_wait(
+    mount: Mount, files: list[tuple[int, int]], outage: contextlib.AbstractContextManager[object]
+) -> None:
+    """Rewrites the files during `outage`. Each read must wait for its end, and then be current."""
+    with open_descriptor(mount.path / "output") as output:
+        with outage:
+            rewrite_files(files)
+            reads = {
+                (read, descriptor): start_read(partial(read, descriptor))
+                for read in list_readers(output)
+                for _, descriptor in files
+            }
+            assert not any(future.done() for future in reads.values())
+        for (read, descriptor), future in reads.items():
+            # The fence denies a copy that may have ended at the old size.
+            is_denied = isinstance(future.exception(), PermissionError) and read.__name__ == "copy"
+            assert is_denied or future.result() == NEW_CONTENTS
+        # The fence may stay raised for a moment.
+        for read, descriptor in reads:
+            wait_until(lambda: not start_read(partial(read, descriptor)).exception(), "no denial")
+            assert read(descriptor) == NEW_CONTENTS
+            assert os.lseek(descriptor, 0, os.SEEK_END) == len(NEW_CONTENTS)
+
+
+def test_reads_wait_for_a_paused_daemon(cluster: Cluster) -> None:
+    writer, mount = cluster.mount_node("master-1").path, cluster.mount_node("master-2")
+    with open_cached_files(writer, mount.path) as files:
+        check_reads_wait(mount, files, pause_daemon(mount))
+
+
+@pytest.mark.parametrize("has_fence", [True, False])
+def test_reads_wait_for_a_quorum(routed_cluster: RoutedCluster, has_fence: bool) -> None:
+    writer = routed_cluster.mount_node("master-1").path
+    mount = mount_reader(routed_cluster, "master-2", has_fence=has_fence)
+
+    @contextlib.contextmanager
+    def isolate_mount() -> Iterator[None]:
+        routed_cluster.isolate_nodes("master-2", includes_clients=True)
+        try:
+            yield
+        finally:
+            routed_cluster.heal_network()
+
+    with open_cached_files(writer, mount.path) as files:
+        check_reads_wait(mount, files, isolate_mount())
+
+
+def test_fence_leaves_mapped_pages_usable(cluster: Cluster) -> None:
+    writer, mount = cluster.mount_node("master-1").path, cluster.mount_node("master-2")
+    with open_cached_files(writer, mount.path) as files:
+        with mmap.mmap(files[1][1], 0, mmap.MAP_PRIVATE) as mapping:
+            assert mapping[:] == b"old"
+            with pause_daemon(mount):
+                rewrite_files(files[:1])  # It returns once the leases have lapsed.
+                assert mapping[:] == b"old"
+
+
+@pytest.mark.parametrize("has_fence", [True, False])
+def test_old_handles_show_nothing_after_a_restart(cluster: Cluster, has_fence: bool) -> None:
+    writer = cluster.mount_node("master-1").path
+    mount = mount_reader(cluster, "master-2", has_fence=has_fence)
+    with open_cached_files(writer, mount.path) as files:
+        mount.kill_daemon()
+        rewrite_files(files)
+        with open_descriptor(mount.path / "output") as output:
+            for name, (_, descriptor) in zip(OLD_CONTENTS, files):
+                targets: list[int | Path] = [descriptor, mount.path / name]
+                for target in targets:
+                    os.stat(target)  # Neither may give the old handle a size.
+                    for read in list_readers(output):
+                        with pytest.raises(OSError) as error:
+                            read(descriptor)
+                        assert error.value.errno == errno.EIO
+                with open_descriptor(mount.path / name) as reopened:
+                    assert read_with_sendfile(reopened) == NEW_CONTENTS
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_fence", [True, False])
+def test_outage_costs_no_request_for_each_open_file(
+    cluster: Cluster, is_full_size: bool, has_fence: bool
+) -> None:
+    file_count = 100_000 if is_full_size else 2000
+    resource.setrlimit(resource.RLIMIT_NOFILE, (2 * file_count, 2 * file_count))
+    writer = cluster.mount_node("master-1").path
+    mount = mount_reader(cluster, "master-2", has_fence=has_fence)
+    count_requests = partial(read_process_counter, mount.daemon.pid, "io", "syscr")
+    with contextlib.ExitStack() as stack:
+        readers = [
+            stack.enter_context(open_descriptor(mount.path / str(index)))
+            for index in range(file_count)
+        ]
+        initial_count = count_requests()
+        with pause_daemon(mount):
+            (writer / "0").write_bytes(b"new")  # It returns once the leases have lapsed.
+        wait_until(lambda: read_with_sendfile(readers[0]) == b"new", "the mount is current")
+        for index in range(1, 20):
+            (writer / str(index)).write_bytes(b"new")
+            assert read_with_sendfile(readers[index]) == b"new"
+        # Without a fence, the daemon reads the state of a thread for each suspended file.
+        assert count_requests() - initial_count < (file_count if has_fence else 10 * file_count)
+        peak_size = 1024 * read_process_counter(mount.daemon.pid, "status", "VmHWM")
+        assert peak_size < (128 << 20) + 2048 * file_count
