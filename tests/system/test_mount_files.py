@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, run_command, wait_until
+from kernel_cache_support import supports_shared_mappings
 from mount_support import (
     expect_errno,
     kill_sequencer_and_first_master,
@@ -79,6 +80,7 @@ def test_concurrent_appends_stay_intact(cluster: Cluster) -> None:
     assert (roots[0] / "log").read_bytes() == (roots[1] / "log").read_bytes()
 
 
+@pytest.mark.skipif(not supports_shared_mappings(), reason="needs Linux 6.6")
 def test_shared_mapping_is_written_after_close_and_does_not_append(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     data = os.urandom(3 * MIB + 5)
@@ -93,10 +95,11 @@ def test_shared_mapping_is_written_after_close_and_does_not_append(cluster: Clus
 
 def test_mappings_and_executables_are_current_at_open(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
+    mapping_kinds = [mmap.MAP_PRIVATE, *([mmap.MAP_SHARED] if supports_shared_mappings() else [])]
     for program, expected_status in (("/bin/true", 0), ("/bin/false", 1), ("/bin/bash", 0)):
         shutil.copy(program, first / "program")
         assert run_command(second / "program", check=False).returncode == expected_status
-        for flags in (mmap.MAP_PRIVATE, mmap.MAP_SHARED):
+        for flags in mapping_kinds:
             with open_descriptor(second / "program", os.O_RDONLY) as descriptor:
                 with mmap.mmap(descriptor, 0, flags, mmap.PROT_READ) as mapping:
                     assert mapping[:] == Path(program).read_bytes()
