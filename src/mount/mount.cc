@@ -91,8 +91,9 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
 
-  QFS_CO_TRY(session.start_serving());
+  // In this order, because programs can use a mount made by fusermount3 as soon as it answers.
   QFS_CO_TRY(co_await supervisor.start_supervision());
+  QFS_CO_TRY(session.start_serving());
   QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
   on_ready();
 
@@ -108,9 +109,9 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   co_return status;
 }
 
-// After a failure of a mount that was usable, the supervisor starts another daemon instead.
+// After a failure of a supervised daemon, the supervisor starts another daemon instead.
 void unmount_if_ended(const MountResources& resources, const MountOptions& options) {
-  const bool has_ended = !resources.state->is_attached || has_input(resources.stop_event.get());
+  const bool has_ended = !resources.state->is_supervised || has_input(resources.stop_event.get());
   if (has_ended && resources.get_device().is_connected()) {
     detach_mount(options.mount_point, resources.state->device_number);
   }
@@ -136,13 +137,10 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
 
   // No file can be opened before the fence's mark exists.
   const auto attach = [&]() -> Status {
-    if (const FileDescriptor root_directory = std::move(mount.detached_root);
-        root_directory.is_open()) {
-      QFS_TRY(resources.fence.mark_filesystem(root_directory));
-      QFS_TRY(attach_mount(root_directory, options.mount_point));
-    }
-    shared.is_attached = true;
-    return {};
+    const FileDescriptor root_directory = std::move(mount.detached_root);
+    if (!root_directory.is_open()) return {};
+    QFS_TRY(resources.fence.mark_filesystem(root_directory));
+    return attach_mount(root_directory, options.mount_point);
   };
   const auto finish_start = [&] {
     if (options.is_hard) client.disable_timeout();

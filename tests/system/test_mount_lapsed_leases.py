@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import mmap
+import multiprocessing
 import os
 import resource
 from collections.abc import Iterator
@@ -93,13 +94,25 @@ def test_reads_wait_for_a_quorum(routed_cluster: RoutedCluster, has_fence: bool)
     writer = routed_cluster.mount_node("master-1").path
     mount = mount_reader(routed_cluster, "master-2", has_fence=has_fence)
 
+    # A later child would close the output file, whose lock a waiting copy holds on older kernels.
+    context = multiprocessing.get_context("fork")
+    has_outage_ended = context.Event()
+
+    def heal_network() -> None:
+        has_outage_ended.wait()
+        routed_cluster.heal_network()
+
+    healer = context.Process(target=heal_network, daemon=True)
+    healer.start()
+
     @contextlib.contextmanager
     def isolate_mount() -> Iterator[None]:
         routed_cluster.isolate_nodes("master-2", includes_clients=True)
         try:
             yield
         finally:
-            routed_cluster.heal_network()
+            has_outage_ended.set()
+            healer.join()
 
     with open_cached_files(writer, mount.path) as files:
         check_reads_wait(mount, files, isolate_mount())

@@ -14,7 +14,7 @@ std::atomic<SessionId>& get_own_session(SharedState& state) {
 Result<std::unique_ptr<client::Client>> create_client(Runtime& runtime, Network& network,
                                                       client::ClientOptions options,
                                                       SharedState& state) {
-  if (!state.is_attached) state.cluster_id = options.cluster_id;
+  if (!state.is_supervised) state.cluster_id = options.cluster_id;
   if (options.cluster_id != state.cluster_id) {
     return make_error(ErrorCode::volume_mismatch,
                       "the configuration names another cluster than when {} was mounted",

@@ -37,7 +37,6 @@ struct SharedState {
   // Robust, and locked by the daemon's main thread for its whole life.
   pthread_mutex_t daemon_mutex;
   std::atomic<bool> is_supervised;  // The first supervisor is running.
-  std::atomic<bool> is_attached;  // The first daemon has made the mount usable.
 
   InitRequest init_request;
   PendingRequests pending_requests;
@@ -47,7 +46,7 @@ struct SharedState {
   std::atomic<uint32_t> generation;
   std::atomic<Txid> view_txid;
   std::array<std::atomic<SessionId>, 8> sessions;  // The latest of each recent generation, or zero.
-  std::atomic<size_t> grant_slot_count;                    // No later slot has been used.
+  std::atomic<size_t> grant_slot_count;            // No later slot has been used.
   std::array<std::atomic<uint64_t>, 1 << 22> grant_slots;  // Node IDs, or zero.
 };
 

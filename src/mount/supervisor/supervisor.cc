@@ -69,8 +69,7 @@ class Supervisor {
 
  private:
   bool has_mount_ended() const {
-    return !resources_.state->is_attached || has_input(resources_.stop_event.get()) ||
-           !device_.is_connected();
+    return has_input(resources_.stop_event.get()) || !device_.is_connected();
   }
 
   // Returns once the daemon has exited, and all that it had started is answered.
