@@ -30,6 +30,7 @@ from harness.disk import (
 from harness.load import Load, Recorder, run_checked_load
 from harness.network import (
     MASTERS,
+    NODES,
     SPARE_HOST,
     SUBNETS,
     RoutedCluster,
@@ -211,6 +212,47 @@ def test_replaced_master_resumes_beside_one_that_missed_the_replacement(
         cluster.kill_nodes("master-2")
         run_ip_commands("route flush table 100")
         cluster.heal_network()
+
+
+def test_clients_stay_with_their_volume_while_masters_run_on_wrong_disks(
+    start_cluster: ClusterFactory, round_count: int
+) -> None:
+    """After a power cut, three masters find their tokens but not their disks."""
+    earlier, cluster = start_cluster(masters=1, caches=0), start_cluster(client_timeout="2s")
+    write_large_file(earlier, "earlier")
+    earlier.stop_all_nodes()
+    with run_checked_load(cluster, allows_errors=True, uses_open_files=True) as load:
+        for index in range(round_count):
+            victims = [*random.sample(MASTERS, 3), "slave-1"]
+            directories = [get_data_directory(cluster, name) for name in victims]
+            cluster.kill_nodes(*NODES)
+            outage_time = time.time()
+            erase_runtime_directories(cluster, *NODES)
+            for directory in directories:
+                directory.rename(directory.with_name("unmounted"))
+            for directory in directories[:3]:
+                directory.with_name("bootstrap-token").write_text("\n".join([*MASTERS, ""]))
+            run_command("cp", "-a", get_data_directory(earlier, "slave-1"), directories[3])
+            for name in random.sample(NODES, len(NODES)) if index % 2 else victims:
+                cluster.start_node(name)
+            if index % 2 == 0:  # The three form a new volume before the others start.
+                cluster.wait_until_serving(*victims[:3])
+                for name in set(NODES) - set(victims):
+                    cluster.start_node(name)
+            time.sleep(4)
+            assert cluster.run_client_command("status", "--wait=1s", check=False).returncode != 0
+            assert cluster.get_statuses()["slave-1"].state != "serving"
+            for recorder in load.recorders.values():
+                operations = recorder.read_operations(outage_time)
+                assert not [op for op in operations if op.is_acknowledged and op.kind != "snapshot"]
+
+            for name, directory in zip(victims, directories):
+                cluster.stop_node(name)
+                shutil.rmtree(directory)
+                directory.with_name("unmounted").rename(directory)
+                directory.with_name("bootstrap-token").unlink(missing_ok=True)
+            cluster.recover_nodes(*victims)
+            load.wait_for_progress()
 
 
 @pytest.mark.needs_root
