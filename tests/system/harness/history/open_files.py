@@ -29,7 +29,9 @@ READ_RECORD_COUNT = 32  # The length of every read. It exceeds the files of a se
 # "closed" is opened for each read.
 MAX_RECORD_COUNTS = {"page": 8, "pages": 24, "cached": 24, "closed": 24}
 FILE_WEIGHTS = {"page": 3, "pages": 3, "cached": 4, "closed": 1, "appends": 9}
-DESCRIPTOR_COUNT = 3  # Of one file. Those that have failed stay in use.
+# Asynchronous reads use the kernel's size only with O_DIRECT, and splices its pages only without.
+READER_FLAGS = (os.O_RDONLY, os.O_RDONLY | os.O_DIRECT)
+DESCRIPTOR_COUNT = 3 * len(READER_FLAGS)  # Of one file. Those that have failed stay in use.
 OUTPUT_FILE_COUNT = 8
 REFRESH_INTERVAL = 0.2
 FIRST_BLOCKED_CALL_INTERVAL = 0.25
@@ -181,9 +183,11 @@ class OpenFileReader:
 
     def _renew_descriptors(self, key: str) -> list[Descriptor]:
         descriptors = self.descriptors.get(key, [])
-        if key.endswith("closed") or (descriptors and not descriptors[-1].has_failed):
+        newest = descriptors[-len(READER_FLAGS) :]
+        if key.endswith("closed") or (newest and not any(each.has_failed for each in newest)):
             return descriptors
-        return [*descriptors, Descriptor(self.root / key, os.O_RDONLY)][-DESCRIPTOR_COUNT:]
+        opened = [Descriptor(self.root / key, flags) for flags in READER_FLAGS]
+        return [*descriptors, *opened][-DESCRIPTOR_COUNT:]
 
     def _read_random_file(self, call: str) -> None:
         files = self.descriptors
@@ -193,7 +197,8 @@ class OpenFileReader:
         key = random.choices(keys, [FILE_WEIGHTS[Path(each).name] for each in keys])[0]
         descriptor = None
         if files[key]:
-            descriptor = random.choice(files[key]) if random.random() < 0.3 else files[key][-1]
+            count = DESCRIPTOR_COUNT if random.random() < 0.3 else len(READER_FLAGS)
+            descriptor = random.choice(files[key][-count:])
         if call in system_calls.SIZE_READS:
             size = self._record("size", key, call, None, descriptor, system_calls.SIZE_READS[call])
             if isinstance(size, int):
