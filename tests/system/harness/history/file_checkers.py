@@ -107,6 +107,23 @@ def may_return_zeros(read: Operation, states: list[FileState]) -> bool:
     )
 
 
+def split_splice(read: Operation, states: list[FileState]) -> list[set[tuple[int, str]]]:
+    """Returns the (index, value) pairs of each request that the kernel may have made.
+
+    It splices one page at a time, and sendfile reads again after a request that ended the file.
+    """
+    records_per_page = PAGE_SIZE // get_record_size(read.key)
+    end_indexes = {state.record_count for state in states if read.call == "sendfile"}
+    allows_zeros = may_return_zeros(read, states)
+    requests: list[set[tuple[int, str]]] = [set()]
+    for index, value in enumerate(read.result, read.argument[0]):
+        if index % records_per_page == 0 or index in end_indexes:
+            requests.append(set())
+        if value != ZERO_VALUE or not allows_zeros:
+            requests[-1].add((index, value))
+    return requests
+
+
 def find_shown_version(read: Operation, states: list[FileState]) -> int | None:
     """Returns the oldest version that explains `read`, or None if none of `states` does."""
     for state in states:
@@ -114,19 +131,12 @@ def find_shown_version(read: Operation, states: list[FileState]) -> int | None:
             return state.version
     if read.call not in SPLICING_CALLS or not read.result:
         return None
-    # The kernel splits a splice into one read for each page.
-    allows_zeros, start = may_return_zeros(read, states), read.argument[0]
-    records_per_page = PAGE_SIZE // get_record_size(read.key)
-    pages = collections.defaultdict[int, set[tuple[int, str]]](set)
-    for index, value in enumerate(read.result, start):
-        if value != ZERO_VALUE or not allows_zeros:
-            pages[index // records_per_page].add((index, value))
-    version = states[0].version
-    for page in pages.values():
+    version, start = states[0].version, read.argument[0]
+    for request in split_splice(read, states):
         versions = [
             state.version
             for state in states
-            if page <= set(enumerate(state.get_records(start), start))
+            if request <= set(enumerate(state.get_records(start), start))
             and (state.version >= version or not read.is_lagging)
         ]
         if not versions:

@@ -56,6 +56,7 @@ class Descriptor:
     def __init__(self, path: Path, flags: int) -> None:
         self.number = -1
         self.has_failed = False
+        self.is_direct = bool(flags & os.O_DIRECT)
         self.number = os.open(path, flags, 0o666)
 
     def __del__(self) -> None:
@@ -231,9 +232,8 @@ class OpenFileReader:
             data = read(number, READ_RECORD_COUNT * record_size, start * record_size)
             return decode_records(data, record_size)
 
-        values = self._record(
-            "data", key, call, [start, self.can_pad_appends], descriptor, read_values
-        )
+        can_pad_appends = self.can_pad_appends and not (descriptor and descriptor.is_direct)
+        values = self._record("data", key, call, [start, can_pad_appends], descriptor, read_values)
         # A copy that has failed may still change its destination.
         if call == "copy_file_range" and values is not None:
             self.output_files.append(output_file)
