@@ -112,6 +112,8 @@ void Client::set_external_cache(ExternalCache* cache) {
   if (!components_->options.is_offline) components_->readers.set_cache(cache);
 }
 
+DirectoryWatcher& Client::get_directory_watcher() { return components_->directories; }
+
 bool Client::is_view_current() const {
   return components_->view.is_current() || !components_->view.is_held_by_readers();
 }

@@ -14,6 +14,7 @@
 namespace quorumfs::client {
 
 struct ClientComponents;
+class DirectoryWatcher;
 struct ReadOptions;
 class Session;
 
@@ -70,6 +71,8 @@ class Client {
   // client then leases those files, which takes a transaction unless the file's directory is
   // leased. Call it before the first open, and with null before `cache` is destroyed.
   void set_external_cache(ExternalCache* cache);
+
+  DirectoryWatcher& get_directory_watcher();
 
   // A mutation of a lagging client does not wait until the ExternalCache shows its transaction, as
   // reads do. wait_for_view does, and need not be called while is_view_current.

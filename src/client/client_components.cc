@@ -5,6 +5,7 @@
 #include "chunk/chunk_codec.h"
 #include "client/routing/query_answer.h"
 #include "client/routing/wait_timer.h"
+#include "protocol/position_lease.h"
 
 namespace quorumfs::client {
 namespace {
@@ -23,15 +24,28 @@ bool reveals_file_state(ErrorCode code) {
          code == ErrorCode::not_permitted;
 }
 
+// Returns the IDs of the leases that `change` may have recalled when it ran on `file`.
+std::vector<InodeId> list_recalled_leases(const Operation& change, InodeId file,
+                                          InodeId replaced_file) {
+  const auto* rename = std::get_if<operation::Rename>(&change);
+  if (rename == nullptr) return {file};
+  if (rename->mode != operation::RenameMode::exchange) return {to_position_id(file)};
+  return {to_position_id(file), to_position_id(replaced_file)};
+}
+
 // The change has run, so a failure must not look like a refusal.
-Task<Status> wait_for_confirmations(Session& session, const MutationResult& change) {
-  const InodeId file = QFS_CO_TRY(get_result_attributes(change)).inode;
-  const auto result =
-      co_await session.submit({.operation = operation::CheckConfirmations{file, change.txid}});
-  if (result) co_return {};
-  co_return make_error(ErrorCode::timeout,
-                       "the change ran, but the file's readers have not confirmed it: {}",
-                       result.error());
+Task<Status> wait_for_confirmations(Session& session, const Operation& change,
+                                    const MutationResult& result) {
+  const InodeId file = QFS_CO_TRY(get_result_attributes(result)).inode;
+  for (const InodeId id : list_recalled_leases(change, file, result.replaced_inode)) {
+    const auto check =
+        co_await session.submit({.operation = operation::CheckConfirmations{id, result.txid}});
+    if (check) continue;
+    co_return make_error(ErrorCode::timeout,
+                         "the change ran, but the file's readers have not confirmed it: {}",
+                         check.error());
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -56,7 +70,7 @@ const std::shared_ptr<Session>& ClientComponents::get_session() {
   session = std::make_shared<Session>(router, options, view, readers, *open_set,
                                       std::bind_front(&ClientComponents::record_session_end, this));
   if (session->get_leases() != nullptr) {
-    leases = std::make_unique<LeaseManager>(router, view, *session);
+    leases = std::make_unique<LeaseManager>(router, view, *session, directories);
     if (session->get_file_leases().is_in_use()) leases->start_maintenance();
   }
   heartbeats.spawn(run_session(session));
@@ -146,7 +160,9 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
 
   if (result) {
     view.record_own_change(result->txid);
-    if (result->needs_confirmations) QFS_CO_TRY(co_await wait_for_confirmations(*owner, *result));
+    if (result->needs_confirmations) {
+      QFS_CO_TRY(co_await wait_for_confirmations(*owner, request.operation, *result));
+    }
   } else if (router.is_lagging() && reveals_file_state(result.error().code)) {
     // An error carries no txid. After EEXIST, for example, the caller must be able to see the file.
     const auto response =

@@ -2,20 +2,24 @@
 #pragma once
 
 #include "client/data/file_reader.h"
+#include "client/session/directory_watcher.h"
 #include "client/session/lease_manager.h"
 #include "client/session/lock_manager.h"
 
 namespace quorumfs::client {
 
-struct ClientComponents {
+struct ClientComponents final : DirectoryWatcher::SessionSource {
   ClientComponents(Runtime& client_runtime, Network& network, ClientOptions client_options);
 
   // Returns the current session, which may still be opening. Replaces one that has ended.
-  const std::shared_ptr<Session>& get_session();
+  const std::shared_ptr<Session>& get_session() override;
 
   // Returns a confirmed session. A mutation moves to another session only if it cannot have run, so
   // a client that was paused should learn the fate of its session before it sends any.
-  Task<Result<std::shared_ptr<Session>>> confirm_session();
+  Task<Result<std::shared_ptr<Session>>> confirm_session() override;
+
+  // Of the session that get_session has just returned.
+  void start_lease_maintenance() override { leases->start_maintenance(); }
 
   // For a lagging reader, which must work without a quorum: waits for a confirmed session only
   // while the masters seem able to commit. Returns whether there is one.
@@ -44,6 +48,7 @@ struct ClientComponents {
   std::shared_ptr<Session> session;
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
   bool is_session_overdue = false;       // Since try_to_confirm_session gave up.
+  DirectoryWatcher directories{router, view, readers, *this, options.uses_leases};
   TaskScope heartbeats;
 
  private:

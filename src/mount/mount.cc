@@ -80,9 +80,12 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   FuseKernel kernel(loop, resources.device.get(), resources.state->device_number,
                     restart_state.get_generation());
   CacheOwner cache(client, kernel, fence, restart_state);
+  PathWalker walker(loop, resources.device.get(), resources.state->device_number,
+                    options.mount_point);
   MountState state{loop,
                    client,
                    cache,
+                   walker,
                    restart_state,
                    NodeTable(resources.state->root, &resources.state->node_slots),
                    options.flags.has_parameter("default_permissions") ||
@@ -96,6 +99,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   QFS_CO_TRY(session.start_serving());
   QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
   on_ready();
+  if (restart_state.get_generation() > 0) state.working_directories.request_scan();
 
   TaskScope scope;
   if (has_old_readers) {  // They keep the mount busy anyway.

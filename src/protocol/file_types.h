@@ -111,6 +111,7 @@ struct Attributes {
   bool has_xattrs = false;
   bool has_access_acl = false;
   bool has_default_acl = false;
+  uint32_t move_count = 0;  // The renames of a directory, from semantics version 2 on.
 
   Permissions get_permissions() const { return {mode, uid, gid, has_access_acl}; }
   bool operator==(const Attributes&) const = default;

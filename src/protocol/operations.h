@@ -231,7 +231,7 @@ struct RevokeCredentials {
 
 // Acquires the contents lease of each of `files` that exists and may be read, for a session that
 // has lost them. The result's lease_scope is `none` if any was refused. It needs semantics
-// version 2.
+// version 2. It also accepts the IDs of protocol/position_lease.h.
 struct RestoreLeases {
   std::vector<InodeId> files;  // At most kMaxRestoredLeaseCount.
 };

@@ -85,7 +85,15 @@ struct DirectoryTotals {
   __uint128_t get_byte_count() const { return __uint128_t{byte_count_high} << 64 | byte_count; }
 };
 
+// Where a directory is in the tree. The root has no parent and no name.
+struct DirectoryPosition {
+  InodeId parent{};
+  std::string name;
+  Attributes attributes;
+};
+
 constexpr size_t kMaxListedInodeCount = 4096;
+constexpr size_t kMaxPositionCount = 2048;
 
 namespace query {
 
@@ -100,6 +108,13 @@ struct GetAttributes {
 struct ListAttributes {
   using Answer = std::vector<std::optional<Attributes>>;
   std::vector<InodeId> inodes;  // At most kMaxListedInodeCount.
+};
+
+// Returns each of `directories` and of their ancestors once, up to kMaxPositionCount in all. It
+// skips a directory that was removed, or that no user of the credential may search.
+struct ListPositions {
+  using Answer = std::vector<DirectoryPosition>;
+  std::vector<InodeId> directories;  // At most kMaxListedInodeCount.
 };
 
 struct ListDirectory {
@@ -206,12 +221,12 @@ using Query =
                  query::SeekExtent, query::GetXattr, query::ListXattrs, query::FindRealName,
                  query::TestLock, query::ListSnapshots, query::GetVolumeUsage,
                  query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
-                 query::ListRevocations, query::ListAttributes>;
+                 query::ListRevocations, query::ListAttributes, query::ListPositions>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
                  std::vector<std::string>, FileLock, std::vector<SnapshotInfo>, VolumeUsage,
                  DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>,
-                 std::vector<std::optional<Attributes>>>;
+                 std::vector<std::optional<Attributes>>, std::vector<DirectoryPosition>>;
 
 }  // namespace quorumfs

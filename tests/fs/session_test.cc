@@ -1,5 +1,6 @@
 #include "base/codec.h"
 #include "fs/operations/mutation_checks.h"
+#include "protocol/position_lease.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {
@@ -226,6 +227,24 @@ TEST_F(SessionTest, RestoredLeasesCoverEachFileThatStillExists) {
 
   TestVolume released_volume(0, /*semantics_version=*/1);
   EXPECT_OUTCOME(version_mismatch, released_volume.run_mutation(restore));
+}
+
+TEST_F(SessionTest, PositionLeaseDelaysOnlyTheAcknowledgementOfARename) {
+  const InodeId position = to_position_id(directory);
+  EXPECT_EQ(run_mutation(client, operation::RestoreLeases{{position}}).value().lease_scope,
+            LeaseScope::contents);
+  EXPECT_EQ(acquire_lease(client, LeaseScope::binding), LeaseScope::binding);
+  EXPECT_OUTCOME(success, run_mutation(client, operation::ReleaseLeases{{directory}}));
+  EXPECT_FALSE(run_mutation(Create{{directory, "other"}, S_IFREG}).value().needs_confirmations);
+
+  const MutationResult rename =
+      run_mutation(operation::Rename{locate_path("directory"), locate_path("moved")}).value();
+  EXPECT_TRUE(rename.needs_confirmations);
+  EXPECT_EQ(rename.attributes->move_count, 1U);
+  EXPECT_THAT(read_recalls().files, ElementsAre(position));
+  EXPECT_OUTCOME(retry, run_mutation(operation::CheckConfirmations{position, rename.txid}));
+  EXPECT_OUTCOME(success, run_mutation(client, operation::ConfirmContents{position, rename.txid}));
+  EXPECT_OUTCOME(success, run_mutation(operation::CheckConfirmations{position, rename.txid}));
 }
 
 TEST_F(SessionTest, EntriesLeaseBlocksOnlyOtherSessions) {

@@ -82,7 +82,8 @@ inline std::vector<Query> list_example_queries() {
           ListSnapshotSchedules{},
           ListChanges{},
           ListRevocations{},
-          ListAttributes{{kRootInode}}};
+          ListAttributes{{kRootInode}},
+          ListPositions{{kRootInode, InodeId{2}}}};
 }
 
 }  // namespace quorumfs

@@ -131,7 +131,8 @@ class BackupSender {
     co_return {};
   }
 
-  void queue_directory(const Attributes& directory) {
+  void queue_directory(Attributes directory) {
+    directory.move_count = 0;  // The stream's format does not have it.
     queue_record(backup::SelectFile{directory});
     reads_.push_back(read_metadata(directory.inode, add_slot()));
   }

@@ -5,6 +5,7 @@
 
 #include "client/routing/node_call.h"
 #include "client/routing/query_answer.h"
+#include "protocol/position_lease.h"
 
 namespace quorumfs::client {
 namespace {
@@ -30,11 +31,13 @@ constexpr Duration kPollRetryInterval = 100ms;
 
 }  // namespace
 
-LeaseManager::LeaseManager(Router& router, View& view, Session& session)
+LeaseManager::LeaseManager(Router& router, View& view, Session& session,
+                           DirectoryWatcher& directories)
     : router_(router),
       runtime_(router.get_runtime()),
       view_(view),
       session_(session),
+      directory_watcher_(directories),
       cache_(*session.get_leases()) {}
 
 std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, InodeId parent,
@@ -232,7 +235,11 @@ Task<> LeaseManager::poll_recalls() {
     if (recalls->txid <= recall_txid_) continue;
     recall_txid_ = recalls->txid;
     for (const InodeId file : recalls->files) {
-      tasks_.spawn(session_.get_file_leases().answer_recall(file, recall_txid_));
+      if (is_position_id(file)) {
+        directory_watcher_.record_recall(to_directory_id(file), recall_txid_);
+      } else {
+        tasks_.spawn(session_.get_file_leases().answer_recall(file, recall_txid_));
+      }
     }
     for (const InodeId directory : recalls->directories) record_recall(directory);
     tasks_.spawn(release_leases(std::move(recalls->directories)));

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/session/directory_watcher.h"
 #include "client/session/session.h"
 
 namespace quorumfs::client {
@@ -10,7 +11,7 @@ namespace quorumfs::client {
 // looked up repeatedly, lists those directories, and releases those that are recalled or unused.
 class LeaseManager {
  public:
-  LeaseManager(Router& router, View& view, Session& session);
+  LeaseManager(Router& router, View& view, Session& session, DirectoryWatcher& directories);
 
   // Returns the answer if valid leases determine it.
   std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
@@ -70,6 +71,7 @@ class LeaseManager {
   Runtime& runtime_;
   View& view_;
   Session& session_;
+  DirectoryWatcher& directory_watcher_;
   LeaseCache& cache_;
   std::array<Candidate, 4096> candidates_;  // Indexed by a hash; a collision evicts.
   size_t pending_request_count_ = 0;

@@ -124,6 +124,15 @@ Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion
   co_return FileVersion{txid_, file.attributes};
 }
 
+void View::watch_directory(ReaderTable::File& directory, const FileVersion& version) {
+  directory.attributes = version.attributes;
+  const Attributes* cached = cache_.find_attributes(directory.get_inode());
+  if (cached != nullptr && *cached != version.attributes) cache_.remove_inode(cached->inode);
+  subscription_->raise_minimum_txid(version.txid);
+  subscription_->watch_version(version.attributes, version.txid);
+  directory.mark_exposed();
+}
+
 void View::release_inode(InodeId inode) {
   if (!is_caching() || readers_.find_file(inode)) return;
   changed_files_.erase(inode);
@@ -302,6 +311,7 @@ Task<> View::invalidate_changed_files(Txid txid) {
   }
   require_txid(txid);
   is_invalidating_ = true;
+  if (directory_handler_) co_await directory_handler_(versions);
   co_await readers_.invalidate_files(std::move(versions));
   is_invalidating_ = false;
   changed_files_.clear();

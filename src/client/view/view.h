@@ -64,6 +64,12 @@ class View {
   // the view, which the caller must pass to the ExternalCache without suspending.
   Task<Result<FileVersion>> expose_file(ReaderTable::File& file, FileVersion version);
 
+  // Like expose_file, for a version that may be newer than the view, and with no wait. The handler
+  // runs before the view shows any changed file or directory.
+  using DirectoryHandler = std::function<Task<>(std::span<const FileVersion>)>;
+  void watch_directory(ReaderTable::File& directory, const FileVersion& version);
+  void set_directory_handler(DirectoryHandler handler) { directory_handler_ = std::move(handler); }
+
   // Call it when `inode` has left the ReaderTable or the InodeCache.
   void release_inode(InodeId inode);
 
@@ -91,6 +97,7 @@ class View {
   QuerySender sender_;
   InodeCache cache_;
   std::optional<Subscription> subscription_;
+  DirectoryHandler directory_handler_;
 
   Txid txid_;
   Txid required_txid_;

@@ -2,6 +2,7 @@
 
 #include "fs/schema/path_resolution.h"
 #include "fs/schema/permissions.h"
+#include "protocol/position_lease.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -148,15 +149,31 @@ void release_own_lease(const OperationContext& context, InodeId inode) {
   remove_lease(context.transaction, read_own_lease(context, inode, epoch));
 }
 
+bool accepts_more_leases(const Session& session) {
+  return session.lease_count < kMaxSessionLeaseCount && !session.is_revoking_leases();
+}
+
+// Like a binding, a position may be leased without any access. Returns false for a refusal.
+bool grant_position_lease(const OperationContext& context, InodeId position_id) {
+  Transaction& transaction = context.transaction;
+  const Result<Inode> directory = transaction.get_inode(to_directory_id(position_id));
+  if (!directory || !directory->is_directory()) return true;
+  const Session session = *transaction.find_session(context.session);
+  if (!accepts_more_leases(session)) return false;
+  Lease lease = read_own_lease(context, position_id, session.lease_epoch);
+  if (std::exchange(lease.scope, LeaseScope::contents) == LeaseScope::none) {
+    add_lease(transaction, lease, transaction.get_txid() - 1);
+  }
+  return true;
+}
+
 LeaseScope get_grantable_scope(const Inode& inode, LeaseScope scope, const Session& session,
                                WallTime now) {
   // The clock may also have jumped backward.
   const auto is_recent = [&](WallTime time) {
     return std::chrono::abs(now - time) < kGrantSuspension;
   };
-  if (session.lease_count >= kMaxSessionLeaseCount || session.is_revoking_leases()) {
-    return LeaseScope::none;
-  }
+  if (!accepts_more_leases(session)) return LeaseScope::none;
   if (scope == LeaseScope::contents) return inode.is_regular() ? scope : LeaseScope::none;
   if (!inode.is_directory() || inode.is_orphan() ||
       is_recent(inode.directory->binding_recall_time)) {
@@ -194,6 +211,12 @@ MutationResult finish_contents_change(const OperationContext& context, const Ino
   result.needs_confirmations =
       recall_scope(context, file.id, LeaseScope::contents, context.transaction.get_txid());
   return result;
+}
+
+bool recall_position(const OperationContext& context, const Inode& file) {
+  return file.is_directory() && context.transaction.has_semantics(2) &&
+         recall_scope(context, to_position_id(file.id), LeaseScope::contents,
+                      context.transaction.get_txid());
 }
 
 MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope) {
@@ -253,6 +276,10 @@ OperationResult run_operation(const OperationContext& context,
       .lease_scope = LeaseScope::contents,
       .lease_epoch = transaction.find_session(context.session)->get_reported_lease_epoch()};
   for (const InodeId id : restore.files) {
+    if (is_position_id(id)) {
+      if (!grant_position_lease(context, id)) result.lease_scope = LeaseScope::none;
+      continue;
+    }
     const Result<Inode> file = transaction.get_inode(id);
     if (!file ||
         !check_open_access(transaction, context.caller, context.session, *file, R_OK | X_OK)) {

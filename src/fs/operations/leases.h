@@ -25,6 +25,10 @@ Status recall_parent_leases(const OperationContext& context, const Inode& file);
 MutationResult finish_contents_change(const OperationContext& context, const Inode& file,
                                       MutationResult result = {});
 
+// Recalls the leases on the position of `file` after its rename. Returns whether the caller has to
+// wait for the holders.
+bool recall_position(const OperationContext& context, const Inode& file);
+
 // Grants as much of `scope` as is possible now. Returns it with the attributes of `inode`.
 MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope);
 

@@ -67,16 +67,22 @@ Status recall_affected_leases(const OperationContext& context, ResolvedName& sou
                          exchanges ? DirectoryChange::binding : DirectoryChange::removal}});
 }
 
+Status move_file(Transaction& transaction, const ResolvedName& name, Inode& file,
+                 const Link& old_link) {
+  if (file.is_directory() && transaction.has_semantics(2)) ++file.move_count;
+  return attach_link(transaction, name, file, old_link);
+}
+
 Status move_links(Transaction& transaction, ResolvedName& source, ResolvedName& destination,
                   bool exchanges) {
   const Link source_link = QFS_TRY(detach_link(transaction, source));
   if (exchanges) {
     const Link target_link = QFS_TRY(detach_link(transaction, destination));
-    QFS_TRY(attach_link(transaction, source, *destination.child, target_link));
+    QFS_TRY(move_file(transaction, source, *destination.child, target_link));
   } else if (destination.child) {
     QFS_TRY(remove_link(transaction, destination, *destination.child));
   }
-  return attach_link(transaction, destination, *source.child, source_link);
+  return move_file(transaction, destination, *source.child, source_link);
 }
 
 }  // namespace
@@ -105,7 +111,10 @@ OperationResult run_operation(const OperationContext& context, const operation::
 
   QFS_TRY(enforce_quotas(transaction, {source.parent.id, destination.parent.id},
                          [&] { return move_links(transaction, source, destination, exchanges); }));
-  return MutationResult{.attributes = moved.get_attributes(), .replaced_inode = target_id};
+  MutationResult result{.attributes = moved.get_attributes(), .replaced_inode = target_id};
+  result.needs_confirmations = recall_position(context, moved);
+  if (exchanges) result.needs_confirmations |= recall_position(context, *target);
+  return result;
 }
 
 }  // namespace quorumfs::fs

@@ -1,5 +1,6 @@
 #include "fs/queries/query.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <dirent.h>
 
 #include "fs/operations/directory_entries.h"
@@ -25,6 +26,12 @@ FileExtent to_file_extent(const Extent& extent) {
   return {extent.get_begin(), Buffer::copy_from(*extent.get_inline_data())};
 }
 
+Status check_inode_count(size_t inode_count) {
+  if (inode_count <= kMaxListedInodeCount) return {};
+  return make_error(ErrorCode::invalid_argument, "limit exceeded: inode_count={} limit={}",
+                    inode_count, kMaxListedInodeCount);
+}
+
 // A visitor of Query.
 class QueryRunner {
  public:
@@ -38,16 +45,37 @@ class QueryRunner {
   }
 
   Result<std::vector<std::optional<Attributes>>> operator()(const query::ListAttributes& query) {
-    if (query.inodes.size() > kMaxListedInodeCount) {
-      return make_error(ErrorCode::invalid_argument, "limit exceeded: inode_count={} limit={}",
-                        query.inodes.size(), kMaxListedInodeCount);
-    }
+    QFS_TRY(check_inode_count(query.inodes.size()));
     std::vector<std::optional<Attributes>> files;
     for (const InodeId id : query.inodes) {
       const Result<Inode> inode = reader_.get_inode(id);
       files.push_back(inode ? std::optional(inode->get_attributes()) : std::nullopt);
     }
     return files;
+  }
+
+  Result<std::vector<DirectoryPosition>> operator()(const query::ListPositions& query) {
+    QFS_TRY(check_inode_count(query.directories.size()));
+    std::vector<DirectoryPosition> positions;
+    absl::flat_hash_set<InodeId> listed_directories;
+    for (const InodeId id : query.directories) {
+      const Result<Inode> start = reader_.get_inode(id);
+      if (!start || !start->is_directory() || start->is_orphan() ||
+          !check_descriptor(*start, X_OK)) {
+        continue;
+      }
+      QFS_TRY(visit_ancestors(reader_, id, [&](const Inode& directory) {
+        if (positions.size() == kMaxPositionCount) return false;
+        if (!listed_directories.insert(directory.id).second) return false;
+        const auto entry = directory.id == kRootInode
+                               ? std::nullopt
+                               : find_linked_entry(reader_, directory.primary_link);
+        positions.push_back({directory.get_parent(), std::string(entry ? entry->name : ""),
+                             directory.get_attributes()});
+        return true;
+      }));
+    }
+    return positions;
   }
 
   Result<DirectoryPage> operator()(const query::ListDirectory& query) {

@@ -42,7 +42,8 @@ Attributes Inode::get_attributes() const {
           .change_time = change_time,
           .has_xattrs = xattr_bytes != 0,
           .has_access_acl = has_access_acl,
-          .has_default_acl = has_default_acl};
+          .has_default_acl = has_default_acl,
+          .move_count = move_count};
 }
 
 Txid Inode::get_revocation_txid(uint32_t access_mask) const {

@@ -139,6 +139,7 @@ struct Inode {
   // the credentials that do not allow root. See check_open_access.
   Txid read_revocation_txid = 0;
   Txid write_revocation_txid = 0;
+  uint32_t move_count = 0;  // See Attributes.
 
   bool is_directory() const { return directory.has_value(); }
   bool is_regular() const { return S_ISREG(mode); }

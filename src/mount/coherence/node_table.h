@@ -39,6 +39,9 @@ struct Node {
   uint32_t alias_number = 0;  // Each other value makes another kernel inode for a live file.
 };
 
+// True if `inode_number`, a result of Node::get_inode_number, is that of a live file.
+constexpr bool is_live_inode_number(uint64_t inode_number) { return inode_number >> 62 == 0; }
+
 // A copy of a NodeTable's slots in memory that outlives the daemon. It starts as zeros.
 struct SavedNodeSlots {
   struct Slot {

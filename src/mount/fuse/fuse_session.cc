@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/walk_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -74,6 +75,10 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
       session.state_, session.state_.nodes.get_node(node_id), *fuse_req_ctx(handle),
       std::move(session.current_message_), handle, Upcall{node_id, fuse_req_ctx(handle)->pid});
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
+  if (session.state_.walker.is_walking_thread(request->context.pid)) {
+    auto answer = answer_walk_request(*request);
+    return session.runner_.start_request(std::move(request), kKind, std::move(answer));
+  }
   // A truncating open asks for the file's capabilities before it sets the size for the last time.
   if (request->get_header().opcode == FUSE_GETXATTR) {
     session.state_.cache.record_nested_request(request->upcall);

@@ -15,6 +15,7 @@ namespace quorumfs::mount {
 namespace {
 
 constexpr int kMaxSystemCallReadCount = 1000;
+constexpr int kQuickReadCount = 10;
 constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
 
 // In /proc/PID/stat, counted from the state.
@@ -70,7 +71,8 @@ Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
     if (call.size() > kStackPointerIndex)
       co_return call[kStackPointerIndex] != 0 ? call : SystemCall();
     if (text.view() != "running\n") break;
-    co_await runtime.sleep_for(1ms);  // The thread was preempted before it began to wait.
+    // The thread was preempted before it began to wait, often by the daemon itself.
+    co_await runtime.sleep_for(read_count < kQuickReadCount ? 20us : 1000us);
   }
   co_return {};
 }
@@ -158,7 +160,7 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return PathUse::unknown;
   if (absl::c_linear_search(kRenameCalls, call[0])) co_return PathUse::rename;
-  if (call[0] == SYS_chdir) co_return PathUse::working_directory;
+  if (call[0] == SYS_chdir || call[0] == SYS_fchdir) co_return PathUse::working_directory;
   co_return get_required_access(call) ? PathUse::access : PathUse::unknown;
 }
 

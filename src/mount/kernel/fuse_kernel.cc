@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/ioctl.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
@@ -15,6 +13,7 @@
 
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/libfuse.h"
+#include "mount/kernel/own_filesystem.h"
 #include "mount/kernel/proc_files.h"
 
 namespace quorumfs::mount {
@@ -62,14 +61,8 @@ void store_missing_byte(int device, uint64_t node_id, uint64_t offset) {
 // The mount ends with the descriptor and the calling thread, whose working directory it becomes.
 Result<std::vector<FileDescriptor>> open_inode(int device, uint64_t node_id, uint32_t generation,
                                                int flags) {
-  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
-  if (!context.is_open() ||
-      fsconfig(context.get(), FSCONFIG_SET_STRING, "fd", std::to_string(device).c_str(), 0) != 0 ||
-      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
-    return make_system_error(errno, "cannot find the mount's superblock");
-  }
-  const FileDescriptor root(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
-  if (!root.is_open() || unshare(CLONE_FS) != 0 || fchdir(root.get()) != 0) {
+  const FileDescriptor root = QFS_TRY(open_detached_root(device));
+  if (unshare(CLONE_FS) != 0 || fchdir(root.get()) != 0) {
     return make_system_error(errno, "cannot enter a detached mount");
   }
   const uint32_t words[] = {static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id),
@@ -110,18 +103,6 @@ Result<uint64_t> read_size(const FileDescriptor& file, int flags) {
     return make_system_error(errno, "statx failed");
   }
   return attributes.stx_size;
-}
-
-// Leaves the calling thread with one descriptor, a clone of `device`, and returns it. A thread that
-// waits for a page cannot be killed. If it held the daemon's descriptors, the supervisor would not
-// notice the daemon's death, and without a supervisor the READ of that page would never end.
-int isolate_descriptors(int device) {
-  if (close_range(device + 1, UINT32_MAX, CLOSE_RANGE_UNSHARE) != 0) return device;
-  close_range(0, device - 1, 0);
-  const int clone = open("/dev/fuse", O_RDWR | O_CLOEXEC);
-  if (clone < 0 || ioctl(clone, FUSE_DEV_IOC_CLONE, &device) != 0) return device;
-  close(device);
-  return clone;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
 #include "mount/operations/snapshot_list.h"
+#include "mount/operations/walk_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -31,6 +32,9 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
   const Result<Attributes> result = co_await query;
   if (!result) co_return co_await convert_attribute_error(request, result.error());
+  if (S_ISDIR(result->mode) && request.mount.kernel_checks_permissions) {
+    QFS_CO_TRY(co_await detect_working_directory(request));
+  }
   if (node.is_live() && S_ISREG(result->mode)) {
     cache.record_size_reply(request.upcall.node_id, result->size, /*returns_entry=*/false);
   }
@@ -53,8 +57,10 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
 Task<Status> check_access(Request& request, int access_mask) {
   if ((access_mask & W_OK) != 0 && !request.node.is_live()) co_return ErrorCode::read_only;
   if (request.node.is_snapshot_list() || access_mask == F_OK) co_return {};
-  co_return co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
-                                                       access_mask, request.node.view_txid);
+  QFS_CO_TRY(co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
+                                                        access_mask, request.node.view_txid));
+  if (access_mask != X_OK) co_return {};
+  co_return co_await detect_working_directory(request);
 }
 
 Task<Result<std::string>> read_symlink(Request& request) {

@@ -15,6 +15,7 @@
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/restart_state.h"
 #include "mount/operations/lookup_history.h"
+#include "mount/operations/working_directories.h"
 
 namespace quorumfs::mount {
 
@@ -52,6 +53,7 @@ struct MountState {
   Runtime& runtime;
   client::Client& client;
   CacheOwner& cache;
+  PathWalker& walker;
   RestartState& restart_state;
   NodeTable nodes;
   bool kernel_checks_permissions = false;  // As with default_permissions.
@@ -62,6 +64,7 @@ struct MountState {
   LookupHistory lookups;
   DirectoryTable cached_directories;
   EntryTable assigned_entries;
+  WorkingDirectories working_directories{client, walker, cached_directories, assigned_entries};
   HandleTable<OpenFile> files{restart_state.get_generation()};
   HandleTable<OpenDirectory> directories{restart_state.get_generation()};
 

@@ -82,7 +82,8 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   // Clearing the history avoids a needless alias.
   const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
-  QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(rename)));
+  QFS_CO_TRY(convert_stale_directory(
+      co_await request.mount.working_directories.run_rename(request.run_mutation(rename))));
   // The kernel moves the entries that it looked up, even if the names have changed since.
   request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name,
                                                mode == operation::RenameMode::exchange);

@@ -1,0 +1,46 @@
+#include "mount/operations/walk_operations.h"
+
+#include "mount/operations/replies.h"
+
+namespace quorumfs::mount {
+
+// access(2) sends the same ACCESS as chdir, and only /proc can rule it out. Where the kernel checks
+// permissions, each path component sends the same GETATTR, so only a known chdir counts there.
+Task<Status> detect_working_directory(Request& request) {
+  WorkingDirectories& directories = request.mount.working_directories;
+  const Node& node = request.node;
+  const bool may_be_directory =
+      node.alias_number != 0 || request.mount.cached_directories.has_directory(node.inode);
+  if (!node.is_live() || !may_be_directory || directories.refresh_directory(node.inode))
+    co_return {};
+  const PathUse use = co_await find_path_use(request.mount.runtime, request.context.pid);
+  if (use == PathUse::working_directory ||
+      (use == PathUse::unknown && !request.mount.kernel_checks_permissions)) {
+    co_return co_await directories.add_directory(node.inode);
+  }
+  if (use == PathUse::unknown) directories.request_scan();
+  co_return {};
+}
+
+// EINTR is the error after which every kernel keeps its entry.
+Task<Result<std::string>> answer_walk_request(Request& request) {
+  WorkingDirectories& directories = request.mount.working_directories;
+  const uint32_t opcode = request.get_header().opcode;
+  if (opcode == FUSE_LOOKUP) {
+    const auto entry =
+        directories.look_up_entry(request.node, request.message.data() + sizeof(fuse_in_header));
+    if (!entry) co_return ErrorCode::interrupted;
+    co_return std::string(
+        get_reply_bytes(make_entry_reply(request, entry->node, entry->attributes)));
+  }
+  const std::optional<Attributes> attributes = directories.find_attributes(request.node.inode);
+  if (!attributes) co_return ErrorCode::interrupted;
+  if (opcode == FUSE_GETATTR) {
+    co_return std::string(get_reply_bytes(make_attribute_reply(request.node, *attributes)));
+  }
+  // The kernel would cache the absence of an ACL for all callers. After EACCES it caches nothing,
+  // and goes on to the daemon's capabilities.
+  co_return attributes->has_access_acl ? ErrorCode::access_denied : ErrorCode::no_attribute;
+}
+
+}  // namespace quorumfs::mount

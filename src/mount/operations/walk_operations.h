@@ -1,0 +1,14 @@
+// The requests that concern WorkingDirectories.
+#pragma once
+
+#include "mount/operations/request.h"
+
+namespace quorumfs::mount {
+
+// Call it before a successful reply to the request that a chdir or fchdir would send.
+Task<Status> detect_working_directory(Request& request);
+
+// Answers a LOOKUP, GETATTR or GETXATTR of the PathWalker, with no permission check and no query.
+Task<Result<std::string>> answer_walk_request(Request& request);
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,273 @@
+#include "mount/operations/working_directories.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/log.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// Below the time after which the cluster revokes the leases of a holder that confirms nothing.
+constexpr Duration kMaxMoveWait = 2s;
+// An obstructed walk is checked or repeated at this interval, up to a number of times. The caller
+// that obstructs it on a lagging mount is usually waiting for the view, and so for the walk.
+constexpr Duration kObstructionInterval = 2ms;
+constexpr size_t kMaxStrictObstructionCount = 200;
+constexpr size_t kMaxLaggingObstructionCount = 15;
+constexpr Duration kBackgroundRetryInterval = 20ms;
+
+constexpr Duration kScanInterval = 5s;
+constexpr Duration kMinScanInterval = 200ms;
+// A directory is kept for this long after its last use, so that repeated visits need no commit.
+constexpr Duration kRetention = 10s;
+// Above this number the retention ends early. Twice as many are never exceeded.
+constexpr size_t kMaxRetainedCount = 2048;
+constexpr size_t kMaxWatchedCount = 16384;  // With their ancestors.
+
+}  // namespace
+
+WorkingDirectories::WorkingDirectories(client::Client& client, PathWalker& walker,
+                                       DirectoryTable& cached_directories,
+                                       EntryTable& assigned_entries)
+    : runtime_(client.get_runtime()),
+      watcher_(client.get_directory_watcher()),
+      walker_(walker),
+      cached_directories_(cached_directories),
+      assigned_entries_(assigned_entries),
+      max_obstruction_count_(client.is_lagging() ? kMaxLaggingObstructionCount
+                                                 : kMaxStrictObstructionCount) {
+  watcher_.start_watching(*this);
+  tasks_.spawn(run_walks());
+  tasks_.spawn(run_scans());
+}
+
+bool WorkingDirectories::refresh_directory(InodeId directory) {
+  const auto entry = directories_.find(directory);
+  if (entry == directories_.end()) return directory == kRootInode;
+  entry->second.use_time = runtime_.get_time();
+  return entry->second.is_shown;
+}
+
+Task<Status> WorkingDirectories::add_directory(InodeId directory) {
+  if (refresh_directory(directory)) co_return {};
+  request_scan();
+  if (!has_room()) co_return {};
+  directories_[directory].use_time = runtime_.get_time();
+  QFS_CO_TRY(co_await watcher_.add_directories({directory}));
+  co_await wait_until_shown();
+  if (const auto entry = directories_.find(directory); entry != directories_.end()) {
+    entry->second = {runtime_.get_time(), /*is_shown=*/true};
+  } else {
+    request_scan();  // The wait outlasted the retention.
+  }
+  co_return {};
+}
+
+bool WorkingDirectories::has_room() const {
+  return directories_.size() < 2 * kMaxRetainedCount &&
+         watcher_.get_directory_count() < kMaxWatchedCount;
+}
+
+void WorkingDirectories::request_scan() {
+  if (!std::exchange(is_scan_requested_, true) || directories_.size() > kMaxRetainedCount) {
+    scan_requested_.notify_all();
+  }
+}
+
+// The new ancestors must be watched before the rename returns. The caller holds the locks that a
+// walk would need, so nobody may wait for one.
+Task<Result<MutationResult>> WorkingDirectories::run_rename(Task<Result<MutationResult>> mutation) {
+  absl::Cleanup handle_unknown_outcome = [this] { watcher_.request_reload(); };
+  const Result<MutationResult> result = co_await mutation;
+  if (!result.has_error(ErrorCode::timeout)) std::move(handle_unknown_outcome).Cancel();
+  const InodeId files[] = {QFS_CO_TRY(client::get_result_attributes(result)).inode,
+                           result->replaced_inode};
+  if (!watcher_.is_watched(files[0]) && !watcher_.is_watched(files[1])) co_return result;
+
+  std::ignore = co_await watcher_.reload_positions();  // The rename has run.
+  for (auto& [directory, move] : pending_moves_) {
+    if (std::ranges::count(files, directory) > 0) move.deadline = {};
+  }
+  move_finished_.notify_all();
+  co_return result;
+}
+
+std::optional<WorkingDirectories::Entry> WorkingDirectories::look_up_entry(
+    const Node& parent, const std::string& name) {
+  const auto entry = walked_entries_.find({parent.inode, name});
+  const DirectoryPosition* position =
+      entry != walked_entries_.end() ? watcher_.find_position(entry->second) : nullptr;
+  if (position == nullptr || position->parent != parent.inode || position->name != name) {
+    return std::nullopt;
+  }
+  const Node node = choose_node(entry->first, entry->second);
+  if (node.alias_number == 0) {
+    DirectoryTable::Move* move = cached_directories_.record_lookup(node.inode, parent);
+    if (move != nullptr) move->thread_id = walker_.get_thread_id();
+  }
+  return Entry{node, position->attributes};
+}
+
+std::optional<Attributes> WorkingDirectories::find_attributes(InodeId directory) const {
+  const DirectoryPosition* position = watcher_.find_position(directory);
+  return position != nullptr ? std::optional(position->attributes) : std::nullopt;
+}
+
+// A working directory that is an alias is always in the EntryTable.
+Node WorkingDirectories::choose_node(const EntryTable::Entry& entry, InodeId directory) const {
+  return assigned_entries_.find_node(entry, directory)
+      .value_or(assigned_entries_.find_any_node(directory).value_or(Node{directory}));
+}
+
+void WorkingDirectories::record_position(InodeId directory) {
+  pending_moves_[directory] = {++last_move_number_, runtime_.get_time() + kMaxMoveWait};
+  move_added_.notify_all();
+}
+
+Task<> WorkingDirectories::wait_until_shown() {
+  const uint64_t last_number = last_move_number_;
+  while (true) {
+    const MonotonicTime deadline = get_last_deadline(last_number);
+    if (deadline <= runtime_.get_time()) co_return;
+    co_await runtime_.wait_until(move_finished_, deadline);
+  }
+}
+
+MonotonicTime WorkingDirectories::get_last_deadline(uint64_t last_number) const {
+  MonotonicTime deadline;
+  for (const auto& [directory, move] : pending_moves_) {
+    if (move.number <= last_number) deadline = std::max(deadline, move.deadline);
+  }
+  return deadline;
+}
+
+Task<> WorkingDirectories::run_walks() {
+  while (true) {
+    while (pending_moves_.empty()) co_await move_added_.wait();
+    const uint64_t last_number = last_move_number_;
+    co_await walk_pending_paths();
+    move_finished_.notify_all();
+    if (pending_moves_.empty() || last_move_number_ != last_number) continue;
+    record_obstruction();
+    const bool is_awaited = get_last_deadline(last_number) > runtime_.get_time();
+    co_await runtime_.wait_for(move_added_,
+                               is_awaited ? kObstructionInterval : kBackgroundRetryInterval);
+  }
+}
+
+// Each path starts at the root, so the ancestors move first and no move can form a loop.
+Task<> WorkingDirectories::walk_pending_paths() {
+  const uint64_t last_number = last_move_number_;
+  const std::vector<std::vector<DirectoryPosition>> paths = list_pending_paths();
+  if (paths.empty()) co_return;
+  std::vector<PathWalker::Path> names(paths.size());
+  for (size_t index = 0; index < paths.size(); ++index) {
+    for (const DirectoryPosition& position : paths[index]) {
+      names[index].push_back(position.name);
+      walked_entries_[{position.parent, position.name}] = position.attributes.inode;
+    }
+  }
+  const auto walk = walker_.start_walk(std::move(names));
+  while (!walk.is_ready()) {
+    const bool has_finished = co_await runtime_.wait_for(walk.get_notifier(), kObstructionInterval);
+    if (!has_finished && walker_.is_blocked()) record_obstruction();
+  }
+  walked_entries_.clear();
+
+  const std::vector<PathWalker::Outcome> outcomes = co_await walk;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (outcomes[index] == PathWalker::Outcome::busy) continue;
+    if (outcomes[index] == PathWalker::Outcome::resolved) {
+      record_resolved_path(paths[index]);
+    } else {
+      QFS_LOG(debug, "cannot reach a working directory: inode={}",
+              paths[index].back().attributes.inode);
+    }
+    for (const DirectoryPosition& position : paths[index]) {
+      const auto move = pending_moves_.find(position.attributes.inode);
+      if (move != pending_moves_.end() && move->second.number <= last_number) {
+        pending_moves_.erase(move);
+      }
+    }
+  }
+}
+
+// Returns paths that together contain all pending moves. Forgets the moves that have no path.
+std::vector<std::vector<DirectoryPosition>> WorkingDirectories::list_pending_paths() {
+  absl::flat_hash_set<InodeId> parents;
+  for (const auto& [directory, move] : pending_moves_) {
+    if (const auto* position = watcher_.find_position(directory)) parents.insert(position->parent);
+  }
+  std::vector<std::vector<DirectoryPosition>> paths;
+  absl::erase_if(pending_moves_, [&](const auto& entry) {
+    if (parents.contains(entry.first)) return false;
+    std::vector<DirectoryPosition> path = watcher_.get_path(entry.first);
+    if (path.empty()) return true;
+    paths.push_back(std::move(path));
+    return false;
+  });
+  return paths;
+}
+
+// The kernel moves an entry only while no rename holds its parents, so that is like an own rename.
+void WorkingDirectories::record_resolved_path(std::span<const DirectoryPosition> path) {
+  Node parent{kRootInode};
+  for (const DirectoryPosition& position : path) {
+    const EntryTable::Entry entry{position.parent, position.name};
+    const Node node = choose_node(entry, position.attributes.inode);
+    cached_directories_.confirm_move(node, walker_.get_thread_id());
+    for (const EntryTable::Entry& old_entry : assigned_entries_.list_other_entries(node, entry)) {
+      if (assigned_entries_.find_node(old_entry, node.inode) != node) continue;
+      assigned_entries_.record_rename({old_entry.parent}, old_entry.name, parent, entry.name,
+                                      /*exchanges=*/false);
+    }
+    parent = node;
+  }
+}
+
+void WorkingDirectories::record_obstruction() {
+  for (auto& [directory, move] : pending_moves_) {
+    if (++move.obstruction_count >= max_obstruction_count_) move.deadline = {};
+  }
+  move_finished_.notify_all();
+}
+
+// No request says that a process has left a directory.
+Task<> WorkingDirectories::run_scans() {
+  while (true) {
+    while (!is_scan_requested_ && directories_.empty()) co_await scan_requested_.wait();
+    is_scan_requested_ = false;
+    co_await scan_processes();
+    const MonotonicTime next_time = runtime_.get_time() + kScanInterval;
+    co_await runtime_.sleep_for(kMinScanInterval);
+    while (directories_.size() <= kMaxRetainedCount && runtime_.get_time() < next_time) {
+      co_await runtime_.wait_until(scan_requested_, next_time);
+    }
+  }
+}
+
+Task<> WorkingDirectories::scan_processes() {
+  const MonotonicTime start_time = runtime_.get_time();
+  std::vector<InodeId> new_directories;
+  for (const uint64_t inode_number : co_await walker_.start_process_scan()) {
+    const InodeId directory{inode_number};
+    if (!is_live_inode_number(inode_number) || refresh_directory(directory) || !has_room())
+      continue;
+    if (directories_.try_emplace(directory, runtime_.get_time()).second) {
+      new_directories.push_back(directory);
+    }
+  }
+
+  const Duration retention =
+      directories_.size() > kMaxRetainedCount ? kMinScanInterval : kRetention;
+  std::vector<InodeId> unused_directories;
+  for (const auto& [inode, directory] : directories_) {
+    if (directory.use_time + retention < start_time) unused_directories.push_back(inode);
+  }
+  for (const InodeId inode : unused_directories) directories_.erase(inode);
+  watcher_.remove_directories(unused_directories);
+  if (!new_directories.empty()) std::ignore = co_await watcher_.add_directories(new_directories);
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "base/task_scope.h"
+#include "client/client.h"
+#include "client/session/directory_watcher.h"
+#include "mount/coherence/directory_table.h"
+#include "mount/coherence/entry_table.h"
+#include "mount/kernel/path_walker.h"
+
+namespace quorumfs::mount {
+
+// Keeps the kernel's entries of the working directories and their ancestors under their current
+// parents and names. The kernel answers ".." and getcwd from those entries without a request, so
+// they are moved before another client's rename returns. See journal/working-directories.md.
+class WorkingDirectories final : public client::PositionCache {
+ public:
+  struct Entry {
+    Node node;
+    Attributes attributes;
+  };
+
+  WorkingDirectories(client::Client& client, PathWalker& walker, DirectoryTable& cached_directories,
+                     EntryTable& assigned_entries);
+  WorkingDirectories(WorkingDirectories&&) = delete;
+  ~WorkingDirectories() override { watcher_.stop_watching(); }
+
+  // Call it before the reply that lets a chdir succeed. It waits only if `directory` is new.
+  Task<Status> add_directory(InodeId directory);
+
+  // Returns true if add_directory would not wait, and then has the same effect.
+  bool refresh_directory(InodeId directory);
+
+  // Reports that a process may have entered a directory unnoticed.
+  void request_scan();
+
+  // Runs the `mutation` of a rename through this mount, which the kernel applies by itself.
+  Task<Result<MutationResult>> run_rename(Task<Result<MutationResult>> mutation);
+
+  // The requests of the walking thread must be answered from the next two, since a lagging client
+  // reads nothing meanwhile. Each returns nullopt if the walk is outdated.
+  std::optional<Entry> look_up_entry(const Node& parent, const std::string& name);
+  std::optional<Attributes> find_attributes(InodeId directory) const;
+
+  void record_position(InodeId directory) override;
+  Task<> wait_until_shown() override;
+
+ private:
+  struct WorkingDirectory {
+    MonotonicTime use_time;
+    bool is_shown = false;
+  };
+
+  // A position that the kernel may not have.
+  struct PendingMove {
+    uint64_t number = 0;     // Rises with each record_position.
+    MonotonicTime deadline;  // Nobody waits for it any longer.
+    size_t obstruction_count = 0;
+  };
+
+  bool has_room() const;
+  Node choose_node(const EntryTable::Entry& entry, InodeId directory) const;
+  MonotonicTime get_last_deadline(uint64_t last_number) const;
+  Task<> run_walks();
+  Task<> walk_pending_paths();
+  std::vector<std::vector<DirectoryPosition>> list_pending_paths();
+  void record_resolved_path(std::span<const DirectoryPosition> path);
+  void record_obstruction();
+  Task<> run_scans();
+  Task<> scan_processes();
+
+  Runtime& runtime_;
+  client::DirectoryWatcher& watcher_;
+  PathWalker& walker_;
+  DirectoryTable& cached_directories_;
+  EntryTable& assigned_entries_;
+  const size_t max_obstruction_count_;
+
+  absl::flat_hash_map<InodeId, WorkingDirectory> directories_;
+  absl::btree_map<InodeId, PendingMove> pending_moves_;
+  absl::btree_map<EntryTable::Entry, InodeId> walked_entries_;  // Of the walk in progress.
+  uint64_t last_move_number_ = 0;
+  bool is_scan_requested_ = false;
+  Notifier move_added_;
+  Notifier move_finished_;
+  Notifier scan_requested_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::mount

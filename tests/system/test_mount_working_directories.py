@@ -1,0 +1,269 @@
+"""The kernel answers `..` and getcwd by itself, also after another mount has moved a directory."""
+
+import contextlib
+import ctypes
+import fcntl
+import multiprocessing
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, wait_until
+from kernel_cache_support import DENY_FSOPEN
+from mount_support import (
+    mount_two_masters,
+    open_descriptor,
+    run_during_calls,
+    run_in_processes,
+    switch_user,
+)
+from permission_support import ACCESS_ACL, encode_acl
+
+AT_FDCWD = -100
+RENAME_EXCHANGE = 2
+USER = 1001
+KERNEL_PERMISSIONS = ("-o", "default_permissions")
+with_both_permission_checks = pytest.mark.parametrize(
+    "options", [(), KERNEL_PERMISSIONS], ids=["default", "default_permissions"]
+)
+
+
+@pytest.fixture(autouse=True)
+def restore_working_directory(cluster: Cluster) -> Iterator[None]:
+    with contextlib.chdir("/"):
+        yield
+
+
+def create_directories(root: Path, *paths: str) -> None:
+    for path in paths:
+        (root / path).mkdir(parents=True)
+
+
+def check_position(local: Path, remote: Path, path: str) -> None:
+    """No call may look `path` up on `local` before this, since that alone moves the entry."""
+    assert Path.cwd() == local / path
+    Path("../marker").touch(exist_ok=False)
+    (remote / path).with_name("marker").unlink()
+
+
+def get_txid(cluster: Cluster) -> int:
+    return max(node.applied_txid for node in cluster.get_statuses().values())
+
+
+@with_both_permission_checks
+@pytest.mark.parametrize("command_prefix", [(), DENY_FSOPEN], ids=["detached", "mount_point"])
+def test_rename_returns_after_the_working_directory_has_moved(
+    cluster: Cluster, options: tuple[str, ...], command_prefix: tuple[str, ...]
+) -> None:
+    local = cluster.mount_node("master-1", *options, command_prefix=command_prefix).path
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "old/shot/work", "new/scene", "archive")
+    os.chdir(local / "old/shot/work")
+    for source, destination, expected_path in [
+        ("old/shot/work", "old/work", "old/work"),
+        ("old/work", "old/renamed", "old/renamed"),
+        ("old", "new/scene/old", "new/scene/old/renamed"),
+        ("new", "archive/new", "archive/new/scene/old/renamed"),  # An ancestor since the last move.
+        ("archive/new/scene/old/renamed", "top", "top"),
+        ("archive", "top/archive", "top"),
+    ]:
+        (remote / source).rename(remote / destination)
+        check_position(local, remote, expected_path)
+
+
+def test_exchange_moves_the_directory_under_either_name(cluster: Cluster) -> None:
+    local, remote = mount_two_masters(cluster)
+    create_directories(remote, "left/a/work", "right/b")
+    os.chdir(local / "left/a/work")
+    names = (AT_FDCWD, bytes(remote / "left/a"), AT_FDCWD, bytes(remote / "right/b"))
+    for expected_path in ("right/b/work", "left/a/work"):
+        assert ctypes.CDLL(None).renameat2(*names, RENAME_EXCHANGE) == 0
+        check_position(local, remote, expected_path)
+
+
+@with_both_permission_checks
+def test_fchdir_finds_a_directory_that_has_moved_since_its_open(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    local = cluster.mount_node("master-1", *options).path
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "old/work", "new")
+    with open_descriptor(local / "old/work", os.O_RDONLY) as descriptor:
+        (remote / "old/work").rename(remote / "new/work")
+        os.fchdir(descriptor)
+    check_position(local, remote, "new/work")
+
+
+def test_own_rename_makes_the_mount_follow_the_new_ancestors(cluster: Cluster) -> None:
+    local, remote = mount_two_masters(cluster)
+    create_directories(remote, "old/work", "new", "archive")
+    os.chdir(local / "old/work")
+    (local / "old/work").rename(local / "new/work")
+    (remote / "new").rename(remote / "archive/new")
+    check_position(local, remote, "archive/new/work")
+
+
+@with_both_permission_checks
+@pytest.mark.parametrize("node_name", ["slave-1", "cache-1"])
+def test_lagging_mount_moves_the_directory_before_it_shows_a_later_change(
+    cluster: Cluster, node_name: str, options: tuple[str, ...]
+) -> None:
+    local = cluster.mount_node(node_name, *options).path
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "0/work", "signals")
+    wait_until((local / "signals").exists, "the mount shows the directories")
+    os.chdir(local / "0/work")
+    expected_path = "0/work"
+    for index in range(1, 10):
+        create_directories(remote, str(index))
+        (remote / str(index - 1)).rename(remote / f"{index}/{index - 1}")
+        (remote / f"signals/{index}").touch()
+        wait_until((local / f"signals/{index}").exists, "the mount shows the later change")
+        expected_path = f"{index}/{expected_path}"
+        assert Path.cwd() == local / expected_path
+
+
+@pytest.mark.needs_root
+@with_both_permission_checks
+def test_move_into_a_private_directory_grants_nothing(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    squashed_config_path = cluster.directory / "clients/read-write/client.toml"
+    local = cluster.mount_node("master-1", *options, config_path=squashed_config_path).path
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "work", "private/shared")
+    os.setxattr(remote / "private", ACCESS_ACL, encode_acl(f"u::7,u:{USER + 1}:5,g::0,m::5,o::0"))
+    (remote / "private/shared").chmod(0o777)
+    with switch_user(USER):
+        os.chdir(local / "work")
+    (remote / "work").rename(remote / "private/shared/work")
+    with switch_user(USER):
+        assert Path.cwd() == local / "private/shared/work"
+        Path("../marker").touch()
+        with pytest.raises(PermissionError):
+            (local / "private/shared").stat()
+    with switch_user(USER + 1):
+        (local / "private/shared").stat()
+    assert (remote / "private/shared/marker").exists()
+
+
+def test_directory_moves_while_the_mount_creates_files_in_the_old_parent(cluster: Cluster) -> None:
+    local, remote = mount_two_masters(cluster)
+    create_directories(remote, "0/work", "1")
+    os.chdir(local / "0/work")
+
+    def move_repeatedly() -> None:
+        for index in range(20):
+            path = f"{1 - index % 2}/work"
+            (remote / f"{index % 2}/work").rename(remote / path)
+            wait_until(lambda: Path.cwd() == local / path, "the directory has moved")
+
+    def create_and_remove_file() -> None:
+        (local / "0/file").touch()
+        (local / "0/file").unlink()
+
+    run_during_calls(move_repeatedly, create_and_remove_file)
+
+
+def test_own_rename_on_a_lagging_mount_is_followed(cluster: Cluster) -> None:
+    local = cluster.mount_node("slave-1", "--writable").path
+    remote = cluster.mount_node("master-2").path
+    create_directories(local, "old/work", "new", "archive")
+    os.chdir(local / "old/work")
+    (local / "old/work").rename(local / "new/work")
+    assert Path.cwd() == local / "new/work"
+    (remote / "new").rename(remote / "archive/new")
+    Path("own-change").touch()
+    check_position(local, remote, "archive/new/work")
+
+
+def test_paused_mount_does_not_block_the_rename_and_catches_up(cluster: Cluster) -> None:
+    local = cluster.mount_node("master-1")
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "old/work", "new")
+    os.chdir(local.path / "old/work")
+    pid = local.get_daemon_pid()
+    os.kill(pid, signal.SIGSTOP)
+    (remote / "old/work").rename(remote / "new/work")
+    os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: Path.cwd() == local.path / "new/work", "the directory has moved")
+    (remote / "new").rename(remote / "old/new")
+    check_position(local.path, remote, "old/new/work")
+
+
+def test_restarted_daemon_finds_the_working_directories(cluster: Cluster) -> None:
+    local = cluster.mount_node("master-1")
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "old/work", "new")
+    os.chdir(local.path / "old/work")
+    local.kill_daemon()
+    (remote / "old/work").rename(remote / "new/work")
+    wait_until(lambda: Path.cwd() == local.path / "new/work", "the directory has moved")
+    (remote / "new").rename(remote / "old/new")
+    check_position(local.path, remote, "old/new/work")
+
+
+def test_mounts_that_move_each_others_working_directories_finish(cluster: Cluster) -> None:
+    roots = mount_two_masters(cluster)
+    create_directories(roots[0], "0/0", "0/1", "1", "2", "3")
+    barrier = multiprocessing.Barrier(2, timeout=60)
+
+    def move_other_directory(index: int) -> None:
+        root = roots[index]
+        os.chdir(root / f"0/{index}")
+        for step in range(3):
+            barrier.wait()
+            (root / f"{step}/{1 - index}").rename(root / f"{step + 1}/{1 - index}")
+        wait_until(lambda: Path.cwd() == root / f"3/{index}", "the directory has moved")
+
+    run_in_processes(lambda: move_other_directory(0), lambda: move_other_directory(1))
+
+
+@with_both_permission_checks
+def test_repeated_visits_and_listings_take_no_commit_each(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    local = cluster.mount_node("master-1", *options).path
+    remote = cluster.mount_node("master-2").path
+    count = 300
+    create_directories(remote, "work", *(f"tree/{index}" for index in range(count)))
+    start_txid = get_txid(cluster)
+    for index in range(count):
+        assert os.listdir(local / f"tree/{index}") == []
+        os.chdir(local / "work")
+        os.chdir("/")
+    assert get_txid(cluster) - start_txid < count // 2
+
+
+@pytest.mark.slow
+def test_directory_is_followed_while_it_is_used_and_released_afterwards(cluster: Cluster) -> None:
+    local = cluster.mount_node("master-1")
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "left", "kept", "new")
+    os.chdir(local.path / "left")
+    with open_descriptor(Path("."), os.O_PATH) as descriptor:
+        os.chdir(local.path / "kept")
+        names = ["left", "still-left"]
+
+        def is_released() -> bool:
+            (remote / names[0]).rename(remote / names[1])
+            names.reverse()
+            return os.readlink(f"/proc/self/fd/{descriptor}") != str(local.path / names[0])
+
+        wait_until(is_released, "the mount no longer follows the directory that was left")
+    (remote / "kept").rename(remote / "new/kept")
+    check_position(local.path, remote, "new/kept")
+
+
+def test_locks_on_a_directory_conflict_within_one_mount(cluster: Cluster) -> None:
+    path = cluster.mount_node("master-1").path / "directory"
+    path.mkdir()
+    with open_descriptor(path, os.O_RDONLY) as first, open_descriptor(path, os.O_RDONLY) as second:
+        fcntl.flock(first, fcntl.LOCK_EX)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(second, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        fcntl.flock(first, fcntl.LOCK_UN)
+        fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
