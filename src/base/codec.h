@@ -39,9 +39,9 @@ concept Sequence = requires(T sequence) { sequence.emplace_back(); };
 template <typename T, size_t kCount = boost::pfr::tuple_size_v<T>>
 size_t count_encoded_fields(const T& value) {
   if constexpr (requires { requires kCount > T::kMinFieldCount; }) {
-    static const T kDefaults{};
+    static const T defaults{};
     const auto& field = boost::pfr::get<kCount - 1>(value);
-    const auto& default_field = boost::pfr::get<kCount - 1>(kDefaults);
+    const auto& default_field = boost::pfr::get<kCount - 1>(defaults);
     bool is_default = false;
     if constexpr (requires { field.has_value(); }) {
       is_default = !field.has_value() && !default_field.has_value();
