@@ -190,7 +190,7 @@ def test_crash_loop_backs_off_and_fails_calls_until_it_ends(cluster: Cluster) ->
     (mount.path / "file").write_text("contents")
     config_path.unlink()
     mount.daemon.kill()
-    mount.daemon.wait()
+    wait_until(lambda: "the daemon has died" in mount.log_path.read_text(), "it has exited")
     with expect_errno(errno.EIO):
         (mount.path / "file").read_text()
     assert 3 < mount.log_path.read_text().count("the daemon has died") < 10
@@ -303,10 +303,9 @@ def test_restarted_daemon_refuses_another_cluster(
     link.unlink()
     link.symlink_to(other_cluster.directory)
     mount.daemon.kill()
-    mount.daemon.wait()
+    wait_until(lambda: "names another cluster" in mount.log_path.read_text(), "it is refused")
     with expect_errno(errno.EIO):
         (mount.path / "directory").mkdir()
-    assert "names another cluster" in mount.log_path.read_text()
 
 
 @pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])

@@ -88,7 +88,7 @@ class Supervisor {
       has_exited = has_input(daemon.get());
       resources_.fence.raise_fence();
       device_.fail_pending_requests();
-      if (get_uptime() - death_time > kMaxExitTime) device_.fail_queued_requests();
+      if (!has_exited && get_uptime() - death_time > kMaxExitTime) device_.fail_queued_requests();
       wait_for_input({daemon.get()}, kPollInterval);
     }
     const PendingEvents& events = resources_.state->pending_events;
