@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import random
+import re
 import resource
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -21,8 +22,6 @@ from kernel_cache_support import (
     replace_contents,
 )
 from mount_support import mount_two_masters, open_descriptor, run_during_calls
-
-MAX_CHECKED_INODE_COUNT = 1024
 
 
 def mount_strict_and_lagging(cluster: Cluster, *options: str) -> tuple[Path, Path]:
@@ -185,11 +184,11 @@ def test_open_file_stays_current_across_failovers(cluster: Cluster) -> None:
             assert read_with_sendfile(reader) == data
 
 
-def test_more_open_files_than_one_query_checks_stay_current(cluster: Cluster) -> None:
+def test_many_open_files_stay_current(cluster: Cluster) -> None:
     strict, lagging = mount_strict_and_lagging(cluster)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    names = [str(index) for index in range(MAX_CHECKED_INODE_COUNT + 10)]
+    names = [str(index) for index in range(1100)]
     for name in names:
         os.mknod(strict / name)
     wait_for_new_marker(strict, lagging)
@@ -221,6 +220,8 @@ def test_copy_that_shows_a_rewrite_ends_at_its_size(
             (strict / str(index)).write_bytes(new)
             cluster.wait_for_equal_digests()
             copy = read(reader)
-            assert copy == new or not copy.startswith(b"B")
+            # The view may advance during the copy, through the truncation and then the write.
+            assert re.fullmatch(b"A*B*", copy) and (copy == new or node_name != "master-2")
+            assert len(copy) == len(new) if b"B" in copy else len(copy) <= len(old)
             wait_for_new_marker(strict, other)
             assert read(reader) == new
