@@ -19,6 +19,9 @@ Seeds run in parallel from 1; the table has the first that failed. Seeds change 
 
 A seventh, a write that does not wait for the file's readers, came with [open-file-leases.md](open-file-leases.md).
 
+Five more are in the [owner of the kernel's caches](kernel-cache-owner.md). The simulator caught each within 17 seeds. With real processes, a late
+reply was missed under competing batch or idle threads; it takes a real-time thread on the caller's core.
+
 The broken diff shows as lack of progress, because a resync verifies its digest.
 
 Two first attempts with real processes caught nothing:

@@ -2,11 +2,13 @@
 
 import concurrent.futures
 import contextlib
+import multiprocessing
 import os
 import random
 import signal
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -34,6 +36,48 @@ from mount_support import (
     open_descriptor,
     run_during_calls,
 )
+
+
+def mount_kind(cluster: Cluster, kind: str) -> Path:
+    if kind == "pid_namespace":
+        return mount_in_pid_namespace(cluster, "master-2")
+    return mount_reader(cluster, "master-2", has_fence=kind == "fence").path
+
+
+@contextlib.contextmanager
+def starve_caller(mount: Mount, call: Callable[[], object]) -> Iterator[None]:
+    """Makes `call` in a process that then gets no core until the block ends, or for 0.5 s."""
+    core = max(os.sched_getaffinity(0))
+    context = multiprocessing.get_context("fork")
+    is_spinning = context.Event()
+
+    def make_call() -> None:
+        os.sched_setaffinity(0, [core])
+        call()
+
+    def spin() -> None:
+        os.sched_setaffinity(0, [core])
+        with contextlib.suppress(PermissionError):  # A container may have no real-time budget.
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        is_spinning.set()
+        deadline = time.monotonic() + 0.5
+        while time.monotonic() < deadline:
+            pass
+
+    caller, spinner = context.Process(target=make_call), context.Process(target=spin)
+    with pause_daemon(mount):
+        caller.start()
+        wait_channel = Path(f"/proc/{caller.pid}/wchan")
+        wait_until(lambda: "request" in wait_channel.read_text(), "the caller awaits a reply")
+        spinner.start()
+        is_spinning.wait()
+    try:
+        yield
+    finally:
+        spinner.kill()
+        spinner.join()
+        caller.join()
+    assert caller.exitcode == 0
 
 
 def list_changes(writer: int) -> list[Callable[[], object]]:
@@ -317,10 +361,7 @@ def test_late_replies_to_own_calls_hide_no_remote_change(
 ) -> None:
     path = cluster.mount_node("master-1").path / "log"
     path.write_bytes(b"x")
-    if kind == "pid_namespace":
-        root = mount_in_pid_namespace(cluster, "master-2")
-    else:
-        root = mount_reader(cluster, "master-2", has_fence=kind == "fence").path
+    root = mount_kind(cluster, kind)
     (root / "source").write_bytes(b"x")
     with (
         open_descriptor(path) as writer,
@@ -344,6 +385,31 @@ def test_late_replies_to_own_calls_hide_no_remote_change(
                 assert os.lseek(reader, 0, os.SEEK_END) == size
 
         run_during_calls(resize_and_read, calls[call], random.random, random.random)
+
+
+@pytest.mark.needs_root
+@pytest.mark.parametrize("kind", ["fence", "no_fence", "pid_namespace"])
+@pytest.mark.parametrize("call", ["fchmod", "ftruncate"])
+def test_caller_that_waits_for_a_core_undoes_no_remote_append(
+    cluster: Cluster, kind: str, call: str
+) -> None:
+    path = cluster.mount_node("master-1").path / "log"
+    own_path = mount_kind(cluster, kind) / "log"
+    with (
+        open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_APPEND) as writer,
+        open_descriptor(own_path) as reader,
+    ):
+        calls: dict[str, Callable[[], object]] = {
+            "fchmod": partial(os.fchmod, reader, 0o644),
+            "ftruncate": partial(os.ftruncate, reader, 1),
+        }
+        for _ in range(3):
+            calls[call]()  # The next one then needs no other request first.
+            change_time = os.fstat(writer).st_ctime_ns
+            with starve_caller(cluster.mounts[-1], calls[call]):
+                wait_until(lambda: os.fstat(writer).st_ctime_ns != change_time, "the call has run")
+                os.write(writer, b"more")
+            assert read_with_sendfile(reader) == os.pread(writer, MAX_FILE_SIZE, 0)
 
 
 @pytest.mark.needs_root
