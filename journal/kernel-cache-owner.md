@@ -98,6 +98,11 @@ The model has no `fallocate`, and the system tests found two more. During a seri
 now interposes an `lseek`, which takes the inode's lock. And a caller in another PID namespace got `EPERM` from `sendfile` while the fence was raised for a reply, because
 an unknown call counted as a copy. It now does only after a lapse, and the same `lseek` proves such replies within milliseconds.
 
+Recorded histories found three more. A `copy_file_range` that had waited through a pause was allowed, because another call and not the invalidation had first
+reported the growth. Denials were tied to a count of the fence's lowerings, which happen asynchronously, so after one lapse they never ended; they now last 0.5 s.
+And after one of four kills, an old handle returned end of file for ever. The likely cause, not reproduced, is a reply to its `fstat` between the lookup and the
+replacement of its inode. That reply now invalidates the inode.
+
 ## Upcalls
 
 Requests for each file, counted with strace over 50 files on Linux 7.3.

@@ -19,6 +19,11 @@ Only a file that is open for reading and writing can get a writable mapping, and
 Trailing zeros are not stored, which makes a linker's new output almost free. At three quarters of 128 MiB, the oldest quarter is dropped from the kernel,
 which writes it back, and is forgotten afterwards. A mapping of more than that is therefore faulted in again as it is used.
 
+The kernel changes a page too: after a reply lowers the size, its caller zeroes the rest of the last page. On a lagging mount that caller often waited for a READ
+of the page, which was then answered from a version that had grown again. Those zeros passed for stores, and overwrote another host's appends in every round of a
+recorded test; the model had no such step. Now zeros beyond that size are ignored in a page that was served within 100 ms of such a reply, and the page is dropped at once.
+The price is that a real store of zeros there, within those milliseconds, is lost as if it had preceded the truncation.
+
 ## Committing them
 
 New random data equals the old in one byte of 256, so 1 MiB has about 4,000 runs of changed bytes, and far more over zeros. A commit for each is too slow, and a

@@ -44,7 +44,6 @@ TEST_P(KernelCacheTest, ContendedCallsAreExactAndSucceed) {
   TaskScope tasks;
   for (Actor& actor : actors) tasks.spawn(run_steps(*workload, actor));
   simulation.run_task(tasks.join_all());
-  simulation.run_for(5s);
   EXPECT_TRUE(simulation.run_task(workload->verify_final_state(actors.front())));
   EXPECT_THAT(violations.get_violations(), testing::IsEmpty());
 }

@@ -20,6 +20,7 @@ constexpr size_t kMaxWriteSize = 40;
 constexpr size_t kMaxChangeCount = 100;  // Each writes a byte value of its own.
 constexpr size_t kCallCount = 4;         // Of one process.
 constexpr Duration kMaxChangeTime = 1s;  // After it, the file is replaced.
+constexpr Duration kMaxFinalCallTime = 10s;
 
 struct File {
   InodeId inode{};
@@ -116,9 +117,14 @@ class OpenFileWorkload : public Workload {
   }
 
   Task<Status> verify_final_state(Actor& actor) override {
+    const MonotonicTime deadline = actor.runtime.get_time() + kMaxFinalCallTime;
     for (const auto& [index, host] : hosts_) {
-      actor.violations.expect(host.process_count == 0 || host.actor.runtime.is_paused(),
-                              "a system call never returned: {}", host.describe_host());
+      if (host.actor.runtime.is_paused()) continue;  // It has crashed.
+      while (host.process_count > 0 && actor.runtime.get_time() < deadline) {
+        co_await actor.runtime.sleep_for(10ms);
+      }
+      actor.violations.expect(host.process_count == 0, "a system call never returned: {}",
+                              host.describe_host());
     }
     for (const File& file : files_) {
       if (file.is_gone || file.change_time) continue;

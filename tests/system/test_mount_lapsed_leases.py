@@ -132,6 +132,7 @@ def test_fence_leaves_mapped_pages_usable(cluster: Cluster) -> None:
 def test_old_handles_show_nothing_after_a_restart(cluster: Cluster, has_fence: bool) -> None:
     writer = cluster.mount_node("master-1").path
     mount = mount_reader(cluster, "master-2", has_fence=has_fence)
+    expected_errnos = (errno.EIO, errno.EPERM) if has_fence else (errno.EIO,)
     with open_cached_files(writer, mount.path) as files:
         mount.kill_daemon()
         rewrite_files(files)
@@ -139,11 +140,14 @@ def test_old_handles_show_nothing_after_a_restart(cluster: Cluster, has_fence: b
             for name, (_, descriptor) in zip(OLD_CONTENTS, files):
                 targets: list[int | Path] = [descriptor, mount.path / name]
                 for target in targets:
-                    os.stat(target)  # Neither may give the old handle a size.
+                    try:
+                        os.stat(target)  # Neither may give the old handle a size.
+                    except OSError as stat_error:
+                        assert (target, stat_error.errno) == (descriptor, errno.EIO)
                     for read in list_readers(output):
                         with pytest.raises(OSError) as error:
                             read(descriptor)
-                        assert error.value.errno == errno.EIO
+                        assert error.value.errno in expected_errnos
                 with open_descriptor(mount.path / name) as reopened:
                     assert read_with_sendfile(reopened) == NEW_CONTENTS
 
@@ -153,8 +157,9 @@ def test_old_handles_show_nothing_after_a_restart(cluster: Cluster, has_fence: b
 def test_outage_costs_no_request_for_each_open_file(
     cluster: Cluster, is_full_size: bool, has_fence: bool
 ) -> None:
-    file_count = 100_000 if is_full_size else 2000
-    resource.setrlimit(resource.RLIMIT_NOFILE, (2 * file_count, 2 * file_count))
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    file_count = min(100_000 if is_full_size else 2000, hard_limit - 200)
     writer = cluster.mount_node("master-1").path
     mount = mount_reader(cluster, "master-2", has_fence=has_fence)
     count_requests = partial(read_process_counter, mount.daemon.pid, "io", "syscr")

@@ -145,6 +145,28 @@ def test_sendfile_of_a_mapped_file_sees_remote_writes(cluster: Cluster, mapping_
             assert read_with_sendfile(reader) == bytes([count]) + b"0" * 9 + b"x" * count
 
 
+@pytest.mark.parametrize("mapping_node", ["master-2", "cache-1"])
+def test_stores_undo_no_append_after_a_truncation(cluster: Cluster, mapping_node: str) -> None:
+    """The kernel zeroes the end of the mapped page for each truncation."""
+    head_size = 1000
+    written_path, mapped_path = mount_writers(cluster, mapping_node, bytes(head_size))
+    with open_descriptor(written_path) as writer, map_file(mapped_path) as (_, mapping):
+
+        def truncate_and_append() -> None:
+            for _ in range(300):
+                tail = os.urandom(random.randint(1, 3000))
+                os.ftruncate(writer, head_size)
+                os.pwrite(writer, tail, head_size)
+                for _ in range(3):
+                    assert os.pread(writer, 2 * mmap.PAGESIZE, head_size) == tail
+
+        def store_byte() -> None:
+            mapping[0] = random.randrange(256)
+            mapping.flush()
+
+        run_during_calls(truncate_and_append, store_byte)
+
+
 @pytest.mark.parametrize("second_node", ["master-2", "cache-1"])
 def test_hosts_with_dirty_pages_truncate_one_file(cluster: Cluster, second_node: str) -> None:
     paths = mount_writers(cluster, second_node, bytes(mmap.PAGESIZE))

@@ -30,9 +30,7 @@ struct CacheContext {
   }
 
   void lower_unneeded_fence() {
-    if (fence_holder_count > 0 || !fence.is_raised()) return;
-    fence.lower_fence();
-    if (!fence.is_raised()) ++fence_period;
+    if (fence_holder_count == 0 && fence.is_raised()) fence.lower_fence();
   }
 
   Runtime& runtime;
@@ -46,8 +44,9 @@ struct CacheContext {
   MonotonicTime lease_deadline = MonotonicTime::max();
   bool is_suspended = false;  // There is no fence, and `lease_deadline` is near or has passed.
   size_t fence_holder_count = 0;
-  uint64_t fence_period = 1;  // Rises each time the fence is lowered.
-  Notifier state_changed;     // For the lease, the suspension and room in `served_pages`.
+  uint64_t ended_lapse_count = 0;
+  MonotonicTime lapse_end_time;  // Of the last one.
+  Notifier state_changed;        // For the lease, the suspension and room in `served_pages`.
   Notifier pages_served;
 };
 

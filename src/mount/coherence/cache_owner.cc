@@ -19,6 +19,7 @@ Task<Status> visit_remaining(size_t& next_index, size_t count,
 Task<> update_for_invalidation(CachedInode& inode) {
   co_await inode.update_or_fence();
   co_await inode.wait_briefly_for_replies();
+  inode.record_acknowledgement();
 }
 
 }  // namespace
@@ -34,16 +35,16 @@ CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
                write_buffers_,       tasks_, max_served_size},
       closed_nodes_(kClosedNodeCount) {
   for (const RestartState::Grant& grant : restart_state_.list_grants()) {
-    old_node_ids_.insert(grant.node_id);
+    old_nodes_[grant.node_id] = false;
   }
-  is_ready_ = old_node_ids_.empty();
+  is_ready_ = old_nodes_.empty();
   if (!is_ready_) {
     context_.add_fence_holder();
     tasks_.spawn(end_old_grants());
   }
   context_.lower_unneeded_fence();
   fence.set_call_handler([this](std::unique_ptr<BlockedCall> call) {
-    tasks_.spawn(answer_blocked_call(std::move(call), context_.fence_period));
+    tasks_.spawn(answer_blocked_call(std::move(call), context_.runtime.get_time()));
   });
   if (!fence.is_available()) tasks_.spawn(suspend_during_lapses());
   tasks_.spawn(evict_served_pages());
@@ -84,7 +85,10 @@ CacheOwner::ClosedNode& CacheOwner::get_closed_node(uint64_t node_id) {
 Result<CachedInode*> CacheOwner::add_handle(uint64_t node_id, const client::FileHandle& file,
                                             uint32_t access_mask) {
   // The kernel repeats the open with a lookup, which replaces the predecessor's inode.
-  if (old_node_ids_.contains(node_id)) return ErrorCode::stale_inode;
+  if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
+    if (!old->second) return ErrorCode::stale_inode;
+    old_nodes_.erase(old);
+  }
   std::optional<size_t> grant_index;
   if (const auto inode = find_inode(node_id);
       (access_mask & R_OK) != 0 && (!inode || !inode->is_readable())) {
@@ -124,7 +128,7 @@ Task<> CacheOwner::finish_open(uint64_t node_id) {
 
 Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
                                       uint32_t access_mask, uint64_t handle) {
-  old_node_ids_.erase(upcall.node_id);
+  old_nodes_.erase(upcall.node_id);
   CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
   const uint64_t size = file.get_version().attributes.size;
   inode.add_handle(access_mask);
@@ -167,13 +171,22 @@ void CacheOwner::record_nested_request(Upcall& upcall) {
   if (inode) upcall.is_reply_written = inode->prolong_open(upcall.thread_id);
 }
 
-void CacheOwner::record_size_reply(uint64_t node_id, uint64_t size, bool returns_entry) {
-  if (returns_entry) old_node_ids_.erase(node_id);
-  if (old_node_ids_.contains(node_id)) return context_.kernel.discard_replies(node_id);
-  if (const auto inode = find_inode(node_id)) return inode->record_size_reply(size);
+uint64_t CacheOwner::record_size_reply(uint64_t node_id, uint64_t size, bool returns_entry) {
+  // A predecessor's inode must keep its inflated size, which no notification can restore once a
+  // lookup has replaced it. An invalid size makes the kernel send no more requests about it.
+  if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
+    context_.kernel.discard_replies(node_id);
+    old->second |= returns_entry;
+    if (!old->second) return UINT64_MAX;
+  }
+  if (const auto inode = find_inode(node_id)) {
+    inode->record_size_reply(size);
+    return size;
+  }
   ClosedNode& closed = get_closed_node(node_id);
   if (closed.node_id != node_id) closed = {node_id};
   closed.max_size = std::max(closed.max_size, size);
+  return size;
 }
 
 void CacheOwner::record_binding_reply(Upcall& upcall, BindingReply reply, bool truncates) {

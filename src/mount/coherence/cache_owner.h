@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 
@@ -65,7 +64,8 @@ class CacheOwner final : public client::ExternalCache {
 
   // Call it for the attributes of a regular file in the reply to a GETATTR, or to a request that
   // `returns_entry`.
-  void record_size_reply(uint64_t node_id, uint64_t size, bool returns_entry);
+  // Returns the size to send.
+  uint64_t record_size_reply(uint64_t node_id, uint64_t size, bool returns_entry);
 
   // Returns the current attributes of `file`, once the kernel's size is no smaller. If it
   // `seeks_end`, the size is no larger either.
@@ -137,8 +137,8 @@ class CacheOwner final : public client::ExternalCache {
   Task<> evict_served_pages();
 
   // cache_owner_fence.cc
-  Task<> answer_blocked_call(std::unique_ptr<BlockedCall> call, uint64_t fence_period);
-  Task<bool> prepare_blocked_call(BlockedCall& call, uint64_t fence_period);
+  Task<> answer_blocked_call(std::unique_ptr<BlockedCall> call, MonotonicTime arrival_time);
+  Task<bool> prepare_blocked_call(BlockedCall& call, MonotonicTime arrival_time);
   Task<> suspend_during_lapses();
   Task<> end_old_grants();
   Task<> end_old_grant(RestartState::Grant grant);
@@ -152,7 +152,9 @@ class CacheOwner final : public client::ExternalCache {
   absl::flat_hash_map<uint64_t, OpenNode> open_nodes_;
   absl::btree_set<std::pair<InodeId, uint64_t>> node_ids_;  // Of `open_nodes_`, by file.
   std::vector<ClosedNode> closed_nodes_;                    // By a hash; a collision evicts.
-  absl::flat_hash_set<uint64_t> old_node_ids_;  // Ended grants whose file was not looked up since.
+  // The ended grants whose file was not opened since. True once a lookup may have given the node ID
+  // to a new kernel inode.
+  absl::flat_hash_map<uint64_t, bool> old_nodes_;
   bool is_ready_ = false;
   TaskScope tasks_;
 };

@@ -10,20 +10,26 @@ constexpr Duration kSuspensionLeadTime = 250ms;
 }  // namespace
 
 void CacheOwner::set_lease_deadline(MonotonicTime deadline) {
+  const bool had_lapsed = !context_.is_lease_valid();
   context_.lease_deadline = deadline;
+  if (had_lapsed && context_.is_lease_valid()) {
+    ++context_.ended_lapse_count;
+    context_.lapse_end_time = context_.runtime.get_time();
+  }
   context_.fence.set_deadline(deadline);
   context_.lower_unneeded_fence();
   context_.state_changed.notify_all();
 }
 
-Task<> CacheOwner::answer_blocked_call(std::unique_ptr<BlockedCall> call, uint64_t fence_period) {
-  if (co_await prepare_blocked_call(*call, fence_period)) call->allow_call();
+Task<> CacheOwner::answer_blocked_call(std::unique_ptr<BlockedCall> call,
+                                       MonotonicTime arrival_time) {
+  if (co_await prepare_blocked_call(*call, arrival_time)) call->allow_call();
   context_.lower_unneeded_fence();  // The supervisor may have raised it during an extension.
 }
 
 // Returns false if the call must be denied.
-Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, uint64_t fence_period) {
-  const bool is_old_node = old_node_ids_.contains(call.get_node_id());
+Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, MonotonicTime arrival_time) {
+  const bool is_old_node = old_nodes_.contains(call.get_node_id());
   const ReadCall kind = co_await context_.kernel.classify_call(call.get_thread_id());
   if (kind == ReadCall::direct) co_return true;
   co_await wait_until_ready();
@@ -43,7 +49,7 @@ Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, uint64_t fence_pe
     }
     co_await inode->update_kernel();
   } while (!context_.is_lease_valid());
-  co_return !inode->must_deny_call(kind, fence_period);
+  co_return !inode->must_deny_call(kind, arrival_time);
 }
 
 // The sizes stay inflated afterwards, until a reply reduces them.

@@ -36,7 +36,10 @@ CacheOwner::Inodes CacheOwner::record_change(uint64_t node_id, const MutationRes
 }
 
 Task<Status> CacheOwner::wait_for_change(Inodes inodes) {
-  for (const auto& inode : inodes) co_await inode->update_or_fence();
+  for (const auto& inode : inodes) {
+    co_await inode->update_or_fence();
+    inode->record_acknowledgement();
+  }
   if (context_.client.is_view_current()) co_return {};
   co_return co_await context_.client.wait_for_view();
 }
@@ -111,7 +114,7 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
     inode->record_version(get_result_version(result));  // It may have been opened since.
     attributes.size = inode->get_reply_size();
   }
-  if (old_node_ids_.contains(upcall.node_id)) attributes.size = kInflatedSize;
+  if (old_nodes_.contains(upcall.node_id)) attributes.size = kInflatedSize;
   record_binding_reply(upcall, {BindingReply::Kind::attributes, attributes.size}, truncates);
   co_return attributes;
 }

@@ -12,6 +12,8 @@ constexpr size_t kMaxRefreshCount = 8;
 constexpr Duration kReductionTimeout = 100ms;
 // A drop that takes longer during a truncation is probably waiting for it.
 constexpr Duration kUnblockedDropTime = 10ms;
+// A running daemon learns within this time of a call that waits at the fence.
+constexpr Duration kMaxFenceQueueTime = 500ms;
 
 // A file can change several times in one transaction.
 bool is_newer(const client::FileVersion& version, const client::FileVersion& other) {
@@ -51,8 +53,6 @@ void CachedInode::initialize_size() {
 
 void CachedInode::record_invalidation(const client::FileVersion& version) {
   discard_replies();
-  const bool has_grown = version.attributes.size > version_.attributes.size;
-  if (has_grown && !context_.is_lease_valid()) lapse_fence_period_ = context_.fence_period;
   // The lower bound counts own writes before the kernel does.
   distrust_size();
   record_version(version, kWholeFile);
@@ -60,6 +60,9 @@ void CachedInode::record_invalidation(const client::FileVersion& version) {
 
 void CachedInode::record_version(const client::FileVersion& version, ByteRange changed_range) {
   if (is_newer(version, version_)) {
+    if (version.attributes.size > version_.attributes.size && !context_.is_lease_valid()) {
+      grown_lapse_number_ = context_.ended_lapse_count + 1;
+    }
     version_ = version;
     requested_size_ = std::min(requested_size_, version.attributes.size);
   }
@@ -83,7 +86,14 @@ void CachedInode::record_size_reply(uint64_t size) {
   // The kernel would raise its size before it drops the zeros that pad the last page.
   const bool exposes_padding =
       min_size_ == max_size_ && size > max_size_ && may_expose_padding(size);
-  if (is_readable() && (context_.is_suspended || exposes_padding)) return discard_replies();
+  // It would zero the end of a mapped page. An invalidation follows if the file has shrunk.
+  const bool cuts_mapping =
+      mapper_count_ > 0 && size < version_.attributes.size && (has_pages_ || !page_reads_.empty());
+  if (is_readable() && (context_.is_suspended || exposes_padding || cuts_mapping)) {
+    return discard_replies();
+  }
+  if (mapper_count_ > 0 && size >= version_.attributes.size && size < max_size_)
+    record_shrink(size);
   widen_bounds(size);
 }
 
@@ -137,7 +147,7 @@ Task<> CachedInode::update_or_fence() {
       co_await state_changed_.wait();
     } else if (!co_await context_.runtime.wait_for(state_changed_, kUnblockedDropTime)) {
       context_.add_fence_holder();
-      reply_fence_period_ = context_.fence_period;
+      undersized_time_ = MonotonicTime::max();
       context_.tasks.spawn(lower_fence_after_update(shared_from_this()));
       co_return;
     }
@@ -147,6 +157,7 @@ Task<> CachedInode::update_or_fence() {
 
 Task<> CachedInode::lower_fence_after_update(std::shared_ptr<CachedInode> /*self*/) {
   co_await update_kernel();
+  if (!is_watching_replies_) undersized_time_ = context_.runtime.get_time();
   context_.remove_fence_holder();
 }
 
@@ -260,9 +271,11 @@ void CachedInode::start_seek(pid_t thread_id) {
 
 // After a lapse, an unknown call counts as a copy. In normal operation it does not, or containers
 // could not read.
-bool CachedInode::must_deny_call(ReadCall kind, uint64_t fence_period) const {
-  if (kind == ReadCall::copy && reply_fence_period_ >= fence_period) return true;
-  return kind != ReadCall::cached && lapse_fence_period_ >= fence_period;
+bool CachedInode::must_deny_call(ReadCall kind, MonotonicTime arrival_time) const {
+  const MonotonicTime start_time = arrival_time - kMaxFenceQueueTime;
+  if (kind == ReadCall::copy && start_time <= undersized_time_) return true;
+  return kind != ReadCall::cached && grown_lapse_number_ == context_.ended_lapse_count &&
+         start_time <= context_.lapse_end_time;
 }
 
 Task<> CachedInode::wait_for_refresh() {

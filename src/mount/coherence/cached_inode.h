@@ -74,6 +74,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Lets another host's change avoid a reliance on the fence, if the replies are applied soon.
   Task<> wait_briefly_for_replies();
 
+  // Call it before a change is acknowledged, which a conflicting reply may still undo.
+  void record_acknowledgement();
+
   void set_truncating(bool is_truncating);
 
   // Records an own write, after whose reply the kernel raises its size to `end_offset`.
@@ -103,9 +106,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Makes the next update raise the size, even if the kernel should have it.
   void distrust_size() { min_size_ = 0; }
 
-  // True if a call of that `kind`, which reached the fence in `fence_period`, must be denied
-  // because it may have been shortened to an outdated size.
-  bool must_deny_call(ReadCall kind, uint64_t fence_period) const;
+  // True if a call of that `kind`, which the daemon learned of at `arrival_time`, must be denied
+  // because it may have been shortened to an outdated size. The lease must be valid.
+  bool must_deny_call(ReadCall kind, MonotonicTime arrival_time) const;
 
   // Makes the kernel fetch the file's size, unless it has at most `size`. The file may have grown
   // by then. Fails like Kernel::refresh_size, for which `thread_id` is the user.
@@ -129,6 +132,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // An unanswered READ, which holds the locks of its pages.
   struct PageRead : AutoUnlinkHook {
     ByteRange range;
+    uint64_t shrunk_size = UINT64_MAX;  // A caller may be waiting to zero the page from here.
   };
 
   uint64_t get_target_size() const;
@@ -136,6 +140,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void widen_bounds(uint64_t size);
   void raise_max_size(uint64_t size);
   void discard_replies();
+  void record_shrink(uint64_t size);
+  void distrust_zeros(uint64_t offset);
   Task<> run_updates(std::shared_ptr<CachedInode> self);
   Task<> lower_fence_after_update(std::shared_ptr<CachedInode> self);
   void set_dropping(bool is_dropping);
@@ -177,9 +183,12 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t max_size_in_refresh_ = 0;  // Of the sizes that were sent since a refresh began.
   absl::InlinedVector<BindingReply, 1> binding_replies_;
   MonotonicTime reply_deadline_;
-  // The last fence periods in which the kernel's size may have been below an acknowledged one.
-  uint64_t lapse_fence_period_ = 0;
-  uint64_t reply_fence_period_ = 0;
+  // When the kernel's size may have been below an acknowledged one: in the lapse with this number,
+  // and because of a reply until this time.
+  std::optional<uint64_t> grown_lapse_number_;
+  MonotonicTime undersized_time_;
+  uint64_t shrunk_size_ = UINT64_MAX;  // In the last reply that may lower the size.
+  MonotonicTime shrink_time_;
 
   ByteRange stale_range_;
   AutoUnlinkList<PageRead> page_reads_;

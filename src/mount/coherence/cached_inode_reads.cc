@@ -6,6 +6,8 @@ namespace {
 
 // For this long, a READ that a change has overtaken may delay the next change.
 constexpr Duration kShownReadTimeout = 100ms;
+// From a reply that lowers the size until its caller waits for the last page.
+constexpr Duration kMaxShrinkTime = 100ms;
 
 Task<> forward_data(Task<Result<client::FileData>> read, Future<Result<client::FileData>> outcome) {
   outcome.set_value(co_await read);
@@ -20,6 +22,7 @@ bool includes_version(const client::FileVersion& version, const client::FileVers
 Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, ByteRange range,
                                                   pid_t thread_id) {
   PageRead read{.range = range};
+  if (context_.runtime.get_time() < shrink_time_ + kMaxShrinkTime) read.shrunk_size = shrunk_size_;
   page_reads_.push_back(read);
   state_changed_.notify_all();
   co_await context_.write_buffers.flush_buffer(file.get_inode());
@@ -69,11 +72,30 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     if (mapper_count_ > 0) {
       context_.served_pages.record_read(node_id_, range, flatten_chain(data->bytes).view());
       context_.pages_served.notify_all();
+      if (read.shrunk_size < range.end) distrust_zeros(read.shrunk_size);
     }
     co_return std::move(data->bytes);
   }
   co_return make_error(ErrorCode::timeout, "the file kept changing during a read: inode={}",
                        file.get_inode());
+}
+
+// After it has lowered the size, the caller zeroes the rest of the last page. If it has to wait for
+// a READ of that page, the file may have grown again by then.
+void CachedInode::record_shrink(uint64_t size) {
+  shrunk_size_ = size;
+  shrink_time_ = context_.runtime.get_time();
+  for (PageRead& read : page_reads_) {
+    if (size >= read.range.begin) read.shrunk_size = std::min(read.shrunk_size, size);
+  }
+  distrust_zeros(size);
+}
+
+// The page is dropped at once, so that a real store of zeros soon counts again.
+void CachedInode::distrust_zeros(uint64_t offset) {
+  if (!context_.served_pages.ignore_zeros(node_id_, offset)) return;
+  record_stale_pages({offset, offset + 1});
+  start_update();
 }
 
 // Returns nullopt if the kernel's size or other pages are not of the version that was read.

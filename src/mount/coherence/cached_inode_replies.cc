@@ -24,11 +24,10 @@ void CachedInode::record_binding_reply(BindingReply reply, bool truncates) {
     shown_version_ = version_;
   }
   if (reply.kind != BindingReply::Kind::write) widen_bounds(reply.size);
-  if (reply.kind == BindingReply::Kind::open && is_conflicting(reply)) {
-    reply_fence_period_ = context_.fence_period;
-  }
+  const bool is_outdated = reply.kind == BindingReply::Kind::open && is_conflicting(reply);
   binding_replies_.push_back(std::move(reply));
   start_watching_replies();
+  if (is_outdated) record_acknowledgement();
 }
 
 bool CachedInode::is_conflicting(const BindingReply& reply) const {
@@ -117,7 +116,10 @@ Task<> CachedInode::wait_briefly_for_replies() {
   while (is_watching_replies_ && context_.runtime.get_time() < deadline) {
     co_await context_.runtime.wait_until(state_changed_, deadline);
   }
-  if (is_watching_replies_) reply_fence_period_ = context_.fence_period;
+}
+
+void CachedInode::record_acknowledgement() {
+  if (is_watching_replies_) undersized_time_ = MonotonicTime::max();
 }
 
 Task<> CachedInode::watch_replies(std::shared_ptr<CachedInode> /*self*/) {
@@ -139,6 +141,7 @@ Task<> CachedInode::watch_replies(std::shared_ptr<CachedInode> /*self*/) {
     co_await state_changed_.wait();
   }
   is_watching_replies_ = false;
+  if (undersized_time_ == MonotonicTime::max()) undersized_time_ = context_.runtime.get_time();
   context_.remove_fence_holder();
   state_changed_.notify_all();
   start_reduction();

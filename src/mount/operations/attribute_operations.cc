@@ -30,13 +30,14 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   auto query = node.is_live()
                    ? cache.get_attributes(request.upcall, node.inode, /*seeks_end=*/info.fh != 0)
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
-  const Result<Attributes> result = co_await query;
+  Result<Attributes> result = co_await query;
   if (!result) co_return co_await convert_attribute_error(request, result.error());
   if (S_ISDIR(result->mode) && request.mount.kernel_checks_permissions) {
     QFS_CO_TRY(co_await detect_working_directory(request));
   }
   if (node.is_live() && S_ISREG(result->mode)) {
-    cache.record_size_reply(request.upcall.node_id, result->size, /*returns_entry=*/false);
+    result->size =
+        cache.record_size_reply(request.upcall.node_id, result->size, /*returns_entry=*/false);
   }
   co_return make_attribute_reply(
       node, node.is_snapshot_list() ? make_snapshot_list_attributes(*result) : *result);
