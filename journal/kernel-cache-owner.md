@@ -125,4 +125,6 @@ The last row is the price of the removed entries.
   reply, or during an own truncation of a file with dirty pages. Suspending takes two threads for each file, so with very many open files it ends after the leases do.
   After an outage, the offset that an `O_APPEND` write leaves is near 2^62 until a `stat` or a read of the last page.
 - If a caller outside the daemon's PID namespace does not run for 100 ms after its reply, another such caller's `copy_file_range` can end at the old size once.
+- On a lagging mount, an `lseek` whose reply is still on its way can return the size that the next advance has just set, before the other files are updated.
+  One recorded `lseek` in 340,000 calls was ahead of its view, after a pause; whether this was the cause is not established.
 - One `sendfile` looks its pages up one batch at a time, so it can span a change, as on ext4.

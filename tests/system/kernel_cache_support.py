@@ -47,7 +47,7 @@ def read_with_splice(descriptor: int) -> bytes:
 
 
 def read_asynchronously(descriptor: int) -> bytes:
-    syscall = ctypes.CDLL(None).syscall
+    syscall = ctypes.CDLL(None, use_errno=True).syscall
     context, one, event = ctypes.c_ulong(), ctypes.c_long(1), (ctypes.c_int64 * 4)()
     buffer = ctypes.create_string_buffer(4096)
     data = b""
@@ -57,7 +57,8 @@ def read_asynchronously(descriptor: int) -> bytes:
             # A struct iocb for IOCB_CMD_PREAD.
             fields = (descriptor, ctypes.addressof(buffer), len(buffer), len(data))
             request = ctypes.create_string_buffer(struct.pack("20xI3Q16x", *fields))
-            assert syscall(SYS_IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
+            if syscall(SYS_IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) != 1:
+                raise OSError(ctypes.get_errno(), "io_submit failed")
             assert syscall(SYS_IO_GETEVENTS, context, one, one, event, None) == 1
             size = event[2]
             if size < 0:

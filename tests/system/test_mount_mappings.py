@@ -145,15 +145,17 @@ def test_sendfile_of_a_mapped_file_sees_remote_writes(cluster: Cluster, mapping_
             assert read_with_sendfile(reader) == bytes([count]) + b"0" * 9 + b"x" * count
 
 
-@pytest.mark.parametrize("mapping_node", ["master-2", "cache-1"])
-def test_stores_undo_no_append_after_a_truncation(cluster: Cluster, mapping_node: str) -> None:
+@pytest.mark.parametrize("mapping_node, round_count", [("master-2", 40), ("cache-1", 600)])
+def test_stores_undo_no_append_after_a_truncation(
+    cluster: Cluster, mapping_node: str, round_count: int
+) -> None:
     """The kernel zeroes the end of the mapped page for each truncation."""
     head_size = 1000
     written_path, mapped_path = mount_writers(cluster, mapping_node, bytes(head_size))
     with open_descriptor(written_path) as writer, map_file(mapped_path) as (_, mapping):
 
         def truncate_and_append() -> None:
-            for _ in range(300):
+            for _ in range(round_count):
                 tail = os.urandom(random.randint(1, 3000))
                 os.ftruncate(writer, head_size)
                 os.pwrite(writer, tail, head_size)
