@@ -269,7 +269,8 @@ class PageBuilder {
     while (!segment.is_absolute()) {
       co_await runtime_.yield();
       segment = QFS_CO_TRY(co_await read_segment(root, segment.next_link));
-      prefix = (segment.path + prefix).substr(0, max_prefix_size + 1);
+      prefix.insert(0, segment.path);
+      prefix.resize(std::min(prefix.size(), max_prefix_size + 1));
     }
     co_return abbreviate_path(prefix.substr(0, prefix.rfind('/')), link.directory, name);
   }

@@ -38,8 +38,12 @@ def compute_digests(root: Path) -> dict[Path, bytes]:
 def copy_files(source: Path, paths: list[Path], destination: Path) -> None:
     for directory in {path.parent for path in paths}:
         (destination / directory).mkdir(parents=True, exist_ok=True)
+
+    def copy_file(path: Path) -> None:
+        shutil.copyfile(source / path, destination / path)
+
     with ThreadPoolExecutor(THREAD_COUNT) as pool:
-        list(pool.map(lambda path: shutil.copyfile(source / path, destination / path), paths))
+        list(pool.map(copy_file, paths))
 
 
 class SourceTree:
