@@ -53,3 +53,7 @@ A program with its own group counted the events of each call, with the daemon st
 `scripts/test kernels` boots those kernels in QEMU. The first version ran the cluster in the guest too. Under emulation
 on a loaded host, a cluster then took 8-23 s to start, and each small file 170-300 ms. With the cluster on the host, a test's setup
 takes under 1 s. A `/dev/kvm` without hardware support accepted the guest and never booted it, so the script checks the CPU's flags.
+
+Tests that partition the network still run their cluster in the guest. On a loaded host their setup can time out, because `status`
+cannot finish its handshakes within 2 s. One of them also showed a difference between kernels: on 6.1 and 6.12, `close` takes the
+inode's lock, so starting any child process waits for a `copy_file_range` that is blocked on a file which the child inherits.
