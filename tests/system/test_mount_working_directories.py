@@ -6,6 +6,7 @@ import fcntl
 import multiprocessing
 import os
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -256,6 +257,21 @@ def test_directory_is_followed_while_it_is_used_and_released_afterwards(cluster:
         wait_until(is_released, "the mount no longer follows the directory that was left")
     (remote / "kept").rename(remote / "new/kept")
     check_position(local.path, remote, "new/kept")
+
+
+@pytest.mark.slow
+def test_idle_mount_stops_renewing_when_no_process_is_in_it(cluster: Cluster) -> None:
+    root = cluster.mount_node("master-1").path
+    create_directories(root, "work")
+    os.chdir(root / "work")
+    os.chdir("/")
+
+    def is_quiet() -> bool:
+        start_txid = get_txid(cluster)
+        time.sleep(3)  # Nine renewals, or one heartbeat.
+        return get_txid(cluster) - start_txid <= 3
+
+    wait_until(is_quiet, "only heartbeats are committed")
 
 
 def test_locks_on_a_directory_conflict_within_one_mount(cluster: Cluster) -> None:
