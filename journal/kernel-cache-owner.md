@@ -9,7 +9,7 @@ simulator, and docs/posix.md listed seven cases in which the calls were stale. A
 
 ## What the kernel allows
 
-From the sources of 6.1.197, 6.12.124 and the mainline, and confirmed by the system tests.
+From the source of 6.12.124, and for `STORE` also of the mainline. The system tests exercise them on 7.3.
 
 | Means | Effect | Limit |
 | --- | --- | --- |
@@ -51,8 +51,8 @@ rounds, so continuous changes cannot starve it.
 | `fsopen` with the connection's own descriptor, which finds the existing superblock, and `open_by_handle_at` | Chosen, with `CAP_SYS_ADMIN` |
 | The waiting caller's descriptor in `/proc/PID/fd` | Chosen otherwise |
 
-**Replies that nothing discards.** A late reply to `fchmod` undid an update. An entry notification for the file would wait for its lock, but the
-mainline checks for a directory first. A size that proves the reply's arrival would be visible to other calls. So each such reply is recorded until a proof:
+**Replies that nothing discards.** A late reply to `fchmod` undid an update. An entry notification for the file would wait for its lock, but only
+by an accident of the order of its checks. A size that proves the reply's arrival would be visible to other calls. So each such reply is recorded until a proof:
 a request that holds the inode's lock or uses the new handle, or its thread asleep in `/proc`. If the file changes size before that, the
 fence is raised. Without a fence, the change waits for up to 1 s.
 

@@ -7,7 +7,7 @@
 namespace quorumfs::mount {
 namespace {
 
-// Before Linux 6.16, a page can be dropped while a copy of it is still on its way to the daemon.
+// In Linux 6.12, a page can be dropped while a copy of it is still on its way to the daemon.
 constexpr Duration kEvictionDelay = 100ms;
 
 client::FileVersion get_result_version(const MutationResult& result) {
