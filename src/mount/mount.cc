@@ -5,7 +5,6 @@
 
 #include <filesystem>
 
-#include "base/log.h"
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
 #include "mount/kernel/fuse_kernel.h"
@@ -47,13 +46,11 @@ Task<Result<Node>> wait_for_root(client::Client& client, const MountOptions& opt
   }
 }
 
-FenceGroups create_fence_groups() {
+// Only a lack of CAP_SYS_ADMIN lets a mount do without the fence.
+Result<FenceGroups> create_fence_groups() {
   Result<FenceGroups> groups = FenceGroups::create();
-  if (groups) return groups.take_value();
-  if (!groups.has_error(ErrorCode::not_permitted)) {
-    QFS_LOG(warning, "the mount has no fence, as if it lacked CAP_SYS_ADMIN: {}", groups.error());
-  }
-  return FenceGroups();
+  if (groups.has_error(ErrorCode::not_permitted)) return FenceGroups();
+  return groups;
 }
 
 Task<> forward_signal(TerminationSignal& signal, int stop_event) {
@@ -132,7 +129,7 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
   FuseMount mount =
       QFS_CO_TRY(create_mount(options.source_name, options.mount_point, options.flags));
   resources.device = std::move(mount.device);
-  if (mount.detached_root.is_open()) resources.fence = create_fence_groups();
+  if (mount.detached_root.is_open()) resources.fence = QFS_CO_TRY(create_fence_groups());
   SharedState& shared = *resources.state;
   shared.has_fence = resources.fence.is_open();
   shared.device_number = mount.device_number;

@@ -139,7 +139,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
 Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& frame) {
   if (!std::exchange(connection.has_versions, true)) {
     // check_peer_versions has logged a mismatch, and the peer repeats its attempt.
-    const Status status = check_peer_versions(runtime_, network_, connection.peer, frame);
+    Status status = check_peer_versions(runtime_, network_, connection.peer, frame);
     if (!status.has_error(ErrorCode::version_mismatch)) return status;
     connection.mark_closed();
     return {};

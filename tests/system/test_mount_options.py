@@ -175,3 +175,25 @@ def test_ordinary_user_mounts_through_fusermount(cluster: Cluster, mount_point: 
         assert not is_mounted(mount_point)
     finally:
         run_command("umount", "--lazy", "/dev/fuse")
+
+
+def test_privileged_mount_fails_if_it_can_have_no_fence(cluster: Cluster) -> None:
+    """The limit is per user, so an unused uid exhausts it without affecting other mounts."""
+    capabilities = "+sys_admin,+dac_override"
+    script = (
+        "import ctypes, resource, subprocess, sys\n"
+        "limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]\n"
+        "resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))\n"
+        "while ctypes.CDLL(None).fanotify_init(1, 0) >= 0: pass\n"
+        "sys.exit(subprocess.call(sys.argv[1:]))"
+    )
+    mount_point = cluster.directory / "mount"
+    mount_point.mkdir()
+    result = run_command(
+        *("setpriv", "--reuid=61234", f"--inh-caps={capabilities}"),
+        *(f"--ambient-caps={capabilities}", "/usr/bin/python3", "-c", script),
+        *(BINARY, "mount", "--config", cluster.config_path, mount_point),
+        check=False,
+    )
+    assert result.returncode != 0 and "fs.fanotify.max_user_groups" in result.stderr
+    assert not is_mounted(mount_point)

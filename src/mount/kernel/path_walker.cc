@@ -1,5 +1,6 @@
 #include "mount/kernel/path_walker.h"
 
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
