@@ -25,7 +25,10 @@ One run in the simulator, with 100,000 open files. The CPU time is that of the c
 Keeping contents leases across an epoch would make the second case free too. It was not built, because the holder could then no longer tell
 which writers had stopped waiting for it.
 
-A file that is deleted, or that the credential may no longer read, counts as leased. Otherwise it would keep all other files from being read.
+A file that is deleted, or that the credential may no longer read, gets no lease, and must not keep all other files from being read.
+At first it simply counted as leased. That was wrong: the kernel kept its pages, and `sendfile` returned them after another host's write.
+Now its pages are dropped and its reads fail, until another open acquires the lease. `RestoreLeases` fails if it meets an unreadable file, and the
+client then asks for each file of that batch alone. The kernel still answers a `sendfile` at or past the size that it last saw with zero bytes.
 
 ## What an expiry fences
 

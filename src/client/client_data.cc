@@ -72,6 +72,11 @@ Task<Result<FileData>> Client::read_through_handle(FileHandle& file, uint64_t of
     if (!session->has_ended()) QFS_CO_TRY(status);
   }
   QFS_CO_TRY(LockManager::check_fence(*file.reference_));
+  if (data && file.reader_ && components_->readers.find_file(file.get_inode())->is_lease_lost) {
+    co_return make_error(ErrorCode::session_expired,
+                         "the lease of the open file could not be restored: inode={}",
+                         file.get_inode());
+  }
   co_return data;
 }
 

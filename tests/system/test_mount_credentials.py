@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, run_command
+from harness import Cluster, run_command, wait_until
+from kernel_cache_support import pause_daemon, read_with_sendfile
 from mount_support import expect_errno, mount_in_pid_namespace, open_descriptor, switch_user
 from permission_support import (
     ALL_CAPABILITIES,
@@ -117,3 +118,45 @@ def test_squashed_descriptors_outlast_changes_of_permissions(cluster: Cluster, n
         assert os.listdir(directory) == ["entry"]
         with expect_errno(errno.EACCES):
             (squashed / "file").read_bytes()
+
+
+@pytest.mark.slow
+def test_files_that_get_no_lease_in_a_new_session_lose_their_pages(cluster: Cluster) -> None:
+    root = cluster.mount_node("master-2").path
+    names = ("denied", "deleted", "readable", "lock")
+    for name in names:
+        create_file(root / name, 0o666)
+    config_path = cluster.directory / "clients/read-write/client.toml"
+    mount = cluster.mount_node("master-1", config_path=config_path)
+    with ExitStack() as cleanup:
+        denied, deleted, readable, lock = (os.open(mount.path / name, os.O_RDWR) for name in names)
+        for descriptor in (denied, deleted, readable, lock):
+            cleanup.callback(os.closerange, descriptor, descriptor + 1)  # It ignores errors.
+        (root / "denied").chmod(0o600)
+        (root / "denied").write_text("previous")
+        assert read_with_sendfile(denied) == b"previous"
+        assert read_with_sendfile(deleted) == b"contents"
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with pause_daemon(mount):
+            with open_descriptor(root / "lock") as contender:
+                fcntl.flock(contender, fcntl.LOCK_EX)  # Returns once the session has expired.
+            (root / "deleted").write_text("replaced")
+            with open_descriptor(root / "deleted", os.O_PATH) as probe:
+                (root / "deleted").unlink()
+                wait_until(
+                    lambda: get_outcome(lambda: os.stat(probe).st_size) != len("replaced"),
+                    "the file is freed",
+                )
+        assert read_with_sendfile(readable) == b"contents"
+
+        (root / "denied").write_text("replaced")
+        for descriptor in (denied, deleted):
+            with pytest.raises(OSError):
+                read_with_sendfile(descriptor)
+        (root / "denied").chmod(0o666)
+        with expect_errno(errno.EIO):
+            read_with_sendfile(denied)
+        with open_descriptor(mount.path / "denied") as reopened:
+            assert read_with_sendfile(reopened) == b"replaced"
+            (root / "denied").write_text("the last")
+            assert read_with_sendfile(reopened) == read_with_sendfile(denied) == b"the last"

@@ -121,7 +121,8 @@ Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
                                                       FileVersion version) {
   const InodeId inode = file.get_inode();
   WaitTimer timer(runtime_);
-  for (update_deadline(); !is_cache_valid() || !is_held(inode); update_deadline()) {
+  for (update_deadline(); !is_cache_valid() || !is_held(inode) || file.is_lease_lost;
+       update_deadline()) {
     if (timer.update_elapsed() >= router_.get_timeout()) {
       co_return make_error(ErrorCode::no_quorum, "no valid lease was granted: inode={}", inode);
     }
@@ -133,6 +134,8 @@ Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
       QFS_CO_TRY(co_await acquire_lease(inode, {}, 0));
       if (is_held(inode)) continue;
       timer.update_elapsed();
+    } else if (file.is_lease_lost && lapsed_files_.insert(inode).second) {
+      update_deadline();
     }
     co_await timer.wait_until(state_changed_, runtime_.get_time() + kRetryInterval);
   }
@@ -247,18 +250,21 @@ Task<> FileLeaseTable::answer_recall(InodeId file, Txid txid) {
 
 // Makes the ExternalCache show `files` as they are now, and returns the txid of that state.
 Task<Result<Txid>> FileLeaseTable::refresh_files(std::vector<InodeId> files) {
-  auto response = co_await view_.send_query({.query = query::ListAttributes{std::move(files)}});
+  auto response = co_await view_.send_query({.query = query::ListAttributes{files}});
   const Txid txid = response ? response->txid : 0;
+  absl::btree_set<InodeId> deleted_files(files.begin(), files.end());
   std::vector<Task<Status>> invalidations;
   for (const std::optional<Attributes>& attributes :
        QFS_CO_TRY(take_answer<query::ListAttributes::Answer>(std::move(response)))) {
     if (!attributes) continue;  // It was deleted while the client had no session.
+    deleted_files.erase(attributes->inode);
     record_version({txid, *attributes});
     auto file = readers_.find_file(attributes->inode);
     if (file && file->is_exposed() && file->attributes != *attributes) {
       invalidations.push_back(invalidate_file(std::move(file)));
     }
   }
+  for (const InodeId file : deleted_files) invalidations.push_back(abandon_file(file));
   if (!invalidations.empty()) QFS_CO_TRY(co_await run_concurrently(std::move(invalidations)));
   co_return txid;
 }
@@ -271,6 +277,18 @@ Task<Status> FileLeaseTable::invalidate_file(std::shared_ptr<ReaderTable::File> 
   if (file->attributes == version.attributes) co_return {};
   co_await readers_.invalidate_files({version});
   file->attributes = version.attributes;
+  co_return {};
+}
+
+// No change of `file` will be recalled, so the ExternalCache must drop it even if it is unchanged.
+Task<Status> FileLeaseTable::abandon_file(InodeId file) {
+  const std::shared_ptr<ReaderTable::File> reader = readers_.find_file(file);
+  if (!reader || !reader->is_exposed()) co_return {};
+  set_epoch(file, 0);
+  reader->is_lease_lost = true;
+  const Semaphore::Permit permit = co_await get_lease(file).invalidation_mutex.acquire();
+  const FileVersion version{.attributes = reader->attributes};
+  co_await readers_.invalidate_files({version});
   co_return {};
 }
 
@@ -314,28 +332,33 @@ Task<Status> FileLeaseTable::restore_batch(std::vector<InodeId> files) {
   }
   const uint64_t epoch = directories_->get_epoch();
   QFS_CO_TRY(co_await acquire_batch(files));
+  for (const auto& reader : readers) {
+    if (is_held(reader->get_inode())) reader->is_lease_lost = false;
+  }
   QFS_CO_TRY(co_await refresh_files(files));
   update_deadline();
-  const bool are_all_held = std::ranges::all_of(files, [&](InodeId file) { return is_held(file); });
-  if (epoch_ != epoch || !are_all_held) co_return ErrorCode::retry;
+  const bool is_restored = std::ranges::all_of(readers, [&](const auto& reader) {
+    return reader->is_lease_lost || is_held(reader->get_inode());
+  });
+  if (epoch_ != epoch || !is_restored) co_return ErrorCode::retry;
   for (const InodeId file : files) lapsed_files_.erase(file);
   update_deadline();
   state_changed_.notify_all();
   co_return {};
 }
 
-// A file that was deleted, or that the credential may no longer read, counts as leased, or it would
-// keep all others from being read.
+// One file that the credential may no longer read fails the batch, and must not keep all others
+// from being read.
 Task<Status> FileLeaseTable::acquire_batch(const std::vector<InodeId>& files) {
   const auto result = co_await session_.submit({.operation = operation::RestoreLeases{files}},
                                                /*has_timeout=*/true);
-  if (result.has_error(ErrorCode::version_mismatch)) {
+  if (result.has_error(ErrorCode::version_mismatch) || result.has_error(ErrorCode::access_denied)) {
     const auto acquire_one = [this](InodeId file) -> Task<Status> {
       const auto version = co_await acquire_lease(file, {}, 0);
       const bool is_unreadable =
           version.has_error(ErrorCode::stale_inode) || version.has_error(ErrorCode::access_denied);
-      if (!is_unreadable) QFS_CO_TRY(version);
-      if (is_unreadable) set_epoch(file, directories_->get_epoch());
+      if (is_unreadable) co_return co_await abandon_file(file);
+      QFS_CO_TRY(version);
       co_return {};
     };
     std::vector<Task<Status>> requests;

@@ -17,6 +17,8 @@ namespace quorumfs::client {
 // All files share one deadline: the end of the lease term, once every exposed file is leased in the
 // current epoch. So an outage costs nothing for each file, unless the leases were revoked or the
 // session expired. They are then restored in batches, and only the changed files are invalidated.
+// A file that was deleted, or that the credential may no longer read, gets no lease. It is
+// invalidated too, and its reads fail until another open has acquired the lease.
 class FileLeaseTable {
  public:
   // The calls of Session that the table uses.
@@ -99,6 +101,7 @@ class FileLeaseTable {
 
   Task<Result<Txid>> refresh_files(std::vector<InodeId> files);
   Task<Status> invalidate_file(std::shared_ptr<ReaderTable::File> file);
+  Task<Status> abandon_file(InodeId file);
   Task<> restore_leases();
   Task<Status> restore_batch(std::vector<InodeId> files);
   Task<Status> acquire_batch(const std::vector<InodeId>& files);

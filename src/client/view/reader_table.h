@@ -28,6 +28,8 @@ class ReaderTable {
     void mark_exposed();
 
     Attributes attributes;  // Of the last version that the cache was given, or will be given next.
+    // Its lease could not be restored, so reads fail, and the cache gets no data of it.
+    bool is_lease_lost = false;
 
    private:
     friend class ReaderTable;

@@ -281,10 +281,8 @@ OperationResult run_operation(const OperationContext& context,
       continue;
     }
     const Result<Inode> file = transaction.get_inode(id);
-    if (!file ||
-        !check_open_access(transaction, context.caller, context.session, *file, R_OK | X_OK)) {
-      continue;
-    }
+    if (!file) continue;
+    QFS_TRY(check_open_access(transaction, context.caller, context.session, *file, R_OK | X_OK));
     result.lease_scope =
         std::min(result.lease_scope, grant_lease(context, *file, LeaseScope::contents).lease_scope);
   }
