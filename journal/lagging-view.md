@@ -91,6 +91,4 @@ One run of `find -printf %s` over 61,879 files and directories, through a mount 
 A node that misses one probe costs its mounts their subscriptions, and so one query for each inode that they use again. A saturated
 node soon gets more time for its probes, but whether that prevents a feedback loop at the peak was not measured.
 
-Strict clients keep their extents in the same cache, under the lease on a directory's entries. Their names and attributes are
-still in `EntryCache`. That lease does not cover the directory's own attributes, and its names survive own changes, so they do not
-belong to one version of the directory. Subtree leases will need to settle that.
+Strict clients share the cache; see [one-client-cache.md](one-client-cache.md).

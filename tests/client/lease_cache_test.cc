@@ -1,4 +1,4 @@
-// Responses that arrive in another order than their transactions, and the limits of the cache.
+// Responses that arrive in another order than their transactions, and leases beside watches.
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
@@ -33,7 +33,8 @@ class LeaseCacheTest : public testing::Test {
 
   bool is_known(std::string_view name) { return cache.lookup({}, kDirectory, name, 0).has_value(); }
 
-  LeaseCache cache;
+  InodeCache inodes{kMiB, [](InodeId) {}};
+  LeaseCache cache{inodes};
   const Location location{kDirectory, "file"};
 };
 
@@ -80,24 +81,24 @@ TEST_F(LeaseCacheTest, ANewDirectoryThatWasUsedBeforeItsGrantIsNotEmpty) {
   EXPECT_FALSE(is_known("file"));
 }
 
-TEST(EntryCacheTest, ADirectoryThatOverflowsNoLongerProvesAbsence) {
-  EntryCache cache;
-  cache.add_directory(kRootInode, 0, /*is_empty=*/true);
-  for (int index = 0; index < 40'000; ++index) cache.set_unknown({.path = std::to_string(index)});
-  cache.advance_listing(kRootInode, std::nullopt);
-  EXPECT_FALSE(cache.is_absent(kRootInode, "0"));
+TEST_F(LeaseCacheTest, AGrantAfterTheEndOfTheSessionIsIgnored) {
+  create_directory();
+  create_directory([&] { cache.close(); });
+  EXPECT_FALSE(is_known("file"));
+  EXPECT_FALSE(inodes.has_leased_directory(kDirectory));
+  EXPECT_EQ(inodes.get_size(), 0);
 }
 
-TEST(EntryCacheTest, WholeDirectoriesAreEvicted) {
-  EntryCache cache;
-  for (uint64_t directory = 1; directory <= 140; ++directory) {
-    cache.add_directory(InodeId{directory}, 0, /*is_empty=*/true);
-    for (int index = 0; index < 1000; ++index) {
-      cache.set_unknown({InodeId{directory}, std::to_string(index)});
-    }
-  }
-  EXPECT_FALSE(cache.has_directory(InodeId{1}));
-  EXPECT_TRUE(cache.is_absent(InodeId{140}, "absent"));
+TEST_F(LeaseCacheTest, LeasedNamesOutlastTheWatchedVersions) {
+  create_directory();
+  run_change(operation::Create{location});
+  inodes.add_watched_version({kDirectory, S_IFDIR | 0755});
+  inodes.add_watched_version(kFile);
+  inodes.remove_watched_version(kDirectory);
+  inodes.remove_watched_version(kFile.inode);
+  EXPECT_TRUE(is_known("file"));
+  EXPECT_TRUE(is_known("absent"));
+  EXPECT_EQ(inodes.find_attributes(kFile.inode, Validator::watch), nullptr);
 }
 
 }  // namespace

@@ -190,12 +190,10 @@ Task<std::optional<Result<FileData>>> FileReader::read_cached_extents(const File
   co_return std::nullopt;
 }
 
-// A lagging view has already cached the version, if it is the one at the view.
+// The version is already cached if a watch or a lease can prove that it is current.
 void FileReader::cache_extents(const FileContents& contents, uint64_t offset,
                                const ReadOptions& options) {
-  if (options.pattern == nullptr) return;
-  if (options.is_leased && !view_.is_caching()) view_.get_cache().add_version(contents.attributes);
-  view_.get_cache().add_extents(contents, offset);
+  if (options.pattern != nullptr) view_.get_cache().add_extents(contents, offset);
 }
 
 Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents, uint64_t offset,

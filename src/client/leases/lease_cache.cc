@@ -1,15 +1,22 @@
 #include "client/leases/lease_cache.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <queue>
 
 namespace quorumfs::client {
 
+void LeaseCache::close() {
+  is_closed_ = true;
+  drop_leases();
+}
+
 std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, InodeId parent,
                                                      std::string_view name, Txid minimum_txid) {
   Lease* directory = find_trusted_lease(parent);
   if (directory == nullptr || directory->txid > minimum_txid || !is_plain_name(name) ||
-      !is_access_certain(caller, directory->attributes, X_OK, is_root_allowed_)) {
+      !inodes_.is_access_granted(caller, directory->attributes, X_OK, CallerDetail::partial)) {
     return std::nullopt;
   }
   directory->age = 0;
@@ -18,26 +25,25 @@ std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, Inode
     return child->attributes;
   }
   if (get_slot(parent, name).pending_count > 0) return std::nullopt;
-  if (const EntryCache::File* file = entries_.find_file(parent, name)) {
-    if (get_slot(file->attributes.inode).pending_count == 0) return file->attributes;
-  } else if (entries_.is_absent(parent, name)) {
-    return Result<Attributes>(ErrorCode::not_found);
-  }
-  return std::nullopt;
+  const std::optional<InodeId> child = inodes_.find_name(parent, name, Validator::lease);
+  if (!child) return std::nullopt;
+  if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
+  return find_file(caller, *child, F_OK, minimum_txid);
 }
 
 std::optional<Attributes> LeaseCache::find_file(const Caller& caller, InodeId inode,
                                                 uint32_t access_mask, Txid minimum_txid) {
-  const EntryCache::File* file = entries_.find_file(inode);
+  const Attributes* file = inodes_.find_attributes(inode, Validator::lease);
   if (file == nullptr) return std::nullopt;
-  Lease* directory = find_trusted_lease(file->location.base);
+  const Location& entry = get_file_entry(inode);
+  Lease* directory = find_trusted_lease(entry.base);
   if (directory == nullptr || directory->txid > minimum_txid ||
-      !is_unchanged_since(file->location, inode, version_) ||
-      !is_access_certain(caller, file->attributes, access_mask, is_root_allowed_)) {
+      !is_unchanged_since(entry, inode, version_) ||
+      !inodes_.is_access_granted(caller, *file, access_mask, CallerDetail::partial)) {
     return std::nullopt;
   }
   directory->age = 0;
-  return file->attributes;
+  return *file;
 }
 
 bool LeaseCache::grants_directory_access(const Caller& caller, InodeId directory,
@@ -45,14 +51,14 @@ bool LeaseCache::grants_directory_access(const Caller& caller, InodeId directory
   const Lease* lease = find_trusted_lease(directory);
   // An own rmdir ends the trust only in a lease whose name is known.
   return lease != nullptr && !lease->binding.path.empty() && lease->txid <= minimum_txid &&
-         is_access_certain(caller, lease->attributes, access_mask, is_root_allowed_);
+         inodes_.is_access_granted(caller, lease->attributes, access_mask, CallerDetail::partial);
 }
 
 void LeaseCache::record_file(const Location& location, const Attributes& file, uint64_t version,
                              Txid txid) {
   if (covers_response(location.base, version, txid) &&
       is_unchanged_since(location, file.inode, version)) {
-    entries_.set_file(location, file);
+    inodes_.set_leased_file(location, file);
   }
 }
 
@@ -61,20 +67,20 @@ void LeaseCache::record_page(const DirectoryPage& page, uint64_t version, Txid t
   for (const DirectoryEntry& entry : page.entries) {
     const Location location{page.directory, entry.name};
     if (entry.attributes && is_unchanged_since(location, entry.inode, version)) {
-      entries_.set_file(location, *entry.attributes);
+      inodes_.set_leased_file(location, *entry.attributes);
     } else {
-      entries_.set_unknown(location);
+      inodes_.set_name_unknown(location);
     }
   }
   if (page.is_last) {
-    entries_.advance_listing(page.directory, std::nullopt);
+    inodes_.advance_listing(page.directory, std::nullopt);
   } else if (!page.entries.empty()) {
-    entries_.advance_listing(page.directory, page.entries.back().offset);
+    inodes_.advance_listing(page.directory, page.entries.back().offset);
   }
 }
 
 std::optional<uint64_t> LeaseCache::get_listing_offset(InodeId directory) {
-  return has_entries(directory) ? entries_.get_listing_offset(directory) : std::nullopt;
+  return has_entries(directory) ? inodes_.get_listing_offset(directory) : std::nullopt;
 }
 
 void LeaseCache::extend_term(uint64_t epoch, MonotonicTime send_time) {
@@ -117,7 +123,8 @@ LeaseCache::Lease* LeaseCache::find_child(InodeId parent, std::string_view name)
 // `version` and the transaction that its response shows.
 bool LeaseCache::covers_response(InodeId directory, uint64_t version, Txid txid) {
   const Lease* lease = find_trusted_lease(directory);
-  return lease != nullptr && lease->txid <= txid && entries_.has_directory(directory, version);
+  return lease != nullptr && lease->txid <= txid && lease->entries_version &&
+         *lease->entries_version <= version && inodes_.has_leased_directory(directory);
 }
 
 bool LeaseCache::is_unchanged_since(const Location& location, InodeId inode, uint64_t version) {
@@ -126,10 +133,16 @@ bool LeaseCache::is_unchanged_since(const Location& location, InodeId inode, uin
 }
 
 void LeaseCache::distrust_lease(Lease& lease) {
-  entries_.remove_directory(lease.attributes.inode);
+  if (lease.entries_version) inodes_.remove_leased_directory(lease.attributes.inode);
   const auto child = children_.find(std::pair(lease.binding.base, lease.binding.path));
   if (child != children_.end() && child->second == lease.attributes.inode) children_.erase(child);
   lease = {};
+}
+
+void LeaseCache::drop_leases() {
+  for (auto& [directory, lease] : leases_) distrust_lease(lease);
+  leases_.clear();
+  children_.clear();
 }
 
 // Returns false if `epoch` is obsolete.
@@ -137,9 +150,7 @@ bool LeaseCache::adopt_epoch(uint64_t epoch) {
   if (epoch > epoch_) {
     epoch_ = epoch;
     term_end_time_ = {};
-    leases_.clear();
-    children_.clear();
-    entries_ = {};
+    drop_leases();
   }
   return epoch == epoch_;
 }

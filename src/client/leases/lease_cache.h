@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "client/leases/entry_cache.h"
+#include "client/view/inode_cache.h"
 #include "client/view/plain_name.h"
 #include "protocol/client_messages.h"
 #include "protocol/permissions.h"
@@ -12,13 +12,20 @@ namespace quorumfs::client {
 // The number of leases in one ReleaseLeases, which delays all commands behind it.
 constexpr size_t kMaxReleaseCount = 32;
 
-// The directory leases of one session, and the queries that they can answer. It does no I/O.
+// The directory leases of one session, which decide what the client's InodeCache may store and
+// answer as Validator::lease. It does no I/O.
 //
 // The cluster recalls a lease before another session changes what it covers, but not before this
 // session does. So nothing that an own mutation may affect is answered while it is in flight, and a
 // response is stored only if no other such mutation overlapped its request. See PendingChange.
 class LeaseCache {
  public:
+  explicit LeaseCache(InodeCache& inodes) : inodes_(inodes) {}
+
+  // Call it when the session ends, before another LeaseCache uses the InodeCache. Drops all leases,
+  // and ignores later grants.
+  void close();
+
   // Each returns the answer if the leases determine it for all transactions from `minimum_txid` on.
   // It holds only if is_term_valid. find_file also requires that `access_mask` is granted.
   std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
@@ -30,7 +37,7 @@ class LeaseCache {
 
   // Returns the parent and name of a file that find_file has just returned.
   const Location& get_file_entry(InodeId inode) const {
-    return entries_.find_file(inode)->location;
+    return *inodes_.find_covering_entry(inode);
   }
 
   // A query's answer is stored with the version from before it was sent, and the txid it shows.
@@ -75,10 +82,12 @@ class LeaseCache {
   struct Lease {
     bool is_trusted = false;
     uint64_t version = 0;  // The cache's version when it was requested.
+    // The version from which the InodeCache was told of every own change of an entry.
+    std::optional<uint64_t> entries_version;
     Txid txid = 0;
-    Attributes attributes;
-    Location binding;  // The path is empty if the name is not known.
-    uint32_t age = 0;  // The number of calls of age_leases since the last use.
+    Attributes attributes;  // Only the permissions stay current, so this is not a cached version.
+    Location binding;       // The path is empty if the name is not known.
+    uint32_t age = 0;       // The number of calls of age_leases since the last use.
   };
 
   Lease* find_trusted_lease(InodeId directory);
@@ -86,20 +95,21 @@ class LeaseCache {
   bool covers_response(InodeId directory, uint64_t version, Txid txid);
   bool is_unchanged_since(const Location& location, InodeId inode, uint64_t version);
   void distrust_lease(Lease& lease);
+  void drop_leases();
   bool adopt_epoch(uint64_t epoch);
   Slot& get_slot(InodeId base, std::string_view name = {});
 
+  InodeCache& inodes_;
+  bool is_closed_ = false;
   uint64_t epoch_ = 0;
   MonotonicTime term_end_time_;
   absl::flat_hash_map<InodeId, Lease> leases_;
   absl::flat_hash_map<std::pair<InodeId, std::string>, InodeId> children_;
-  EntryCache entries_;  // Of the leases with LeaseScope::entries.
 
   uint64_t version_ = 0;
   std::array<Slot, 8192> slots_;
   Slot unresolved_slot_;           // For mutations by longer paths, which may affect any directory.
   uint64_t unknown_sequence_ = 0;  // The last relevant mutation whose outcome is unknown.
-  bool is_root_allowed_ = false;   // Set once the cluster has shown that it does not squash root.
 };
 
 }  // namespace quorumfs::client

@@ -71,11 +71,11 @@ void PendingChange::change_binding(const Location& location) {
 
 void PendingChange::record_result(const Result<MutationResult>& result) {
   is_outcome_known_ = !result.has_error(ErrorCode::timeout);
-  if (!result) return;
+  if (!result || cache_.is_closed_) return;
   if (!locations_.empty()) update_entries(*result);
   if (!result->attributes) return;
   if (const auto* create = std::get_if<operation::Create>(&request_.operation)) {
-    cache_.is_root_allowed_ |= result->was_created && result->attributes->uid == 0;
+    if (result->was_created && result->attributes->uid == 0) cache_.inodes_.set_root_allowed(true);
     record_grant(create->location, *result);
   } else if (const auto* acquire = std::get_if<operation::AcquireLease>(&request_.operation)) {
     record_grant(acquire->location, *result);
@@ -94,12 +94,13 @@ bool PendingChange::may_store_result(const Location& location, Txid txid) {
 
 // Makes every affected name unknown, and then stores what `result` proves.
 void PendingChange::update_entries(const MutationResult& result) {
-  EntryCache& entries = cache_.entries_;
+  InodeCache& inodes = cache_.inodes_;
   Location name;
   for (const Location* location : locations_) {
-    const auto* file = location->path.empty() ? entries.find_file(location->base) : nullptr;
-    name = file != nullptr ? file->location : *location;
-    if (!name.path.empty()) entries.set_unknown(name);
+    const Location* entry =
+        location->path.empty() ? inodes.find_covering_entry(location->base) : nullptr;
+    name = entry != nullptr ? *entry : *location;
+    if (!name.path.empty()) inodes.set_name_unknown(name);
   }
   if (!result.attributes) return;
 
@@ -109,14 +110,14 @@ void PendingChange::update_entries(const MutationResult& result) {
   if (const auto* rename = std::get_if<operation::Rename>(&change);
       rename != nullptr && rename->mode != operation::RenameMode::exchange &&
       result.replaced_inode != inode && may_store_result(rename->source, result.txid)) {
-    entries.set_absent(rename->source);
+    inodes.set_name_absent(rename->source);
   }
   if (!may_store_result(name, result.txid)) return;
   if (std::holds_alternative<operation::Unlink>(change) ||
       std::holds_alternative<operation::RemoveDirectory>(change)) {
-    entries.set_absent(name);
+    inodes.set_name_absent(name);
   } else if (result.attributes->link_count > 0 && is_unaffected_by_others(cache_.get_slot(inode))) {
-    entries.set_file(name, *result.attributes);
+    inodes.set_leased_file(name, *result.attributes);
   }
 }
 
@@ -141,10 +142,12 @@ void PendingChange::record_grant(const Location& location, const MutationResult&
     lease.binding = location;
     cache_.children_[{location.base, location.path}] = directory;
   }
-  if (result.lease_scope == LeaseScope::entries && !cache_.entries_.has_directory(directory)) {
+  if (result.lease_scope == LeaseScope::entries &&
+      !(lease.entries_version && cache_.inodes_.has_leased_directory(directory))) {
     const bool is_empty =
         result.was_created && cache_.get_slot(directory).child_change_version <= start_version_;
-    cache_.entries_.add_directory(directory, ++cache_.version_, is_empty);
+    lease.entries_version = ++cache_.version_;
+    cache_.inodes_.add_leased_directory(directory, /*is_complete=*/is_empty);
   }
 }
 

@@ -30,7 +30,7 @@ Session::Session(Router& router, const ClientOptions& options, View& view, Reade
       client_name_(options.client_name),
       // A read-only lagging client must not delay writers, and must not need a quorum.
       leases_(options.uses_leases && (!router.is_lagging() || options.is_writable)
-                  ? std::make_unique<LeaseCache>()
+                  ? std::make_unique<LeaseCache>(view.get_cache())
                   : nullptr),
       file_leases_(router, view, readers, *this, leases_.get()) {}
 
@@ -195,6 +195,7 @@ Task<> Session::close() {
 void Session::set_state(State state) {
   if (has_ended()) return;
   state_ = state;
+  if (has_ended() && leases_) leases_->close();
   if (has_ended()) on_end_(*this);
   state_changed_.notify_all();
   schedule_changed_.notify_all();

@@ -3,21 +3,10 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::client {
 namespace {
-
-// These include the slack of the containers, and an inode's watch.
-constexpr uint64_t kInodeOverhead = 320;
-constexpr uint64_t kDetailOverhead = 128;
-// One directory or file may use this fraction of the capacity.
-constexpr uint64_t kMaxDetailsDivisor = 2;
-
-uint64_t get_memory_size(const std::vector<FileExtent>& extents) {
-  uint64_t size = kDetailOverhead;
-  for (const FileExtent& extent : extents) size += sizeof extent + extent.inline_data.size();
-  return size;
-}
 
 // Returns the part of `extent` in [begin, end), which it must overlap.
 FileExtent clip_extent(FileExtent extent, uint64_t begin, uint64_t end) {
@@ -35,27 +24,42 @@ FileExtent clip_extent(FileExtent extent, uint64_t begin, uint64_t end) {
 
 }  // namespace
 
-void InodeCache::add_version(const Attributes& attributes) {
-  const auto [position, is_new] = entries_.try_emplace(attributes.inode);
-  Entry& entry = position->second;
-  if (is_new) size_ += kInodeOverhead;
-  if (std::exchange(entry.attributes, attributes) != attributes) clear_details(entry);
-  mark_used(entry);
+uint64_t InodeCache::ExtentRange::get_memory_size() const {
+  uint64_t size = kDetailOverhead;
+  for (const FileExtent& extent : extents) size += sizeof extent + extent.inline_data.size();
+  return size;
+}
+
+const Attributes* InodeCache::find_attributes(InodeId inode, Validator validator) {
+  const Entry* entry = find_entry(inode);
+  if (entry == nullptr) return nullptr;
+  if (validator == Validator::watch) return entry->is_watched ? &entry->attributes : nullptr;
+  // The file's coverage would end with the eviction of its directory, so that counts as used too.
+  const bool is_covered =
+      entry->covering_entry && has_leased_directory(entry->covering_entry->base);
+  return is_covered ? &entry->attributes : nullptr;
+}
+
+bool InodeCache::is_access_granted(const Caller& caller, const Attributes& file,
+                                   uint32_t access_mask, CallerDetail detail) {
+  if (is_access_certain(caller, file, access_mask, is_root_allowed_)) return true;
+  if (detail == CallerDetail::partial) return false;
+  Caller effective_caller = caller;
+  if (!is_root_allowed_) squash_root(effective_caller);
+  return has_access(effective_caller, file.get_permissions(), access_mask, find_acl(file));
+}
+
+void InodeCache::add_watched_version(const Attributes& attributes) {
+  add_version(attributes).is_watched = true;
   evict_entries();
 }
 
-void InodeCache::remove_inode(InodeId inode) {
-  const auto entry = entries_.find(inode);
-  if (entry == entries_.end()) return;
-  size_ -= kInodeOverhead + entry->second.details_size;
-  entries_.erase(entry);
-}
-
-const Attributes* InodeCache::find_attributes(InodeId inode) {
-  const auto entry = entries_.find(inode);
-  if (entry == entries_.end()) return nullptr;
-  mark_used(entry->second);
-  return &entry->second.attributes;
+void InodeCache::remove_watched_version(InodeId inode) {
+  Entry* entry = find_entry(inode);
+  if (entry == nullptr) return;
+  if (!entry->covering_entry && !entry->leased_names) return remove_entry(*entry);
+  entry->is_watched = false;
+  remove_names(*entry, Validator::watch);
 }
 
 void InodeCache::add_acl(const Attributes& file, Acl acl) {
@@ -65,24 +69,11 @@ void InodeCache::add_acl(const Attributes& file, Acl acl) {
   evict_entries();
 }
 
+// Returns an empty ACL if it is not known.
 Acl InodeCache::find_acl(const Attributes& file) {
   const Entry* entry = find_version(file);
   if (entry == nullptr || !entry->details) return {};
   return {entry->details->acl.begin(), entry->details->acl.end()};
-}
-
-void InodeCache::add_name(const Attributes& directory, std::string_view name, InodeId child) {
-  Entry* entry = find_version(directory);
-  if (entry == nullptr || find_name(directory, name)) return;
-  reserve_details(*entry, kDetailOverhead + name.size()).names.emplace(name, child);
-  evict_entries();
-}
-
-std::optional<InodeId> InodeCache::find_name(const Attributes& directory, std::string_view name) {
-  const Entry* entry = find_version(directory);
-  if (entry == nullptr || !entry->details) return std::nullopt;
-  const auto child = entry->details->names.find(absl::string_view(name.data(), name.size()));
-  return child == entry->details->names.end() ? std::nullopt : std::optional(child->second);
 }
 
 void InodeCache::add_extents(const FileContents& contents, uint64_t offset) {
@@ -95,10 +86,10 @@ void InodeCache::add_extents(const FileContents& contents, uint64_t offset) {
     if (!extent.inline_data.empty())
       extent.inline_data = Buffer::copy_from(extent.inline_data.view());
   }
-  auto& ranges = reserve_details(*entry, get_memory_size(added.extents)).ranges;
+  auto& ranges = reserve_details(*entry, added.get_memory_size()).ranges;
   auto range = ranges.upper_bound(offset);
   while (range != ranges.end() && range->second.begin < contents.end_offset) {
-    const uint64_t size = get_memory_size(range->second.extents);
+    const uint64_t size = range->second.get_memory_size();
     entry->details_size -= size;
     size_ -= size;
     range = ranges.erase(range);
@@ -134,11 +125,46 @@ void InodeCache::remove_extents(const Attributes& file) {
   if (Entry* entry = find_version(file)) clear_details(*entry);
 }
 
-InodeCache::Entry* InodeCache::find_version(const Attributes& attributes) {
-  const auto entry = entries_.find(attributes.inode);
-  if (entry == entries_.end() || entry->second.attributes != attributes) return nullptr;
+InodeCache::Entry* InodeCache::find_entry(InodeId inode) {
+  const auto entry = entries_.find(inode);
+  if (entry == entries_.end()) return nullptr;
   mark_used(entry->second);
   return &entry->second;
+}
+
+InodeCache::Entry* InodeCache::find_version(const Attributes& attributes) {
+  Entry* entry = find_entry(attributes.inode);
+  return entry != nullptr && entry->attributes == attributes ? entry : nullptr;
+}
+
+InodeCache::Entry& InodeCache::add_entry(InodeId inode) {
+  const auto [position, is_new] = entries_.try_emplace(inode);
+  Entry& entry = position->second;
+  if (is_new) size_ += kInodeOverhead;
+  entry.attributes.inode = inode;
+  mark_used(entry);
+  return entry;
+}
+
+// Neither Validator vouches for a version that it was not given.
+InodeCache::Entry& InodeCache::add_version(const Attributes& attributes) {
+  Entry& entry = add_entry(attributes.inode);
+  if (std::exchange(entry.attributes, attributes) != attributes) {
+    clear_details(entry);
+    remove_names(entry, Validator::watch);
+    entry.is_watched = false;
+    entry.covering_entry.reset();
+  }
+  return entry;
+}
+
+void InodeCache::remove_entry(Entry& entry) {
+  const InodeId inode = entry.attributes.inode;
+  clear_details(entry);
+  remove_names(entry, Validator::watch);
+  remove_names(entry, Validator::lease);
+  size_ -= kInodeOverhead;
+  entries_.erase(inode);
 }
 
 void InodeCache::mark_used(Entry& entry) {
@@ -165,7 +191,7 @@ void InodeCache::clear_details(Entry& entry) {
 void InodeCache::evict_entries() {
   while (size_ > capacity_ || entries_.size() > kMaxInodeCount) {
     const InodeId inode = eviction_order_.front().attributes.inode;
-    remove_inode(inode);
+    remove_entry(eviction_order_.front());
     on_eviction_(inode);
   }
 }

@@ -12,10 +12,24 @@
 
 namespace quorumfs::client {
 
-// What the client knows of one version of each of some inodes: its attributes, its ACL, and some of
-// its names or extents. These facts never become wrong, since the attributes identify the version.
-// Whether that version is current follows from a Subscription, or from a lease. It does no I/O, and
-// evicts the least recently used inodes.
+// What keeps a cached fact current.
+enum class Validator : uint8_t {
+  watch,  // The View's Subscription, which watches one version of an inode.
+  lease,  // The LeaseCache's lease on the entries of a directory, which also covers its files.
+};
+
+// Whether a Caller lists all its groups and capabilities, as one that is sent to a node must.
+enum class CallerDetail : uint8_t { partial, complete };
+
+// All metadata that a client caches, in one memory bound. It does no I/O, and evicts the least
+// recently used inodes.
+//
+// It holds one version of each inode: the attributes, the ACL and some extents. These facts never
+// become wrong, since the attributes identify the version. The cache records which Validator was
+// given a version or a name, and only that one can tell whether it is still current.
+//
+// A directory has one table of names for each Validator. Watched names belong to one version of the
+// directory. Leased names outlast its versions, because the holder applies its own changes to them.
 class InodeCache {
  public:
   static constexpr size_t kMaxInodeCount = 1 << 18;
@@ -26,22 +40,50 @@ class InodeCache {
 
   uint64_t get_size() const { return size_; }
 
-  // Replaces any other version of the inode.
-  void add_version(const Attributes& attributes);
-  void remove_inode(InodeId inode);
-
   // The pointer is valid until the cache is next modified.
-  const Attributes* find_attributes(InodeId inode);
+  const Attributes* find_attributes(InodeId inode, Validator validator);
+
+  // Returns zero if `name` is absent, and nullopt if it is unknown.
+  std::optional<InodeId> find_name(InodeId directory, std::string_view name, Validator validator);
+
+  // False may also mean that a node has to decide.
+  bool is_access_granted(const Caller& caller, const Attributes& file, uint32_t access_mask,
+                         CallerDetail detail);
+
+  // Records whether the cluster accepts root from this client's credential.
+  void set_root_allowed(bool is_allowed) { is_root_allowed_ = is_allowed; }
+
+  // Replaces any other version of the inode.
+  void add_watched_version(const Attributes& attributes);
+  // Keeps what a lease covers.
+  void remove_watched_version(InodeId inode);
+  // `child` is zero if `name` is absent. Does nothing unless the cache holds that `directory`.
+  void add_watched_name(const Attributes& directory, std::string_view name, InodeId child);
+
+  // Starts an empty table of leased names. The names that it lacks are absent if `is_complete`.
+  void add_leased_directory(InodeId directory, bool is_complete);
+  void remove_leased_directory(InodeId directory);
+  // Returns false also after an eviction.
+  bool has_leased_directory(InodeId directory);
+
+  // These do nothing unless has_leased_directory(location.base). set_leased_file replaces any other
+  // version of the file, or makes the name unknown if no lease covers a file with such
+  // `attributes`.
+  void set_leased_file(const Location& location, const Attributes& attributes);
+  void set_name_absent(const Location& location);
+  void set_name_unknown(const Location& location);
+
+  // Returns the leased name of `file`, or null. It is valid until the cache is next modified.
+  const Location* find_covering_entry(InodeId file);
+
+  // Returns where the listing of a leased directory continues, or nullopt if no page is needed.
+  std::optional<uint64_t> get_listing_offset(InodeId directory);
+  // Records that all names up to `offset` were set. With nullopt, all other names are absent.
+  void advance_listing(InodeId directory, std::optional<uint64_t> offset);
 
   // The remaining functions do nothing unless the cache holds exactly the given version.
 
-  // find_acl returns an empty ACL if it is not known.
   void add_acl(const Attributes& file, Acl acl);
-  Acl find_acl(const Attributes& file);
-
-  // `child` is zero if `name` is absent.
-  void add_name(const Attributes& directory, std::string_view name, InodeId child);
-  std::optional<InodeId> find_name(const Attributes& directory, std::string_view name);
 
   // `contents` describes the file from `offset` on, and has no slices.
   void add_extents(const FileContents& contents, uint64_t offset);
@@ -54,34 +96,71 @@ class InodeCache {
   void remove_extents(const Attributes& file);
 
  private:
+  // These include the slack of the containers, and an inode's watch.
+  static constexpr uint64_t kInodeOverhead = 320;
+  static constexpr uint64_t kDetailOverhead = 128;
+  // The names of one directory, or the extents of one file, may use this fraction of the capacity.
+  static constexpr uint64_t kMaxDetailsDivisor = 2;
+
   struct ExtentRange {
+    uint64_t get_memory_size() const;
+
     uint64_t begin = 0;
     std::vector<FileExtent> extents;
   };
 
   struct Details {
     std::vector<AclEntry> acl;
-    absl::flat_hash_map<std::string, InodeId> names;
     absl::btree_map<uint64_t, ExtentRange> ranges;  // Disjoint, by their end.
   };
 
-  struct Entry : AutoUnlinkHook {
-    Attributes attributes;
-    std::unique_ptr<Details> details;
-    uint64_t details_size = 0;
+  struct NameTable {
+    absl::flat_hash_map<std::string, std::optional<InodeId>> children;  // As find_name returns.
+    std::optional<uint64_t> listing_offset;
+    bool is_complete = false;
+    uint64_t size = 0;  // In bytes.
   };
 
+  struct Entry : AutoUnlinkHook {
+    std::unique_ptr<NameTable>& get_names(Validator validator) {
+      return validator == Validator::watch ? watched_names : leased_names;
+    }
+
+    Attributes attributes;  // Only the inode, for a leased directory whose version is unknown.
+    std::unique_ptr<Details> details;
+    uint64_t details_size = 0;
+    bool is_watched = false;
+    std::unique_ptr<Location> covering_entry;  // A leased name that refers to this inode.
+    std::unique_ptr<NameTable> watched_names;
+    std::unique_ptr<NameTable> leased_names;
+  };
+
+  Entry* find_entry(InodeId inode);
   Entry* find_version(const Attributes& attributes);
+  Entry& add_entry(InodeId inode);
+  Entry& add_version(const Attributes& attributes);
+  void remove_entry(Entry& entry);
   void mark_used(Entry& entry);
+  Acl find_acl(const Attributes& file);
   Details& reserve_details(Entry& entry, uint64_t size);
   void clear_details(Entry& entry);
   void evict_entries();
+
+  static uint64_t get_name_size(std::string_view name);
+  NameTable* find_names(InodeId directory, Validator validator);
+  NameTable& add_names(Entry& directory, Validator validator);
+  void remove_names(Entry& directory, Validator validator);
+  void set_name(Entry& directory, Validator validator, std::string_view name,
+                std::optional<InodeId> child);
+  bool set_leased_name(const Location& location, std::optional<InodeId> child);
+  void end_coverage(InodeId file);
 
   const uint64_t capacity_;
   const std::function<void(InodeId)> on_eviction_;
   absl::node_hash_map<InodeId, Entry> entries_;
   AutoUnlinkList<Entry> eviction_order_;
   uint64_t size_ = 0;
+  bool is_root_allowed_ = false;
 };
 
 }  // namespace quorumfs::client

@@ -5,7 +5,6 @@
 
 #include "client/routing/wait_timer.h"
 #include "client/view/plain_name.h"
-#include "protocol/permissions.h"
 
 namespace quorumfs::client {
 namespace {
@@ -72,7 +71,7 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
   if (request.is_lagging) destination = get_reader_destination();
   auto response = co_await sender_.send_query(std::move(request), destination);
   if (!response) co_return response;
-  is_root_allowed_ = response->is_root_allowed;
+  cache_.set_root_allowed(response->is_root_allowed);
   record_feed_wait(response->feed_wait);
   co_return response;
 }
@@ -80,9 +79,9 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
 std::optional<Attributes> View::find_attributes(const Caller& caller, InodeId inode,
                                                 uint32_t access_mask, CallerDetail detail) {
   if (!is_caching() || !is_current()) return std::nullopt;
-  const Attributes* attributes = cache_.find_attributes(inode);
+  const Attributes* attributes = cache_.find_attributes(inode, Validator::watch);
   if (attributes == nullptr || !is_valid(inode) ||
-      !is_access_granted(caller, *attributes, access_mask, detail)) {
+      !cache_.is_access_granted(caller, *attributes, access_mask, detail)) {
     return std::nullopt;
   }
   return *attributes;
@@ -90,9 +89,8 @@ std::optional<Attributes> View::find_attributes(const Caller& caller, InodeId in
 
 std::optional<Result<Attributes>> View::find_entry(const Caller& caller, InodeId parent,
                                                    std::string_view name, CallerDetail detail) {
-  const std::optional<Attributes> directory = find_attributes(caller, parent, X_OK, detail);
-  const std::optional<InodeId> child =
-      directory ? cache_.find_name(*directory, name) : std::nullopt;
+  if (!find_attributes(caller, parent, X_OK, detail)) return std::nullopt;
+  const std::optional<InodeId> child = cache_.find_name(parent, name, Validator::watch);
   if (!child) return std::nullopt;
   if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
   return find_attributes(caller, *child, F_OK);
@@ -106,8 +104,8 @@ Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion
   start_following();
   if (file.attributes.inode != inode) {
     file.attributes = version.attributes;
-    const Attributes* cached = cache_.find_attributes(inode);
-    if (cached != nullptr && *cached != file.attributes) cache_.remove_inode(inode);
+    const Attributes* cached = cache_.find_attributes(inode, Validator::watch);
+    if (cached != nullptr && *cached != file.attributes) cache_.remove_watched_version(inode);
   }
   if (file.attributes == version.attributes) {
     subscription_->watch_version(file.attributes, version.txid);
@@ -126,8 +124,9 @@ Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion
 
 void View::watch_directory(ReaderTable::File& directory, const FileVersion& version) {
   directory.attributes = version.attributes;
-  const Attributes* cached = cache_.find_attributes(directory.get_inode());
-  if (cached != nullptr && *cached != version.attributes) cache_.remove_inode(cached->inode);
+  const Attributes* cached = cache_.find_attributes(directory.get_inode(), Validator::watch);
+  if (cached != nullptr && *cached != version.attributes)
+    cache_.remove_watched_version(cached->inode);
   subscription_->raise_minimum_txid(version.txid);
   subscription_->watch_version(version.attributes, version.txid);
   directory.mark_exposed();
@@ -136,7 +135,8 @@ void View::watch_directory(ReaderTable::File& directory, const FileVersion& vers
 void View::release_inode(InodeId inode) {
   if (!is_caching() || readers_.find_file(inode)) return;
   changed_files_.erase(inode);
-  if (cache_.find_attributes(inode) == nullptr) subscription_->remove_watch(inode);
+  if (cache_.find_attributes(inode, Validator::watch) == nullptr)
+    subscription_->remove_watch(inode);
   if (readers_.is_empty()) view_changed_.notify_all();
 }
 
@@ -146,16 +146,6 @@ bool View::is_valid(InodeId inode) {
   if (last_valid_txid >= txid_) return subscription_->check_liveness();
   if (last_valid_txid != 0) subscription_->request_update();
   return false;
-}
-
-// False may also mean that a node has to decide.
-bool View::is_access_granted(const Caller& caller, const Attributes& file, uint32_t access_mask,
-                             CallerDetail detail) {
-  if (is_access_certain(caller, file, access_mask, is_root_allowed_)) return true;
-  if (detail == CallerDetail::partial) return false;
-  Caller effective_caller = caller;
-  if (!is_root_allowed_) squash_root(effective_caller);
-  return has_access(effective_caller, file.get_permissions(), access_mask, cache_.find_acl(file));
 }
 
 void View::record_answer(const Query& query, const QueryResponse& response) {
@@ -170,8 +160,8 @@ void View::record_answer(const Query& query, const QueryResponse& response) {
   if (lookup != nullptr && response.base && is_plain_name(lookup->location.path) &&
       (file != nullptr || response.answer.has_error(ErrorCode::not_found))) {
     record_version(*response.base, response);
-    cache_.add_name(*response.base, lookup->location.path,
-                    file != nullptr ? file->inode : InodeId{});
+    cache_.add_watched_name(*response.base, lookup->location.path,
+                            file != nullptr ? file->inode : InodeId{});
   }
 }
 
@@ -184,7 +174,7 @@ void View::record_version(const Attributes& attributes, const QueryResponse& res
     return;  // The answer was delayed, and the cache has that version or a later one.
   }
   subscription_->watch_version(attributes, response.txid);
-  cache_.add_version(attributes);
+  cache_.add_watched_version(attributes);
   for (const InodeAcl& acl : response.access_acls) {
     if (acl.inode == inode) cache_.add_acl(attributes, decode_acl(acl.xattr_value).value_or(Acl()));
   }
@@ -280,7 +270,7 @@ Task<> View::follow_changes() {
 
 // A file that is not open is watched only until its first change, so an idle client gets no more.
 void View::record_change(const InodeChange& change) {
-  cache_.remove_inode(change.inode);
+  cache_.remove_watched_version(change.inode);
   const auto file = readers_.find_file(change.inode);
   if (!file || file->attributes.inode != change.inode)
     return subscription_->remove_watch(change.inode);

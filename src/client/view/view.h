@@ -7,9 +7,6 @@
 
 namespace quorumfs::client {
 
-// Whether a Caller lists all its groups and capabilities, as one that is sent to a node must.
-enum class CallerDetail : uint8_t { partial, complete };
-
 // The transaction that a client shows, which never goes backward, whichever node answers.
 //
 // For most clients that is simply the highest txid that they have seen. A lagging client that
@@ -75,8 +72,6 @@ class View {
 
  private:
   bool is_valid(InodeId inode);
-  bool is_access_granted(const Caller& caller, const Attributes& file, uint32_t access_mask,
-                         CallerDetail detail);
   void record_answer(const Query& query, const QueryResponse& response);
   void record_version(const Attributes& attributes, const QueryResponse& response);
   void record_feed_wait(Duration feed_wait);
@@ -107,7 +102,6 @@ class View {
   // Files that were opened during an update have kept the view from moving, so further opens wait.
   bool is_blocked_ = false;
   bool is_following_ = false;
-  bool is_root_allowed_ = false;
   MonotonicTime own_change_time_ = MonotonicTime::min();
   MonotonicTime master_reads_end_time_;
   Notifier view_changed_;
