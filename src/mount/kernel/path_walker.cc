@@ -96,6 +96,7 @@ std::vector<PathWalker::Outcome> PathWalker::walk_paths(const std::vector<Path>&
   thread_id_ = gettid();
   is_walking_ = true;
   std::vector<Outcome> outcomes;
+  outcomes.reserve(paths.size());
   for (const Path& path : paths) outcomes.push_back(walk_path(*root, path));
   is_walking_ = false;
   return outcomes;
