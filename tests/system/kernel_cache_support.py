@@ -8,7 +8,6 @@ import itertools
 import os
 import signal
 import struct
-import sys
 import termios
 import threading
 from collections.abc import Callable, Iterator
@@ -16,7 +15,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from harness import Cluster, wait_until
-from harness.mount import Mount
+from harness.mount import DENY_FSOPEN, Mount
 
 T = TypeVar("T")
 Reader = Callable[[int], bytes]
@@ -25,7 +24,6 @@ MAX_FILE_SIZE = 1 << 20
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 # sendfile, splice, copy_file_range, io_submit and io_getevents.
 READ_CALL_NUMBERS = {str(number) for number in (40, 275, 326, SYS_IO_SUBMIT, SYS_IO_GETEVENTS)}
-DENY_FSOPEN = (sys.executable, str(Path(__file__).with_name("deny_fsopen.py")))
 # Successive sizes of one file: equal, larger and smaller, within a page and across pages.
 REPLACEMENT_SIZES = (3, 3, 6, 0, 2, 300_000, 300_000, 4096, 700_000, 1)
 

@@ -15,9 +15,8 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, run_command, wait_until
-from harness.mount import Mount
+from harness.mount import DENY_FSOPEN, Mount
 from kernel_cache_support import (
-    DENY_FSOPEN,
     MAX_FILE_SIZE,
     REPLACEMENT_SIZES,
     Reader,

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
-from kernel_cache_support import DENY_FSOPEN
+from harness.mount import DENY_FSOPEN
 from mount_support import (
     mount_two_masters,
     open_descriptor,

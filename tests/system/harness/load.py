@@ -13,7 +13,7 @@ from harness.command import Argument
 from harness.history.checkers import History, check_history, summarize_history
 from harness.history.operation import Operation, load_history, parse_history
 from harness.history.workload import prepare_tree
-from harness.mount import Mount
+from harness.mount import DENY_FSOPEN, Mount
 from harness.polling import wait_until
 
 PROGRESS_OPERATION_COUNT = 20
@@ -90,7 +90,7 @@ class Load:
         self._add_library("master-2")
         self._add_mount("master-3", [])
         self._add_library("master-4")
-        self._add_mount("master-5", [])
+        self._add_mount("master-5", [], has_fence=not self.file_workloads)
         self._add_mount("slave-1", [], "--lagging", "--read-only")
         self._add_library("slave-1", "--lagging")
         self._add_mount("cache-1", ["--writable"], "--lagging")
@@ -144,8 +144,11 @@ class Load:
         for recorder in self.recorders.values():
             recorder.process.kill()
 
-    def _add_mount(self, node: str, mount_options: list[str], *options: Argument) -> None:
-        mount = self.cluster.mount_node(node, *mount_options)
+    def _add_mount(
+        self, node: str, mount_options: list[str], *options: Argument, has_fence: bool = True
+    ) -> None:
+        prefix = () if has_fence else DENY_FSOPEN
+        mount = self.cluster.mount_node(node, *mount_options, command_prefix=prefix)
         self.mounts[node] = mount
         arguments: list[Argument] = ["record", "--mount", mount.path, *options]
         with self.cluster.enter_client_host(node):

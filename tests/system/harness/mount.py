@@ -5,6 +5,7 @@ import ctypes
 import os
 import signal
 import subprocess
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,6 +14,8 @@ from harness.polling import wait_until
 from harness.process import has_exited, list_processes, read_process_counter
 
 CLONE_NEWNS = 0x20000
+# A command prefix under which a mount gets no fence.
+DENY_FSOPEN = (sys.executable, str(Path(__file__).parents[1] / "deny_fsopen.py"))
 DAEMON_NAMES = ("quorumfs", "mount.quorumfs", BINARY.name[:15])
 
 
