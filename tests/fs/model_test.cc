@@ -106,7 +106,7 @@ class Model {
   }
 
   Result<File> resolve_file(const Location& location) const {
-    const File file = QFS_TRY(resolve_path(location.path));
+    File file = QFS_TRY(resolve_path(location.path));
     if (!file) return ErrorCode::is_directory;
     return file;
   }

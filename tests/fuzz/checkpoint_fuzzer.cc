@@ -15,8 +15,7 @@ struct Input {
 };
 
 Task<Status> read_manifest(SimulatedMachine& machine) {
-  auto store =
-      QFS_CO_TRY(co_await btree::CheckpointStore::open(machine, machine.get_disk(), {}, false));
+  auto store = QFS_CO_TRY(co_await btree::CheckpointStore::open(machine, machine.get_disk(), {}));
   QFS_CO_TRY(co_await store.read_manifest());
   co_await store.repair_metadata();
   co_return {};

@@ -12,7 +12,7 @@ struct Input {
 
 void read_frames(const Input& input) {
   const auto decode_frame = [](const Buffer& frame) {
-    std::ignore = check_peer_versions(frame);
+    std::ignore = decode<VersionRange>(frame);
     Decoder(frame).read_value<FrameHeader>();
   };
   FrameReader reader;
