@@ -64,6 +64,7 @@ All on Linux 7.3. The local machine had a load of 50 to 130 on 32 cores.
 | Before 935fb9e | 12 damaged masters and slaves, each read alone once it was called complete | 147,305 | None |
 | 935fb9e | Pauses, kills, no fence, and daemons in their own PID namespace; seven runs, two of them aimed at finding 7 | 795,212 | None |
 | 935fb9e | Nine machines, 200 s: 38 killed daemons, pauses of up to 16 s, two power losses of all masters, wipes, two partitions | 330,019 | None |
+| 6b8360b | `test_mount_faults.py --rounds 3` | 321,437 | None |
 
 The machines' clocks were up to about 0.1 s apart, and their histories were checked with an uncertainty of 0.15 s. Shorter staleness was invisible there.
 
