@@ -30,7 +30,7 @@ With gigabytes free that never happens, since the tree asks for a checkpoint at 
 
 ## What failed
 
-The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected three versions that had looked right:
+The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected four versions that had looked right:
 
 - **Measuring by the clock.** Every 100 ms near the limit was not enough: in 6 of 6 seeds the creates overran the reserve, since a byte of
   metadata costs up to four bytes of disk and the usage counts one. A measurement now also starts when the tree has grown by a sixteenth
@@ -41,6 +41,9 @@ The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected three ver
   7.2 MB in 66 ms. One class now measures the disk and tells the pins and the chunk store.
 - **Large chunks that always stop at the reserve.** Changes under a snapshot use the reserve by design. A slave that was behind at that
   time could then never fetch its last chunks, and a replaced disk would not have filled either. That limit now ends while the volume uses its reserve.
+- **A fixed allowance for a resync's pin.** Such a pin could keep 64 MiB of pages however full the disk was. In 1 of 54 full-disk seeds a slave
+  resynced four times in 1.5 s, each pin kept its own version of a tree of 1.3 MB, and all three masters stopped at 0 bytes. The
+  allowance is now at most half of the available space.
 
 ## What remains
 

@@ -188,6 +188,19 @@ TEST_F(ResyncTest, KeepsTheTargetPinnedDuringALongSnapshotStage) {
   finish_resync(first);
 }
 
+TEST_F(ResyncTest, PinEndsBeforeItsPagesFillTheDisk) {
+  create_records({&first}, 10'000);
+  const Txid txid = first.tree->get_txid();
+  ASSERT_TRUE(first.pins.pin_resync_roots());
+  simulation.run_task(write_records({&first}, {0, 10'000}, 'b'));
+  ASSERT_TRUE(simulation.run_task(first.tree->write_checkpoint({})));
+
+  first.pins.record_available_bytes(16 * kMiB);
+  EXPECT_TRUE(first.pins.find_resync_root(txid));
+  first.pins.record_available_bytes(kMiB);
+  EXPECT_TRUE(first.pins.find_resync_root(txid).has_error(ErrorCode::txid_not_covered));
+}
+
 TEST_F(ResyncTest, SendsNoRecordTwiceWhileSnapshotsRotate) {
   create_records(sources, 100'000);
   simulation.set_network_latency({1ms, 2ms});
