@@ -21,6 +21,10 @@ They were built outside the repository: pjdfstest at 85a8aea, fsx and fsstress f
 fsx's count includes the operations that it skips because they are unsupported, such as collapsing a
 range. The million operations and fsstress ran before the fixes below, none of which is in the data path.
 
+After [the kernel's caches got one owner](kernel-cache-owner.md), the suites ran again, at `e02a5d9`. All 8,798 checks of pjdfstest
+passed. fsx found no mismatch in 101,000 operations: three seeds of 30,000, 1,000 large ones, 5,000 with `O_DIRECT` and 5,000 with io_uring.
+fsstress exited 0, and `quorumfs scrub` was clean.
+
 ## Faults found
 
 The suites found none. Tests aimed at the design found five:
