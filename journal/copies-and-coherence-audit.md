@@ -80,6 +80,19 @@ The machines' clocks were up to about 0.1 s apart, and their histories were chec
 | 6 | A `copy_file_range` that the kernel had clamped during a pause was allowed afterwards, and returned 0 | Fixed in 935fb9e |
 | 7 | Once, an `lseek` that waited for a paused lagging daemon returned 4,096 for a file of 3,584 bytes, and other files then still showed the older view | **Cause unknown**, and not seen again. 4,096 is both the next version's size and the end of the page; the build that had finding 3 also returned the end of a page once |
 
+## Defects that need a test inside the process
+
+The system tests of the other defects run against the binary of 0.1.0 unchanged. These were copied into its source, with a fault for
+unreadable sectors added to its simulated disk, and without the fields that it lacks.
+
+| Defect | Test | On 0.1.0 |
+| --- | --- | --- |
+| An unknown command | `VersionTest.CommandWithAnUnknownFieldFailsItsEntry` | The entry succeeds |
+| A newer or oversized record | `VersionTest.NewerVolumeRecordIsNotTakenForDamage`, `OversizedRecordFailsOnlyItsCommand` | `corruption`; an assertion fails |
+| A believed `is_open` | `SquashedClientTest.NoNodeBelievesThatItHasOpenedAPrivateFile` | The nodes serve the file |
+| An unreadable superblock or page | `UnreadableSector.NodeStartsAndRepairsIt`, its first three cases | The master never serves |
+| Endless compaction | `Compaction.CopiesNothingUntilAFullVolumeHasRoom` | 12.6 MB written in 20 idle seconds, against a limit of 2.1 MB |
+
 ## Mistakes of the audit
 
 - The first recorder opened nothing with `O_DIRECT`. Only with it does an asynchronous read depend on the kernel's size, so those reads proved little

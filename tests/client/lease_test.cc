@@ -33,8 +33,9 @@ class LeaseTest : public ScriptedCluster {
   }
 
   // Returns whether the client comes to answer the lookup itself, if it keeps being asked.
-  bool becomes_local() {
-    for (int index = 0; index < 100 && !is_lookup_local(); ++index) {
+  bool becomes_local_within(Duration timeout) {
+    const MonotonicTime deadline = simulation.get_time() + timeout;
+    while (!is_lookup_local() && simulation.get_time() < deadline) {
       acquire_leases();
       simulation.run_for(100ms);
     }
@@ -74,6 +75,7 @@ TEST_F(LeaseTest, AnIdleClientReleasesItsLeasesAndSendsNoMoreThanOneThatHadNone)
     return client_machine.get_network().get_sent_frame_count() - frame_count;
   };
   const uint64_t frame_count_without_leases = count_idle_frames();
+  EXPECT_LT(frame_count_without_leases, 10min / 1400ms);
   acquire_leases();
   simulation.run_for(10min);
   EXPECT_EQ(list_operations<operation::ReleaseLeases>().at(0).inodes.size(),
@@ -122,7 +124,7 @@ TEST_F(LeaseTest, ARecallReleasesTheLeaseAndDelaysTheNext) {
   recall_lease();
   acquire_leases();
   EXPECT_FALSE(is_lookup_local());
-  EXPECT_TRUE(becomes_local());
+  EXPECT_TRUE(becomes_local_within(2100ms));
 }
 
 TEST_F(LeaseTest, AGrantThatArrivesAfterItsRecallIsIgnored) {
@@ -192,7 +194,7 @@ TEST_F(LeaseTest, AGrantIsIgnoredWhileACancelledRenameMayStillRun) {
   for (Node& node : nodes) node.delay = 0s;
   acquire_leases();
   EXPECT_FALSE(is_lookup_local());
-  EXPECT_TRUE(becomes_local());
+  EXPECT_TRUE(becomes_local_within(1100ms));
 }
 
 TEST_F(LeaseTest, AbsentNamesInANewDirectoryNeedNoRoundTrip) {

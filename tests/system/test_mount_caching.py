@@ -83,7 +83,7 @@ def test_a_resumed_daemon_does_not_use_its_leases(cluster: Cluster) -> None:
     assert not (reader.path / "moved/file").exists()
 
 
-def test_a_recall_waits_for_cached_directories(cluster: Cluster) -> None:
+def test_a_leased_directory_is_gone_when_its_rename_returns(cluster: Cluster) -> None:
     writer = cluster.mount_node("master-1").path
     reader = cluster.mount_node("master-2").path
     for name in map(str, range(10)):
@@ -93,7 +93,7 @@ def test_a_recall_waits_for_cached_directories(cluster: Cluster) -> None:
         assert not (reader / name / "file").exists()
 
 
-def test_entries_of_a_private_directory_are_not_cached(cluster: Cluster) -> None:
+def test_leased_names_below_a_private_directory_stay_private(cluster: Cluster) -> None:
     root = cluster.mount_node().path
     create_file(root / "private/public/file")
     (root / "private").chmod(0o700)
