@@ -103,6 +103,30 @@ reported the growth. Denials were tied to a count of the fence's lowerings, whic
 And after one of four kills, an old handle returned end of file for ever. The likely cause, not reproduced, is a reply to its `fstat` between the lookup and the
 replacement of its inode. That reply now invalidates the inode.
 
+## Three late callers
+
+`LateCallerTest` delays one chosen caller in the model. Each of its five cases failed before these changes.
+
+**An `lseek` ahead of its view.** One recorded `lseek` in 340,000 calls on a lagging mount was followed by a `sendfile` of an older state of another file.
+An `lseek` returns the size that the kernel has when its caller runs, which may be the one that the next advance has just raised. The model reproduces
+that. Whether it caused the recorded case is not established.
+
+| Option | Result |
+| --- | --- |
+| Drop the pages of all files before raising any size | Not enough. A file that has grown still shows its old end, and only a raise hides that |
+| Raise the fence during each advance of several files | Rejected. It slows every read, denies copies, and not every mount has one |
+| Update a growing file last if an `lseek` of it may not have returned | Chosen. It costs nothing for one such file. With several, the advance waits for proofs, up to 1 s |
+
+**A truncating `open` by a caller that `/proc` does not show.** Seeds 1069 and 102821 failed in the same way. Its reply set the size to zero after a later write had raised it. The
+fence was up, but `copy_file_range` reads the size before the fence, and an unknown call is not denied. No `lseek` proves such a reply, because an `open` holds
+no inode lock. Denying unknown calls would fail plain reads for as long as the opener is idle. So a change now waits up to 100 ms for such a reply, own changes
+too, and then raises the size again.
+
+**The offset of an append** is the kernel's size before the request, and the reply raises the size to its end again. So an inflated size survived any number of appends,
+and a refresh during one is undone. The daemon now runs an `lseek`, which takes the inode's lock, when a suspension ends and after an append at such an offset.
+The first version borrowed the descriptor of the last appending thread, which had often ended; it now uses the opener's for the former. An append that began during
+the suspension could only be failed. That was rejected: a failover would then cost a logger its line, to protect an offset that few programs read.
+
 ## Upcalls
 
 Requests for each file, counted with strace over 50 files on Linux 7.3.
@@ -123,8 +147,9 @@ The last row is the price of the removed entries.
   READ that races with a further change can find the old size. The simulator does not run this combination.
 - Without a fence, the kernel can show an older size for a moment: if a caller does not run for 1 s after its reply, if another host writes between an own `O_TRUNC` and its
   reply, or during an own truncation of a file with dirty pages. Suspending takes two threads for each file, so with very many open files it ends after the leases do.
-  After an outage, the offset that an `O_APPEND` write leaves is near 2^62 until a `stat` or a read of the last page.
+  An `O_APPEND` write that begins while the size is inflated leaves an offset near 2^62.
 - If a caller outside the daemon's PID namespace does not run for 100 ms after its reply, another such caller's `copy_file_range` can end at the old size once.
-- On a lagging mount, an `lseek` whose reply is still on its way can return the size that the next advance has just set, before the other files are updated.
-  One recorded `lseek` in 340,000 calls was ahead of its view, after a pause; whether this was the cause is not established.
+  So it can if a write is acknowledged between the commit of an `O_TRUNC` and its reply.
+- On a lagging mount, an `lseek` can be ahead of its view if the callers on two growing files both miss the advance's wait.
+- A [store of zeros](mapped-pages.md) can be lost.
 - One `sendfile` looks its pages up one batch at a time, so it can span a change, as on ext4.

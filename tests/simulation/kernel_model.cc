@@ -22,8 +22,11 @@ pid_t KernelModel::start_thread(mount::ReadCall call) {
 }
 
 TimedAwaiter KernelModel::wait_for_core() {
+  if (const auto delay = std::exchange(next_wake_up_delay_, std::nullopt)) {
+    return runtime_.sleep_for(*delay);
+  }
   Random& random = runtime_.get_random();
-  const bool is_starved = random.draw_bool(kStarvationProbability);
+  const bool is_starved = starves_threads_ && random.draw_bool(kStarvationProbability);
   return runtime_.sleep_for(
       random.draw_duration(0us, is_starved ? kMaxStarvationTime : kMaxWakeUpTime));
 }
@@ -85,7 +88,8 @@ void KernelModel::start_page_drop(uint64_t node_id, mount::ByteRange range, Call
 }
 
 Task<> KernelModel::run_page_drop(uint64_t node_id, mount::ByteRange range, Callback on_finished) {
-  co_await runtime_.sleep_for(runtime_.get_random().draw_duration(0us, 10 * kMaxWakeUpTime));
+  co_await runtime_.sleep_for(get_inode(node_id).drop_delay +
+                              runtime_.get_random().draw_duration(0us, 10 * kMaxWakeUpTime));
   discard_replies(node_id);
   co_await drop_pages(get_inode(node_id), range);
   daemon_.post_event(kMaxWakeUpTime, std::move(on_finished));

@@ -33,6 +33,7 @@ class KernelModel final : public mount::Kernel {
     uint64_t size = 0;
     uint64_t attribute_version = 0;
     bool is_truncating = false;
+    Duration drop_delay{};           // Added to the start of each drop that the daemon requests.
     std::map<uint64_t, Page> pages;  // By offset.
     Semaphore lock{1};
     Notifier state_changed;
@@ -68,6 +69,12 @@ class KernelModel final : public mount::Kernel {
   // Usually short, but a thread can wait for a core for several commits.
   TimedAwaiter wait_for_core();
 
+  // Makes the next wait_for_core last `delay`.
+  void delay_next_wake_up(Duration delay) { next_wake_up_delay_ = delay; }
+
+  // Makes all other waits for a core short.
+  void disable_starvation() { starves_threads_ = false; }
+
   // Sets the size as a reply does, and drops the pages if it changes.
   Task<> apply_size(Inode& inode, uint64_t size);
   void extend_size(Inode& inode, uint64_t size);
@@ -101,6 +108,8 @@ class KernelModel final : public mount::Kernel {
   uint64_t attribute_version_ = 0;
   std::map<pid_t, mount::ReadCall> threads_;  // Those in a system call.
   pid_t last_thread_id_ = 0;
+  std::optional<Duration> next_wake_up_delay_;
+  bool starves_threads_ = true;
 };
 
 }  // namespace quorumfs

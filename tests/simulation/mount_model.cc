@@ -86,7 +86,8 @@ Task<Result<MountModel::Descriptor>> MountModel::open_file(InodeId file) {
   co_return descriptor;
 }
 
-Task<Status> MountModel::truncate_by_open(InodeId file, ReplyObserver on_reply) {
+Task<Status> MountModel::truncate_by_open(InodeId file, ReplyObserver on_reply,
+                                          Duration open_time) {
   KernelModel::Inode& inode = kernel_.get_inode(to_underlying(file));
   Descriptor descriptor;
   {
@@ -98,6 +99,7 @@ Task<Status> MountModel::truncate_by_open(InodeId file, ReplyObserver on_reply) 
     co_await kernel_.apply_size(inode, 0);
     co_await kernel_.drop_pages(inode, mount::kWholeFile);
   }
+  if (open_time > Duration()) co_await daemon_.sleep_for(open_time);
   co_await close_file(descriptor);
   co_return {};
 }

@@ -26,8 +26,8 @@ class MountModel {
   Task<Result<Descriptor>> create_file(Location location);
   Task<> close_file(Descriptor file);
 
-  // open(O_TRUNC), and a close.
-  Task<Status> truncate_by_open(InodeId file, ReplyObserver on_reply);
+  // open(O_TRUNC), and a close after `open_time`.
+  Task<Status> truncate_by_open(InodeId file, ReplyObserver on_reply, Duration open_time = {});
 
   Task<Status> stat_file(Descriptor file);
   Task<Result<uint64_t>> seek_end(Descriptor file);
@@ -50,6 +50,8 @@ class MountModel {
   // no_such_offset in place of SIGBUS.
   Task<Status> store_byte(Descriptor file, uint64_t offset, std::optional<char> value);
   Task<Status> sync_mapping(Descriptor file);
+
+  KernelModel& get_kernel() { return kernel_; }
 
   // Runs `task` as a process on the mount's host.
   void spawn_process(Task<> task) { kernel_tasks_.spawn(std::move(task)); }

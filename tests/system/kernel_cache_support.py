@@ -10,7 +10,7 @@ import signal
 import struct
 import termios
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -115,23 +115,29 @@ def pause_daemon(mount: Mount) -> Iterator[None]:
 
 
 def start_read(read: Callable[[], T]) -> concurrent.futures.Future[T]:
-    """Runs `read` on another thread, and returns once it has finished or waits in the kernel."""
+    return start_call(read, READ_CALL_NUMBERS)
+
+
+def start_call(
+    function: Callable[[], T], call_numbers: Container[str]
+) -> concurrent.futures.Future[T]:
+    """Runs `function` on a thread, and returns once it has ended or waits in `call_numbers`."""
     future: concurrent.futures.Future[T] = concurrent.futures.Future()
 
-    def run_read() -> None:
+    def run_function() -> None:
         try:
-            future.set_result(read())
+            future.set_result(function())
         except OSError as error:
             future.set_exception(error)
 
-    thread = threading.Thread(target=run_read, daemon=True)
+    thread = threading.Thread(target=run_function, daemon=True)
     thread.start()
 
     def is_blocked() -> bool:
         with contextlib.suppress(OSError):
             call = Path(f"/proc/self/task/{thread.native_id}/syscall").read_text()
-            return call.split()[0] in READ_CALL_NUMBERS
+            return call.split()[0] in call_numbers
         return False
 
-    wait_until(lambda: future.done() or is_blocked(), "the read has finished or is blocked")
+    wait_until(lambda: future.done() or is_blocked(), "the call has finished or is blocked")
     return future

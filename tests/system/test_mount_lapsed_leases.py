@@ -18,12 +18,14 @@ from harness.network import RoutedCluster
 from harness.process import read_process_counter
 from kernel_cache_support import (
     Reader,
+    get_unread_byte_count,
     make_copier,
     mount_reader,
     pause_daemon,
     read_asynchronously,
     read_with_sendfile,
     read_with_splice,
+    start_call,
     start_read,
 )
 from mount_support import open_descriptor
@@ -32,6 +34,7 @@ pytestmark = pytest.mark.needs_root
 
 OLD_CONTENTS = {"empty": b"", "grown": b"old", "same": b"older", "shrunk": b"the oldest"}
 NEW_CONTENTS = b"newer"
+WRITE_CALL_NUMBER = "1"  # On x86-64.
 
 
 @contextlib.contextmanager
@@ -116,6 +119,30 @@ def test_reads_wait_for_a_quorum(routed_cluster: RoutedCluster, has_fence: bool)
 
     with open_cached_files(writer, mount.path) as files:
         check_reads_wait(mount, files, isolate_mount())
+
+
+@pytest.mark.parametrize("appends_during_outage", [False, True])
+def test_append_offset_is_exact_after_an_outage(
+    cluster: Cluster, appends_during_outage: bool
+) -> None:
+    path = mount_reader(cluster, "master-2", has_fence=False).path / "log"
+    masters = cluster.get_node_names("master")
+    with open(path, "a+b", buffering=0) as log, open(path, "rb", buffering=0) as reader:
+        # FIONREAD shows the low 32 bits of the kernel's size. Unlike stat, it does not refresh it.
+        get_kernel_size = partial(get_unread_byte_count, reader.fileno())
+        size = log.write(b"first")
+        for name in masters:
+            cluster.pause_node(name)
+        wait_until(lambda: get_kernel_size() == 0, "the size is inflated")
+        append = None
+        if appends_during_outage:
+            append = start_call(partial(log.write, b"second"), [WRITE_CALL_NUMBER])
+        for name in masters:
+            cluster.resume_node(name)
+        size += append.result() if append else 0
+        wait_until(lambda: get_kernel_size() == size, "the size is restored")
+        size += log.write(b"last")
+        assert log.tell() == size
 
 
 def test_fence_leaves_mapped_pages_usable(cluster: Cluster) -> None:

@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kSnapshotCacheSeconds = 3600;
 constexpr size_t kClosedNodeCount = 8191;
 constexpr size_t kMaxConcurrentUpdateCount = 16;
+constexpr Duration kSeekCheckInterval = 1ms;
+constexpr Duration kMaxSeekWaitTime = 1s;
 
 Task<Status> visit_remaining(size_t& next_index, size_t count,
                              const std::function<Task<>(size_t)>& function) {
@@ -18,7 +20,7 @@ Task<Status> visit_remaining(size_t& next_index, size_t count,
 
 Task<> update_for_invalidation(CachedInode& inode) {
   co_await inode.update_or_fence();
-  co_await inode.wait_briefly_for_replies();
+  co_await inode.update_after_replies();
   inode.record_acknowledgement();
 }
 
@@ -158,6 +160,10 @@ void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t acces
   open_nodes_.erase(node);
 }
 
+void CacheOwner::record_appender(const Upcall& upcall) {
+  if (const auto inode = find_inode(upcall.node_id)) inode->set_appender(upcall.thread_id);
+}
+
 void CacheOwner::record_lock_holder(uint64_t node_id) {
   if (const auto inode = find_inode(node_id)) inode->record_lock_holder();
 }
@@ -199,8 +205,7 @@ void CacheOwner::record_binding_reply(Upcall& upcall, BindingReply reply, bool t
   get_closed_node(upcall.node_id) = {upcall.node_id, reply.size, reply};
 }
 
-Task<Result<Attributes>> CacheOwner::get_attributes(const Upcall& upcall, InodeId file,
-                                                    bool seeks_end) {
+Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file, bool seeks_end) {
   const auto inode = find_inode(upcall.node_id);
   if (!inode || !(seeks_end || inode->is_readable())) {
     co_return co_await context_.client.get_attributes({}, file);
@@ -223,9 +228,19 @@ Task<Result<Attributes>> CacheOwner::get_attributes(const Upcall& upcall, InodeI
 
     // lseek uses the kernel's size, and the kernel may discard the reply.
     const Status status = co_await inode->reduce_size(attributes.size, upcall.thread_id);
-    if (status.has_error(ErrorCode::not_supported)) co_return attributes;
-    QFS_CO_TRY(status);
-    if (inode->get_max_size() <= attributes.size) co_return attributes;
+    if (!status.has_error(ErrorCode::not_supported)) {
+      QFS_CO_TRY(status);
+      if (inode->get_max_size() > attributes.size) continue;
+    }
+    if (!context_.client.is_lagging()) co_return attributes;
+    // The advance has already chosen the order of its files.
+    if (inode->get_pending_size() > attributes.size && !context_.client.is_view_current()) {
+      QFS_CO_TRY(co_await context_.client.wait_for_view());
+      continue;
+    }
+    upcall.is_reply_written = std::make_shared<WriteFlag>();
+    inode->record_seek_reply({upcall.thread_id, upcall.is_reply_written});
+    co_return attributes;
   }
   co_return make_error(ErrorCode::timeout, "cannot update the kernel's file size: inode={}", file);
 }
@@ -249,22 +264,53 @@ Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::F
   return find_inode(upcall.node_id)->read_pages(file, range, upcall.thread_id);
 }
 
-// No page of any of the files is filled from the first record until its own round has finished, and
-// a lagging client reads nothing until all have. So the kernel shows the old version or nothing.
+// A lagging client reads nothing until all files are updated, so the kernel shows the old version
+// or nothing. The exception is an lseek that was answered earlier, whose file therefore goes last.
 Task<Status> CacheOwner::invalidate_files(std::span<const client::FileVersion> files) {
-  Inodes inodes;
+  std::vector<Invalidation> invalidations;
   for (const client::FileVersion& version : files) {
     for (auto& inode : list_inodes(version.attributes.inode)) {
-      inode->record_invalidation(version);
-      inodes.push_back(std::move(inode));
+      invalidations.push_back({std::move(inode), version});
     }
   }
-  co_await visit_concurrently(
-      inodes.size(), [&](size_t index) { return update_for_invalidation(*inodes[index]); });
-  for (const auto& inode : inodes) inode->start_reduction();
+  if (context_.client.is_lagging() && invalidations.size() > 1) {
+    for (const auto& [inode, version] : invalidations)
+      inode->set_pending_size(version.attributes.size);
+    co_await wait_for_seeks(invalidations);
+    const auto last =
+        std::ranges::partition(invalidations, std::not_fn(&Invalidation::is_visible_to_seek));
+    co_await invalidate_inodes({invalidations.begin(), last.begin()});
+    co_await invalidate_inodes(last);
+    for (const auto& [inode, version] : invalidations) inode->set_pending_size(0);
+  } else {
+    co_await invalidate_inodes(invalidations);
+  }
+  for (const auto& [inode, version] : invalidations) inode->start_reduction();
   if (context_.client.is_lagging()) co_return {};
-  for (const auto& inode : inodes) co_await inode->wait_for_reduction();
+  for (const auto& [inode, version] : invalidations) co_await inode->wait_for_reduction();
   co_return {};
+}
+
+// No page of any of the inodes is filled from the first record until its own round has finished.
+Task<> CacheOwner::invalidate_inodes(std::span<const Invalidation> invalidations) {
+  for (const auto& [inode, version] : invalidations) inode->record_invalidation(version);
+  co_await visit_concurrently(invalidations.size(), [&](size_t index) {
+    return update_for_invalidation(*invalidations[index].inode);
+  });
+}
+
+// Only one file can go last, so this waits until the lseek calls on all others have returned.
+Task<> CacheOwner::wait_for_seeks(std::span<const Invalidation> invalidations) {
+  const auto has_several_seeks = [&] {
+    return std::ranges::count_if(invalidations, &Invalidation::is_visible_to_seek) > 1;
+  };
+  const MonotonicTime deadline = context_.runtime.get_time() + kMaxSeekWaitTime;
+  while (has_several_seeks() && context_.runtime.get_time() < deadline) {
+    for (const Invalidation& invalidation : invalidations) {
+      if (invalidation.is_visible_to_seek()) invalidation.inode->check_seek_reply();
+    }
+    if (has_several_seeks()) co_await context_.runtime.sleep_for(kSeekCheckInterval);
+  }
 }
 
 Task<> CacheOwner::visit_concurrently(size_t count, std::function<Task<>(size_t)> function) {

@@ -56,6 +56,9 @@ class CacheOwner final : public client::ExternalCache {
                             uint64_t handle);
   void remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask);
 
+  // Call it for a request that has opened the file with O_APPEND.
+  void record_appender(const Upcall& upcall);
+
   // Call these when a request arrives that holds the lock of the inode, that uses `handle`, or that
   // may be a part of a truncating open.
   void record_lock_holder(uint64_t node_id);
@@ -69,7 +72,7 @@ class CacheOwner final : public client::ExternalCache {
 
   // Returns the current attributes of `file`, once the kernel's size is no smaller. If it
   // `seeks_end`, the size is no larger either.
-  Task<Result<Attributes>> get_attributes(const Upcall& upcall, InodeId file, bool seeks_end);
+  Task<Result<Attributes>> get_attributes(Upcall& upcall, InodeId file, bool seeks_end);
 
   // Answer a READ into the caller's buffer, and one into the page cache.
   Task<Result<BufferChain>> read_file(uint64_t node_id, client::FileHandle& file, ByteRange range);
@@ -116,6 +119,17 @@ class CacheOwner final : public client::ExternalCache {
     std::optional<size_t> grant_index;  // While it is open for reading.
   };
 
+  struct Invalidation {
+    // True if an lseek that was answered earlier could return the new size.
+    bool is_visible_to_seek() const {
+      return inode->has_seek_reply() &&
+             version.attributes.size > inode->get_version().attributes.size;
+    }
+
+    std::shared_ptr<CachedInode> inode;
+    client::FileVersion version;
+  };
+
   // What the replies have left in the kernel for a file that is not open.
   struct ClosedNode {
     uint64_t node_id = 0;
@@ -129,6 +143,9 @@ class CacheOwner final : public client::ExternalCache {
   Result<CachedInode*> add_handle(uint64_t node_id, const client::FileHandle& file,
                                   uint32_t access_mask);
   void record_binding_reply(Upcall& upcall, BindingReply reply, bool truncates);
+
+  Task<> invalidate_inodes(std::span<const Invalidation> invalidations);
+  Task<> wait_for_seeks(std::span<const Invalidation> invalidations);
 
   // cache_owner_writes.cc
   Inodes record_change(uint64_t node_id, const MutationResult& result, ByteRange changed_range,

@@ -52,7 +52,7 @@ Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, MonotonicTime arr
   co_return !inode->must_deny_call(kind, arrival_time);
 }
 
-// The sizes stay inflated afterwards, until a reply reduces them.
+// The sizes of files without an appender stay inflated afterwards, until a reply reduces them.
 Task<> CacheOwner::suspend_during_lapses() {
   const auto get_suspension_time = [this] {
     return std::max(context_.lease_deadline, MonotonicTime()) - kSuspensionLeadTime;
@@ -74,6 +74,10 @@ Task<> CacheOwner::suspend_during_lapses() {
       co_await context_.state_changed.wait();
     }
     context_.is_suspended = false;
+    for (const auto& [file, node_id] : node_ids_) {
+      const auto inode = find_inode(node_id);
+      inode->restore_append_offset(inode->get_appender());
+    }
     context_.state_changed.notify_all();
   }
 }

@@ -38,6 +38,7 @@ CacheOwner::Inodes CacheOwner::record_change(uint64_t node_id, const MutationRes
 Task<Status> CacheOwner::wait_for_change(Inodes inodes) {
   for (const auto& inode : inodes) {
     co_await inode->update_or_fence();
+    if (inode->has_conflicting_open()) co_await inode->update_after_replies();
     inode->record_acknowledgement();
   }
   if (context_.client.is_view_current()) co_return {};
@@ -71,9 +72,13 @@ Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t off
                                .is_open = true};
   const MutationResult result =
       QFS_CO_TRY(co_await context_.client.mutate_file(*file.handle, write, std::move(data)));
-  co_return co_await finish_write(
+  const Status status = co_await finish_write(
       upcall, result, result.offset == offset ? ByteRange{offset, end_offset} : kWholeFile,
       end_offset);
+  if (appends && offset >= kInflatedSize && !context_.is_suspended) {
+    inode->restore_append_offset(upcall.thread_id);
+  }
+  co_return status;
 }
 
 Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& result,
@@ -112,6 +117,8 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
   if (!S_ISREG(attributes.mode)) co_return attributes;
   if (const auto inode = find_inode(upcall.node_id)) {
     inode->record_version(get_result_version(result));  // It may have been opened since.
+    // The reply to that open would undo this one.
+    if (truncates && inode->has_conflicting_open()) co_await inode->wait_briefly_for_replies();
     attributes.size = inode->get_reply_size();
   }
   if (old_nodes_.contains(upcall.node_id)) attributes.size = kInflatedSize;

@@ -269,6 +269,13 @@ void CachedInode::start_seek(pid_t thread_id) {
   });
 }
 
+void CachedInode::restore_append_offset(pid_t thread_id) {
+  if (thread_id != kAnonymousThreadId && max_size_ >= kInflatedSize &&
+      version_.attributes.size < kInflatedSize) {
+    start_seek(thread_id);
+  }
+}
+
 // After a lapse, an unknown call counts as a copy. In normal operation it does not, or containers
 // could not read.
 bool CachedInode::must_deny_call(ReadCall kind, MonotonicTime arrival_time) const {

@@ -71,8 +71,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // The same for a caller that a truncation may wait for. It raises the fence instead of waiting.
   Task<> update_or_fence();
 
-  // Lets another host's change avoid a reliance on the fence, if the replies are applied soon.
+  // Lets a change avoid a reliance on the fence, if the replies are applied soon.
   Task<> wait_briefly_for_replies();
+
+  // The same, and then repairs the size, since a reply may have been applied without a proof.
+  Task<> update_after_replies();
 
   // Call it before a change is acknowledged, which a conflicting reply may still undo.
   void record_acknowledgement();
@@ -95,6 +98,26 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Without a fence, update_kernel waits instead, for up to 1 s after the reply.
   void record_binding_reply(BindingReply reply, bool truncates = false);
   bool has_conflicting_reply() const;
+  bool has_conflicting_open() const;
+
+  // After its reply, an lseek returns whichever size the kernel has when its caller next runs.
+  void record_seek_reply(SentReply reply);
+  bool has_seek_reply() const { return seek_reply_.has_value(); }
+
+  // Forgets that reply if its caller has run, or is unobservable and has had 100 ms to do so.
+  void check_seek_reply();
+
+  // The size in an advance of several files that is in progress, or zero.
+  uint64_t get_pending_size() const { return pending_size_; }
+  void set_pending_size(uint64_t size) { pending_size_ = size; }
+
+  // The last thread that opened the file with O_APPEND, or kAnonymousThreadId.
+  pid_t get_appender() const { return appender_thread_id_; }
+  void set_appender(pid_t thread_id) { appender_thread_id_ = thread_id; }
+
+  // An append begins at the kernel's size, and leaves its descriptor's offset there. So this
+  // reduces an inflated size in the background, between two appends. `thread_id` is the user.
+  void restore_append_offset(pid_t thread_id);
 
   // Proofs that replies were applied: a request that holds the inode's lock, or that uses `handle`.
   void record_lock_holder();
@@ -183,6 +206,10 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t max_size_in_refresh_ = 0;  // Of the sizes that were sent since a refresh began.
   absl::InlinedVector<BindingReply, 1> binding_replies_;
   MonotonicTime reply_deadline_;
+  std::optional<SentReply> seek_reply_;
+  MonotonicTime seek_reply_time_;
+  uint64_t pending_size_ = 0;
+  pid_t appender_thread_id_ = kAnonymousThreadId;
   // When the kernel's size may have been below an acknowledged one: in the lapse with this number,
   // and because of a reply until this time.
   std::optional<uint64_t> grown_lapse_number_;

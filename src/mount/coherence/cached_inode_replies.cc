@@ -40,7 +40,31 @@ bool CachedInode::has_conflicting_reply() const {
   return absl::c_any_of(binding_replies_, [this](auto& reply) { return is_conflicting(reply); });
 }
 
+bool CachedInode::has_conflicting_open() const {
+  return absl::c_any_of(binding_replies_, [this](const BindingReply& reply) {
+    return reply.kind == BindingReply::Kind::open && is_conflicting(reply);
+  });
+}
+
+void CachedInode::record_seek_reply(SentReply reply) {
+  seek_reply_ = std::move(reply);
+  seek_reply_time_ = context_.runtime.get_time();
+}
+
+// The reply has the kernel's own size, so its caller waits for no page before it returns.
+void CachedInode::check_seek_reply() {
+  if (!seek_reply_) return;
+  const ReplyState state = context_.kernel.check_reply(*seek_reply_);
+  if (state == ReplyState::pending) return;
+  if (!*seek_reply_->is_written) seek_reply_time_ = context_.runtime.get_time();
+  if (state != ReplyState::unobservable ||
+      context_.runtime.get_time() >= seek_reply_time_ + kBriefWaitTime) {
+    seek_reply_.reset();
+  }
+}
+
 void CachedInode::record_lock_holder() {
+  seek_reply_.reset();
   has_unapplied_extension_ = false;
   retire_replies([](const BindingReply& reply) { return reply.kind != BindingReply::Kind::open; });
 }
@@ -116,6 +140,15 @@ Task<> CachedInode::wait_briefly_for_replies() {
   while (is_watching_replies_ && context_.runtime.get_time() < deadline) {
     co_await context_.runtime.wait_until(state_changed_, deadline);
   }
+}
+
+// The fence cannot do that repair in time for a copy_file_range that it does not recognize.
+Task<> CachedInode::update_after_replies() {
+  if (!is_awaiting_replies()) co_return;
+  co_await wait_briefly_for_replies();
+  if (!has_conflicting_reply()) co_return;
+  distrust_size();
+  co_await update_or_fence();
 }
 
 void CachedInode::record_acknowledgement() {

@@ -69,7 +69,7 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
   if (flags != 0) co_return ErrorCode::invalid_argument;
   client::FileHandle& destination = request.get_file_handle(destination_info);
   CacheOwner& cache = request.mount.cache;
-  const Upcall source = request.upcall;
+  Upcall source = request.upcall;
   request.upcall.node_id = destination_id;
   cache.record_lock_holder(destination_id);
   co_await cache.flush_writes(destination.get_inode());

@@ -39,6 +39,7 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall.node_id, file, access_mask));
   const fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
   absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };
+  if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
   co_await mount.cache.finish_open(request.upcall.node_id);
   if ((info.flags & O_TRUNC) != 0) {
     const operation::SetAttributes truncation{
@@ -78,6 +79,7 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
     mount.files.take_object(open.fh);
     co_return status.error();
   }
+  if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
   co_return CreateReply{make_entry_reply(request, node, file.get_attributes_at_open()), open};
 }
 
