@@ -22,7 +22,12 @@ which writes it back, and is forgotten afterwards. A mapping of more than that i
 The kernel changes a page too: after a reply lowers the size, its caller zeroes the rest of the last page. On a lagging mount that caller often waited for a READ
 of the page, which was then answered from a version that had grown again. Those zeros passed for stores, and overwrote another host's appends in every round of a
 recorded test; the model had no such step. Now zeros beyond that size are ignored in a page that was served within 100 ms of such a reply, and the page is dropped at once.
-The price is that a real store of zeros there, within those milliseconds, is lost as if it had preceded the truncation.
+The price is that a real store of zeros there, within those milliseconds, is lost.
+
+That is a defect, because no serial order explains it. Zeros are ignored only where the served page has data beyond the truncation, so the file may have grown again.
+A process can load one of those new bytes, store zero over it and call `msync`. Its store then follows both the truncation and the append, yet the appended byte stays.
+The written page cannot tell the kernel's zeros from the process's, so a fix must not serve such a page until the caller that lowered the size has finished.
+That caller waits for the READ, which would therefore have to fail, and a fault that fails twice is a `SIGBUS`. This is not built.
 
 ## Committing them
 
