@@ -85,8 +85,9 @@ def test_scattered_stores_take_one_commit_for_each_block(cluster: Cluster) -> No
     (first / "file").write_bytes(os.urandom(2 * MIB))
     data = os.urandom(2 * MIB)
     with map_file(first / "file") as (_, mapping):
-        mapping[:] = data
+        # First, because its child process closes the descriptor, which writes the stores back.
         initial_count = sum_metrics(cluster, "mutations_total")
+        mapping[:] = data
         mapping.flush()
         assert 0 < sum_metrics(cluster, "mutations_total") - initial_count < 100
     assert (second / "file").read_bytes() == data
