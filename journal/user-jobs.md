@@ -1,0 +1,130 @@
+# What the rewrite for correctness cost the jobs of users
+
+Between `c021cf0` and `e02a5d9`, the mount, its caches, permissions and the copier were rewritten for correctness, and
+nothing had been timed. The existing benchmarks issue synthetic operations, so [`scripts/benchmark jobs`](../docs/bench.md#user-jobs)
+was added to run ordinary programs.
+
+**In a container, jobs on small files take 1.1 to 5 times as long as before, and 14 mounts no longer sustain 20,000 ops/s.**
+The client library, large files and `quorumfs cp` are about level. None of the regressions is fixed yet.
+
+## Counting upcalls
+
+| Option | Outcome |
+| --- | --- |
+| A metric of the daemon | The released binary has none, and neither have other filesystems |
+| The daemon's `write` calls in `/proc` | They include notifications and wake-ups, and do not tell the type |
+| The tracepoint `fuse_request_send`, in counters that the job inherits | Chosen. It counts by type, for any FUSE filesystem |
+
+## Runs
+
+One 32-core virtual machine ran the two commits alternately, three times each, with default settings, inside a PID namespace.
+Its vCPUs waited 33 and 43 s for the host in the first pair of runs, and at most 8 s in each of the others.
+
+```sh
+scripts/benchmark jobs --trees headers --files 750
+scripts/benchmark jobs --trees uneven large --files 200 --large-file-mib 256 --jobs cp-in cp-out upload download
+scripts/benchmark headline --files 200000 --duration 12 80000
+scripts/benchmark headline --files 200000 --duration 12 20000 --mounts 14 --caches 2
+quorumfs bench create --duration 3s --keep-files
+```
+
+Seconds for 750 headers, and upcalls / queries / commits per file, which hardly varied:
+
+| Job | `c021cf0` | `e02a5d9` | Counts before | Counts after |
+| --- | --- | --- | --- | --- |
+| `cp -r` in | 1.47, 1.70, 1.64 | 2.78, 2.45, 2.70 | 10.2 / 0.11 / 2.1 | 17.3 / 6.2 / 2.1 |
+| `cp -a` in | 2.35, 3.03, 2.55 | 4.17, 3.78, 3.94 | 15.1 / 0.31 / 4.4 | 22.6 / 7.8 / 4.5 |
+| `tar x` in | 3.24, 3.78, 3.43 | 4.92, 4.80, 4.64 | 14.0 / 0.21 / 6.6 | 21.8 / 7.0 / 6.6 |
+| `rsync -a` in | 3.68, 3.96, 3.53 | 6.29, 6.35, 6.47 | 24.0 / 1.4 / 6.7 | 39.3 / 14.6 / 6.7 |
+| `cp -r` out, strict | 1.27, 1.38, 1.33 | 2.83, 2.63, 2.86 | 16.9 / 2.2 / 0.26 | 27.2 / 11.4 / 0.23 |
+| The same again | 1.05, 1.17, 1.02 | 2.44, 2.34, 2.55 | 16.9 / 1.3 / 0.01 | 27.2 / 9.7 / 0.02 |
+| `cp -r` out, lagging | 1.29, 1.46, 1.44 | 2.22, 1.91, 2.14 | 10.2 / 4.5 / 0.12 | 27.2 / 2.2 / 0.02 |
+| The same again | 0.90, 1.03, 1.06 | 1.52, 1.33, 1.45 | 9.8 / 4.3 / 0.01 | 27.2 / 0.1 / 0.01 |
+| `cp -r` out, writable lagging | 1.18, 1.39, 1.38 | 1.76, 1.83, 1.93 | 10.2 / 4.5 / 0.12 | 27.2 / 2.2 / 0.01 |
+| The same again | 0.91, 0.94, 1.06 | 1.40, 1.39, 1.42 | 9.8 / 4.3 / 0.01 | 27.2 / 0.1 / 0 |
+| `find`, strict | 0.28, 0.30, 0.33 | 0.47, 0.46, 0.54 | 3.1 / 1.3 / 0.21 | 4.5 / 2.7 / 0.21 |
+| `find`, lagging | 0.26, 0.22, 0.23 | 0.27, 0.28, 0.29 | 3.1 / 1.4 / 0.11 | 4.5 / 1.2 / 0 |
+| `find`, writable lagging | 0.21, 0.18, 0.25 | 0.29, 0.26, 0.28 | 3.1 / 1.4 / 0.11 | 4.5 / 1.2 / 0 |
+| `ls -lR`, strict | 0.32, 0.40, 0.43 | 1.88, 1.90, 1.79 | 6.7 / 1.2 / 0.21 | 23.0 / 11.3 / 0.22 |
+| `ls -lR`, lagging | 0.21, 0.29, 0.25 | 0.77, 0.81, 0.82 | 3.5 / 1.9 / 0.11 | 23.0 / 1.3 / 0 |
+| `ls -lR`, writable lagging | 0.25, 0.29, 0.27 | 0.82, 0.78, 0.80 | 3.5 / 1.8 / 0.11 | 23.0 / 1.3 / 0 |
+| `rm -rf` | 0.64, 0.70, 0.93 | 1.16, 1.12, 1.07 | 3.6 / 0.53 / 1.1 | 6.3 / 3.3 / 1.1 |
+| `quorumfs cp` in | 0.15, 0.16, 0.16 | 0.16, 0.14, 0.15 | 0 / 0 / 2.2 | 0 / 0 / 2.2 |
+| `quorumfs cp` out | 0.10, 0.12, 0.12 | 0.16, 0.12, 0.15 | 0 / 2.2 / 0 | 0 / 1.1 / 0.01 |
+| `quorumfs clone` | 0.10, 0.09, 0.08 | 0.09, 0.08, 0.09 | 0 / 1.2 / 3.2 | 0 / 0.11 / 4.3 |
+
+| Job, in seconds | `c021cf0` | `e02a5d9` |
+| --- | --- | --- |
+| Uneven: `cp -r` in | 0.61, 0.78, 0.67 | 0.91, 0.95, 0.90 |
+| Uneven: `cp -r` out, strict | 0.45, 0.46, 0.43 | 0.74, 0.90, 0.78 |
+| The same again | 0.30, 0.32, 0.33 | 0.64, 0.69, 0.68 |
+| Uneven: `cp -r` out, lagging | 0.54, 0.43, 0.53 | 0.59, 0.58, 0.67 |
+| The same again | 0.34, 0.30, 0.30 | 0.37, 0.41, 0.38 |
+| Uneven: `cp -r` out, writable lagging | 0.43, 0.43, 0.52 | 0.55, 0.54, 0.59 |
+| The same again | 0.29, 0.29, 0.30 | 0.37, 0.42, 0.40 |
+| Uneven: `quorumfs cp` in | 0.14, 0.14, 0.13 | 0.12, 0.14, 0.14 |
+| Uneven: `quorumfs cp` out | 0.07, 0.08, 0.07 | 0.06, 0.09, 0.08 |
+| 256 MiB: `cp` in | 2.44, 2.18, 2.41 | 2.25, 2.44, 2.19 |
+| 256 MiB: `cp` out, strict | 0.35, 0.34, 0.40 | 0.38, 0.40, 0.33 |
+| The same again | 0.42, 0.29, 0.33 | 0.31, 0.32, 0.26 |
+| 256 MiB: `cp` out, lagging | 0.60, 0.42, 0.60 | 0.58, 0.52, 0.50 |
+| The same again | 0.52, 0.29, 0.34 | 0.31, 0.29, 0.28 |
+| 256 MiB: `cp` out, writable lagging | 0.44, 0.41, 0.43 | 0.50, 0.43, 0.45 |
+| The same again | 0.38, 0.32, 0.33 | 0.30, 0.36, 0.31 |
+| 256 MiB: `quorumfs cp` in | 0.70, 0.63, 0.73 | 0.61, 0.66, 0.76 |
+| 256 MiB: `quorumfs cp` out | 0.23, 0.18, 0.20 | 0.18, 0.23, 0.20 |
+
+| Load | `c021cf0` | `e02a5d9` |
+| --- | --- | --- |
+| Library at 80,000 ops/s: p99 of reads, ms | 33, 35, 30 | 32, 33, 38 |
+| The same: p99 of mutations, ms | 30, 28, 26 | 23, 31, 30 |
+| The same: slowest operation, ms | 115, 124, 102 | 124, 131, 130 |
+| 14 mounts at 20,000 ops/s: completed per second | 19,935, 19,972, 19,978 | **5,505, 7,286, 7,498** |
+| The same: p99 of reads, ms | 21, 8, 14 | **15,991, 14,025, 13,763** |
+| The same: p99 of mutations, ms | 31, 23, 28 | **15,991, 14,025, 13,763** |
+| The same: errors, which include arrivals that never started | 0, 0, 0 | **118,562, 78,053, 73,955** |
+| Creates per second | 120,391, 139,262, 134,943 | 110,970, 133,947, 133,688 |
+
+The headline's faults fall into 12 s here instead of 60 s, so both commits miss its p99 of 10 ms.
+
+An earlier attempt, with 1,500 headers and further jobs, gave nothing for the new code: all three runs of `96b4889` exceeded the
+timeout of 240 s, where `c021cf0` took 190 to 203 s. MooseFS 3.0.117 (three copies) ran once in it, just before these runs of `c021cf0`:
+
+| Job, in seconds | MooseFS | `c021cf0`, strict |
+| --- | --- | --- |
+| `cp -r` in | 3.64 | 3.25, 3.07, 2.98 |
+| `cp -a` in | 3.65 | 5.68, 4.94, 5.22 |
+| `tar x` in | 4.31 | 7.10, 7.20, 6.78 |
+| `rsync -a` in | 8.24 | 7.57, 8.31, 7.25 |
+| `cp -r` out | 1.78 | 2.58, 2.77, 2.44 |
+| The same again | 1.24 | 2.36, 2.12, 2.15 |
+| `find` | 0.13 | 0.38, 0.49, 0.41 |
+| `ls -lR` | 0.47 | 0.61, 0.66, 0.69 |
+| `rm -rf` | 0.66 | 1.32, 1.51, 1.59 |
+| 256 MiB in | 0.74 | 2.16, 2.35, 2.09 |
+| 256 MiB out | 1.28 | 0.34, 0.53, 0.32 |
+
+## Causes
+
+The first guess was a cost that grows with the number of cached files. But reading 24,000 files took the daemon 1.3 to 1.8 s of CPU
+time for each 3,000 from first to last, against 1.1 to 1.4 s before, on a busy machine. That machine also showed equal counts for most jobs. The difference
+between the machines was the PID namespace, as `unshare --pid` then confirmed. These are upcalls / queries per file, for 100 headers:
+
+| Job | `c021cf0`, in a namespace | New, in the initial namespace | New, in a namespace |
+| --- | --- | --- | --- |
+| `cp -r` in | 8.9 / 0.16 | 8.9 / 0.18 | 14.6 / 5.0 |
+| `ls -lR`, strict | 5.5 / 1.4 | 10.3 / 1.6 | 17.7 / 8.8 |
+| `ls -lR`, lagging | 3.6 / 1.9 | 10.3 / 1.4 | 17.7 / 1.4 |
+
+1. A daemon outside the initial PID namespace [lets the kernel check permissions](mount-permissions.md#callers-outside-the-daemons-pid-namespace).
+   The kernel then sends a GETATTR for each component of a path, and on a strict mount nearly every one becomes a query. In the
+   headline, the busiest mount's event loop goes from 76-88% to 96-99% busy, and its queue grows without end.
+2. Lagging mounts [no longer let the kernel keep entries](kernel-cache-owner.md). `cp -r` out of one makes 6.7 lookups per file instead of 2.7.
+   In return it makes 2.3 queries instead of 4.7, and 0.1 instead of 4.4 the second time, which matters more on a real network.
+3. `ls -l` asks for the ACL of every file, by path. That doubles its lookups on a strict mount, and adds a GETXATTR that needs no query.
+4. `cp -a` [removes each directory's default ACL](acls.md), and a clone [takes four commits per file](copy-replacement.md) instead of three commits and a query.
+   The clone's time is unchanged.
+
+`quorumfs cp` out was suspected of using more CPU time. It used 0.21 to 0.22 s, against 0.23 to 0.24 s.
+
+The new code has not been timed in the initial PID namespace. There, only the causes 2 to 4 apply.
