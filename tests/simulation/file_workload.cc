@@ -12,6 +12,8 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kFileCount = 96;
+// The timeout of a session, less the longest interval between its renewals.
+constexpr Duration kMinSessionTime = 12s;
 
 class FileWorkload : public Workload {
  public:
@@ -69,8 +71,9 @@ class FileWorkload : public Workload {
                                      content);
   }
 
-  // A file that was opened before the unlink stays readable.
+  // A file that was opened before the unlink stays readable, until the session expires.
   Task<Status> unlink_file(Actor& actor, size_t index) {
+    const MonotonicTime earliest_expiry_time = actor.runtime.get_time() + kMinSessionTime;
     auto opened = co_await actor.client.open_file({}, get_location(index), R_OK | W_OK);
     if (opened.has_error(ErrorCode::not_found)) co_return {};
     const std::unique_ptr<client::FileHandle> handle = QFS_CO_TRY(std::move(opened));
@@ -78,8 +81,12 @@ class FileWorkload : public Workload {
     QFS_CO_TRY(co_await write_version(actor, files_[index], {},
                                       operation::Unlink{get_location(index)}, {}));
     if (actor.runtime.get_random().draw_bool(0.02)) co_await actor.runtime.sleep_for(8s);
-    const Buffer content =
-        flatten_chain(QFS_CO_TRY(co_await actor.client.read_file(*handle, 0, kMaxChunkSize)));
+    Result<BufferChain> bytes = co_await actor.client.read_file(*handle, 0, kMaxChunkSize);
+    if (bytes.has_error(ErrorCode::stale_inode) &&
+        actor.runtime.get_time() >= earliest_expiry_time) {
+      co_return ErrorCode::session_expired;
+    }
+    const Buffer content = flatten_chain(QFS_CO_TRY(std::move(bytes)));
     check_version(actor, index, minimum_index, compute_checksum(content.view()));
     co_return {};
   }
