@@ -22,7 +22,8 @@ never reaches the lookup, and in an outage the GETATTR fails first and harms not
 the entry: `EINTR` if the cluster is lost between the two requests, where a repetition fails properly, and `ENOMEM` if the kernel lets
 root pass but the server squashes it, and the name is a directory that the kernel holds.
 
-The price is the one that [the default avoids](mount-permissions.md): 17 upcalls instead of 9 for a path of depth 8.
+The price is the one that [the default avoids](mount-permissions.md): 17 upcalls instead of 9 for a path of depth 8. It was
+underestimated: [jobs on small files](user-jobs.md) take up to five times as long.
 
 The FUSE protocol does not announce the difference, and a probe would need a mount of its own, so the kernel's version decides. The
 commit that changed it was not found; 7.3 is the oldest version on which it was observed.

@@ -4,7 +4,7 @@ Between `c021cf0` and `e02a5d9`, the mount, its caches, permissions and the copi
 nothing had been timed. The existing benchmarks issue synthetic operations, so [`scripts/benchmark jobs`](../docs/bench.md#user-jobs)
 was added to run ordinary programs.
 
-**In a container, jobs on small files take 1.1 to 5 times as long as before, and 14 mounts no longer sustain 20,000 ops/s.**
+**Before Linux 7.3, jobs on small files take 1.1 to 5 times as long as before, and 14 mounts no longer sustain 20,000 ops/s.**
 The client library, large files and `quorumfs cp` are about level. None of the regressions is fixed yet.
 
 ## Counting upcalls
@@ -17,7 +17,7 @@ The client library, large files and `quorumfs cp` are about level. None of the r
 
 ## Runs
 
-One 32-core virtual machine ran the two commits alternately, three times each, with default settings, inside a PID namespace.
+One 32-core virtual machine ran the two commits alternately, three times each, with default settings, on Linux 6.18.
 Its vCPUs waited 33 and 43 s for the host in the first pair of runs, and at most 8 s in each of the others.
 
 ```sh
@@ -107,16 +107,17 @@ timeout of 240 s, where `c021cf0` took 190 to 203 s. MooseFS 3.0.117 (three copi
 ## Causes
 
 The first guess was a cost that grows with the number of cached files. But reading 24,000 files took the daemon 1.3 to 1.8 s of CPU
-time for each 3,000 from first to last, against 1.1 to 1.4 s before, on a busy machine. That machine also showed equal counts for most jobs. The difference
-between the machines was the PID namespace, as `unshare --pid` then confirmed. These are upcalls / queries per file, for 100 headers:
+time for each 3,000 from first to last, against 1.1 to 1.4 s before, on a busy machine. That machine also showed equal counts for most jobs. The second guess
+was a PID namespace, because `unshare --pid` reproduced the counts. That was wrong too: the machines ran Linux 6.18 and 7.3, and an older kernel
+selects the same mode as a namespace. These are upcalls / queries per file, for 100 headers:
 
-| Job | `c021cf0`, in a namespace | New, in the initial namespace | New, in a namespace |
+| Job | `c021cf0` | New | New, with checks in the kernel |
 | --- | --- | --- | --- |
 | `cp -r` in | 8.9 / 0.16 | 8.9 / 0.18 | 14.6 / 5.0 |
 | `ls -lR`, strict | 5.5 / 1.4 | 10.3 / 1.6 | 17.7 / 8.8 |
 | `ls -lR`, lagging | 3.6 / 1.9 | 10.3 / 1.4 | 17.7 / 1.4 |
 
-1. A daemon outside the initial PID namespace [lets the kernel check permissions](mount-permissions.md#callers-outside-the-daemons-pid-namespace).
+1. The kernel checks permissions [before Linux 7.3](mount-lookup-errors.md), and for a daemon [in a PID namespace](mount-permissions.md#callers-outside-the-daemons-pid-namespace).
    The kernel then sends a GETATTR for each component of a path, and on a strict mount nearly every one becomes a query. In the
    headline, the busiest mount's event loop goes from 76-88% to 96-99% busy, and its queue grows without end.
 2. Lagging mounts [no longer let the kernel keep entries](kernel-cache-owner.md). `cp -r` out of one makes 6.7 lookups per file instead of 2.7.
@@ -127,4 +128,14 @@ between the machines was the PID namespace, as `unshare --pid` then confirmed. T
 
 `quorumfs cp` out was suspected of using more CPU time. It used 0.21 to 0.22 s, against 0.23 to 0.24 s.
 
-The new code has not been timed in the initial PID namespace. There, only the causes 2 to 4 apply.
+## Options against the first cause
+
+None is built.
+
+| Option | Verdict |
+| --- | --- |
+| Answer these GETATTRs from binding leases | Wrong. The request is the same as that of a `stat` of the directory, and such a lease does not cover its times or link count |
+| The same, if `/proc` shows a call other than a `stat` | Correctness would rest on `/proc` again, and every path of a `stat` would still pay |
+| A lease on all attributes of a directory | Right, and removes the queries for directories that rarely change. The upcalls stay: lagging mounts make no such queries, and `cp -r` out of one still takes 1.5 times as long |
+| No checks in the kernel, and `ENOMEM` for a failed lookup of a name above a mount or a working directory | As fast as before, but a denial or an outage then has the wrong errno wherever a process works |
+| Let the kernel cache the attributes of directories, behind [the barrier](kernel-cache-owner.md#entries) | The only one that removes the upcalls too. It belongs with cached entries |
