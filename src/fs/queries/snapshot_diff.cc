@@ -302,6 +302,7 @@ class PageBuilder {
     Attributes attributes = file.base.attributes;
     attributes.link_count = file.target.attributes.link_count;
     attributes.change_time = file.target.attributes.change_time;
+    attributes.move_count = file.target.attributes.move_count;
     if (attributes != file.target.attributes) co_return true;
     if (file.base.content_version != file.target.content_version) co_return true;
     const Key prefix = make_key(file.inode, InodePart::xattr);
