@@ -84,8 +84,9 @@ Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan recor
   }
   if (!damaged_indexes.empty()) {
     const size_t index = damaged_indexes.front();
-    QFS_LOG(warning, "repairing damaged chunks: chunk_count={} first: {} error={}", damaged_indexes.size(),
-            chunk::format_chunk_id(records[index].chunk.id), copies[index].error());
+    QFS_LOG(warning, "repairing damaged chunks: chunk_count={} first: {} error={}",
+            damaged_indexes.size(), chunk::format_chunk_id(records[index].chunk.id),
+            copies[index].error());
   }
   co_return missing;
 }
