@@ -24,7 +24,12 @@ of the page, which was then answered from a version that had grown again. Those 
 recorded test; the model had no such step. Now zeros beyond that size are ignored in a page that was served within 100 ms of such a reply, and the page is dropped at once.
 The price is that a real store of zeros there, within those milliseconds, is lost.
 
-That is a defect, because no serial order explains it. Zeros are ignored only where the served page has data beyond the truncation, so the file may have grown again.
+That first fix was incomplete. Beside 60 to 90 busy processes, `test_stores_undo_no_append_after_a_truncation` still lost an append in 7 of 117 runs. Reading
+found three gaps, and which of them caused the losses is not established. The kernel also zeroes after a reply that raises its size, or that is outdated
+and finds no pages; both are now discarded. Only the last reply was remembered, and only for 100 ms; now each is, until `/proc` shows that its caller has
+finished. The test then passed 167 of 167 runs under the same load.
+
+The lost store is a defect, because no serial order explains it. Zeros are ignored only where the served page has data beyond the truncation, so the file may have grown again.
 A process can load one of those new bytes, store zero over it and call `msync`. Its store then follows both the truncation and the append, yet the appended byte stays.
 The written page cannot tell the kernel's zeros from the process's, so a fix must not serve such a page until the caller that lowered the size has finished.
 That caller waits for the READ, which would therefore have to fail, and a fault that fails twice is a `SIGBUS`. This is not built.

@@ -141,7 +141,8 @@ Task<Status> MountModel::fetch_attributes(KernelModel::Inode& inode, bool seeks_
         co_await cache_.flush_writes(file);
         const Attributes attributes =
             QFS_CO_TRY(co_await cache_.get_attributes(upcall, file, seeks_end));
-        cache_.record_size_reply(inode.node_id, attributes.size, /*returns_entry=*/false);
+        cache_.record_size_reply(inode.node_id, attributes.size, upcall.thread_id,
+                                 /*returns_entry=*/false);
         co_return attributes.size;
       }));
   if (inode.attribute_version > sampled_version || inode.is_truncating) co_return {};

@@ -177,7 +177,8 @@ void CacheOwner::record_nested_request(Upcall& upcall) {
   if (inode) upcall.is_reply_written = inode->prolong_open(upcall.thread_id);
 }
 
-uint64_t CacheOwner::record_size_reply(uint64_t node_id, uint64_t size, bool returns_entry) {
+uint64_t CacheOwner::record_size_reply(uint64_t node_id, uint64_t size, pid_t thread_id,
+                                       bool returns_entry) {
   // A predecessor's inode must keep its inflated size, which no notification can restore once a
   // lookup has replaced it. An invalid size makes the kernel send no more requests about it.
   if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
@@ -186,7 +187,7 @@ uint64_t CacheOwner::record_size_reply(uint64_t node_id, uint64_t size, bool ret
     if (!old->second) return UINT64_MAX;
   }
   if (const auto inode = find_inode(node_id)) {
-    inode->record_size_reply(size);
+    inode->record_size_reply(size, thread_id);
     return size;
   }
   ClosedNode& closed = get_closed_node(node_id);

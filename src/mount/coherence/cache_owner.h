@@ -68,7 +68,7 @@ class CacheOwner final : public client::ExternalCache {
   // Call it for the attributes of a regular file in the reply to a GETATTR, or to a request that
   // `returns_entry`.
   // Returns the size to send.
-  uint64_t record_size_reply(uint64_t node_id, uint64_t size, bool returns_entry);
+  uint64_t record_size_reply(uint64_t node_id, uint64_t size, pid_t thread_id, bool returns_entry);
 
   // Returns the current attributes of `file`, once the kernel's size is no smaller. If it
   // `seeks_end`, the size is no larger either.

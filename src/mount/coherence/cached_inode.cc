@@ -82,18 +82,20 @@ void CachedInode::expect_size(uint64_t end_offset) {
   may_discard_read_ = true;
 }
 
-void CachedInode::record_size_reply(uint64_t size) {
+void CachedInode::record_size_reply(uint64_t size, pid_t thread_id) {
   // The kernel would raise its size before it drops the zeros that pad the last page.
   const bool exposes_padding =
       min_size_ == max_size_ && size > max_size_ && may_expose_padding(size);
-  // It would zero the end of a mapped page. An invalidation follows if the file has shrunk.
-  const bool cuts_mapping =
-      mapper_count_ > 0 && size < version_.attributes.size && (has_pages_ || !page_reads_.empty());
+  // After any change of its size, the kernel zeroes the end of the last page, which may be mapped
+  // and longer by then. So only a reply that is needed to lower the size may change it. An
+  // invalidation follows if the file has another size than the newest version.
+  const bool lowers_size = size >= version_.attributes.size && size < max_size_;
+  const bool keeps_size = size == min_size_ && size == max_size_ && !has_unapplied_extension_;
+  const bool cuts_mapping = mapper_count_ > 0 && !lowers_size && !keeps_size;
   if (is_readable() && (context_.is_suspended || exposes_padding || cuts_mapping)) {
     return discard_replies();
   }
-  if (mapper_count_ > 0 && size >= version_.attributes.size && size < max_size_)
-    record_shrink(size);
+  if (mapper_count_ > 0 && lowers_size) record_shrink(size, thread_id);
   widen_bounds(size);
 }
 

@@ -89,7 +89,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool may_expose_padding(uint64_t size) const { return has_pages_ && size > get_target_size(); }
 
   // Records a reply that the kernel ignores if its size has changed since the request began.
-  void record_size_reply(uint64_t size);
+  void record_size_reply(uint64_t size, pid_t thread_id);
 
   // Returns the size for the reply to a SETATTR or LINK.
   uint64_t get_reply_size() const;
@@ -155,7 +155,14 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // An unanswered READ, which holds the locks of its pages.
   struct PageRead : AutoUnlinkHook {
     ByteRange range;
-    uint64_t shrunk_size = UINT64_MAX;  // A caller may be waiting to zero the page from here.
+    MonotonicTime start_time;
+  };
+
+  // A reply that may lower the size, after which its caller zeroes the rest of the last page.
+  struct Shrink {
+    uint64_t size = 0;
+    SentReply progress;
+    MonotonicTime send_time;
   };
 
   uint64_t get_target_size() const;
@@ -163,7 +170,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void widen_bounds(uint64_t size);
   void raise_max_size(uint64_t size);
   void discard_replies();
-  void record_shrink(uint64_t size);
+  void record_shrink(uint64_t size, pid_t thread_id);
+  void retire_shrinks(pid_t thread_id = kAnonymousThreadId);
   void distrust_zeros(uint64_t offset);
   Task<> run_updates(std::shared_ptr<CachedInode> self);
   Task<> lower_fence_after_update(std::shared_ptr<CachedInode> self);
@@ -214,8 +222,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // and because of a reply until this time.
   std::optional<uint64_t> grown_lapse_number_;
   MonotonicTime undersized_time_;
-  uint64_t shrunk_size_ = UINT64_MAX;  // In the last reply that may lower the size.
-  MonotonicTime shrink_time_;
+  std::vector<Shrink> shrinks_;
 
   ByteRange stale_range_;
   AutoUnlinkList<PageRead> page_reads_;

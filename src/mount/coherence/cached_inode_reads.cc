@@ -6,8 +6,9 @@ namespace {
 
 // For this long, a READ that a change has overtaken may delay the next change.
 constexpr Duration kShownReadTimeout = 100ms;
-// From a reply that lowers the size until its caller waits for the last page.
-constexpr Duration kMaxShrinkTime = 100ms;
+// From a reply that lowers the size until it is written. A caller that /proc does not show is
+// assumed to wait for the last page by then.
+constexpr Duration kMinShrinkTime = 100ms;
 
 Task<> forward_data(Task<Result<client::FileData>> read, Future<Result<client::FileData>> outcome) {
   outcome.set_value(co_await read);
@@ -21,8 +22,8 @@ bool includes_version(const client::FileVersion& version, const client::FileVers
 
 Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, ByteRange range,
                                                   pid_t thread_id) {
-  PageRead read{.range = range};
-  if (context_.runtime.get_time() < shrink_time_ + kMaxShrinkTime) read.shrunk_size = shrunk_size_;
+  PageRead read{.range = range, .start_time = context_.runtime.get_time()};
+  retire_shrinks(thread_id);
   page_reads_.push_back(read);
   state_changed_.notify_all();
   co_await context_.write_buffers.flush_buffer(file.get_inode());
@@ -72,7 +73,10 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     if (mapper_count_ > 0) {
       context_.served_pages.record_read(node_id_, range, flatten_chain(data->bytes).view());
       context_.pages_served.notify_all();
-      if (read.shrunk_size < range.end) distrust_zeros(read.shrunk_size);
+      retire_shrinks();
+      for (const Shrink& shrink : shrinks_) {
+        if (shrink.size >= range.begin && shrink.size < range.end) distrust_zeros(shrink.size);
+      }
     }
     co_return std::move(data->bytes);
   }
@@ -82,13 +86,25 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
 
 // After it has lowered the size, the caller zeroes the rest of the last page. If it has to wait for
 // a READ of that page, the file may have grown again by then.
-void CachedInode::record_shrink(uint64_t size) {
-  shrunk_size_ = size;
-  shrink_time_ = context_.runtime.get_time();
-  for (PageRead& read : page_reads_) {
-    if (size >= read.range.begin) read.shrunk_size = std::min(read.shrunk_size, size);
-  }
+void CachedInode::record_shrink(uint64_t size, pid_t thread_id) {
+  retire_shrinks(thread_id);
+  const SentReply progress{thread_id, std::make_shared<WriteFlag>(true)};
+  shrinks_.push_back({size, progress, context_.runtime.get_time()});
   distrust_zeros(size);
+}
+
+// Forgets those whose callers have finished, as `thread_id` has if it makes a new request.
+void CachedInode::retire_shrinks(pid_t thread_id) {
+  const MonotonicTime now = context_.runtime.get_time();
+  const MonotonicTime read_time = page_reads_.empty() ? now : page_reads_.front().start_time;
+  const auto has_finished = [&](Shrink& shrink) {
+    if (thread_id != kAnonymousThreadId && shrink.progress.thread_id == thread_id) return true;
+    if (now < shrink.send_time + kMinShrinkTime) return false;
+    const ReplyState state = context_.kernel.check_reply(shrink.progress);
+    if (state != ReplyState::unobservable) return state == ReplyState::applied;
+    return read_time >= shrink.send_time + kMinShrinkTime;
+  };
+  shrinks_.erase(std::remove_if(shrinks_.begin(), shrinks_.end(), has_finished), shrinks_.end());
 }
 
 // The page is dropped at once, so that a real store of zeros soon counts again.
