@@ -128,6 +128,21 @@ selects the same mode as a namespace. These are upcalls / queries per file, for 
 
 `quorumfs cp` out was suspected of using more CPU time. It used 0.21 to 0.22 s, against 0.23 to 0.24 s.
 
+## The headline on Linux 7.3
+
+Twelve of its 14 mounts are lagging, so the second cause alone halves the rate. Each row is one run of 12 s, on an otherwise idle machine.
+
+| Build | Offered ops/s | Completed | Replies to the kernel per second, before the faults | Busiest mount's loop |
+| --- | --- | --- | --- | --- |
+| `c021cf0` | 20,000 | 20,024 | 119,000 | 75% |
+| `f6dfc5e` | 20,000 | 10,466 | 119,000 | 95% |
+| With the experiment below | 20,000 | 9,830 | 116,000 | 86% |
+| The same | 15,000 | 10,810 | 108,000 | 85% |
+| The same | 10,000 | 9,965, with a p99 of 99 ms | 96,000 | 70% |
+
+So an operation takes about 10 replies instead of 6. In a profile of that mount, reading the caller's user namespace took 17% of the loop's time, and
+a `stat` of other files, probably the scan for working directories, 12% of the process's. Keeping `/proc/TID/ns/user` open with `O_PATH` did not raise the rate, and was dropped.
+
 ## Options against the first cause
 
 None is built.
