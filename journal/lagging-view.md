@@ -92,3 +92,8 @@ A node that misses one probe costs its mounts their subscriptions, and so one qu
 node soon gets more time for its probes, but whether that prevents a feedback loop at the peak was not measured.
 
 Strict clients share the cache; see [one-client-cache.md](one-client-cache.md).
+
+## A create that did not wait
+
+Each mutation on a lagging mount returns only after the view has reached it. A create relied on its open for that, and a write-only open does not wait. So
+`sendfile` and `getcwd` could then show a state from before the create. It appeared as one failure in 96 runs of a test of working directories. The create now waits too.

@@ -77,6 +77,10 @@ def test_asynchronous_read_after_a_marker_sees_earlier_appends(cluster: Cluster)
             assert read_asynchronously(reader) == b"data"
 
 
+def create_write_only(path: Path) -> None:
+    os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+
+
 def test_sendfile_after_an_own_mutation_sees_earlier_writes(cluster: Cluster) -> None:
     strict, lagging = mount_strict_and_lagging(cluster, "--writable")
     with (
@@ -88,6 +92,10 @@ def test_sendfile_after_an_own_mutation_sees_earlier_writes(cluster: Cluster) ->
             lambda: os.write(own, b"own"),
             lambda: os.ftruncate(own, 1),
             (lagging / "own").unlink,
+            *(
+                functools.partial(create_write_only, lagging / f"created-{index}")
+                for index in range(50)
+            ),
         ]
         for mutate in mutations:
             read_with_sendfile(reader)

@@ -72,6 +72,12 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
   const client::FileHandle& file = *handle;
   const Node node{file.get_inode()};
   const uint32_t access_mask = to_access_mask(info.flags);
+  // The kernel's caches must be as new as the create. An open for reading has waited already.
+  if ((access_mask & R_OK) == 0 && !mount.client.is_view_current()) {
+    if (const Status status = co_await mount.client.wait_for_view(); !status) {
+      co_return make_error(ErrorCode::timeout, "the create ran, but {}", status.error());
+    }
+  }
   const fuse_open_out open = register_file(mount, node, std::move(handle), access_mask);
   request.upcall.node_id = to_underlying(node.inode);
   const Status status = mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh);
