@@ -1,4 +1,4 @@
-"""Measures the headline: the studio workload at a fixed rate while masters fail.
+"""Measures the headline: a mixed workload at a fixed rate while masters fail.
 
 Run it as `scripts/benchmark headline`. It prints one JSON line for each rate, whose
 `costs_per_second` are measured before the first fault.
@@ -15,7 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from harness.bench import create_argument_parser, open_temporary_cluster
+from harness.bench import add_mount_options_argument, create_argument_parser, open_temporary_cluster
 from harness.bench_run import summarize_report
 from harness.cluster import Cluster
 from harness.command import BINARY
@@ -31,10 +31,12 @@ DISK_FAULTS = ["stall-sequencer-disk", "stall-follower-disk"]
 def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser(__doc__)
     parser.add_argument("rates", type=int, nargs="+", help="operations per second of each run")
+    parser.add_argument("--workload", choices=["studio", "farm"], default="studio")
     parser.add_argument("--duration", type=int, default=60, help="seconds per run")
     parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--size-divisor", type=int, default=1000)
     parser.add_argument("--mounts", type=int, default=0, help="0 uses the client library")
+    add_mount_options_argument(parser)
     parser.add_argument("--client-skew", type=float, default=1, help="0 loads all clients equally")
     parser.add_argument("--caches", type=int, default=1)
     parser.add_argument("--page-cache-size", default="1GiB")
@@ -71,15 +73,15 @@ def inject_fault(cluster: Cluster, disks: dict[str, LoopDisk], fault: str) -> No
         cluster.resume_node(name)
 
 
-def mount_nodes(cluster: Cluster, mount_count: int) -> list[str]:
+def mount_nodes(cluster: Cluster, mount_count: int, options: list[str]) -> list[str]:
     """Mounts one master for each six mounts of read nodes. Returns the options for bench."""
     masters = cluster.get_node_names("master")
     read_nodes = [name for name in cluster.get_node_names() if name not in masters]
     for index in range(mount_count):
         if index % 7 == 6:
-            cluster.mount_node(masters[index // 7 % len(masters)])
+            cluster.mount_node(masters[index // 7 % len(masters)], *options)
         else:
-            cluster.mount_node(read_nodes[index % len(read_nodes)], "--writable")
+            cluster.mount_node(read_nodes[index % len(read_nodes)], "--writable", *options)
     paths = ",".join(str(mount.path) for mount in cluster.mounts)
     return [f"--mounts={paths}"] if paths else []
 
@@ -157,11 +159,11 @@ def measure_rates(
     faults: list[Callable[[], None]] = [
         functools.partial(inject_fault, cluster, disks, fault) for fault in arguments.faults
     ]
-    options = ["bench", "studio", f"--files={arguments.files}"]
+    options = ["bench", arguments.workload, f"--files={arguments.files}"]
     options.append(f"--client-skew={arguments.client_skew}")
     options.append(f"--size-divisor={arguments.size_divisor}")
     cluster.run_client_command(*options, "--populate-only", timeout=3600)
-    options += mount_nodes(cluster, arguments.mounts)
+    options += mount_nodes(cluster, arguments.mounts, arguments.mount_options)
     for index, rate in enumerate(arguments.rates):
         cluster.start_all_nodes()
         first_term = get_term(cluster)

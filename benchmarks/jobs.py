@@ -17,7 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness import BINARY, Cluster, run_command, wait_until
-from harness.bench import create_argument_parser, open_cluster
+from harness.bench import add_mount_options_argument, create_argument_parser, open_cluster
 from harness.command import Argument
 from harness.process import get_cpu_seconds
 from harness.source_tree import (
@@ -197,6 +197,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--trees", nargs="+", choices=TREES, default=TREES)
     parser.add_argument("--files", type=int, default=3000, help="in `headers` and in `uneven`")
     parser.add_argument("--large-file-mib", type=int, default=512)
+    add_mount_options_argument(parser)
     parser.add_argument("--writer", type=Path, help="a directory of a mounted filesystem")
     parser.add_argument(
         "--readers", type=Path, nargs="+", help="that directory on other mounts; default: --writer"
@@ -210,16 +211,16 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def mount_cluster(cluster: Cluster) -> Filesystem:
+def mount_cluster(cluster: Cluster, options: list[str]) -> Filesystem:
     """Gives each mount a node of its own, so that no reader warms a cache for another."""
     cluster.start_all_nodes(caches=2)
     # Both strict mounts use followers, as most clients do, whichever master was elected.
     _, writer_node, reader_node, *_ = cluster.rank_masters()
-    writer = cluster.mount_node(writer_node).path
+    writer = cluster.mount_node(writer_node, *options).path
     readers = {
-        "strict": cluster.mount_node(reader_node).path,
-        "lagging": cluster.mount_node("cache-1").path,
-        "writable": cluster.mount_node("cache-2", "--writable").path,
+        "strict": cluster.mount_node(reader_node, *options).path,
+        "lagging": cluster.mount_node("cache-1", *options).path,
+        "writable": cluster.mount_node("cache-2", "--writable", *options).path,
     }
     os.environ["QUORUMFS_CONFIG"] = str(cluster.config_path)
     return Filesystem(writer, readers, cluster)
@@ -245,7 +246,8 @@ def main() -> None:
             paths = arguments.readers or [arguments.writer]
             filesystem = Filesystem(writer, {str(path): path / writer.name for path in paths}, None)
         else:
-            filesystem = mount_cluster(cleanup.enter_context(open_cluster(scratch / "cluster")))
+            cluster = cleanup.enter_context(open_cluster(scratch / "cluster"))
+            filesystem = mount_cluster(cluster, arguments.mount_options)
         for tree_name in dict.fromkeys(arguments.trees):
             tree = create_tree(scratch / tree_name, arguments)
             for name in dict.fromkeys(arguments.jobs):

@@ -12,6 +12,7 @@ def test_every_workload_runs_through_the_library(cluster: Cluster) -> None:
     for arguments in [
         [*SMALL_STUDIO, "--concurrency=16"],
         [*SMALL_STUDIO, "--rate=500", "--nodes=master-2,slave-1,cache-1"],
+        ["farm", *SMALL_STUDIO[1:], "--concurrency=16"],
         ["create", "--duration=500ms", "--concurrency=16", "--json"],
         ["stream-write", "--file-size=3MB", "--concurrency=2", "--json"],
         ["stream-read", "--file-size=3MB", "--nodes=cache-1", "--json"],
@@ -28,6 +29,17 @@ def test_open_loop_has_the_requested_rate_and_mix(scratch_directory: Path) -> No
     assert 0.25 < report["mutations_per_second"] / report["ops_per_second"] < 0.35
     assert len(report["latency_by_operation"]) == 12
     assert not list(scratch_directory.glob("bench/run-*"))
+
+
+def test_farm_threads_share_the_directories_of_their_client(scratch_directory: Path) -> None:
+    arguments = ["--mounts", f"{scratch_directory},{scratch_directory}", "--rate=5000", "--seed=1"]
+    arguments += ["--concurrency=8", "--directories=3", "--common-percent=25", "--keep-files"]
+    report = json.loads(run_quorumfs("bench", "farm", *SMALL_STUDIO[1:], *arguments).stdout)
+    assert {"create", "write", "setattr", "rename", "unlink"} < set(report["latency_by_operation"])
+    directories = list(scratch_directory.glob("bench/run-*"))
+    assert len(directories) == 1 + 2 * 3
+    outputs = [path for directory in directories for path in directory.iterdir()]
+    assert outputs and all(path.is_file() for path in outputs)
 
 
 def test_wrong_data_fails_the_run(scratch_directory: Path) -> None:

@@ -30,6 +30,8 @@ struct BenchOptions {
   uint64_t file_count = 0;
   uint64_t size_divisor = 1;
   double mutation_percent = 30;
+  size_t directory_count = 8;
+  double common_percent = 2;
   uint64_t file_size = 0;
   uint64_t block_size = kMiB;
   bool only_populates = false;

@@ -7,12 +7,16 @@ constexpr uint64_t kTransferSize = 4 * kMiB;
 
 }  // namespace
 
-Task<Status> FileAccess::write_file(const Location& file, OpenMode mode, FileContent content) {
-  const auto handle = QFS_CO_TRY(co_await open_file(file, mode));
+Task<Status> OpenFile::write_content(FileContent content) {
   for (uint64_t offset = 0; offset < content.size; offset += kTransferSize) {
-    QFS_CO_TRY(co_await handle->write_at(offset, generate_bytes(content, offset, kTransferSize)));
+    QFS_CO_TRY(co_await write_at(offset, generate_bytes(content, offset, kTransferSize)));
   }
   co_return {};
+}
+
+Task<Status> FileAccess::write_file(const Location& file, OpenMode mode, FileContent content) {
+  const auto handle = QFS_CO_TRY(co_await open_file(file, mode));
+  co_return co_await handle->write_content(content);
 }
 
 Task<Status> FileAccess::verify_file(const Location& file, FileContent content) {

@@ -17,6 +17,10 @@ class OpenFile {
   virtual ~OpenFile() = default;
   virtual Task<Result<BufferChain>> read_at(uint64_t offset, uint64_t size) = 0;
   virtual Task<Status> write_at(uint64_t offset, Buffer data) = 0;
+  // A write of the client library is durable when it returns.
+  virtual Task<Status> sync_data() { co_return {}; }
+
+  Task<Status> write_content(FileContent content);
 };
 
 // One client of the filesystem: a session of the client library, or a mount point. Workloads use

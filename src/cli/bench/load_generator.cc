@@ -254,6 +254,8 @@ class LoadGenerator {
     return workload_.create_actor(
         {.files = driver_.get_client(client_index),
          .number = number,
+         .client_index = client_index,
+         .run_directories = run_directories_,
          .directory = client::join_location(run_directories_[number % run_directories_.size()],
                                             fmt::format("actor-{}", number)),
          .seed = derive_seed(options_.seed, number)});

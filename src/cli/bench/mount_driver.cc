@@ -27,6 +27,8 @@ class MountFile final : public OpenFile {
     co_return syncs_writes_ ? file_.sync() : Status();
   }
 
+  Task<Status> sync_data() override { co_return file_.sync(); }
+
  private:
   const PosixFile file_;
   const bool syncs_writes_;

@@ -1,4 +1,4 @@
-// The workloads that repeat one operation. The studio workload has files of its own.
+// The workloads that repeat one operation. The others have files of their own.
 #include "cli/bench/workload.h"
 
 #include "base/text.h"

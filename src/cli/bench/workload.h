@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <span>
 
 #include "cli/bench/bench_options.h"
 #include "cli/bench/file_access.h"
@@ -40,7 +41,7 @@ struct Outcome {
 Outcome make_outcome(OperationType type, const Location& location, Status status,
                      uint64_t size = 0);
 
-// A sequential program on one client. It changes only its own directory, so the right answer to
+// A sequential program on one client. It changes only its own files, so the right answer to
 // each of its operations is known exactly.
 class Actor {
  public:
@@ -52,7 +53,9 @@ class Actor {
 struct ActorContext {
   FileAccess& files;
   uint64_t number = 0;
-  Location directory;  // The actor's own name, which does not exist yet.
+  size_t client_index = 0;
+  std::span<const Location> run_directories;
+  Location directory;  // The actor's own name in one of `run_directories`. It does not exist yet.
   uint64_t seed = 0;
 };
 
@@ -74,9 +77,11 @@ struct Workload {
   std::shared_ptr<const Dataset> dataset;  // May be null.
   bool has_mutations = true;
   std::function<std::unique_ptr<Actor>(ActorContext)> create_actor;  // Thread-safe.
+  size_t run_directory_count = 0;  // Zero for as many as keep the actors from waiting.
 };
 
 Workload make_studio_workload(const BenchOptions& options);
+Workload make_farm_workload(const BenchOptions& options);
 Workload make_create_workload(const BenchOptions& options);
 Workload make_stream_write_workload(const BenchOptions& options);
 Workload make_stream_read_workload(const BenchOptions& options);

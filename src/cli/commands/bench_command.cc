@@ -26,6 +26,7 @@ struct WorkloadDefinition {
 
 const std::map<std::string, WorkloadDefinition> kWorkloads = {
     {"studio", {make_studio_workload, 40, 512, 0}},
+    {"farm", {make_farm_workload, 40, 512, 0}},
     {"create", {make_create_workload, 40, 2048, 0}},
     {"stream-write", {make_stream_write_workload, 5, 16, 64 * kMiB}},
     {"stream-read", {make_stream_read_workload, 4, 4, 256 * kMiB}}};
@@ -83,7 +84,8 @@ Status run_workload(const BenchOptions& options, Driver& driver, Driver& setup_d
       fmt::format("{}/run-{:08x}{:08x}", options.directory, entropy(), entropy());
   // The kernel runs one mkdir at a time in a directory. With one parent for all actors, a short
   // pause would add actors whose mkdir calls occupy every thread, which would add more actors.
-  const size_t directory_count = driver.has_event_loops() ? 1 : 64;
+  size_t directory_count = driver.has_event_loops() ? 1 : 64;
+  if (workload.run_directory_count > 0) directory_count = workload.run_directory_count;
   std::vector<Location> run_directories;
   for (size_t index = 0; index < directory_count; ++index) {
     run_directories.push_back(client::make_location(fmt::format("{}-{}", run_prefix, index)));
@@ -178,15 +180,26 @@ void add_file_options(CLI::App& parser, BenchOptions& options) {
       ->capture_default_str();
   parser
       .add_option("--files", options.file_count,
-                  "studio, stream-read: files in the tree that is read")
+                  "studio, farm, stream-read: files in the tree that is read")
       ->check(CLI::Range(int64_t{1}, int64_t{10'000'000'000}));
   parser
       .add_option("--size-divisor", options.size_divisor,
-                  "studio: divides the file sizes, of mean 280 kB")
+                  "studio, farm: divides the file sizes, of mean 280 kB")
       ->check(CLI::Range(1, 1'000'000'000))
       ->capture_default_str();
   parser
-      .add_option("--mutation-percent", options.mutation_percent, "studio: the share of mutations")
+      .add_option("--mutation-percent", options.mutation_percent,
+                  "studio, farm: the share of mutations")
+      ->check(CLI::Range(0.0, 100.0))
+      ->capture_default_str();
+  parser
+      .add_option("--directories", options.directory_count,
+                  "farm: output directories of each client")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  parser
+      .add_option("--common-percent", options.common_percent,
+                  "farm: the share of outputs in the directory of all clients")
       ->check(CLI::Range(0.0, 100.0))
       ->capture_default_str();
   add_size_option(parser, "--file-size", options.file_size,

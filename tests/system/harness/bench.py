@@ -23,6 +23,16 @@ def create_argument_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
+def add_mount_options_argument(parser: argparse.ArgumentParser) -> None:
+    """Sets `mount_options` to further arguments of `quorumfs mount`."""
+    parser.add_argument(
+        "--mount-options",
+        type=lambda text: ["-o", text],
+        default=[],
+        help="as for `mount -o`; default_permissions acts like a kernel before Linux 7.3",
+    )
+
+
 @contextlib.contextmanager
 def open_cluster(directory: Path) -> Iterator[Cluster]:
     """Yields a cluster that is not started yet. At the end, its logs go to stderr."""
