@@ -113,7 +113,7 @@ Task<Result<MountModel::Descriptor>> MountModel::create_file(Location location) 
     const client::FileHandle& file = *handle;
     upcall.node_id = to_underlying(file.get_inode());
     const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
-    QFS_CO_TRY(cache_.add_created_handle(upcall, file, access_mask_, descriptor.handle));
+    QFS_CO_TRY(co_await cache_.add_created_handle(upcall, file, access_mask_, descriptor.handle));
     co_return descriptor;
   };
   const Descriptor descriptor =

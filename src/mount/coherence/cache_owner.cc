@@ -30,9 +30,7 @@ CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
                        RestartState& restart_state, size_t max_served_size)
     : restart_state_(restart_state),
       write_buffers_(client.get_runtime(), client,
-                     [this](const MutationResult& result) {
-                       return wait_for_change(record_change(0, result, {}, true));
-                     }),
+                     std::bind_front(&CacheOwner::finish_buffered_write, this)),
       context_{client.get_runtime(), client, kernel,         fence,
                write_buffers_,       tasks_, max_served_size},
       closed_nodes_(kClosedNodeCount) {
@@ -128,10 +126,12 @@ Task<> CacheOwner::finish_open(uint64_t node_id) {
   co_await inode->update_kernel();
 }
 
-Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
-                                      uint32_t access_mask, uint64_t handle) {
+Task<Status> CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
+                                            uint32_t access_mask, uint64_t handle) {
+  upcall.has_waited_for_view = (access_mask & R_OK) != 0;  // In the client's open.
+  QFS_CO_TRY(co_await wait_for_view(upcall));
   old_nodes_.erase(upcall.node_id);
-  CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
+  CachedInode& inode = *QFS_CO_TRY(add_handle(upcall.node_id, file, access_mask));
   const uint64_t size = file.get_version().attributes.size;
   inode.add_handle(access_mask);
   inode.expect_size(size);
@@ -143,7 +143,7 @@ Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& 
     if (other.get() != &inode) other->record_version(file.get_version(), kWholeFile);
     other->start_update();
   }
-  return {};
+  co_return {};
 }
 
 void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask) {

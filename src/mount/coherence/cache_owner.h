@@ -18,6 +18,7 @@ struct Upcall {
   pid_t thread_id = kAnonymousThreadId;
   // Set by the CacheOwner once the reply must be sent without any further suspension.
   std::shared_ptr<WriteFlag> is_reply_written;
+  bool has_waited_for_view = false;  // See CacheOwner::wait_for_view.
 };
 
 // Decides all that the kernel caches, and keeps it within the promises. Of the live tree, that is
@@ -52,8 +53,8 @@ class CacheOwner final : public client::ExternalCache {
   // add_opened_handle, finish_open must follow. A created handle's reply must follow at once.
   Status add_opened_handle(uint64_t node_id, const client::FileHandle& file, uint32_t access_mask);
   Task<> finish_open(uint64_t node_id);
-  Status add_created_handle(Upcall& upcall, const client::FileHandle& file, uint32_t access_mask,
-                            uint64_t handle);
+  Task<Status> add_created_handle(Upcall& upcall, const client::FileHandle& file,
+                                  uint32_t access_mask, uint64_t handle);
   void remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask);
 
   // Call it for a request that has opened the file with O_APPEND.
@@ -95,6 +96,11 @@ class CacheOwner final : public client::ExternalCache {
 
   // Writes the mapped pages of `file` back and drops them, as each lock and unlock must.
   Task<> synchronize_mappings(InodeId file);
+
+  // On a lagging mount, the kernel's caches must be as new as an own mutation before a reply shows
+  // its outcome. This is the only wait for that. It waits once for each `upcall`, so a member that
+  // must record its reply afterwards calls it early.
+  Task<Status> wait_for_view(Upcall& upcall);
 
   // Runs the `mutation` of a SETATTR or LINK, and returns the attributes for its reply.
   Task<Result<Attributes>> change_attributes(Upcall& upcall, InodeId file, bool truncates,
@@ -150,7 +156,8 @@ class CacheOwner final : public client::ExternalCache {
   // cache_owner_writes.cc
   Inodes record_change(uint64_t node_id, const MutationResult& result, ByteRange changed_range,
                        bool changes_contents);
-  Task<Status> wait_for_change(Inodes inodes);
+  Task<Status> wait_for_change(Upcall& upcall, Inodes inodes);
+  Task<Status> finish_buffered_write(MutationResult result);
   Task<> evict_served_pages();
 
   // cache_owner_fence.cc

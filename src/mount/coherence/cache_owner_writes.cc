@@ -35,14 +35,23 @@ CacheOwner::Inodes CacheOwner::record_change(uint64_t node_id, const MutationRes
   return inodes;
 }
 
-Task<Status> CacheOwner::wait_for_change(Inodes inodes) {
+Task<Status> CacheOwner::wait_for_change(Upcall& upcall, Inodes inodes) {
   for (const auto& inode : inodes) {
     co_await inode->update_or_fence();
     if (inode->has_conflicting_open()) co_await inode->update_after_replies();
     inode->record_acknowledgement();
   }
-  if (context_.client.is_view_current()) co_return {};
+  co_return co_await wait_for_view(upcall);
+}
+
+Task<Status> CacheOwner::wait_for_view(Upcall& upcall) {
+  if (std::exchange(upcall.has_waited_for_view, true)) co_return {};
   co_return co_await context_.client.wait_for_view();
+}
+
+Task<Status> CacheOwner::finish_buffered_write(MutationResult result) {
+  Upcall upcall;
+  co_return co_await wait_for_change(upcall, record_change(0, result, {}, true));
 }
 
 Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data,
@@ -85,7 +94,8 @@ Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& resu
                                       ByteRange changed_range, uint64_t end_offset) {
   const auto inode = find_inode(upcall.node_id);
   inode->expect_size(end_offset);
-  QFS_CO_TRY(co_await wait_for_change(record_change(upcall.node_id, result, changed_range, true)));
+  QFS_CO_TRY(
+      co_await wait_for_change(upcall, record_change(upcall.node_id, result, changed_range, true)));
   // The file may have been truncated since, or an append may have begun at too large a size.
   while (inode->is_readable() && inode->may_expose_padding(end_offset)) {
     inode->record_stale_pages(kWholeFile);
@@ -112,7 +122,7 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
   Inodes inodes = record_change(upcall.node_id, result, {}, truncates);
   std::erase(inodes, find_inode(upcall.node_id));
   for (const auto& inode : inodes) inode->start_reduction();
-  QFS_CO_TRY(co_await wait_for_change(std::move(inodes)));
+  QFS_CO_TRY(co_await wait_for_change(upcall, std::move(inodes)));
   Attributes attributes = QFS_CO_TRY(client::get_result_attributes(result));
   if (!S_ISREG(attributes.mode)) co_return attributes;
   if (const auto inode = find_inode(upcall.node_id)) {
@@ -130,7 +140,7 @@ Task<Status> CacheOwner::finish_truncating_open(Upcall& upcall, const MutationRe
                                                 uint64_t handle) {
   Inodes inodes = record_change(upcall.node_id, result, {}, true);
   std::erase(inodes, find_inode(upcall.node_id));
-  QFS_CO_TRY(co_await wait_for_change(std::move(inodes)));
+  QFS_CO_TRY(co_await wait_for_change(upcall, std::move(inodes)));
   record_binding_reply(upcall, {.kind = BindingReply::Kind::open, .handle = handle},
                        /*truncates=*/true);
   co_return {};

@@ -56,15 +56,6 @@ bool RequestRunner::must_flush_writes(const Request& request) {
          request.mount.cache.has_early_writes(request.node.inode);
 }
 
-// On a lagging mount, the kernel's sizes and pages must be as new as a mutation that it shows. A
-// close shows none, and opens and writes have waited already.
-bool RequestRunner::must_wait_for_view(const Request& request, bool has_succeeded) {
-  if (request.upcall.is_reply_written || request.mount.client.is_view_current()) return false;
-  const uint32_t opcode = request.get_header().opcode;
-  if (opcode == FUSE_OPEN) return !has_succeeded;
-  return opcode != FUSE_WRITE && opcode != FUSE_FLUSH && opcode != FUSE_RELEASE;
-}
-
 bool RequestRunner::is_cluster_failure(const Error& error) {
   return to_errno(error.code) == EIO || error.code == ErrorCode::no_quorum;
 }

@@ -6,8 +6,12 @@
 
 namespace quorumfs::mount {
 
-// Only a query cannot take effect after it is abandoned.
-enum class OperationKind : uint8_t { query, mutation };
+enum class OperationKind : uint8_t {
+  query,     // It alone cannot take effect after it is abandoned.
+  mutation,  // Its reply, an error included, follows CacheOwner::wait_for_view.
+  // A write or a close. The view may be waiting for it, so only the operation decides on that wait.
+  handle_update,
+};
 
 // Runs operations concurrently and answers each request exactly once: with the operation's result,
 // or with an error if it is interrupted or the runner is destroyed.
@@ -30,9 +34,8 @@ class RequestRunner {
     if (!cache.is_ready()) co_await cache.wait_until_ready();
     if (must_flush_writes(request)) co_await cache.flush_writes(request.node.inode);
     Result<T> result = co_await operation;
-    if (kind == OperationKind::mutation && must_wait_for_view(request, result.has_value()) &&
-        (result || !is_cluster_failure(result.error()))) {
-      const Status status = co_await request.mount.client.wait_for_view();
+    if (kind == OperationKind::mutation && (result || !is_cluster_failure(result.error()))) {
+      const Status status = co_await cache.wait_for_view(request.upcall);
       if (!status) result = status.error();
     }
     send_result(request, result);
@@ -54,7 +57,6 @@ class RequestRunner {
   }
 
   static bool must_flush_writes(const Request& request);
-  static bool must_wait_for_view(const Request& request, bool has_succeeded);
   static bool is_cluster_failure(const Error& error);
 
   Task<> supervise_request(std::unique_ptr<Request> request, OperationKind kind, Task<> task);

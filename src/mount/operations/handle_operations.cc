@@ -33,6 +33,8 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   const uint32_t access_mask = to_access_mask(info.flags);
   auto handle = QFS_CO_TRY(co_await mount.client.open_file(
       request.get_caller(), node.get_location(), access_mask, node.view_txid));
+  // The client's open has waited for the view, so only a truncation has to.
+  request.upcall.has_waited_for_view = (info.flags & O_TRUNC) == 0;
   if (!node.is_live()) co_return register_file(mount, node, std::move(handle), access_mask);
 
   client::FileHandle& file = *handle;
@@ -72,19 +74,11 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
   const client::FileHandle& file = *handle;
   const Node node{file.get_inode()};
   const uint32_t access_mask = to_access_mask(info.flags);
-  // The kernel's caches must be as new as the create. An open for reading has waited already.
-  if ((access_mask & R_OK) == 0 && !mount.client.is_view_current()) {
-    if (const Status status = co_await mount.client.wait_for_view(); !status) {
-      co_return make_error(ErrorCode::timeout, "the create ran, but {}", status.error());
-    }
-  }
   const fuse_open_out open = register_file(mount, node, std::move(handle), access_mask);
   request.upcall.node_id = to_underlying(node.inode);
-  const Status status = mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh);
-  if (!status) {
-    mount.files.take_object(open.fh);
-    co_return status.error();
-  }
+  absl::Cleanup undo_open = [&] { mount.files.take_object(open.fh); };
+  QFS_CO_TRY(co_await mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh));
+  std::move(undo_open).Cancel();
   if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
   co_return CreateReply{make_entry_reply(request, node, file.get_attributes_at_open()), open};
 }
