@@ -15,6 +15,15 @@ constexpr size_t kFileCount = 96;
 // The timeout of a session, less the longest interval between its renewals.
 constexpr Duration kMinSessionTime = 12s;
 
+// Asks the masters, because the client may not know yet. It closes a session that still exists.
+Task<bool> has_session_ended(Actor& actor, SessionId session) {
+  while (true) {
+    const Status status = co_await actor.client.close_abandoned_session(session);
+    if (status.has_error(ErrorCode::session_expired)) co_return true;
+    if (status || !is_fault_error(status.error())) co_return false;
+  }
+}
+
 class FileWorkload : public Workload {
  public:
   Task<Status> create_files(Actor& actor) override {
@@ -77,13 +86,15 @@ class FileWorkload : public Workload {
     auto opened = co_await actor.client.open_file({}, get_location(index), R_OK | W_OK);
     if (opened.has_error(ErrorCode::not_found)) co_return {};
     const std::unique_ptr<client::FileHandle> handle = QFS_CO_TRY(std::move(opened));
+    const SessionId session = actor.last_session;
     const size_t minimum_index = files_[index].committed_index;
     QFS_CO_TRY(co_await write_version(actor, files_[index], {},
                                       operation::Unlink{get_location(index)}, {}));
     if (actor.runtime.get_random().draw_bool(0.02)) co_await actor.runtime.sleep_for(8s);
     Result<BufferChain> bytes = co_await actor.client.read_file(*handle, 0, kMaxChunkSize);
     if (bytes.has_error(ErrorCode::stale_inode) &&
-        actor.runtime.get_time() >= earliest_expiry_time) {
+        actor.runtime.get_time() >= earliest_expiry_time &&
+        co_await has_session_ended(actor, session)) {
       co_return ErrorCode::session_expired;
     }
     const Buffer content = flatten_chain(QFS_CO_TRY(std::move(bytes)));

@@ -65,8 +65,12 @@ class RandomRun {
   Actor& add_actor(const std::string& preferred_node, bool is_writable) {
     SimulatedMachine& machine = cluster_.add_client_machine();
     preferred_nodes_.push_back(preferred_node);
-    clients_.push_back(cluster_.create_client(
-        machine, {.preferred_node = preferred_node, .is_writable = is_writable, .timeout = 3s}));
+    client::ClientOptions options{
+        .preferred_node = preferred_node, .is_writable = is_writable, .timeout = 3s};
+    options.on_session_opened = [this, index = actors_.size()](SessionId session) {
+      actors_[index].last_session = session;
+    };
+    clients_.push_back(cluster_.create_client(machine, std::move(options)));
     Actor& actor = actors_.emplace_back(actors_.size(), *clients_.back(), machine, violations_);
     for (const auto& workload : workloads_) workload->prepare_client(actor);
     return actor;

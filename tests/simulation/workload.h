@@ -30,6 +30,7 @@ struct Actor {
   ViolationLog& violations;
   // A client has one ExternalCache. That of a mount is a CacheOwner.
   bool is_mount = !client.is_lagging() || runtime.get_random().draw_bool(0.5);
+  SessionId last_session{};  // The newest that the client has opened.
 };
 
 // Issues operations and checks their results using only what clients can observe. It knows nothing
