@@ -4,15 +4,11 @@
 #include <vector>
 
 #include "consensus/log_entry.h"
+#include "protocol/quorum_rule.h"
 
 namespace quorumfs::consensus {
 
-// What a master knows about whether its disk holds all that it has voted for and acknowledged.
-enum class DiskState : uint8_t {
-  verified,    // It does.
-  unverified,  // The machine rebooted, so the disk may be an older copy.
-  stale,       // The disk is empty, older or damaged. The master counts for nothing.
-};
+using quorumfs::DiskState;
 
 enum class Availability : uint8_t {
   serving,

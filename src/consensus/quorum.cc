@@ -28,23 +28,11 @@ size_t count_voters(const Membership& membership) {
 }
 
 bool has_quorum(const Membership& membership, absl::FunctionRef<Answer(NodeId)> get_answer) {
-  size_t voter_count = 0;
-  size_t verified_count = 0;
-  size_t unverified_count = 0;
-  size_t stale_count = 0;
+  QuorumCounter counter;
   for (const Member& member : membership.members) {
-    if (!member.is_voter) continue;
-    const Answer answer = get_answer(member.node.id);
-    ++voter_count;
-    if (answer == DiskState::verified) ++verified_count;
-    if (answer == DiskState::unverified) ++unverified_count;
-    if (answer == DiskState::stale) ++stale_count;
+    if (member.is_voter) counter.add_voter(get_answer(member.node.id));
   }
-  const size_t majority = voter_count / 2 + 1;
-  if (voter_count < majority + stale_count) return false;
-  const size_t possibly_restored_count =
-      std::min(unverified_count, voter_count - majority - stale_count);
-  return verified_count + unverified_count >= majority + possibly_restored_count;
+  return counter.has_quorum();
 }
 
 }  // namespace quorumfs::consensus

@@ -19,9 +19,7 @@ size_t count_voters(const Membership& membership);
 using Answer = std::optional<DiskState>;
 constexpr Answer kNoAnswer;
 
-// Returns whether the voters that answered contain a majority that has forgotten nothing, given
-// that at most a minority has lost anything. Any unverified disk may be such a loss, and each stale
-// one is. Votes, acknowledgements and read barriers all use this rule.
+// Applies QuorumCounter to the voters of `membership`.
 bool has_quorum(const Membership& membership, absl::FunctionRef<Answer(NodeId)> get_answer);
 
 }  // namespace quorumfs::consensus

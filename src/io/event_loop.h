@@ -117,6 +117,7 @@ class EventLoop final : public Runtime {
   MonotonicTime get_time() override;
   WallTime get_wall_time() override;
   Random& get_random() override { return random_; }
+  double get_utilization() const override { return load_meter_.get_utilization(); }
   std::suspend_always abort_process(const Error& error) override;
 
  private:

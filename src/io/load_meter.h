@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace quorumfs {
@@ -13,6 +15,7 @@ class LoadMeter {
   explicit LoadMeter(MonotonicTime now) : sample_time_(now) {}
 
   bool is_busy() const { return is_busy_; }
+  double get_utilization() const { return utilization_; }
 
   // Reports an idle period that ends at `now`. A loop that is never idle reports empty ones.
   void record_idle_period(MonotonicTime now, Duration duration) {
@@ -20,6 +23,8 @@ class LoadMeter {
     const Duration interval = now - sample_time_;
     if (interval < kSampleInterval) return;
     is_busy_ = interval - idle_time_ > interval * (is_busy_ ? kLowUtilization : kHighUtilization);
+    const double weight = std::min(to_seconds(interval) / to_seconds(kAveragingInterval), 1.0);
+    utilization_ += weight * (1 - to_seconds(idle_time_) / to_seconds(interval) - utilization_);
     sample_time_ = now;
     idle_time_ = {};
   }
@@ -27,8 +32,10 @@ class LoadMeter {
  private:
   static constexpr double kLowUtilization = 0.25;
   static constexpr double kHighUtilization = 0.7;
+  static constexpr Duration kAveragingInterval = 200ms;
 
   bool is_busy_ = false;
+  double utilization_ = 0;  // A moving average.
   MonotonicTime sample_time_;
   Duration idle_time_{};
 };

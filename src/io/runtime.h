@@ -59,6 +59,9 @@ class Runtime {
 
   virtual Random& get_random() = 0;
 
+  // The fraction of the last 200 ms or so in which the loop was not waiting for events.
+  virtual double get_utilization() const { return 0; }
+
   TimedAwaiter sleep_until(MonotonicTime deadline) { return {*this, deadline, nullptr}; }
   TimedAwaiter sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
 

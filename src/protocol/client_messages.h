@@ -5,6 +5,7 @@
 #include "protocol/message_type.h"
 #include "protocol/operations.h"
 #include "protocol/queries.h"
+#include "protocol/quorum_rule.h"
 #include "protocol/topology.h"
 
 namespace quorumfs {
@@ -17,18 +18,56 @@ struct RequestId {
   uint64_t sequence_floor = 0;
 };
 
+// Random, and chosen by a client. Zero is none.
+enum class SubscriberId : uint64_t {};
+
+struct Voter {
+  NodeId node{};
+  uint64_t incarnation = 0;
+};
+
+// The result of a mutation in the log entry (term, txid), which may never commit. It holds once a
+// quorum of `voters` has sent a DirectAcknowledgement of that term and at least that txid.
+struct TentativeResult {
+  Term term = 0;
+  Txid txid = 0;
+  std::vector<Voter> voters;
+  Result<MutationResult> result;
+};
+
+// Up to `durable_txid`, the disk of `sender` holds the log of the sequencer of `term`.
+struct DirectAcknowledgement {
+  Voter sender;
+  DiskState disk_state = DiskState::stale;
+  Term term = 0;
+  Txid durable_txid = 0;
+};
+
+// Masters only. Until it returns after kLifetime, the master acknowledges the entries that hold a
+// MutateRequest with `subscriber`. It may omit any acknowledgement.
+struct SubscribeAcknowledgementsRequest {
+  static constexpr MessageType kType{19};
+  static constexpr Duration kLifetime = 30s;
+  using PartialResponse = DirectAcknowledgement;
+  using Response = EmptyResponse;
+
+  SubscriberId subscriber{};
+};
+
 // Masters only. These errors are not the operation's result, and the client may send it again:
 // - no_quorum, unavailable, overloaded: this copy was refused before it was forwarded;
 // - retry: this copy had no effect, for example because a lease is being recalled;
 // - timeout: this copy may have run, or may still run.
 struct MutateRequest {
   static constexpr MessageType kType{1};
+  using PartialResponse = TentativeResult;
   using Response = MutationResult;
 
   RequestId id;
   Caller caller;
   Operation operation;
-  Buffer encoded_chunk;  // The data of a Write or Create, from chunk::encode_chunk.
+  Buffer encoded_chunk;       // The data of a Write or Create, from chunk::encode_chunk.
+  SubscriberId subscriber{};  // Requests a TentativeResult and direct acknowledgements.
 };
 
 // Who holds the descriptor through which a query reads.

@@ -285,6 +285,8 @@ struct MutationResult {
   bool is_congested = false;         // Set by the master that replies. See QueryResponse.
   std::optional<uint8_t> reserved;   // Never set. Stored results would not decode without it.
   Txid pinned_txid = 0;              // PinTree.
+  // Set by the master that replies, if the sequencer can take more requests itself.
+  NodeId sequencer{};
 };
 
 }  // namespace quorumfs

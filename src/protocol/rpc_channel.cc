@@ -26,6 +26,7 @@ Status check_peer_identity(const NodeDescriptor& node, const PeerIdentity& peer)
 
 struct RpcChannel::PendingCall {
   BufferChain unsent_frame;
+  PartialHandler partial_handler;
   std::optional<Result<Buffer>> response;
   Notifier completed;
 };
@@ -60,7 +61,7 @@ void RpcChannel::reset_connection() {
 }
 
 Task<Result<Buffer>> RpcChannel::exchange_frames(uint64_t call_id, BufferChain frame,
-                                                 Duration timeout) {
+                                                 Duration timeout, PartialHandler partial_handler) {
   if (const size_t size = get_total_size(frame); size > kMaxFrameSize) {
     co_return make_error(ErrorCode::value_too_large, "request too large: size={} max_size={}", size,
                          kMaxFrameSize);
@@ -71,7 +72,7 @@ Task<Result<Buffer>> RpcChannel::exchange_frames(uint64_t call_id, BufferChain f
     co_return make_error(ErrorCode::unreachable, "send queue is full: node={}", node_.name);
   }
 
-  PendingCall call{.unsent_frame = std::move(frame)};
+  PendingCall call{.unsent_frame = std::move(frame), .partial_handler = std::move(partial_handler)};
   pending_calls_.emplace_hint(pending_calls_.end(), call_id, &call);
   // A completed call is already erased, and its channel may no longer exist.
   const absl::Cleanup erase_call = [&] {
@@ -127,16 +128,22 @@ void RpcChannel::handle_frame(Buffer frame) {
   const auto iterator = pending_calls_.find(header.call_id);
   if (iterator == pending_calls_.end()) return;
   const size_t body_size = decoder.get_remaining_size();
-  iterator->second->response = frame.slice(frame.size() - body_size, body_size);
+  Result<Buffer> body = frame.slice(frame.size() - body_size, body_size);
   if (const Status status = check_sender(runtime_, network_, connection_->get_peer(), header);
       !status) {
-    iterator->second->response = make_error(status.error().code, "refused the response of {}: {}",
-                                            node_.name, status.error().message);
+    body = make_error(status.error().code, "refused the response of {}: {}", node_.name,
+                      status.error().message);
   }
   if (Status status = network_.check_not_revoked(connection_->get_peer()); !status) {
-    iterator->second->response = Error{ErrorCode::disconnected, std::move(status.error().message)};
+    body = Error{ErrorCode::disconnected, std::move(status.error().message)};
   }
-  iterator->second->completed.notify_all();
+  PendingCall& call = *iterator->second;
+  if (header.type != MessageType{}) {
+    if (body && call.partial_handler) call.partial_handler(*body);
+    return;
+  }
+  call.response = std::move(body);
+  call.completed.notify_all();
   pending_calls_.erase(iterator);
 }
 

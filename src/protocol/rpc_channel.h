@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+
 #include "base/task_scope.h"
 #include "io/network.h"
 #include "io/runtime.h"
@@ -36,6 +38,20 @@ class RpcChannel {
         call_id, encode_frame(network_, Request::kType, call_id, request), timeout));
   }
 
+  // Also calls `void handler(Request::PartialResponse)` as soon as each partial response is read.
+  // It must not destroy the channel or the call.
+  template <typename Request, typename Handler>
+  Task<Result<typename Request::Response>> call(const Request& request, Duration timeout,
+                                                Handler handler) {
+    const uint64_t call_id = next_call_id_++;
+    const auto handle_body = [handler = std::move(handler)](const Buffer& body) {
+      auto response = decode<typename Request::PartialResponse>(body);
+      if (response) handler(std::move(*response));
+    };
+    return decode_response<Result<typename Request::Response>>(exchange_frames(
+        call_id, encode_frame(network_, Request::kType, call_id, request), timeout, handle_body));
+  }
+
   // Sends a one-way message. Returns false if it was dropped, because the channel is not connected
   // yet or its queue is full. Messages arrive in order, but a reconnection may leave a gap.
   template <typename Message>
@@ -58,6 +74,7 @@ class RpcChannel {
  private:
   enum class State : uint8_t { disconnected, connecting, connected };
   struct PendingCall;
+  using PartialHandler = std::function<void(const Buffer& body)>;
 
   template <typename Response>
   static Task<Response> decode_response(Task<Result<Buffer>> exchange) {
@@ -69,7 +86,8 @@ class RpcChannel {
   }
 
   bool send_frame(BufferChain frame);
-  Task<Result<Buffer>> exchange_frames(uint64_t call_id, BufferChain frame, Duration timeout);
+  Task<Result<Buffer>> exchange_frames(uint64_t call_id, BufferChain frame, Duration timeout,
+                                       PartialHandler partial_handler = {});
   void send_call(PendingCall& call);
   Task<> run_connection();
   void handle_frame(Buffer frame);

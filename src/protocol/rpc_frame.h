@@ -1,5 +1,6 @@
 // A frame is a FrameHeader followed by a request, or by the Result of its response. The client's
-// first frame and the server's first frame are instead a VersionRange.
+// first frame and the server's first frame are instead a VersionRange. Any number of partial
+// responses may precede the response to a request that declares `using PartialResponse`.
 #pragma once
 
 #include "base/codec.h"
@@ -17,7 +18,7 @@ struct VersionRange {
 constexpr VersionRange kWireVersions{.minimum = 2, .maximum = 2};
 
 struct FrameHeader {
-  MessageType type{};    // Zero in a response.
+  MessageType type{};    // Zero in a response, and the request's in a partial one.
   uint64_t call_id = 0;  // Zero in a one-way message.
   SenderStamp sender;
 };

@@ -76,6 +76,12 @@ const PeerIdentity& RpcServer::begin_call(ServerConnection& connection, size_t r
   return connection.peer;
 }
 
+void RpcServer::send_partial_response(ServerConnection& connection, BufferChain response) {
+  if (connection.is_closed || connection.transport->get_queued_size() >= kMaxUnsentBytes) return;
+  connection.activity.response_bytes += get_total_size(response);
+  connection.transport->send_frame(std::move(response));
+}
+
 void RpcServer::finish_call(ServerConnection& connection, uint64_t call_id, size_t request_size,
                             BufferChain response) {
   --connection.call_count;

@@ -41,13 +41,35 @@ constexpr RoleSet kAllRoles{CredentialRole::master, CredentialRole::read_node,
 // A malformed frame closes its connection. A connection with too many requests in progress or too
 // many unsent response bytes is not read until it has drained.
 class RpcServer {
+  struct ServerConnection;
+
  public:
+  // Sends the partial responses of one call, until its handler returns. They are dropped if the
+  // connection has closed or is over its limit of unsent bytes.
+  template <typename Request>
+  class PartialResponder {
+   public:
+    PartialResponder(Network& network, ServerConnection& connection, uint64_t call_id)
+        : network_(&network), connection_(&connection), call_id_(call_id) {}
+
+    void send_response(const typename Request::PartialResponse& response) const {
+      send_partial_response(*connection_,
+                            encode_frame(*network_, Request::kType, call_id_, response));
+    }
+
+   private:
+    Network* network_;
+    ServerConnection* connection_;
+    uint64_t call_id_;
+  };
+
   RpcServer(Runtime& runtime, Network& network);
   ~RpcServer();
 
   // Registers `Task<Result<Request::Response>> handler(const PeerIdentity&, Request)`. Handlers
   // start in arrival order and run concurrently, to completion even if their connection closes.
-  // Each connection has one PeerIdentity, which outlives its tasks.
+  // Each connection has one PeerIdentity, which outlives its tasks. A handler may take a
+  // PartialResponder<Request> as its third argument.
   template <typename Request, typename Handler>
   void add_request_handler(RoleSet roles, Handler handler) {
     add_route(
@@ -57,8 +79,14 @@ class RpcServer {
           const size_t size = decoder.get_remaining_size();
           auto request = decoder.read_value<Request>();
           QFS_TRY(decoder.check_complete());
-          tasks_.spawn(run_handler(connection, call_id, size,
-                                   handler(begin_call(connection, size), std::move(request))));
+          const PeerIdentity& peer = begin_call(connection, size);
+          if constexpr (std::is_invocable_v<const Handler&, const PeerIdentity&, Request>) {
+            tasks_.spawn(run_handler(connection, call_id, size, handler(peer, std::move(request))));
+          } else {
+            const PartialResponder<Request> responder(network_, connection, call_id);
+            tasks_.spawn(run_handler(connection, call_id, size,
+                                     handler(peer, std::move(request), responder)));
+          }
           return {};
         });
   }
@@ -86,7 +114,6 @@ class RpcServer {
   void stop();
 
  private:
-  struct ServerConnection;
   using Dispatcher = std::function<Status(ServerConnection&, uint64_t call_id, Decoder&)>;
   struct Route {
     RoleSet roles;
@@ -102,6 +129,7 @@ class RpcServer {
 
   static const PeerIdentity& get_peer(const ServerConnection& connection);
   static const PeerIdentity& begin_call(ServerConnection& connection, size_t request_size);
+  static void send_partial_response(ServerConnection& connection, BufferChain response);
   static void finish_call(ServerConnection& connection, uint64_t call_id, size_t request_size,
                           BufferChain response);
   void add_route(MessageType type, RoleSet roles, Dispatcher dispatch);

@@ -21,6 +21,14 @@ struct MasterOnlyRequest {
   using Response = EmptyResponse;
 };
 
+struct CountRequest {
+  static constexpr MessageType kType{3};
+  using PartialResponse = int;
+  using Response = int;
+
+  int count = 0;
+};
+
 struct MalformedEchoRequest {
   static constexpr MessageType kType = EchoRequest::kType;
   using Response = std::string;
@@ -73,6 +81,21 @@ class Rpc : public testing::Test {
 
 TEST_F(Rpc, ReturnsResponseAndPeerIdentity) {
   EXPECT_EQ(call_server(EchoRequest{"hello"}).value(), "client:hello");
+}
+
+TEST_F(Rpc, DeliversPartialResponsesInOrderBeforeTheResponse) {
+  server->add_request_handler<CountRequest>(
+      kAllRoles,
+      [](const PeerIdentity&, CountRequest request,
+         RpcServer::PartialResponder<CountRequest> responder) -> Task<Result<int>> {
+        for (int value = 0; value < request.count; ++value) responder.send_response(value);
+        co_return request.count;
+      });
+  std::vector<int> values;
+  const auto append_value = [&](int value) { values.push_back(value); };
+  EXPECT_EQ(simulation.run_task(channel->call(CountRequest{3}, 1s, append_value)).value(), 3);
+  EXPECT_THAT(values, testing::ElementsAre(0, 1, 2));
+  EXPECT_EQ(call_server(CountRequest{2}).value(), 2);
 }
 
 TEST_F(Rpc, RefusesRequestOutsideRole) {
