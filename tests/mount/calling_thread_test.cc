@@ -4,10 +4,13 @@
 #include <gmock/gmock.h>
 #include <sys/fsuid.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <thread>
 
 #include "mount/kernel/caller_reader.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -33,6 +36,27 @@ TEST(CallerReaderTest, SeesEachChangeOfTheGroups) {
     EXPECT_THAT(reader.read_caller(gettid(), 100, 100).groups, IsEmpty());
     EXPECT_THAT(reader.read_caller(/*thread_id=*/0, 100, 100).groups, IsEmpty());
   });
+}
+
+TEST(CallerReaderTest, SeesAProcessEnterAUserNamespace) {
+  if (geteuid() != 0) GTEST_SKIP() << "the process must start with capabilities";
+  const pid_t child = fork();
+  if (child == 0) {
+    raise(SIGSTOP);
+    if (unshare(CLONE_NEWUSER) == 0) raise(SIGSTOP);
+    _exit(0);
+  }
+  CallerReader reader(/*kernel_checks_permissions=*/false);
+  int status = 0;
+  waitpid(child, &status, WUNTRACED);
+  EXPECT_TRUE(has_global_capability(reader.read_caller(child, 0, 0), Capability::chown));
+  kill(child, SIGCONT);
+  waitpid(child, &status, WUNTRACED);
+  if (!WIFSTOPPED(status)) GTEST_SKIP() << "user namespaces are disabled";
+  EXPECT_FALSE(has_global_capability(reader.read_caller(child, 0, 0), Capability::chown));
+  kill(child, SIGKILL);
+  waitpid(child, &status, 0);
+  EXPECT_FALSE(has_global_capability(reader.read_caller(child, 0, 0), Capability::chown));
 }
 
 TEST(CallingThreadTest, ReadsTheStateOfAThreadWithAnyName) {

@@ -8,7 +8,6 @@
 #include <filesystem>
 
 #include "mount/kernel/calling_thread.h"
-#include "mount/kernel/proc_files.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -82,7 +81,7 @@ Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid) {
     return caller;
   }
 
-  const Buffer status = is_visible ? read_status(thread_id) : Buffer();
+  const Buffer status = is_visible ? status_files_.read_file(thread_id) : Buffer();
   const std::vector<uint64_t> uids = parse_status_field(status, "\nUid:", 10);
   if (uids.size() <= kFilesystemIdIndex) {
     capabilities = {};
@@ -98,19 +97,9 @@ Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid) {
   return caller;
 }
 
-Buffer CallerReader::read_status(pid_t thread_id) {
-  StatusFile& file = status_files_[thread_id % status_files_.size()];
-  const bool is_same_thread = std::exchange(file.thread_id, thread_id) == thread_id;
-  Buffer status = is_same_thread ? read_proc_file(file.descriptor) : Buffer();
-  if (!status.empty()) return status;
-  file.descriptor = open_proc_file(thread_id, "status");
-  return read_proc_file(file.descriptor);
-}
-
-Capabilities CallerReader::read_capability_scope(pid_t thread_id, uint32_t mask) const {
+Capabilities CallerReader::read_capability_scope(pid_t thread_id, uint32_t mask) {
   if (mask == 0) return {};
-  const std::string user_namespace = read_namespace_name(make_proc_path(thread_id, "ns/user"));
-  if (user_namespace == user_namespace_) return {mask};
+  if (user_namespace_links_.read_link(thread_id).view() == user_namespace_) return {mask};
   Capabilities capabilities{mask, read_id_map(thread_id, "uid_map"),
                             read_id_map(thread_id, "gid_map")};
   return capabilities.is_in_user_namespace() ? capabilities : Capabilities();

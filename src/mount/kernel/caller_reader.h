@@ -3,9 +3,8 @@
 
 #include <sys/types.h>
 
-#include <array>
-
 #include "io/file_descriptor.h"
+#include "mount/kernel/proc_files.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::mount {
@@ -24,19 +23,14 @@ class CallerReader {
   Caller read_caller(pid_t thread_id, uid_t uid, gid_t gid);
 
  private:
-  struct StatusFile {
-    pid_t thread_id = 0;
-    FileDescriptor descriptor;
-  };
-
-  Buffer read_status(pid_t thread_id);
   // Limits `mask` to the files on which the thread's user namespace allows its use.
-  Capabilities read_capability_scope(pid_t thread_id, uint32_t mask) const;
+  Capabilities read_capability_scope(pid_t thread_id, uint32_t mask);
 
   const bool kernel_checks_permissions_;
   const bool has_own_proc_filesystem_;
   const std::string user_namespace_;
-  std::array<StatusFile, 256> status_files_;  // Indexed by thread ID; a collision evicts.
+  ProcFileCache status_files_{"status"};
+  ProcFileCache user_namespace_links_{"ns/user"};
 };
 
 // A sysctl of one digit, such as "fs/protected_hardlinks". If it cannot be read, its value is

@@ -15,7 +15,8 @@ namespace quorumfs::mount {
 namespace {
 
 constexpr int kMaxSystemCallReadCount = 1000;
-constexpr int kQuickReadCount = 10;
+constexpr int kYieldCount = 3;
+constexpr int kQuickReadCount = 12;
 constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
 
 // In /proc/PID/stat, counted from the state.
@@ -48,6 +49,12 @@ constexpr uint64_t kRenameCalls[] = {
     SYS_rename,
 #endif
 };
+constexpr uint64_t kChangeDirectoryCalls[] = {
+    SYS_chdir, SYS_fchdir,
+#if defined(__x86_64__)
+    12, 133,  // Their 32-bit numbers, which are otherwise those of brk and of the obsolete mknod.
+#endif
+};
 // No 32-bit call with one of these numbers is a splice, a copy or an asynchronous read.
 constexpr uint64_t kDirectReadCalls[] = {SYS_read,    SYS_pread64, SYS_readv,   SYS_preadv,
                                          SYS_preadv2, SYS_execve,  SYS_execveat};
@@ -63,16 +70,20 @@ using SystemCall = std::vector<uint64_t>;
 constexpr size_t kStackPointerIndex = 7;
 
 Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
-  const FileDescriptor file = open_proc_file(thread_id, "syscall");
+  thread_local ProcFileCache files("syscall");
   for (int read_count = 0; read_count < kMaxSystemCallReadCount; ++read_count) {
-    const Buffer text = read_proc_file(file);
+    const Buffer text = files.read_file(thread_id);
     SystemCall call = parse_numbers(text.view(), 10);
     // A worker of io_uring shows the last call of the thread that started it, but no stack pointer.
     if (call.size() > kStackPointerIndex)
       co_return call[kStackPointerIndex] != 0 ? call : SystemCall();
     if (text.view() != "running\n") break;
     // The thread was preempted before it began to wait, often by the daemon itself.
-    co_await runtime.sleep_for(read_count < kQuickReadCount ? 20us : 1000us);
+    if (read_count < kYieldCount) {
+      sched_yield();
+    } else {
+      co_await runtime.sleep_for(read_count < kQuickReadCount ? 20us : 1000us);
+    }
   }
   co_return {};
 }
@@ -160,8 +171,14 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return PathUse::unknown;
   if (absl::c_linear_search(kRenameCalls, call[0])) co_return PathUse::rename;
-  if (call[0] == SYS_chdir || call[0] == SYS_fchdir) co_return PathUse::working_directory;
+  if (absl::c_linear_search(kChangeDirectoryCalls, call[0])) co_return PathUse::working_directory;
   co_return get_required_access(call) ? PathUse::access : PathUse::unknown;
+}
+
+Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty()) co_return std::nullopt;
+  co_return absl::c_linear_search(kChangeDirectoryCalls, call[0]);
 }
 
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {

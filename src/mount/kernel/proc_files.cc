@@ -1,16 +1,26 @@
 #include "mount/kernel/proc_files.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <charconv>
 
 #include "base/units.h"
-#include "io/blocking_io.h"
 
 namespace quorumfs::mount {
 namespace {
 
 constexpr size_t kMaxProcFileSize = 16 * kKiB;  // Holds kMaxGroupCount groups of 10 digits.
+
+// `size` is the result of the call that has filled `text`.
+Buffer copy_text(const char* text, ssize_t size) {
+  return size > 0 ? Buffer::copy_from({text, static_cast<size_t>(size)}) : Buffer();
+}
+
+Buffer read_proc_link(const FileDescriptor& link) {
+  char target[64];
+  return copy_text(target, readlinkat(link.get(), "", target, sizeof(target)));
+}
 
 }  // namespace
 
@@ -22,8 +32,29 @@ FileDescriptor open_proc_file(pid_t thread_id, std::string_view name) {
   return FileDescriptor(open(make_proc_path(thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
+// One read returns all of a file that is a single record, and a page of any other.
 Buffer read_proc_file(const FileDescriptor& file) {
-  return read_fully(file, {}, 0, Buffer::allocate(kMaxProcFileSize)).value_or(Buffer());
+  char text[kMaxProcFileSize];
+  return copy_text(text, pread(file.get(), text, sizeof(text), 0));
+}
+
+Buffer ProcFileCache::read_file(pid_t thread_id) {
+  return read_slot(thread_id, O_RDONLY, read_proc_file);
+}
+
+Buffer ProcFileCache::read_link(pid_t thread_id) {
+  return read_slot(thread_id, O_PATH | O_NOFOLLOW, read_proc_link);
+}
+
+Buffer ProcFileCache::read_slot(pid_t thread_id, int open_flags,
+                                Buffer (*read)(const FileDescriptor&)) {
+  Slot& slot = slots_[thread_id % slots_.size()];
+  if (std::exchange(slot.thread_id, thread_id) == thread_id) {
+    if (Buffer text = read(slot.file); !text.empty()) return text;
+  }
+  slot.file =
+      FileDescriptor(open(make_proc_path(thread_id, name_).c_str(), open_flags | O_CLOEXEC));
+  return read(slot.file);
 }
 
 std::vector<uint64_t> parse_numbers(std::string_view text, int base) {

@@ -58,8 +58,10 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
 Task<Status> check_access(Request& request, int access_mask) {
   if ((access_mask & W_OK) != 0 && !request.node.is_live()) co_return ErrorCode::read_only;
   if (request.node.is_snapshot_list() || access_mask == F_OK) co_return {};
-  QFS_CO_TRY(co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
-                                                        access_mask, request.node.view_txid));
+  if (!request.is_access_certain(access_mask)) {
+    QFS_CO_TRY(co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
+                                                          access_mask, request.node.view_txid));
+  }
   if (access_mask != X_OK) co_return {};
   co_return co_await detect_working_directory(request);
 }

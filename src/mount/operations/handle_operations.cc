@@ -25,14 +25,28 @@ std::unique_ptr<OpenFile> unregister_file(Request& request, uint64_t handle_id) 
   return file;
 }
 
+// Only a handle that writes uses the caller's groups and capabilities after the open.
+Task<Result<std::unique_ptr<client::FileHandle>>> open_handle(const Request& request,
+                                                              uint32_t access_mask) {
+  const auto open_as = [&](Caller caller) {
+    return request.mount.client.open_file(std::move(caller), request.node.get_location(),
+                                          access_mask, request.node.view_txid);
+  };
+  if ((access_mask & W_OK) == 0 && request.is_access_certain(access_mask)) {
+    auto handle = co_await open_as(request.get_minimal_caller());
+    // The mode may have changed since.
+    if (!handle.has_error(ErrorCode::access_denied)) co_return handle;
+  }
+  co_return co_await open_as(request.get_caller());
+}
+
 }  // namespace
 
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   MountState& mount = request.mount;
   const Node& node = request.node;
   const uint32_t access_mask = to_access_mask(info.flags);
-  auto handle = QFS_CO_TRY(co_await mount.client.open_file(
-      request.get_caller(), node.get_location(), access_mask, node.view_txid));
+  auto handle = QFS_CO_TRY(co_await open_handle(request, access_mask));
   // The client's open has waited for the view, so only a truncation has to.
   request.upcall.has_waited_for_view = (info.flags & O_TRUNC) == 0;
   if (!node.is_live()) co_return register_file(mount, node, std::move(handle), access_mask);

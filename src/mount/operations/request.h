@@ -24,6 +24,15 @@ struct Request {
     return {.uid = context.uid, .gid = context.gid, .capabilities = Capabilities()};
   }
 
+  // Returns true if the cached attributes of `node` grant `access_mask`, whatever groups and
+  // capabilities the caller has.
+  bool is_access_certain(uint32_t access_mask) const {
+    return mount.client
+        .find_cached_attributes(get_minimal_caller(), node.get_location(), access_mask,
+                                node.view_txid)
+        .has_value();
+  }
+
   // Runs a query in the view of `node`.
   template <typename TypedQuery>
   auto run_query(TypedQuery query) const {

@@ -13,12 +13,12 @@ Task<Status> detect_working_directory(Request& request) {
       node.alias_number != 0 || request.mount.cached_directories.has_directory(node.inode);
   if (!node.is_live() || !may_be_directory || directories.refresh_directory(node.inode))
     co_return {};
-  const PathUse use = co_await find_path_use(request.mount.runtime, request.context.pid);
-  if (use == PathUse::working_directory ||
-      (use == PathUse::unknown && !request.mount.kernel_checks_permissions)) {
+  const std::optional<bool> is_chdir =
+      co_await is_changing_directory(request.mount.runtime, request.context.pid);
+  if (is_chdir.value_or(!request.mount.kernel_checks_permissions)) {
     co_return co_await directories.add_directory(node.inode);
   }
-  if (use == PathUse::unknown) directories.request_scan();
+  if (!is_chdir) directories.request_scan();
   co_return {};
 }
 
