@@ -236,6 +236,41 @@ struct RestoreLeases {
   std::vector<InodeId> files;  // At most kMaxRestoredLeaseCount.
 };
 
+// Creates a file other than a directory with its contents, owner, mode and times, or changes
+// nothing. The contents are the request's data or those of `clone_source`. The file inherits no
+// ACL. If the caller may not assign the owner, the file stays its own and gets no set-ID bit. Fails
+// with not_supported under semantics version 1.
+struct InstallFile {
+  Location location;
+  uint32_t mode = 0;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  WallTime access_time;
+  WallTime modify_time;
+  bool replaces = false;  // Unlinks an existing file other than a directory.
+  std::string symlink_target;
+  uint64_t device = 0;
+  // Fails with file_too_large if one CloneRange does not clone `clone_size` bytes.
+  uint64_t clone_size = 0;
+  InodeId clone_source{};
+  Txid clone_snapshot = 0;
+};
+
+// One step of `rm -r root`, for the file at `location`. In a directory it visits the next
+// kMaxRemovalStepSize entries, and unlinks those that the caller may delete, except directories. It
+// then removes the file itself if that has no entries. Needs semantics version 2.
+//
+// The result has the file's attributes, the number of unlinked entries as `size`, and the next
+// `after_offset` as `offset`, which is zero at the end. A step that finds no entries and may not
+// remove the file fails with that cause.
+struct RemoveTree {
+  // Fails with stale_inode unless `root` names `root_inode`, and `location` is at or below it.
+  Location root;
+  InodeId root_inode{};
+  Location location;
+  uint64_t after_offset = 0;
+};
+
 }  // namespace quorumfs::operation
 
 namespace quorumfs {
@@ -246,6 +281,7 @@ constexpr Duration kLeaseTerm = 1s;
 constexpr size_t kMaxRestoredLeaseCount = 256;
 
 constexpr Duration kMaxClientPinLifetime = 1min;  // A longer one needs an admin credential.
+constexpr size_t kMaxRemovalStepSize = 256;
 constexpr size_t kMaxRevocationCount = 16'384;
 
 using Operation =
@@ -257,7 +293,8 @@ using Operation =
                  operation::CloseSession, operation::AcquireLease, operation::ReleaseLeases,
                  operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule,
                  operation::ConfirmContents, operation::CheckConfirmations, operation::PinTree,
-                 operation::RenewPins, operation::RevokeCredentials, operation::RestoreLeases>;
+                 operation::RenewPins, operation::RevokeCredentials, operation::RestoreLeases,
+                 operation::InstallFile, operation::RemoveTree>;
 
 struct SessionGrant {
   SessionId session{};

@@ -61,6 +61,8 @@ inline std::vector<Operation> list_example_operations() {
           RenewPins{1, 1min, 1},
           RevokeCredentials{{12345}},
           RestoreLeases{{InodeId{2}}},
+          InstallFile{.location = {.path = "d/i"}, .mode = S_IFREG | 0644, .replaces = true},
+          RemoveTree{directory, InodeId{65}, directory},
           RenewSession{{kRootInode}}};
 }
 

@@ -11,6 +11,9 @@ PendingChange::PendingChange(LeaseCache& cache, const MutateRequest& request)
     if constexpr (std::same_as<T, operation::Link> || std::same_as<T, operation::Rename>) {
       hold_location(change.source);
     }
+    if constexpr (std::same_as<T, operation::RemoveTree>) {
+      return hold_slot(cache_.unresolved_slot_);  // Its result does not list the removed names.
+    }
     if constexpr (requires { change.destination; }) hold_location(change.destination);
     if constexpr (requires { change.location; } && !std::same_as<T, operation::AcquireLease>) {
       hold_location(change.location);

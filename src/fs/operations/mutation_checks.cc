@@ -63,6 +63,12 @@ Status check_operation(const operation::Create& create) {
   return check_path(create.symlink_target);
 }
 
+Status check_operation(const operation::InstallFile& install) {
+  if (S_ISDIR(install.mode)) return ErrorCode::is_directory;
+  return check_operation(
+      operation::Create{.mode = install.mode, .symlink_target = install.symlink_target});
+}
+
 Status check_operation(const operation::SetXattr& update) {
   QFS_TRY(check_xattr_name(update.name));
   return check_limit("xattr_size", update.value.size(), kMaxXattrValueSize,
@@ -145,6 +151,9 @@ Status check_operation(const operation::OpenSession& open) {
 }
 
 bool accepts_data(const Operation& operation) {
+  if (const auto* install = std::get_if<operation::InstallFile>(&operation)) {
+    return S_ISREG(install->mode) && install->clone_size == 0;
+  }
   const auto* create = std::get_if<operation::Create>(&operation);
   return create != nullptr ? S_ISREG(create->mode)
                            : std::holds_alternative<operation::Write>(operation);

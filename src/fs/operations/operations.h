@@ -31,6 +31,14 @@ OperationResult run_operation(const OperationContext& context,
 // rename_operation.cc
 OperationResult run_operation(const OperationContext& context, const operation::Rename& rename);
 
+// file_installation.cc
+OperationResult run_operation(const OperationContext& context,
+                              const operation::InstallFile& install);
+
+// tree_removal.cc
+OperationResult run_operation(const OperationContext& context,
+                              const operation::RemoveTree& removal);
+
 // attribute_operation.cc
 OperationResult run_operation(const OperationContext& context,
                               const operation::SetAttributes& update);
