@@ -11,6 +11,7 @@
 
 #include "base/assert.h"
 #include "io/posix_time.h"
+#include "io/stage_thread.h"
 
 namespace quorumfs {
 namespace {
@@ -34,6 +35,20 @@ std::optional<int64_t> read_integer_field(const FileDescriptor& file, size_t ind
   if (index >= fields.size() || !absl::SimpleAtoi(fields[index], &value)) return std::nullopt;
   return value;
 }
+
+class WorkerStageThread final : public StageThread {
+ public:
+  WorkerStageThread(EventLoop& loop, const char* name) : loop_(loop), worker_(name, 1) {}
+
+  bool should_offload() override { return has_spare_cores_ && loop_.is_busy(); }
+  void post_to_thread(Callback callback) override { worker_.submit_job(std::move(callback)); }
+  void post_to_loop(Callback callback) override { loop_.post(std::move(callback)); }
+
+ private:
+  EventLoop& loop_;
+  const bool has_spare_cores_ = get_core_count() >= EventLoop::kMinOffloadCoreCount;
+  WorkerPool worker_;
+};
 
 }  // namespace
 
@@ -116,6 +131,10 @@ void EventLoop::post(Callback callback) {
 MonotonicTime EventLoop::get_time() { return MonotonicTime(read_clock(CLOCK_BOOTTIME)); }
 
 WallTime EventLoop::get_wall_time() { return WallTime(read_clock(CLOCK_REALTIME)); }
+
+std::unique_ptr<StageThread> EventLoop::create_stage_thread(const char* name) {
+  return std::make_unique<WorkerStageThread>(*this, name);
+}
 
 std::suspend_always EventLoop::abort_process(const Error& error) {
   // The asynchronous log would lose the line. SIGALRM ends the process if stderr is stalled.

@@ -73,6 +73,9 @@ class EventLoop final : public Runtime {
   // For a loop whose events take much longer to handle than a wake-up.
   void disable_polling() { allows_polling_ = false; }
 
+  // With fewer cores, another thread would compete with the loop that it relieves.
+  static constexpr size_t kMinOffloadCoreCount = 4;
+
   bool is_busy() const { return load_meter_.is_busy(); }
 
   // Handles events until stop is called.
@@ -118,6 +121,7 @@ class EventLoop final : public Runtime {
   WallTime get_wall_time() override;
   Random& get_random() override { return random_; }
   double get_utilization() const override { return load_meter_.get_utilization(); }
+  std::unique_ptr<StageThread> create_stage_thread(const char* name) override;
   std::suspend_always abort_process(const Error& error) override;
 
  private:

@@ -14,6 +14,7 @@
 namespace quorumfs {
 
 class Runtime;
+class StageThread;
 
 // Suspends a coroutine until a deadline or, if given, a notification.
 class [[nodiscard]] TimedAwaiter : public std::suspend_always,
@@ -90,6 +91,9 @@ class Runtime {
                 [result, future] { future.set_value(std::move(**result)); });
     return future;
   }
+
+  // The thread starts at its first use. `name` has at most 15 characters. See io/stage.h.
+  virtual std::unique_ptr<StageThread> create_stage_thread(const char* name) = 0;
 
   // Ends the process like a crash, after an error that makes continuing unsafe, such as a failed
   // fsync. Await the result: the coroutine never resumes.

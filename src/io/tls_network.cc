@@ -25,8 +25,6 @@ constexpr size_t kMaxIncomingHandshakeCount = 1024;  // That have received a mes
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr size_t kMaxResolverThreadCount = 8;
 constexpr size_t kMaxBulkThreadCount = 8;
-// With fewer cores, a thread for control connections would compete with the loop that it relieves.
-constexpr size_t kMinOffloadCoreCount = 4;
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -170,7 +168,7 @@ class TlsNetwork final : public Network {
     }
     // A master's messages are few, and must not wait behind those of many clients.
     if (!is_accepted || stream->get_peer().role == CredentialRole::master ||
-        get_core_count() < kMinOffloadCoreCount) {
+        get_core_count() < EventLoop::kMinOffloadCoreCount) {
       return std::make_unique<TlsConnection>(loop_, std::move(stream));
     }
     return create_movable_connection(loop_, QFS_TRY(control_thread_.acquire_loop()),

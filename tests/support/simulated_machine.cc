@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "io/process_identity.h"
+#include "support/simulated_stage_thread.h"
 #include "support/simulation.h"
 
 namespace quorumfs {
@@ -24,6 +25,10 @@ MonotonicTime SimulatedMachine::get_time() { return simulation_.get_time(); }
 
 WallTime SimulatedMachine::get_wall_time() {
   return WallTime(get_time().time_since_epoch() + wall_clock_offset_);
+}
+
+std::unique_ptr<StageThread> SimulatedMachine::create_stage_thread(const char* /*name*/) {
+  return create_simulated_stage_thread(*this);
 }
 
 std::suspend_always SimulatedMachine::abort_process(const Error& error) {

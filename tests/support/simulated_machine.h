@@ -27,6 +27,7 @@ class SimulatedMachine : public Runtime {
   MonotonicTime get_time() override;
   WallTime get_wall_time() override;
   Random& get_random() override { return random_; }
+  std::unique_ptr<StageThread> create_stage_thread(const char* name) override;
 
   // Records `error` and crashes the process at the end of the current iteration.
   std::suspend_always abort_process(const Error& error) override;
