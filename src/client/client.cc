@@ -114,6 +114,8 @@ void Client::set_external_cache(ExternalCache* cache) {
 
 DirectoryWatcher& Client::get_directory_watcher() { return components_->directories; }
 
+View& Client::get_view() { return components_->view; }
+
 bool Client::is_view_current() const {
   return components_->view.is_current() || !components_->view.is_held_by_readers();
 }

@@ -17,6 +17,7 @@ struct ClientComponents;
 class DirectoryWatcher;
 struct ReadOptions;
 class Session;
+class View;
 
 // Keeps the pages of one directory listing on one transaction. Use one for each open directory.
 struct ListingView {
@@ -73,6 +74,7 @@ class Client {
   void set_external_cache(ExternalCache* cache);
 
   DirectoryWatcher& get_directory_watcher();
+  View& get_view();  // For an InodeHolder.
 
   // A mutation of a lagging client does not wait until the ExternalCache shows its transaction, as
   // reads do. wait_for_view does, and need not be called while is_view_current.

@@ -52,6 +52,7 @@ class InodeCache {
 
   // Records whether the cluster accepts root from this client's credential.
   void set_root_allowed(bool is_allowed) { is_root_allowed_ = is_allowed; }
+  bool is_root_allowed() const { return is_root_allowed_; }
 
   // Replaces any other version of the inode.
   void add_watched_version(const Attributes& attributes);

@@ -123,6 +123,7 @@ Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion
 }
 
 void View::watch_directory(ReaderTable::File& directory, const FileVersion& version) {
+  if (directory.is_exposed()) return;  // Its holder must still learn of each change.
   directory.attributes = version.attributes;
   const Attributes* cached = cache_.find_attributes(directory.get_inode(), Validator::watch);
   if (cached != nullptr && *cached != version.attributes)
@@ -130,6 +131,30 @@ void View::watch_directory(ReaderTable::File& directory, const FileVersion& vers
   subscription_->raise_minimum_txid(version.txid);
   subscription_->watch_version(version.attributes, version.txid);
   directory.mark_exposed();
+}
+
+std::shared_ptr<ReaderTable::File> View::hold_version(const Attributes& attributes,
+                                                      bool is_leased) {
+  const InodeId inode = attributes.inode;
+  if (!is_caching() || is_invalidating_ || changed_files_.contains(inode)) return nullptr;
+  std::shared_ptr<ReaderTable::File> file = readers_.find_file(inode);
+  const Attributes* watched = file && file->attributes.inode == inode
+                                  ? &file->attributes
+                                  : cache_.find_attributes(inode, Validator::watch);
+  if (watched != nullptr ? *watched != attributes : !is_leased) return nullptr;
+  // A new watch would cost a move that somebody awaits a second update.
+  const bool is_held = file && file->is_exposed();
+  if (!is_held && !subscription_->is_confirmed(inode) && (is_blocked_ || !is_current())) {
+    return nullptr;
+  }
+  if (watched == nullptr) subscription_->watch_version(attributes, txid_);
+  if (subscription_->get_last_valid_txid(inode) < txid_) return nullptr;
+  if (is_held) return file;
+  start_following();
+  file = readers_.add_reader(inode);
+  file->attributes = attributes;
+  file->mark_exposed();
+  return file;
 }
 
 void View::release_inode(InodeId inode) {
@@ -292,15 +317,18 @@ Txid View::get_last_valid_txid_of_readers(Txid update_txid) const {
 // The ExternalCache may show `txid` from the start, so later reads must wait for the end.
 Task<> View::invalidate_changed_files(Txid txid) {
   std::vector<FileVersion> versions;
+  std::vector<Attributes> changes;
   for (const InodeId inode : changed_files_) {
     const auto file = readers_.find_file(inode);
     QFS_ASSERT(file, "a closed file is listed as changed: inode={}", inode);
+    if (change_handler_) changes.push_back(file->attributes);
     // A file is deleted while it is open only after the session has expired.
     if (file->is_exposed() && file->attributes.mode != 0)
       versions.push_back({txid, file->attributes});
   }
   require_txid(txid);
   is_invalidating_ = true;
+  if (change_handler_) co_await change_handler_(std::move(changes));
   if (directory_handler_) co_await directory_handler_(versions);
   co_await readers_.invalidate_files(std::move(versions));
   is_invalidating_ = false;

@@ -67,6 +67,16 @@ class View {
   void watch_directory(ReaderTable::File& directory, const FileVersion& version);
   void set_directory_handler(DirectoryHandler handler) { directory_handler_ = std::move(handler); }
 
+  // Keeps the inode current for as long as the result lives, like an open file. Calls must be
+  // allowed to show `attributes`. Returns null unless they are certain to be the version at the
+  // view, which `is_leased` asserts. It never waits.
+  std::shared_ptr<ReaderTable::File> hold_version(const Attributes& attributes, bool is_leased);
+
+  // The handler runs first whenever the view is about to show a change of an open or held inode. It
+  // gets the new attributes, whose mode is zero if the inode was deleted.
+  using ChangeHandler = std::function<Task<>(std::vector<Attributes>)>;
+  void set_change_handler(ChangeHandler handler) { change_handler_ = std::move(handler); }
+
   // Call it when `inode` has left the ReaderTable or the InodeCache.
   void release_inode(InodeId inode);
 
@@ -93,6 +103,7 @@ class View {
   InodeCache cache_;
   std::optional<Subscription> subscription_;
   DirectoryHandler directory_handler_;
+  ChangeHandler change_handler_;
 
   Txid txid_;
   Txid required_txid_;
