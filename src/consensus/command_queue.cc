@@ -32,8 +32,8 @@ Status CommandQueue::add_command(QueuedCommand command) {
 
 void CommandQueue::handle_proposal(Peer& peer, Proposal proposal) {
   uint64_t number = proposal.first_command_number;
-  for (Buffer& command : proposal.commands) {
-    if (!state_.is_sequencer() || !add_command({peer.node.id, number++, std::move(command)})) {
+  for (ProposedCommand& command : proposal.commands) {
+    if (!state_.is_sequencer() || !add_command({std::move(command), peer.node.id, number++})) {
       return state_.send_message(peer, ProposalRejection{});
     }
   }
@@ -65,10 +65,7 @@ void CommandQueue::run_step() {
   if (loss_report_time_ && state_.now >= *loss_report_time_) report_loss();
   if (loss_report_time_) state_.schedule_step(*loss_report_time_);
 
-  while (state_.is_sequencer() && !commands_.empty() && can_create_entry()) {
-    state_.create_entry(std::nullopt, take_batch());
-    entry_time_ = state_.now;
-  }
+  while (state_.is_sequencer() && !commands_.empty() && can_create_entry()) create_entry();
   Peer* sequencer = state_.find_peer(state_.sequencer);
   while (sequencer != nullptr && !commands_.empty()) {
     if (!forward_time_) forward_time_ = state_.now;
@@ -94,8 +91,21 @@ bool CommandQueue::can_create_entry() {
   return false;
 }
 
-std::vector<Buffer> CommandQueue::take_batch() {
-  std::vector<Buffer> batch;
+void CommandQueue::create_entry() {
+  std::vector<ProposedCommand> batch = take_batch();
+  std::vector<Buffer> commands;
+  commands.reserve(batch.size());
+  for (auto& [bytes, subscriber] : batch) {
+    commands.push_back(std::move(bytes));
+    if (subscriber == SubscriberId{}) continue;
+    state_.subscribers.push_back({state_.log.get_last().txid + 1, subscriber});
+  }
+  state_.create_entry(std::nullopt, std::move(commands));
+  entry_time_ = state_.now;
+}
+
+std::vector<ProposedCommand> CommandQueue::take_batch() {
+  std::vector<ProposedCommand> batch;
   batch.reserve(std::min(commands_.size(), kMaxEntryCommandCount));
   size_t size = 0;
   Peer* sole_proposer = state_.find_peer(commands_.front().proposer);
@@ -106,7 +116,7 @@ std::vector<Buffer> CommandQueue::take_batch() {
     if (proposer != nullptr) proposer->progress.command_number = command.number;
     if (proposer != sole_proposer) sole_proposer = nullptr;
     size += command.bytes.size();
-    batch.push_back(std::move(command.bytes));
+    batch.push_back({std::move(command.bytes), command.subscriber});
     commands_.pop_front();
   }
   // Acknowledging to several proposers would double the messages (journal/commit-path.md).

@@ -13,7 +13,7 @@ class CommandQueue {
   explicit CommandQueue(ReplicaState& state) : state_(state) {}
 
   // Fails with invalid_argument or overloaded.
-  Status add_own_command(Buffer command) { return add_command({.bytes = std::move(command)}); }
+  Status add_own_command(ProposedCommand command) { return add_command({std::move(command)}); }
 
   void handle_proposal(Peer& peer, Proposal proposal);
   void handle_rejection();
@@ -32,15 +32,15 @@ class CommandQueue {
   std::optional<MonotonicTime> get_wait_time() const { return forward_time_; }
 
  private:
-  struct QueuedCommand {
+  struct QueuedCommand : ProposedCommand {
     NodeId proposer{};  // Zero for this master.
     uint64_t number = 0;
-    Buffer bytes;
   };
 
   Status add_command(QueuedCommand command);
   bool can_create_entry();
-  std::vector<Buffer> take_batch();
+  void create_entry();
+  std::vector<ProposedCommand> take_batch();
 
   ReplicaState& state_;
   std::deque<QueuedCommand> commands_;

@@ -1,5 +1,9 @@
 #include "consensus/commit.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
 namespace quorumfs::consensus {
 namespace {
 
@@ -39,6 +43,28 @@ bool needs_acknowledgement(const ReplicaState& state, const Peer& peer,
          own.commit_txid > std::max(sent.commit_txid, progress.proposed_txid);
 }
 
+// The reply to a client is already on its way once the entry is known to be committed.
+void acknowledge_to_subscribers(ReplicaState& state, const Acknowledgement& own) {
+  absl::InlinedVector<SubscriberId, 16> subscribers;
+  for (; !state.subscribers.empty(); state.subscribers.pop_front()) {
+    const auto& [txid, subscriber] = state.subscribers.front();
+    if (txid <= own.commit_txid) continue;
+    if (txid > own.durable_txid) break;
+    subscribers.push_back(subscriber);
+  }
+  if (own.disk_state == DiskState::stale) return;
+  std::ranges::sort(subscribers);
+  subscribers.erase(std::ranges::unique(subscribers).begin(), subscribers.end());
+  const DirectAcknowledgement acknowledgement{
+      .sender = {state.self.id, state.hard_state.incarnation},
+      .disk_state = own.disk_state,
+      .term = state.get_term(),
+      .durable_txid = own.durable_txid};
+  for (const SubscriberId subscriber : subscribers) {
+    state.transport.send_to_subscriber(subscriber, acknowledgement);
+  }
+}
+
 }  // namespace
 
 void handle_acknowledgement(ReplicaState& state, Peer& peer,
@@ -57,6 +83,7 @@ void count_acknowledgements(ReplicaState& state) {
 
 void send_acknowledgements(ReplicaState& state) {
   const Acknowledgement own = make_acknowledgement(state);
+  acknowledge_to_subscribers(state, own);
   for (auto& [id, peer] : state.peers) {
     if (!needs_acknowledgement(state, peer, own)) continue;
     peer.progress.sent = own;

@@ -1,7 +1,9 @@
 // Acknowledges durable entries and counts the acknowledgements.
 //
 // They go to the sequencer. If all the commands of an entry come from one master, they also go to
-// that master, which counts for itself and so learns of the commit one message delay earlier.
+// that master, which counts for itself and so learns of the commit one message delay earlier. So
+// does a client that has subscribed to the entry, which may then know of a commit before any
+// master.
 #pragma once
 
 #include "consensus/replica_state.h"

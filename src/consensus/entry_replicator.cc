@@ -51,7 +51,9 @@ EntryTransfer EntryReplicator::make_transfer(Txid previous_txid) const {
 
 void EntryReplicator::send_append(Peer& peer, Txid previous_txid) {
   PeerProgress& progress = peer.progress;
-  Append append{.stream_id = progress.stream_id, .transfer = make_transfer(previous_txid)};
+  Append append{.stream_id = progress.stream_id,
+                .transfer = make_transfer(previous_txid),
+                .utilization_percent = state_.sequencer_utilization_percent};
   if (std::exchange(progress.skips_entries, false)) {
     append.transfer.commit_history = state_.log.get_commit_history();
   }
@@ -59,6 +61,11 @@ void EntryReplicator::send_append(Peer& peer, Txid previous_txid) {
     if (other.progress.proposed_txid > previous_txid) append.proposers.push_back(id);
   }
   progress.sent_txid = append.transfer.batch.get_last_txid();
+  for (const EntrySubscriber& subscriber : state_.subscribers) {
+    if (subscriber.txid > previous_txid && subscriber.txid <= progress.sent_txid) {
+      append.subscribers.push_back(subscriber);
+    }
+  }
   progress.sent.commit_txid = append.transfer.batch.commit_txid;
   progress.append_time = state_.now;
   if (progress.sent_txid == state_.log.get_last().txid) {
@@ -71,6 +78,7 @@ void EntryReplicator::handle_append(Peer& peer, const Append& append) {
   QFS_ASSERT(!state_.is_sequencer(), "two sequencers: term={} other={}", state_.get_term(),
              peer.node.name);
   state_.sequencer = peer.node.id;
+  state_.sequencer_utilization_percent = append.utilization_percent;
   if (state_.is_backlog_full()) return;
   if (!accept_transfer(peer, append.transfer)) {
     // Entries that were sent again now would probably be dropped again.
@@ -78,6 +86,9 @@ void EntryReplicator::handle_append(Peer& peer, const Append& append) {
     return state_.send_message(peer, AppendRejection{append.stream_id, state_.log.make_summary()});
   }
   const EntryBatch& batch = append.transfer.batch;
+  for (const EntrySubscriber& subscriber : append.subscribers) {
+    if (subscriber.txid > state_.matched_txid) state_.subscribers.push_back(subscriber);
+  }
   state_.matched_txid = std::max(state_.matched_txid, batch.get_last_txid());
   for (const NodeId id : append.proposers) {
     if (Peer* proposer = state_.find_peer(id)) {

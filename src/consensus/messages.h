@@ -5,7 +5,7 @@
 
 #include "consensus/hard_state.h"
 #include "consensus/memory_log.h"
-#include "protocol/message_type.h"
+#include "protocol/client_messages.h"
 
 namespace quorumfs::consensus {
 
@@ -45,10 +45,15 @@ struct Vote {
   DiskState disk_state = DiskState::stale;
 };
 
+struct ProposedCommand {
+  Buffer bytes;
+  SubscriberId subscriber{};
+};
+
 // Commands for the sequencer.
 struct Proposal {
   uint64_t first_command_number = 0;  // The sender numbers the commands that it forwards.
-  std::vector<Buffer> commands;
+  std::vector<ProposedCommand> commands;
 };
 
 // The sequencer's queue was full.
@@ -60,12 +65,20 @@ struct EntryTransfer {
   std::optional<CommitHistory> commit_history;
 };
 
+// A client that counts the acknowledgements of the entry `txid` itself.
+struct EntrySubscriber {
+  Txid txid = 0;
+  SubscriberId subscriber{};
+};
+
 // Entries from the sequencer. Without entries, it requests an Acknowledgement.
 struct Append {
   uint64_t stream_id = 0;  // Rises with each rewind, to identify outdated rejections.
   EntryTransfer transfer;
   std::vector<NodeId> proposers;  // They receive the acknowledgements too.
   uint64_t command_number = 0;    // Of the receiver's last command in these or earlier entries.
+  std::vector<EntrySubscriber> subscribers;
+  uint8_t utilization_percent = 0;  // Of the sequencer's event loop.
 };
 
 // An Append did not connect to the receiver's log.

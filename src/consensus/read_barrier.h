@@ -1,6 +1,6 @@
 // Orders strict reads after all earlier commits, without a clock and without the sequencer.
 //
-// An entry that any master has applied is durable on a quorum, so the highest durable position of
+// An entry whose result any client has is durable on a quorum, so the highest durable position of
 // any other quorum is at or after it. A round collects that position, and completes when the local
 // state has reached it. Rounds start again if the membership changes before they complete.
 #pragma once

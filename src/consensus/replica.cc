@@ -56,6 +56,11 @@ void Replica::set_time(MonotonicTime now) {
   state_.now = now;
 }
 
+void Replica::set_utilization(double utilization) {
+  if (!state_.is_sequencer()) return;
+  state_.sequencer_utilization_percent = static_cast<uint8_t>(100 * utilization);
+}
+
 void Replica::run_step(WallTime local_time) {
   state_.next_step_time = state_.now + kMaxStepInterval;
   peer_monitor_.update_peers();
@@ -212,7 +217,7 @@ void Replica::handle_current_term_message(Peer& peer, Message& message) {
   std::visit(handlers, message);
 }
 
-Status Replica::propose(Buffer command) {
+Status Replica::propose(ProposedCommand command) {
   if (availability_.get_availability() != Availability::serving) {
     return availability_.make_refusal();
   }

@@ -29,6 +29,9 @@ class Replica {
 
   void set_time(MonotonicTime now);
 
+  // See Runtime::get_utilization.
+  void set_utilization(double utilization);
+
   // Acts on the events since the last step.
   void run_step(WallTime local_time);
 
@@ -37,7 +40,7 @@ class Replica {
   void handle_envelope(const PeerIdentity& certificate, Envelope envelope);
 
   // See ReplicatedLog::propose.
-  Status propose(Buffer command);
+  Status propose(ProposedCommand command);
   Status trust_disk() { return recovery_.trust_disk(); }
 
   bool has_unwritten_hard_state() const { return state_.hard_state != state_.durable_hard_state; }

@@ -18,6 +18,7 @@ void ReplicaState::observe_term(Term term) {
   sequencer = {};
   has_voted = false;
   matched_txid = 0;
+  subscribers.clear();
   for (auto& [id, peer] : peers) peer.progress = {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/random.h"
@@ -137,7 +138,9 @@ struct ReplicaState {
   // Of the current term.
   NodeId sequencer{};
   bool has_voted = true;
-  Txid matched_txid = 0;  // The log equals the sequencer's up to here.
+  Txid matched_txid = 0;                    // The log equals the sequencer's up to here.
+  std::deque<EntrySubscriber> subscribers;  // Not acknowledged yet. Ordered by txid.
+  uint8_t sequencer_utilization_percent = 0;
 
   // The other members, and any other master that is configured or sends heartbeats.
   std::map<NodeId, Peer> peers;

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "base/log.h"
+#include "consensus/entry_pipeline.h"
 #include "consensus/log_store.h"
 #include "consensus/replica.h"
 #include "consensus/rpc_transport.h"
@@ -14,11 +14,7 @@
 namespace quorumfs::consensus {
 namespace {
 
-constexpr Duration kMaxApplyDuration = 500us;
-constexpr Duration kResyncRetryInterval = 100ms;
 constexpr size_t kRoundNotifierCount = 64;
-constexpr Txid kMaxPrefetchDistance = 128;
-constexpr size_t kMaxStepPrefetchCount = 256;  // In commands.
 
 class LogDriver final : public ReplicatedLog {
  public:
@@ -27,7 +23,7 @@ class LogDriver final : public ReplicatedLog {
       : runtime_(environment.runtime),
         state_machine_(environment.state_machine),
         store_(std::move(store)),
-        transport_(runtime_, environment.network),
+        transport_(runtime_, environment.network, environment.server),
         replica_(options, std::move(recovered), state_machine_.get_applied_state(), transport_,
                  environment.network.get_process_identity(), Random(runtime_.get_random()()),
                  runtime_.get_time()) {
@@ -40,14 +36,13 @@ class LogDriver final : public ReplicatedLog {
     tasks_.spawn(run_steps());
     tasks_.spawn(run_writes());
     tasks_.spawn(release_readers());
-    tasks_.spawn(run_state_machine());
     tasks_.spawn(track_data_epoch());
     tasks_.spawn(secure_acknowledged_data());
   }
 
-  Status propose(Buffer command) override {
+  Status propose_for_subscriber(Buffer command, SubscriberId subscriber) override {
     request_step();
-    return replica_.propose(std::move(command));
+    return replica_.propose({std::move(command), subscriber});
   }
 
   Notifier& get_loss_notifier() override { return loss_notifier_; }
@@ -109,6 +104,9 @@ class LogDriver final : public ReplicatedLog {
     return replica_.get_availability_tracker().get_availability();
   }
   bool is_sequencer() const override { return state_.is_sequencer(); }
+  SequencerLoad get_sequencer_load() const override {
+    return {state_.sequencer, state_.sequencer_utilization_percent};
+  }
   WallTime get_cluster_time() const override {
     return replica_.get_clock().get_time(runtime_.get_time());
   }
@@ -128,6 +126,7 @@ class LogDriver final : public ReplicatedLog {
 
   void run_step() {
     replica_.set_time(runtime_.get_time());
+    replica_.set_utilization(runtime_.get_utilization());
     replica_.run_step(runtime_.get_wall_time());
 
     if (std::exchange(notified_loss_count_, get_loss_count()) != get_loss_count()) {
@@ -135,14 +134,13 @@ class LogDriver final : public ReplicatedLog {
       for (Notifier& notifier : round_notifiers_) notifier.notify_all();
     }
     if (state_.write_wait_time) write_needed_.notify_all();
-    if (state_.needs_resync() || state_.can_apply_entry()) apply_needed_.notify_all();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
     if (state_.has_unsecured_data()) data_check_needed_.notify_all();
     step_finished_.notify_all();
-    if (!state_.needs_resync()) prefetch_entries();
+    pipeline_.run_step();
   }
 
-  // Queries and apply are long, so both start after the messages and the write of a step.
+  // Queries are long, so they start after the messages and the write of a step.
   Task<> release_readers() {
     const ReadBarrier& barrier = replica_.get_read_barrier();
     uint64_t released_round = 0;
@@ -152,19 +150,6 @@ class LogDriver final : public ReplicatedLog {
       while (released_round < barrier.get_completed_round()) {
         round_notifiers_[++released_round % kRoundNotifierCount].notify_all();
       }
-    }
-  }
-
-  void prefetch_entries() {
-    const Txid applied_txid = std::max(state_.applied.txid, state_.log.get_base().txid);
-    const Txid last_txid =
-        std::min(state_.log.get_last().txid, applied_txid + kMaxPrefetchDistance);
-    prefetched_txid_ = std::max(std::min(prefetched_txid_, last_txid), applied_txid);
-    for (size_t count = 0; prefetched_txid_ < last_txid && count < kMaxStepPrefetchCount;) {
-      const LogEntry& entry = *state_.log.get_entry(prefetched_txid_ + 1);
-      if (!state_machine_.prefetch_entry(entry)) return;
-      ++prefetched_txid_;
-      count += entry.commands.size();
     }
   }
 
@@ -196,64 +181,12 @@ class LogDriver final : public ReplicatedLog {
     }
   }
 
-  Task<> run_state_machine() {
-    while (true) {
-      if (state_.needs_resync()) {
-        co_await resync_state();
-      } else if (state_.can_apply_entry()) {
-        co_await apply_entries();
-      } else {
-        co_await apply_needed_.wait();
-        co_await runtime_.yield();
-      }
-    }
-  }
-
-  Task<> apply_entries() {
-    const MonotonicTime end_time = runtime_.get_time() + kMaxApplyDuration;
-    while (state_.can_apply_entry()) {
-      const EntryPointer entry = state_.log.get_entry(state_.applied.txid + 1);
-      if (entry->membership) {
-        const Status status = state_.identity.bind_volume(get_volume(*entry->membership));
-        if (!status) co_await runtime_.abort_process(status.error());
-      }
-      if (const Status status = co_await state_machine_.apply_entry(*entry); !status) {
-        QFS_LOG(error, "cannot apply txid={}: {}", entry->position.txid, status.error());
-        request_resync();
-        co_return;
-      }
-      replica_.report_applied(state_machine_.get_applied_state());
-      if (entry->membership) epoch_changed_.notify_all();
-      request_step();
-      if (runtime_.get_time() >= end_time) {
-        co_await runtime_.yield();
-        co_return;
-      }
-    }
-  }
-
-  Task<> resync_state() {
-    const Txid minimum_txid = std::max(state_.log.get_base().txid, state_.applied.txid);
-    std::vector<NodeDescriptor> sources = replica_.find_resync_sources(minimum_txid);
-    if (!sources.empty()) {
-      const Status status = co_await state_machine_.resync_state(std::move(sources), minimum_txid);
-      if (status) {
-        replica_.report_resync(state_machine_.get_applied_state());
-        epoch_changed_.notify_all();
-        request_step();
-        co_return;
-      }
-      QFS_LOG(warning, "resync failed: minimum_txid={}: {}", minimum_txid, status.error());
-    }
-    co_await runtime_.sleep_for(kResyncRetryInterval);
-  }
-
   Task<> track_data_epoch() {
     while (true) {
       const AppliedState& applied = state_machine_.get_applied_state();
       const uint64_t epoch = applied.membership.epoch;
       if (epoch <= state_.data_epoch) {
-        co_await epoch_changed_.wait();
+        co_await pipeline_.get_epoch_notifier().wait();
         continue;
       }
       co_await state_machine_.wait_for_data(applied.position.txid);
@@ -296,18 +229,20 @@ class LogDriver final : public ReplicatedLog {
   Replica replica_;
   const ReplicaState& state_ = replica_.get_state();
   Txid checkpoint_txid_ = 0;
-  Txid prefetched_txid_ = 0;
   uint64_t notified_loss_count_ = 0;
   Notifier step_needed_;
   Notifier step_finished_;
   Notifier write_needed_;
-  Notifier apply_needed_;
   Notifier checkpoint_needed_;
-  Notifier epoch_changed_;
   Notifier data_check_needed_;
   Notifier loss_notifier_;
   // Indexed by barrier round, so that a completed round wakes only its own readers.
   std::array<Notifier, kRoundNotifierCount> round_notifiers_;
+  EntryPipeline pipeline_{
+      runtime_,
+      replica_,
+      state_machine_,
+      {.request_step = [this] { request_step(); }, .request_resync = [this] { request_resync(); }}};
   TaskScope tasks_;
 };
 

@@ -7,6 +7,7 @@
 #include "consensus/log_status.h"
 #include "consensus/state_machine.h"
 #include "io/disk.h"
+#include "protocol/client_messages.h"
 #include "protocol/rpc_server.h"
 
 namespace quorumfs::consensus {
@@ -21,6 +22,11 @@ struct LogEnvironment {
   StateMachine& state_machine;
 };
 
+struct SequencerLoad {
+  NodeId sequencer{};               // Zero if unknown.
+  uint8_t utilization_percent = 0;  // Of its event loop.
+};
+
 // One master's part in ordering and committing commands. It applies each committed entry to the
 // state machine, in order. Destroying it is equivalent to a process crash.
 class ReplicatedLog {
@@ -33,7 +39,10 @@ class ReplicatedLog {
   // - retry during a takeover, whose end the loss notifier reports;
   // - unavailable while this master is catching up;
   // - overloaded if too many bytes are queued; invalid_argument above kMaxCommandSize.
-  virtual Status propose(Buffer command) = 0;
+  Status propose(Buffer command) { return propose_for_subscriber(std::move(command), {}); }
+
+  // The masters also acknowledge the command's entry to the client `subscriber`, unless it is zero.
+  virtual Status propose_for_subscriber(Buffer command, SubscriberId subscriber) = 0;
 
   // Notified, after get_loss_count has risen, when proposed commands may have been lost or the
   // availability has changed. The caller then proposes its pending commands again. A command that
@@ -41,7 +50,7 @@ class ReplicatedLog {
   virtual Notifier& get_loss_notifier() = 0;
   virtual uint64_t get_loss_count() const = 0;
 
-  // Returns once the state machine has applied every entry that any master had applied before this
+  // Returns once the state machine has applied every entry that a quorum held durably before this
   // call. Waits through a takeover. Fails with no_quorum, unavailable or timeout.
   virtual Task<Status> wait_for_read_barrier(MonotonicTime deadline) = 0;
 
@@ -72,6 +81,7 @@ class ReplicatedLog {
   virtual const Membership& get_membership() const = 0;
   virtual Availability get_availability() const = 0;
   virtual bool is_sequencer() const = 0;
+  virtual SequencerLoad get_sequencer_load() const = 0;
   // Returns the timestamp that an entry would get now.
   virtual WallTime get_cluster_time() const = 0;
   virtual LogStatus get_status() const = 0;

@@ -1,34 +1,37 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "consensus/transport.h"
 #include "protocol/rpc_channel.h"
+#include "protocol/rpc_server.h"
 
 namespace quorumfs::consensus {
 
-// Sends messages over one control connection per peer.
+// Sends messages over one control connection per peer, and serves the clients' subscriptions.
 class RpcTransport final : public Transport {
  public:
-  RpcTransport(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {}
+  RpcTransport(Runtime& runtime, Network& network, RpcServer& server);
 
-  bool send_envelope(const NodeDescriptor& node, const Envelope& envelope) override {
-    const auto channel =
-        channels_.try_emplace(node.id, runtime_, network_, node, TrafficClass::control).first;
-    return channel->second.send(envelope);
-  }
-
-  size_t get_queued_size(NodeId id) const override {
-    const auto channel = channels_.find(id);
-    return channel == channels_.end() ? 0 : channel->second.get_queued_size();
-  }
-
+  bool send_envelope(const NodeDescriptor& node, const Envelope& envelope) override;
+  void send_to_subscriber(SubscriberId subscriber,
+                          const DirectAcknowledgement& acknowledgement) override;
+  size_t get_queued_size(NodeId id) const override;
   void close_connection(NodeId id) override { channels_.erase(id); }
 
  private:
+  using Responder = RpcServer::PartialResponder<SubscribeAcknowledgementsRequest>;
+
+  Task<Result<EmptyResponse>> handle_subscription(const PeerIdentity& peer,
+                                                  SubscribeAcknowledgementsRequest request,
+                                                  Responder responder);
+
   Runtime& runtime_;
   Network& network_;
   std::map<NodeId, RpcChannel> channels_;
+  absl::flat_hash_map<SubscriberId, const Responder*> subscriptions_;  // The newest of each.
 };
 
 }  // namespace quorumfs::consensus

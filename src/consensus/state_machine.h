@@ -6,8 +6,9 @@
 
 namespace quorumfs::consensus {
 
-// What the replicated log drives. At most one apply_entry or resync_state runs at a time, and
-// neither is cancelled before the log is destroyed.
+// What the replicated log drives. Each entry is executed, reported as committed and applied, and
+// each of these stages takes the entries in order. One execute_entry and one apply_entry may run at
+// the same time, but neither beside resync_state. None is cancelled before the log is destroyed.
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -15,11 +16,25 @@ class StateMachine {
   // All zero before the first entry.
   virtual const AppliedState& get_applied_state() const = 0;
 
-  // Applies the committed entry that follows the applied position. An error means that the local
-  // state is damaged and unchanged; the log then calls resync_state.
+  // If it is false, the next execute_entry must wait for an apply_entry.
+  virtual bool can_execute_entry() const = 0;
+
+  // Computes the effect of an entry that may never commit, so only later executions may see it. An
+  // error means that the local state is damaged; the log then calls resync_state.
+  virtual Task<Status> execute_entry(const LogEntry& entry) = 0;
+
+  // Forgets the entries that are executed but not applied. The log calls it after a truncation and
+  // before resync_state.
+  virtual void discard_executed_entries() = 0;
+
+  // Reports that an executed entry is committed, so its results hold.
+  virtual void report_commit(const LogPosition& position) = 0;
+
+  // Makes the effect of a committed entry visible. An error means that the local state is damaged
+  // and unchanged; the log then calls resync_state.
   virtual Task<Status> apply_entry(const LogEntry& entry) = 0;
 
-  // Announces an entry that will probably be applied soon; it may not be committed yet. Returns
+  // Announces an entry that will probably be executed soon; it may not be committed yet. Returns
   // false to be offered the same entry again later.
   virtual bool prefetch_entry(const LogEntry& /*entry*/) { return true; }
 

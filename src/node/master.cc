@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "fs/apply/execution_queue.h"
 #include "fs/apply/prefetcher.h"
 #include "fs/maintenance/maintenance.h"
 #include "node/capacity_monitor.h"
@@ -25,6 +26,7 @@ namespace {
 using consensus::Availability;
 
 constexpr Duration kReadBarrierTimeout = 2s;
+constexpr Duration kApplyTimeout = 10ms;
 
 NodeState to_node_state(Availability availability) {
   if (availability == Availability::serving) return NodeState::serving;
@@ -42,6 +44,12 @@ class Master final : public Node, private consensus::StateMachine {
 
  private:
   const consensus::AppliedState& get_applied_state() const override { return applied_state_; }
+  bool can_execute_entry() const override { return executions_.can_execute_entry(); }
+  Task<Status> execute_entry(const consensus::LogEntry& entry) override;
+  void discard_executed_entries() override { executions_.discard_entries(); }
+  void report_commit(const consensus::LogPosition& position) override {
+    if (mutations_) mutations_->deliver_results(executions_.get_effects(position).results);
+  }
   Task<Status> apply_entry(const consensus::LogEntry& entry) override;
   bool prefetch_entry(const consensus::LogEntry& entry) override {
     return prefetcher_.prefetch_entry(entry);
@@ -74,7 +82,7 @@ class Master final : public Node, private consensus::StateMachine {
   consensus::AppliedState applied_state_;
   bool was_tree_behind_log_ = false;  // At start, which only a restore of the tree causes.
   bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
-  fs::Applier applier_;
+  fs::ExecutionQueue executions_;
   fs::Prefetcher prefetcher_;
   replication::ChangeFeed feed_;
   PeerChannels peers_;
@@ -99,8 +107,8 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       options_(std::move(options)),
       tree_(std::move(tree)),
       server_(runtime_, environment.network),
-      applier_(runtime_, *tree_),
-      prefetcher_(fs::make_source_opener(*tree_), applier_.get_path_cache()),
+      executions_(runtime_, fs::make_source_opener(*tree_)),
+      prefetcher_(fs::make_source_opener(*tree_), executions_.get_path_cache()),
       feed_(runtime_, server_, options_.feed_size,
             [this] { return replication::FeedRoute{is_live()}; }),
       peers_(runtime_, environment.network, options_.self.id, applied_state_.membership),
@@ -114,7 +122,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       scrubs_(runtime_, server_, std::bind_front(&Master::run_scrub, this)) {}
 
 Task<Status> Master::open_and_serve() {
-  applier_.get_path_cache().limit_victim_size(options_.page_cache_size / 8);
+  executions_.get_path_cache().limit_victim_size(options_.page_cache_size / 8);
   QFS_CO_TRY(co_await load_applied_state());
   QFS_CO_TRY(co_await volume_marker_.load_volume());
   QFS_CO_TRY(co_await open_full_copy());
@@ -123,10 +131,10 @@ Task<Status> Master::open_and_serve() {
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations(),
-                     applier_.get_volume());
+                     executions_.get_volume());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
-                    applier_.get_volume(), options_.capacity);
-  upgrades_.emplace(runtime_, server_, *log_, applier_.get_volume().semantics_version);
+                    executions_.get_volume(), options_.capacity);
+  upgrades_.emplace(runtime_, server_, *log_, executions_.get_volume().semantics_version);
   add_membership_handlers(runtime_, server_, *log_, options_.nodes);
   server_.add_request_handler<GetStatusRequest>(
       kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
@@ -141,10 +149,12 @@ Task<Status> Master::wait_until_readable(const QueryRequest& request) {
     co_return co_await wait_until_readable_offline(request, feed_, log_->get_status().commit_txid,
                                                    has_forked_);
   }
-  if ((request.is_leased || request.is_lagging) &&
-      log_->get_availability() == Availability::serving &&
-      tree_->get_txid() >= request.minimum_txid) {
-    co_return {};
+  const auto is_serving = [this] { return log_->get_availability() == Availability::serving; };
+  if ((request.is_leased || request.is_lagging) && is_serving()) {
+    if (tree_->get_txid() >= request.minimum_txid) co_return {};
+    // A client learns of its own commit before the masters have applied it.
+    if (co_await feed_.wait_for_txid(request.minimum_txid, kApplyTimeout) && is_serving())
+      co_return {};
   }
   co_return co_await log_->wait_for_read_barrier(runtime_.get_time() + kReadBarrierTimeout);
 }
@@ -159,7 +169,7 @@ NodeStatus Master::get_status() {
                     .applied_txid = txid,
                     .root_digest = tree_->get_digest(),
                     .data_complete = chunks_->is_data_complete(),
-                    .semantics_version = txid == 0 ? 0 : applier_.get_volume().semantics_version,
+                    .semantics_version = txid == 0 ? 0 : executions_.get_volume().semantics_version,
                     .max_semantics_version = fs::kMaxSemanticsVersion};
   for (const consensus::Member& member : log_->get_membership().members) {
     if (!member.is_voter) status.non_voters.push_back(member.node.id);
@@ -200,11 +210,22 @@ Task<> Master::shut_down() {
   co_await full_copy_->wait_for_checkpoint();
 }
 
+Task<Status> Master::execute_entry(const consensus::LogEntry& entry) {
+  if (const Status status = co_await executions_.execute_entry(entry); !status) {
+    co_return co_await handle_read_error(status.error());
+  }
+  if (mutations_) {
+    mutations_->send_tentative_results(entry.position, executions_.get_newest_membership(),
+                                       executions_.get_effects(entry.position).results);
+  }
+  co_return {};
+}
+
 Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
-  Result<fs::AppliedEntry> applied = co_await applier_.apply_entry(entry);
-  if (!applied) co_return co_await handle_read_error(applied.error());
-  QFS_CO_TRY(co_await full_copy_->apply_transaction(applied->changes.change_set,
-                                                    applied->embedded_chunks));
+  const fs::AppliedEntry& effects = executions_.get_effects(entry.position);
+  QFS_CO_TRY(
+      co_await full_copy_->apply_transaction(effects.changes.change_set, effects.embedded_chunks));
+  fs::AppliedEntry applied = executions_.take_oldest_effects();
 
   QFS_ASSERT(tree_->get_txid() == entry.position.txid, "tree_txid={} entry_txid={}",
              tree_->get_txid(), entry.position.txid);
@@ -213,11 +234,10 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
   applied_state_.position = entry.position;
   if (entry.membership) applied_state_.membership = *entry.membership;
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
-  recalls_.notify_sessions(applied->recalled_sessions);
-  if (mutations_) mutations_->deliver_results(applied->results);
-  run_maintenance(*applied);
+  recalls_.notify_sessions(applied.recalled_sessions);
+  run_maintenance(applied);
   feed_.publish_entry(
-      {std::move(applied->changes), tree_->get_digest(), std::move(applied->embedded_chunks)});
+      {std::move(applied.changes), tree_->get_digest(), std::move(applied.embedded_chunks)});
   co_return {};
 }
 
@@ -274,17 +294,18 @@ Task<Status> Master::open_full_copy() {
            [this] { return !log_ || log_->get_status().disk_state == consensus::DiskState::stale; },
        .propose_command = std::bind_front(&Master::propose_command, this)}));
 
-  full_copy_.emplace(environment_,
-                     FullCopy::Parts{server_, *tree_, *chunks_, feed_, &applier_.get_path_cache()},
-                     options_.checkpoint_interval,
-                     FullCopy::Callbacks{.request_resync =
-                                             [this] {
-                                               if (log_) log_->request_resync();
-                                             },
-                                         .on_checkpoint =
-                                             [this](Txid txid) {
-                                               if (log_) log_->report_checkpoint(txid);
-                                             }});
+  full_copy_.emplace(
+      environment_,
+      FullCopy::Parts{server_, *tree_, *chunks_, feed_, &executions_.get_path_cache()},
+      options_.checkpoint_interval,
+      FullCopy::Callbacks{.request_resync =
+                              [this] {
+                                if (log_) log_->request_resync();
+                              },
+                          .on_checkpoint =
+                              [this](Txid txid) {
+                                if (log_) log_->report_checkpoint(txid);
+                              }});
   co_return {};
 }
 
@@ -305,7 +326,7 @@ Task<Status> Master::open_log() {
 }
 
 Task<Status> Master::load_applied_state() {
-  applied_state_ = QFS_CO_TRY(co_await applier_.load_applied_state());
+  applied_state_ = QFS_CO_TRY(co_await executions_.load_applied_state());
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
   co_return {};
 }
@@ -332,7 +353,7 @@ void Master::run_maintenance(const fs::AppliedEntry& entry) {
     compactor_.emplace(runtime_, *tree_, *chunks_, propose);
   }
   maintenance_->observe_entry(entry);
-  compactor_->observe_changes(entry.changes.change_set, applier_.get_volume());
+  compactor_->observe_changes(entry.changes.change_set, executions_.get_volume());
 }
 
 void Master::stop_maintenance() {

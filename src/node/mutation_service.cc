@@ -16,11 +16,31 @@ constexpr size_t kMaxEmbeddedChunkSize = 33 * kKiB;
 // A client that needs longer sends the request again.
 constexpr Duration kRequestTimeout = 5s;
 
+// Between these utilizations of the sequencer, the share of the replies that invite a client to it
+// falls from all to none. A threshold would make all clients come and leave together.
+constexpr double kSpareUtilizationPercent = 55;
+constexpr double kFullUtilizationPercent = 75;
+
 // A busy client must keep its session, and other clients wait for its leases.
 bool is_urgent(const Operation& operation) {
   return std::holds_alternative<operation::RenewSession>(operation) ||
          std::holds_alternative<operation::ReleaseLeases>(operation) ||
          std::holds_alternative<operation::ConfirmContents>(operation);
+}
+
+// These errors and the refusals promise that the request had no effect, so no copy may be
+// unresolved.
+bool denies_effect(const Result<MutationResult>& result) {
+  return result.has_error(ErrorCode::retry) || result.has_error(ErrorCode::session_expired);
+}
+
+std::vector<Voter> list_voters(const consensus::Membership& membership) {
+  std::vector<Voter> voters;
+  voters.reserve(membership.members.size());
+  for (const consensus::Member& member : membership.members) {
+    if (member.is_voter) voters.push_back({member.node.id, member.incarnation});
+  }
+  return voters;
 }
 
 }  // namespace
@@ -39,6 +59,31 @@ MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus:
   tasks_.spawn(forward_loss_notifications());
 }
 
+void MutationService::send_tentative_results(const consensus::LogPosition& position,
+                                             const consensus::Membership& membership,
+                                             const std::vector<fs::CommandResult>& results) {
+  for (const auto& [tag, result] : results) {
+    const auto entry = commands_by_tag_.find(tag);
+    if (entry == commands_by_tag_.end() || entry->second->responder == nullptr ||
+        denies_effect(result)) {
+      continue;
+    }
+    TentativeResult tentative{position.term, position.txid, list_voters(membership), result};
+    add_routing_hints(tentative.result);
+    entry->second->responder->send_response(tentative);
+    ++tentative_result_count_;
+  }
+}
+
+void MutationService::add_routing_hints(Result<MutationResult>& result) {
+  if (!result) return;
+  result->membership_epoch = log_.get_membership().epoch;
+  const auto [sequencer, utilization_percent] = log_.get_sequencer_load();
+  const double share = (kFullUtilizationPercent - utilization_percent) /
+                       (kFullUtilizationPercent - kSpareUtilizationPercent);
+  if (runtime_.get_random().draw_bool(std::clamp(share, 0.0, 1.0))) result->sequencer = sequencer;
+}
+
 void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
   for (auto& [tag, result] : results) {
     const auto entry = commands_by_tag_.find(tag);
@@ -51,23 +96,26 @@ void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
 void MutationService::append_metrics(std::vector<Metric>& metrics) const {
   metrics_.append_metrics(metrics);
   metrics.emplace_back("written_bytes_total", written_bytes_);
+  metrics.emplace_back("tentative_results_total", tentative_result_count_);
   metrics.emplace_back("pending_mutations", admission_.get_request_count());
   metrics.emplace_back("mutation_congestion_seconds",
                        to_seconds(admission_.get_congestion_duration()));
 }
 
 Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity& peer,
-                                                             MutateRequest request) {
+                                                             MutateRequest request,
+                                                             Responder responder) {
   const MonotonicTime start_time = runtime_.get_time();
   const size_t data_size = request.encoded_chunk.size();
-  Result<MutationResult> result = co_await admit_request(peer, request);
+  Result<MutationResult> result = co_await admit_request(peer, request, responder);
   metrics_.record_request(start_time, result);
   if (result) written_bytes_ += data_size;
   co_return result;
 }
 
 Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& peer,
-                                                            MutateRequest& request) {
+                                                            MutateRequest& request,
+                                                            Responder responder) {
   const size_t data_size = request.encoded_chunk.size();
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
   QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
@@ -78,31 +126,36 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
   if (is_urgent(request.operation)) ticket.skip_queue();
   co_await ticket;
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
-  Result<MutationResult> result = co_await commit_request(peer, request);
+  if (ticket.is_congested()) request.subscriber = {};  // Only the reply reports congestion.
+  Result<MutationResult> result = co_await commit_request(peer, request, responder);
   if (result) result->is_congested = ticket.is_congested();
   co_return result;
 }
 
 Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity& peer,
-                                                             MutateRequest& request) {
+                                                             MutateRequest& request,
+                                                             Responder responder) {
   const size_t data_size = request.encoded_chunk.size();
-  fs::Command command{.body = fs::ClientMutation{.id = request.id,
-                                                 .caller = std::move(request.caller),
-                                                 .owner = fs::compute_owner(peer.name),
-                                                 .operation = std::move(request.operation)}};
-  const MonotonicTime deadline = runtime_.get_time() + kRequestTimeout;
+  Submission submission{
+      .command = {.body = fs::ClientMutation{.id = request.id,
+                                             .caller = std::move(request.caller),
+                                             .owner = fs::compute_owner(peer.name),
+                                             .operation = std::move(request.operation)}},
+      .deadline = runtime_.get_time() + kRequestTimeout,
+      .subscriber = request.subscriber,
+      .responder = responder};
   if (data_size > kMaxEmbeddedChunkSize) {
-    co_return co_await commit_with_stored_chunk(command, std::move(request.encoded_chunk),
-                                                deadline);
+    co_return co_await commit_with_stored_chunk(submission, std::move(request.encoded_chunk));
   }
   if (data_size > 0) QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
-  std::get<fs::ClientMutation>(command.body).data = std::move(request.encoded_chunk);
-  co_return co_await commit_command(command, deadline);
+  std::get<fs::ClientMutation>(submission.command.body).data = std::move(request.encoded_chunk);
+  co_return co_await commit_command(submission);
 }
 
-Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Command& command,
-                                                                       Buffer encoded_chunk,
-                                                                       MonotonicTime deadline) {
+Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submission& submission,
+                                                                       Buffer encoded_chunk) {
+  fs::Command& command = submission.command;
+  const MonotonicTime deadline = submission.deadline;
   // A late refusal would miss the client's timeout, which turns EROFS into EIO.
   if (log_.get_availability() == consensus::Availability::no_quorum) {
     co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
@@ -111,7 +164,7 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Comma
   if (!volume_.check_space(encoded_chunk.size())) {
     std::get<fs::ClientMutation>(command.body).data =
         fs::UnstoredChunk{static_cast<uint32_t>(encoded_chunk.size())};
-    auto result = co_await commit_command(command, deadline);
+    auto result = co_await commit_command(submission);
     if (!result.has_error(ErrorCode::retry)) co_return result;
   }
   // The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
@@ -126,13 +179,13 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(fs::Comma
   }));
   co_await transfer.join_all();
   std::get<fs::ClientMutation>(command.body).data = QFS_CO_TRY(stored);
-  co_return co_await commit_command(command, deadline);
+  co_return co_await commit_command(submission);
 }
 
-Task<Result<MutationResult>> MutationService::commit_command(fs::Command& command,
-                                                             MonotonicTime deadline) {
+Task<Result<MutationResult>> MutationService::commit_command(Submission& submission) {
+  auto& [command, deadline, subscriber, responder] = submission;
   command.tag = next_tag_++;
-  PendingCommand pending;
+  PendingCommand pending{.responder = subscriber == SubscriberId{} ? nullptr : &responder};
   const bool is_new = commands_by_tag_.emplace(command.tag, &pending).second;
   QFS_ASSERT(is_new, "duplicate command: tag={}", command.tag);
   pending_commands_.push_back(pending);
@@ -143,7 +196,7 @@ Task<Result<MutationResult>> MutationService::commit_command(fs::Command& comman
   Status status;
   for (bool is_in_time = true; is_in_time && !pending.result;) {
     const uint64_t loss_count = log_.get_loss_count();
-    status = log_.propose(encoded);
+    status = log_.propose_for_subscriber(encoded, subscriber);
     if (!status && !status.has_error(ErrorCode::retry)) break;
     if (status) ++proposal_count;
     while (is_in_time && !pending.result && loss_count == log_.get_loss_count()) {
@@ -151,15 +204,9 @@ Task<Result<MutationResult>> MutationService::commit_command(fs::Command& comman
     }
   }
 
-  // These errors and the refusals promise that the request had no effect, so no copy may be
-  // unresolved.
-  const auto denies_effect = [](const Result<MutationResult>& result) {
-    return result.has_error(ErrorCode::retry) || result.has_error(ErrorCode::session_expired);
-  };
   if (pending.result && (proposal_count == 1 || !denies_effect(*pending.result))) {
-    Result<MutationResult>& result = *pending.result;
-    if (result) result->membership_epoch = log_.get_membership().epoch;
-    co_return std::move(result);
+    add_routing_hints(*pending.result);
+    co_return std::move(*pending.result);
   }
   if (proposal_count > 0) {
     co_return make_error(ErrorCode::timeout,

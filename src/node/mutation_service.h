@@ -14,7 +14,7 @@
 namespace quorumfs::node {
 
 // Serves MutateRequest on a master: checks the request, stores its data, proposes it until it is
-// applied here, and replies with the result of that apply.
+// committed, and replies with the result of its execution here.
 class MutationService {
  public:
   // `volume` follows the applied state.
@@ -22,23 +22,44 @@ class MutationService {
                   replication::MasterChunkReplica& chunks, RevocationMonitor& revocations,
                   const fs::Volume& volume);
 
-  // Completes the requests that this master took. Moves their results out of `results`.
+  // Sends the results of an entry that may never commit to the clients that count its
+  // acknowledgements. `membership` is the one in effect at that entry.
+  void send_tentative_results(const consensus::LogPosition& position,
+                              const consensus::Membership& membership,
+                              const std::vector<fs::CommandResult>& results);
+
+  // Completes the requests that this master took. Moves their results out of `results`, which are
+  // those of a committed entry.
   void deliver_results(std::vector<fs::CommandResult>& results);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
+  using Responder = RpcServer::PartialResponder<MutateRequest>;
+
+  struct Submission {
+    fs::Command command;
+    MonotonicTime deadline;
+    SubscriberId subscriber{};
+    Responder responder;
+  };
+
   struct PendingCommand : AutoUnlinkHook {
+    const Responder* responder = nullptr;  // Set if the client takes a tentative result.
     std::optional<Result<MutationResult>> result;
     Notifier state_changed;
   };
 
-  Task<Result<MutationResult>> handle_request(const PeerIdentity& peer, MutateRequest request);
-  Task<Result<MutationResult>> admit_request(const PeerIdentity& peer, MutateRequest& request);
-  Task<Result<MutationResult>> commit_request(const PeerIdentity& peer, MutateRequest& request);
-  Task<Result<MutationResult>> commit_with_stored_chunk(fs::Command& command, Buffer encoded_chunk,
-                                                        MonotonicTime deadline);
-  Task<Result<MutationResult>> commit_command(fs::Command& command, MonotonicTime deadline);
+  Task<Result<MutationResult>> handle_request(const PeerIdentity& peer, MutateRequest request,
+                                              Responder responder);
+  Task<Result<MutationResult>> admit_request(const PeerIdentity& peer, MutateRequest& request,
+                                             Responder responder);
+  Task<Result<MutationResult>> commit_request(const PeerIdentity& peer, MutateRequest& request,
+                                              Responder responder);
+  Task<Result<MutationResult>> commit_with_stored_chunk(Submission& submission,
+                                                        Buffer encoded_chunk);
+  Task<Result<MutationResult>> commit_command(Submission& submission);
+  void add_routing_hints(Result<MutationResult>& result);
   Task<> forward_loss_notifications();
 
   Runtime& runtime_;
@@ -52,6 +73,7 @@ class MutationService {
   AdmissionQueue admission_{runtime_};
   RequestMetrics metrics_{runtime_, "mutation", "mutations"};
   uint64_t written_bytes_ = 0;
+  uint64_t tentative_result_count_ = 0;
   TaskScope tasks_;
 };
 

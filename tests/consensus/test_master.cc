@@ -45,11 +45,24 @@ Task<> TestProcess::write_checkpoint(AppliedState state) {
   checkpoint_txid_ = state.position.txid;
 }
 
+Task<Status> TestProcess::execute_entry(const LogEntry& entry) {
+  if (machine_.get_random().draw_bool(0.01)) co_await machine_.sleep_for(100us);
+  EXPECT_EQ(entry.position.txid, applied_.position.txid + executed_.size() + 1);
+  executed_.push_back(entry);
+  co_return {};
+}
+
+void TestProcess::report_commit(const LogPosition& position) {
+  const LogEntry& entry = executed_.at(position.txid - applied_.position.txid - 1);
+  EXPECT_EQ(entry.position, position);
+}
+
 Task<Status> TestProcess::apply_entry(const LogEntry& entry) {
   if (machine_.get_random().draw_bool(0.01)) co_await machine_.sleep_for(100us);
   if (apply_duration_ > 0s) co_await machine_.sleep_for(apply_duration_);
   if (is_damaged_) co_return ErrorCode::corruption;
-  EXPECT_EQ(entry.position.txid, applied_.position.txid + 1);
+  EXPECT_EQ(entry.position, executed_.at(0).position);
+  executed_.pop_front();
   cluster_.record_applied_entry(entry);
   applied_.position = entry.position;
   if (entry.membership) applied_.membership = *entry.membership;
@@ -57,6 +70,7 @@ Task<Status> TestProcess::apply_entry(const LogEntry& entry) {
 }
 
 Task<Status> TestProcess::resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
+  EXPECT_TRUE(executed_.empty());
   for (const NodeDescriptor& node : sources) {
     const TestMaster& source = cluster_.get_master(to_underlying(node.id) - 1);
     if (source.get_log() == nullptr || source.process->is_damaged_ ||

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/semaphore.h"
 #include "consensus/replicated_log.h"
 #include "support/simulation.h"
@@ -32,6 +34,10 @@ class TestProcess final : public StateMachine {
   void spawn_task(Task<> task) { tasks_.spawn(std::move(task)); }
 
   const AppliedState& get_applied_state() const override { return applied_; }
+  bool can_execute_entry() const override { return executed_.size() < 8; }
+  Task<Status> execute_entry(const LogEntry& entry) override;
+  void discard_executed_entries() override { executed_.clear(); }
+  void report_commit(const LogPosition& position) override;
   Task<Status> apply_entry(const LogEntry& entry) override;
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
   Task<> wait_for_data(Txid txid) override;
@@ -45,6 +51,7 @@ class TestProcess final : public StateMachine {
   SimulatedMachine& machine_;
   RpcServer server_;
   AppliedState applied_;
+  std::deque<LogEntry> executed_;  // The entries after `applied_`.
   std::shared_ptr<File> checkpoint_file_;
   Semaphore checkpoint_mutex_{1};
   Txid checkpoint_txid_ = 0;

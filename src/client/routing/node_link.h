@@ -38,6 +38,10 @@ class NodeLink {
   const NodeDescriptor& get_node() const { return control_.rpc.get_node(); }
   bool is_master() const { return get_node().role == NodeRole::master; }
 
+  // A configuration has no IDs, so this is zero until a topology has listed the node.
+  NodeId get_node_id() const { return node_id_; }
+  void set_node_id(NodeId id) { node_id_ = id; }
+
   bool is_connected() const { return control_.rpc.is_connected(); }
   Channel& get_control_channel() { return control_; }
 
@@ -101,6 +105,7 @@ class NodeLink {
   Runtime& runtime_;
   Network& network_;
   Channel control_;
+  NodeId node_id_ = get_node().id;
   std::list<Channel> bulk_channels_;
   size_t total_bulk_call_count_ = 0;
 

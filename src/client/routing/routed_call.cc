@@ -169,7 +169,12 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
 
 NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
   const std::vector<NodeLink*>& links = router_.get_links(route_.destination);
-  NodeLink* link = nullptr;
+  NodeLink* link = route_.first_link;
+  if (link != nullptr && !link->is_silent() && !link->is_demoted(now) &&
+      find_copy(*link) == nullptr) {
+    return link;
+  }
+  link = nullptr;
   if (prefers_masters_) {
     link = select_link_from(router_.get_links(Destination::master), now, may_connect);
   }

@@ -16,6 +16,7 @@ struct Route {
   bool has_timeout = true;   // If false, the call continues until its outcome is known.
   bool is_balanced = false;  // Another master may take it if this client keeps the first one busy.
   Duration minimum_hedge_delay{};
+  NodeLink* first_link = nullptr;    // Precedes the ranking, unless it is silent or demoted.
   CallWindow::Slot* slot = nullptr;  // Null if the call is exempt from back-pressure.
   bool* may_have_run = nullptr;  // Receives, after session_expired, whether the outcome is unknown.
 };
@@ -103,14 +104,31 @@ class RoutedCall {
   const NodeLink* error_link_ = nullptr;
 };
 
-template <typename Request>
+template <typename Response, typename Exchange>
 Task<> send_copy(RoutedCall& call, NodeLink& link, NodeLink::ChannelUse channel,
-                 const Request& request, std::optional<typename Request::Response>& response) {
-  auto result = co_await channel.get_rpc().call(request, RoutedCall::kCopyTimeout);
+                 const Exchange& exchange, std::optional<Response>& response) {
+  Result<Response> result = co_await exchange(channel.get_rpc());
   if (call.is_finished()) co_return;
   if (!result) co_return call.record_failure(link, std::move(result.error()));
   response = std::move(*result);
   call.record_success(link);
+}
+
+// Like call_cluster, but `Task<Result<Response>> exchange(RpcChannel&)` sends each copy.
+template <typename Response, typename Exchange>
+Task<Result<Response>> route_call(Router& router, Route route, Exchange exchange) {
+  RoutedCall call(router, route);
+  std::optional<Response> response;
+  TaskScope copies;
+  while (!call.is_finished()) {
+    if (NodeLink* link = call.plan_copy()) {
+      copies.spawn(send_copy(call, *link, call.begin_copy(*link), exchange, response));
+    }
+    if (!call.is_finished()) co_await call.wait_for_event();
+    if (call.requeue_if_refused()) co_await *route.slot;
+  }
+  if (!response) co_return call.take_error();
+  co_return std::move(*response);
 }
 
 // Returns the first response to `request`, which must be safe to send more than once. After the
@@ -118,18 +136,9 @@ Task<> send_copy(RoutedCall& call, NodeLink& link, NodeLink::ChannelUse channel,
 template <typename Request>
 Task<Result<typename Request::Response>> call_cluster(Router& router, const Request& request,
                                                       Route route) {
-  RoutedCall call(router, route);
-  std::optional<typename Request::Response> response;
-  TaskScope copies;
-  while (!call.is_finished()) {
-    if (NodeLink* link = call.plan_copy()) {
-      copies.spawn(send_copy(call, *link, call.begin_copy(*link), request, response));
-    }
-    if (!call.is_finished()) co_await call.wait_for_event();
-    if (call.requeue_if_refused()) co_await *route.slot;
-  }
-  if (!response) co_return call.take_error();
-  co_return std::move(*response);
+  return route_call<typename Request::Response>(router, route, [&request](RpcChannel& channel) {
+    return channel.call(request, RoutedCall::kCopyTimeout);
+  });
 }
 
 }  // namespace quorumfs::client

@@ -85,6 +85,9 @@ void Router::merge_topology(const std::vector<NodeDescriptor>& nodes) {
   if (is_offline_) return;
   for (const NodeDescriptor& node : nodes) {
     if (node.role != NodeRole::master && !is_lagging_) continue;
+    for (NodeLink& link : links_) {
+      if (link.get_node().name == node.name) link.set_node_id(node.id);
+    }
     const bool is_known = std::ranges::any_of(links_, [&](const NodeLink& link) {
       const NodeDescriptor& known = link.get_node();
       return known.name == node.name && (known.id == node.id || known.address == node.address);

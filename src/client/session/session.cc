@@ -158,13 +158,12 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
 
   const bool is_bulk = request.encoded_chunk.size() > kMaxControlChunkSize;
   bool may_have_run = false;
-  auto result = co_await call_cluster(
-      router_, request,
-      {.request_class = is_bulk ? RequestClass::bulk_write : RequestClass::mutation,
-       .has_timeout = has_timeout,
-       .is_balanced = true,
-       .slot = slot,
-       .may_have_run = &may_have_run});
+  auto result = co_await sender_.send_mutation(
+      request, {.request_class = is_bulk ? RequestClass::bulk_write : RequestClass::mutation,
+                .has_timeout = has_timeout,
+                .is_balanced = true,
+                .slot = slot,
+                .may_have_run = &may_have_run});
   if (result.has_error(ErrorCode::session_expired)) {
     if (!has_ended()) QFS_LOG(warning, "{}", make_expiry_error());
     set_state(State::expired);

@@ -3,7 +3,7 @@
 #include "client/leases/file_lease_table.h"
 #include "client/leases/lease_cache.h"
 #include "client/routing/call_window.h"
-#include "client/routing/router.h"
+#include "client/routing/mutation_sender.h"
 #include "client/session/open_set.h"
 
 namespace quorumfs::client {
@@ -96,6 +96,7 @@ class Session final : public FileLeaseTable::Sender {
   Notifier open_finished_;
 
   CallWindow window_{runtime_};
+  MutationSender sender_{router_};
   uint64_t next_sequence_ = 1;
   AutoUnlinkList<PendingSequence> pending_sequences_;  // Ascending.
 

@@ -147,10 +147,14 @@ Applier::Applier(Runtime& runtime, SourceOpener open_source)
 
 Applier::~Applier() = default;
 
-Task<Result<consensus::AppliedState>> Applier::load_applied_state() {
+void Applier::discard_caches() {
   caches_.reset();
+  path_cache_.reset_txid(open_source_(kNewestRoot)->get_txid());
+}
+
+Task<Result<consensus::AppliedState>> Applier::load_applied_state() {
+  discard_caches();
   const auto source = open_source_(kNewestRoot);
-  path_cache_.reset_txid(source->get_txid());
   volume_ = QFS_CO_TRY(co_await btree::run_read(*source, [&] { return read_volume(*source); }));
   co_return co_await btree::run_read(*source, [&] { return read_applied_state(*source); });
 }

@@ -11,9 +11,9 @@
 
 namespace quorumfs::fs {
 
-// Computes the effect of committed log entries. The outcome depends only on the entry and on the
-// records of the tree, so it is equal on every master. At most one call may run at a time, and the
-// tree must not change meanwhile.
+// Computes the effect of log entries. The outcome depends only on the entry and on the records of
+// the tree, so it is equal on every master. At most one call may run at a time, and the records
+// must not change meanwhile. On a master, "the tree" includes the ExecutionQueue.
 class Applier {
  public:
   Applier(Runtime& runtime, SourceOpener open_source);
@@ -23,6 +23,9 @@ class Applier {
   // Returns the state that the last applied entry stored; all zero in an empty tree. Call it again
   // after a resync, because it also drops the decoded records that this object caches.
   Task<Result<consensus::AppliedState>> load_applied_state();
+
+  // Call it if the tree will not take the changes that apply_entry has returned.
+  void discard_caches();
 
   // Follows load_applied_state and apply_entry.
   const Volume& get_volume() const { return volume_; }

@@ -1,0 +1,111 @@
+#include "client/routing/mutation_sender.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace quorumfs::client {
+namespace {
+
+// After a longer pause a partition may hide the sequencer. A request to it would then have an
+// unknown outcome, whereas a reachable master refuses it.
+constexpr Duration kMaxReplyAge = 250ms;
+// A client with more calls in flight is limited by throughput, so it spreads them over the masters.
+constexpr size_t kMaxDirectCallCount = 32;
+constexpr Duration kSubscriptionTimeout = SubscribeAcknowledgementsRequest::kLifetime + 2s;
+constexpr Duration kSubscriptionRetryDelay = 500ms;
+
+}  // namespace
+
+MutationSender::MutationSender(Router& router)
+    : router_(router), runtime_(router.get_runtime()), subscriber_{runtime_.get_random()() | 1} {}
+
+Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& request, Route route) {
+  if (std::holds_alternative<operation::RenewSession>(request.operation)) {
+    co_return co_await call_cluster(router_, request, route);  // No caller waits for it.
+  }
+  const MonotonicTime start_time = runtime_.get_time();
+  const bool is_bulk = route.request_class == RequestClass::bulk_write;
+  NodeLink* sequencer = find_sequencer(start_time);
+  CommitPath path = CommitPath::ordinary;
+  if (sequencer != nullptr &&
+      (is_bulk ? policy_.is_direct_path_faster() : policy_.select_path() == CommitPath::direct)) {
+    subscribe_to_masters(start_time);
+    if (sequencer->is_connected()) path = CommitPath::direct;
+  }
+
+  Result<MutationResult> result;
+  if (path == CommitPath::direct) {
+    request.subscriber = subscriber_;
+    // Bulk data must not pass through the sequencer, so the usual master sends its result.
+    if (!is_bulk) route.first_link = sequencer;
+    result = co_await route_call<MutationResult>(
+        router_, route, [&](RpcChannel& channel) { return exchange_directly(channel, request); });
+  } else {
+    result = co_await call_cluster(router_, request, route);
+  }
+  if (result) {
+    sequencer_ = result->sequencer;
+    reply_time_ = runtime_.get_time();
+    if (!is_bulk) policy_.record_latency(path, reply_time_ - start_time);
+  }
+  co_return result;
+}
+
+// Returns null if the direct path is unavailable.
+NodeLink* MutationSender::find_sequencer(MonotonicTime now) const {
+  if (sequencer_ == NodeId{} || now - reply_time_ > kMaxReplyAge ||
+      direct_call_count_ >= kMaxDirectCallCount) {
+    return nullptr;
+  }
+  for (NodeLink* link : router_.get_links(Destination::master)) {
+    if (link->get_node_id() != sequencer_) continue;
+    // Nothing else would end its silence, unless it is the preferred master.
+    if (link->is_silent()) router_.start_probe(*link, now);
+    if (!link->is_silent() && !link->is_demoted(now)) return link;
+  }
+  return nullptr;
+}
+
+void MutationSender::subscribe_to_masters(MonotonicTime now) {
+  for (NodeLink* link : router_.get_links(Destination::master)) {
+    Subscription& subscription = subscriptions_[link];
+    if (subscription.is_active || now < subscription.retry_time) continue;
+    subscription.is_active = true;
+    tasks_.spawn(run_subscription(*link, subscription));
+  }
+}
+
+// The next direct mutation renews it, so an idle client has none.
+Task<> MutationSender::run_subscription(NodeLink& link, Subscription& subscription) {
+  const auto record_acknowledgement = [this](const DirectAcknowledgement& acknowledgement) {
+    acknowledgements_.record_acknowledgement(acknowledgement);
+    message_received_.notify_all();
+  };
+  const auto result = co_await link.get_control_channel().rpc.call(
+      SubscribeAcknowledgementsRequest{subscriber_}, kSubscriptionTimeout, record_acknowledgement);
+  subscription = {.retry_time = runtime_.get_time() + (result ? 0s : kSubscriptionRetryDelay)};
+}
+
+Task<Result<MutationResult>> MutationSender::exchange_directly(RpcChannel& channel,
+                                                               const MutateRequest& request) {
+  ++direct_call_count_;
+  const absl::Cleanup end_call = [this] { --direct_call_count_; };
+  std::optional<TentativeResult> tentative;
+  std::optional<Result<MutationResult>> reply;
+  const auto record_tentative_result = [&](TentativeResult result) {
+    tentative = std::move(result);
+    message_received_.notify_all();
+  };
+  const auto wait_for_reply = [&]() -> Task<> {
+    reply = co_await channel.call(request, RoutedCall::kCopyTimeout, record_tentative_result);
+    message_received_.notify_all();
+  };
+  TaskScope scope;
+  scope.spawn(wait_for_reply());
+  while (!tentative || !acknowledgements_.proves_commit(*tentative)) {
+    if (reply) co_return std::move(*reply);
+    co_await message_received_.wait();
+  }
+  co_return std::move(tentative->result);
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "client/routing/acknowledgement_table.h"
+#include "client/routing/commit_path_policy.h"
+#include "client/routing/routed_call.h"
+
+namespace quorumfs::client {
+
+// Sends mutations along the faster CommitPath. The direct one is only a shortcut: the master's
+// reply still follows, and completes the call if acknowledgements are missing. See
+// journal/direct-acknowledgement.md.
+class MutationSender {
+ public:
+  explicit MutationSender(Router& router);
+
+  // As call_cluster. Sets the subscriber of `request`.
+  Task<Result<MutationResult>> send_mutation(MutateRequest& request, Route route);
+
+ private:
+  struct Subscription {
+    bool is_active = false;
+    MonotonicTime retry_time;
+  };
+
+  NodeLink* find_sequencer(MonotonicTime now) const;
+  void subscribe_to_masters(MonotonicTime now);
+  Task<> run_subscription(NodeLink& link, Subscription& subscription);
+  Task<Result<MutationResult>> exchange_directly(RpcChannel& channel, const MutateRequest& request);
+
+  Router& router_;
+  Runtime& runtime_;
+  const SubscriberId subscriber_;
+  CommitPathPolicy policy_;
+  NodeId sequencer_{};  // From the newest reply.
+  MonotonicTime reply_time_;
+  size_t direct_call_count_ = 0;
+  std::map<const NodeLink*, Subscription> subscriptions_;
+  AcknowledgementTable acknowledgements_;
+  Notifier message_received_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::client
