@@ -1,11 +1,22 @@
 #include "mount/operations/replies.h"
 
+#include <bit>
+
 #include "io/posix_time.h"
 
 namespace quorumfs::mount {
 namespace {
 
 constexpr uint64_t kStatBlockSize = 512;
+constexpr uint64_t kMinFileBlockSize = 128 * kKiB;  // cp and cat use no smaller buffer.
+
+// Programs size their buffers by st_blksize. Each write is a commit, so an empty file gets the
+// largest. But a read faults in and pins the whole buffer, however few bytes it returns.
+uint64_t get_block_size(const Attributes& file) {
+  if (!S_ISREG(file.mode)) return kDiskBlockSize;
+  if (file.size == 0 || file.size >= kMaxChunkSize) return kMaxChunkSize;
+  return std::max(std::bit_ceil(file.size), kMinFileBlockSize);
+}
 
 void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
   const timespec parts = to_timespec(time);
@@ -14,17 +25,15 @@ void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
 }
 
 fuse_attr convert_attributes(const Node& node, const Attributes& attributes) {
-  fuse_attr result{
-      .ino = node.get_inode_number(),
-      .size = attributes.size,
-      .blocks = align_up(attributes.allocated_size, kStatBlockSize) / kStatBlockSize,
-      .mode = attributes.mode,
-      .nlink = attributes.link_count,
-      .uid = attributes.uid,
-      .gid = attributes.gid,
-      .rdev = static_cast<uint32_t>(attributes.device),
-      // Programs size their buffers by st_blksize, and each write is a commit.
-      .blksize = static_cast<uint32_t>(S_ISREG(attributes.mode) ? kMaxChunkSize : kDiskBlockSize)};
+  fuse_attr result{.ino = node.get_inode_number(),
+                   .size = attributes.size,
+                   .blocks = align_up(attributes.allocated_size, kStatBlockSize) / kStatBlockSize,
+                   .mode = attributes.mode,
+                   .nlink = attributes.link_count,
+                   .uid = attributes.uid,
+                   .gid = attributes.gid,
+                   .rdev = static_cast<uint32_t>(attributes.device),
+                   .blksize = static_cast<uint32_t>(get_block_size(attributes))};
   split_time(attributes.access_time, result.atime, result.atimensec);
   split_time(attributes.modify_time, result.mtime, result.mtimensec);
   split_time(attributes.change_time, result.ctime, result.ctimensec);
