@@ -76,6 +76,9 @@ class EventLoop final : public Runtime {
   // With fewer cores, another thread would compete with the loop that it relieves.
   static constexpr size_t kMinOffloadCoreCount = 4;
 
+  // True if the loop currently polls for a moment before it blocks.
+  bool is_polling() { return allows_polling_ && polling_policy_.should_poll(get_time()); }
+
   bool is_busy() const { return load_meter_.is_busy(); }
 
   // Handles events until stop is called.

@@ -220,8 +220,10 @@ ssize_t FuseSession::write_reply(int /*descriptor*/, iovec* pieces, int count, v
 }
 
 void FuseSession::receive_messages() {
+  // A lone caller has one request at a time, and would wait for the read that finds no other.
+  const size_t max_count = runner_.has_dominant_caller() ? 1 : kMaxBatchMessageCount;
   size_t total_size = 0;
-  for (size_t count = 0; count < kMaxBatchMessageCount && total_size < kMaxBatchSize; ++count) {
+  for (size_t count = 0; count < max_count && total_size < kMaxBatchSize; ++count) {
     const ssize_t size = device_.read_request({receive_buffer_.mutable_data(), kMaxRequestSize});
     if (size < 0) {
       if (errno == EAGAIN || errno == EINTR || errno == ENOENT) return;

@@ -87,9 +87,8 @@ void RequestRunner::send_reply(Request& request, int error_number, BufferChain b
   fuse_req_interrupt_func(request.handle, nullptr, nullptr);
   fuse_reply_none(std::exchange(request.handle, nullptr));  // Only frees libfuse's state.
   request.state_changed.notify_all();
-  replies_.record_caller(request.context.pid);
-  replies_.send_reply(request.get_header().unique, error_number, std::move(body),
-                      std::move(request.upcall.is_reply_written));
+  replies_.send_reply({request.get_header().unique, request.context.pid, error_number,
+                       std::move(body), std::move(request.upcall.is_reply_written)});
 }
 
 }  // namespace quorumfs::mount

@@ -19,6 +19,8 @@ class RequestRunner {
  public:
   RequestRunner(EventLoop& loop, FuseDevice& device) : replies_(loop, device) {}
 
+  bool has_dominant_caller() const { return replies_.has_dominant_caller(); }
+
   // `operation` may refer to `request`.
   template <typename T>
   void start_request(std::unique_ptr<Request> request, OperationKind kind,

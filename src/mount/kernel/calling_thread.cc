@@ -1,7 +1,6 @@
 #include "mount/kernel/calling_thread.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/syscall.h>
@@ -18,9 +17,6 @@ constexpr int kMaxSystemCallReadCount = 1000;
 constexpr int kYieldCount = 3;
 constexpr int kQuickReadCount = 12;
 constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
-
-// In /proc/PID/stat, counted from the state.
-constexpr size_t kUserTimeFieldIndex = 11;
 
 constexpr int kInterruptingSignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGABRT, SIGKILL,
                                         SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
@@ -142,11 +138,10 @@ std::optional<ThreadState> read_thread_state(const FileDescriptor& stat_file) {
   // The command name is followed by a letter for the state, and then by numbers.
   const size_t name_end = text.view().rfind(") ");
   if (name_end == std::string_view::npos) return std::nullopt;
-  const std::vector<std::string> fields =
-      absl::StrSplit(std::string(text.view().substr(name_end + 2)), ' ');
-  ThreadState state{.user_ticks = parse_numbers(fields.at(kUserTimeFieldIndex), 10).at(0)};
-  if (fields.front() == "R") state.activity = ThreadActivity::runnable;
-  if (fields.front() == "D") state.activity = ThreadActivity::blocked;
+  const char letter = text.view().at(name_end + 2);
+  ThreadState state{.user_ticks = parse_stat_field(text, StatField::user_ticks).value_or(0)};
+  if (letter == 'R') state.activity = ThreadActivity::runnable;
+  if (letter == 'D') state.activity = ThreadActivity::blocked;
   return state;
 }
 

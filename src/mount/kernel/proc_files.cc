@@ -71,6 +71,21 @@ std::vector<uint64_t> parse_numbers(std::string_view text, int base) {
   }
 }
 
+// The second field is the command name, which may contain any character.
+std::optional<uint64_t> parse_stat_field(const Buffer& stat, StatField field) {
+  const std::string_view text = stat.view();
+  size_t index = text.rfind(") ");
+  for (int number = 2; number < static_cast<int>(field) && index != text.npos; ++number) {
+    index = text.find(' ', index + 1);
+  }
+  uint64_t value = 0;
+  if (index == text.npos ||
+      std::from_chars(text.begin() + index + 1, text.end(), value).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return value;
+}
+
 std::vector<uint64_t> parse_status_field(const Buffer& status, std::string_view label, int base) {
   const size_t index = status.view().find(label);
   if (index == std::string_view::npos) return {};

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,6 +45,11 @@ class ProcFileCache {
 
 // Parses blank-separated numbers up to the end of the line. The prefix "0x" overrides `base`.
 std::vector<uint64_t> parse_numbers(std::string_view text, int base);
+
+// The numbers of proc_pid_stat(5).
+enum class StatField : uint8_t { flags = 9, user_ticks = 14, last_core = 39 };
+
+std::optional<uint64_t> parse_stat_field(const Buffer& stat, StatField field);
 
 // Returns the numbers that follow `label` in the contents of a status file.
 std::vector<uint64_t> parse_status_field(const Buffer& status, std::string_view label, int base);

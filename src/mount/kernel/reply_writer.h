@@ -2,10 +2,8 @@
 
 #include <vector>
 
-#include "base/buffer.h"
 #include "io/event_loop.h"
-#include "mount/kernel/fuse_device.h"
-#include "mount/kernel/kernel.h"
+#include "mount/kernel/caller_follower.h"
 
 namespace quorumfs::mount {
 
@@ -18,30 +16,16 @@ class ReplyWriter {
   ReplyWriter(EventLoop& loop, FuseDevice& device);
   ~ReplyWriter() { write_batch(); }
 
-  // `error_number` is an errno, or zero. Any `is_written` is set once the kernel has the reply.
-  void send_reply(uint64_t request_id, int error_number, BufferChain body,
-                  std::shared_ptr<WriteFlag> is_written);
+  void send_reply(Reply reply);
 
-  // Call it for each request. While one thread makes them all, no other waits during a large write.
-  void record_caller(pid_t thread_id) {
-    same_caller_count_ =
-        std::exchange(last_caller_, thread_id) == thread_id ? same_caller_count_ + 1 : 0;
-  }
+  // True while one thread makes most requests. No other then waits for the loop.
+  bool has_dominant_caller() const { return follower_.has_dominant_caller(); }
 
  private:
-  struct Reply {
-    uint64_t request_id = 0;
-    int error_number = 0;
-    BufferChain body;
-    std::shared_ptr<WriteFlag> is_written;
-  };
-
   void write_batch();
-  void write_reply(Reply& reply) const;
 
   FuseDevice& device_;
-  pid_t last_caller_ = 0;
-  uint64_t same_caller_count_ = 0;
+  CallerFollower follower_;
   std::vector<Reply> batch_;  // The replies of this iteration of the loop.
   DeferredCall batch_write_;
   WorkerPool threads_;

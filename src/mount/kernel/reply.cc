@@ -1,0 +1,27 @@
+#include "mount/kernel/reply.h"
+
+#include <climits>
+
+#include "base/log.h"
+
+namespace quorumfs::mount {
+
+ReplyMessage::ReplyMessage(Reply reply)
+    : reply_(std::move(reply)),
+      header_{.len = static_cast<uint32_t>(sizeof(header_) + get_total_size(reply_.body)),
+              .error = -reply_.error_number,
+              .unique = reply_.request_id},
+      pieces_{{&header_, sizeof(header_)}} {
+  if (reply_.body.size() >= IOV_MAX) reply_.body = {flatten_chain(reply_.body)};
+  for (Buffer& piece : reply_.body) pieces_.push_back({piece.mutable_data(), piece.size()});
+}
+
+void ReplyMessage::write_to(FuseDevice& device) const {
+  // ENOENT and ENODEV mean that the request is answered or aborted, or the connection has ended.
+  if (device.write_message(pieces_) < 0 && errno != ENOENT && errno != ENODEV) {
+    QFS_LOG(warning, "{}", make_system_error(errno, "write failed: path=/dev/fuse"));
+  }
+  if (reply_.is_written) *reply_.is_written = true;
+}
+
+}  // namespace quorumfs::mount
