@@ -183,12 +183,21 @@ struct FileLock {
 enum class LeaseScope : uint8_t {
   none,
   binding,  // The directory's parent, name, mode, uid, gid and access ACL.
-  // Also which inode each name in the directory refers to, and the attributes and data of those
-  // that have one link and are not directories.
-  entries,
+  entries,  // Only semantics version 1 grants it: `files`, without the directory's own attributes.
   // For a regular file. A change of its size or data runs at once, but its caller then waits until
   // the holder has confirmed that its caches show the change. See operation::ConfirmContents.
   contents,
+  // These need semantics version 2. Each includes the binding and the one before it.
+  directory,  // All its attributes, and which inode each name in it refers to.
+  files,      // The attributes and data of its files that have one link and are no directories.
+  subtree,    // All that of each directory down to kMaxSubtreeDepth below it. Not on the root.
 };
+
+// From the narrowest to the widest, which is also the order of their values.
+constexpr LeaseScope kDirectoryLeaseScopes[] = {LeaseScope::binding, LeaseScope::directory,
+                                                LeaseScope::files, LeaseScope::subtree};
+
+// Bounds the ancestors whose leases a mutation has to check.
+constexpr size_t kMaxSubtreeDepth = 64;
 
 }  // namespace quorumfs

@@ -324,6 +324,9 @@ struct MutationResult {
   Txid pinned_txid = 0;              // PinTree.
   // Set by the master that replies, if the sequencer can take more requests itself.
   NodeId sequencer{};
+  // The directories that it has changed under a lease of its own session, after the operation.
+  std::vector<Attributes> leased_directories;
+  std::optional<Location> binding_entry;  // AcquireLease: the parent and name of the directory.
 };
 
 }  // namespace quorumfs

@@ -27,7 +27,7 @@ class LeaseCacheTest : public testing::Test {
     run_change(operation::Create{{.path = "directory"}},
                {.attributes = Attributes{kDirectory, S_IFDIR | 0755},
                 .was_created = true,
-                .lease_scope = LeaseScope::entries},
+                .lease_scope = LeaseScope::files},
                run_overlapping);
   }
 

@@ -214,7 +214,7 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
         return {operation::SetQuota{draw_existing_path(), random.draw_index(2) * kGiB}};
       case 7:
         return {operation::AcquireLease{draw_existing_path(),
-                                        static_cast<LeaseScope>(random.draw_index(4))}};
+                                        static_cast<LeaseScope>(random.draw_index(7))}};
       default:
         return {operation::Rename{draw_existing_path(), draw_any_path(),
                                   static_cast<operation::RenameMode>(random.draw_index(3))}};

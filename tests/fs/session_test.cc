@@ -102,7 +102,7 @@ TEST_F(SessionTest, SessionServesOnlyItsOwnerUntilItExpires) {
 TEST_F(SessionTest, EndedSessionBlocksNobodyAndLeavesNoRecords) {
   EXPECT_OUTCOME(success, set_lock(client, LockType::exclusive, 0, 10));
   EXPECT_OUTCOME(success, run_mutation(client, RenewSession{{file}}));
-  acquire_lease(client, LeaseScope::entries);
+  acquire_lease(client, LeaseScope::files);
   EXPECT_OUTCOME(success, run_mutation(client, operation::CloseSession()));
   EXPECT_OUTCOME(success, set_lock(root, LockType::exclusive, 0, 10));
   EXPECT_OUTCOME(success, run_mutation(rename));
@@ -210,7 +210,7 @@ TEST_F(SessionTest, ContentsLeaseDoesNotConfirmTheTransactionOfItsGrant) {
 TEST_F(SessionTest, GrantsAndReleasesChangeNoInodeRecord) {
   for (const Operation& change :
        {Operation(operation::AcquireLease{{directory}, LeaseScope::binding}),
-        Operation(operation::AcquireLease{{directory}, LeaseScope::entries}),
+        Operation(operation::AcquireLease{{directory}, LeaseScope::files}),
         Operation(operation::AcquireLease{{file}, LeaseScope::contents}),
         Operation(operation::ReleaseLeases{{directory, file}})}) {
     const AppliedEntry entry = apply_commands({client.make_mutation(change)});
@@ -247,8 +247,8 @@ TEST_F(SessionTest, PositionLeaseDelaysOnlyTheAcknowledgementOfARename) {
   EXPECT_OUTCOME(success, run_mutation(operation::CheckConfirmations{position, rename.txid}));
 }
 
-TEST_F(SessionTest, EntriesLeaseBlocksOnlyOtherSessions) {
-  EXPECT_EQ(acquire_lease(client, LeaseScope::entries), LeaseScope::entries);
+TEST_F(SessionTest, LeaseOnFilesBlocksOnlyOtherSessions) {
+  EXPECT_EQ(acquire_lease(client, LeaseScope::files), LeaseScope::files);
   EXPECT_OUTCOME(success, run_mutation(client, Create{{directory, "own"}, S_IFREG}));
   EXPECT_OUTCOME(retry, run_mutation(Create{{directory, "other"}, S_IFREG}));
   EXPECT_OUTCOME(retry, run_mutation(operation::Link{{file}, {directory, "other"}}));
@@ -256,11 +256,11 @@ TEST_F(SessionTest, EntriesLeaseBlocksOnlyOtherSessions) {
   EXPECT_OUTCOME(retry, run_mutation(operation::Unlink{{directory, "own"}}));
   apply_commands({ExpireLeases{client.session, 0}});
   EXPECT_EQ(run_mutation(client, RenewSession())->lease_epoch, 2U);
-  EXPECT_EQ(acquire_lease(client, LeaseScope::entries), LeaseScope::binding);
+  EXPECT_EQ(acquire_lease(client, LeaseScope::files), LeaseScope::binding);
   EXPECT_OUTCOME(success, run_mutation(operation::Unlink{{directory, "own"}}));
   EXPECT_OUTCOME(success,
                  run_mutation(client, operation::RemoveDirectory{locate_path("directory")}));
-  EXPECT_EQ(count_records(KeySpace::lease), 0U);
+  EXPECT_EQ(count_records(KeySpace::lease), 2U);  // The suspensions of it and of the root.
 }
 
 }  // namespace

@@ -79,7 +79,7 @@ TEST_F(SquashedCredentialTest, APrivateDirectoryOfRootCannotBeListedOrLeased) {
   EXPECT_OUTCOME(access_denied,
                  send_query(query::ListDirectory{.location = directory, .is_open = true}));
   EXPECT_OUTCOME(access_denied,
-                 run_mutation(client, operation::AcquireLease{directory, LeaseScope::entries}));
+                 run_mutation(client, operation::AcquireLease{directory, LeaseScope::files}));
 }
 
 TEST_F(SquashedCredentialTest, AReadableFileOfRootIsNotWritable) {

@@ -145,7 +145,7 @@ void PendingChange::record_grant(const Location& location, const MutationResult&
     lease.binding = location;
     cache_.children_[{location.base, location.path}] = directory;
   }
-  if (result.lease_scope == LeaseScope::entries &&
+  if (result.lease_scope == LeaseScope::files &&
       !(lease.entries_version && cache_.inodes_.has_leased_directory(directory))) {
     const bool is_empty =
         result.was_created && cache_.get_slot(directory).child_change_version <= start_version_;

@@ -80,11 +80,11 @@ void LeaseManager::record_listing(InodeId directory) {
 }
 
 LeaseScope LeaseManager::prepare_new_directory(const Location& location) {
-  if (!is_plain_name(location.path) || !may_request_lease(LeaseScope::entries)) {
+  if (!is_plain_name(location.path) || !may_request_lease(LeaseScope::files)) {
     return LeaseScope::none;
   }
   start_maintenance();
-  return LeaseScope::entries;
+  return LeaseScope::files;
 }
 
 // A lease that is newer than a lagging view would show the future, and the next read the past.
@@ -125,7 +125,7 @@ void LeaseManager::request_entries(const Caller& caller, InodeId directory) {
   if (now - std::exchange(demand.last_lookup_time, now) > kMaxBurstInterval) {
     demand.lookup_count = 0;
   }
-  request_lease(caller, {{.base = directory}, LeaseScope::entries}, demand);
+  request_lease(caller, {{.base = directory}, LeaseScope::files}, demand);
 }
 
 void LeaseManager::request_lease(const Caller& caller, operation::AcquireLease acquire,
@@ -144,7 +144,7 @@ Task<> LeaseManager::acquire_lease(Caller caller, operation::AcquireLease acquir
   // The session passes the grant to the cache. After a failure, lookups keep going to a node.
   std::ignore = co_await session_.submit({.caller = caller, .operation = acquire});
   --pending_request_count_;
-  if (acquire.scope == LeaseScope::entries) start_listing(caller, acquire.location.base);
+  if (acquire.scope == LeaseScope::files) start_listing(caller, acquire.location.base);
 }
 
 // Each miss fetches at most one page, so the cost of a large directory follows its use.

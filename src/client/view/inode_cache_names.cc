@@ -6,7 +6,7 @@
 namespace quorumfs::client {
 namespace {
 
-// See LeaseScope::entries. The allocated size of a file with holes may still be falling, because a
+// See LeaseScope::files. The allocated size of a file with holes may still be falling, because a
 // large punch continues in follow-up transactions, which recall nothing.
 bool is_covered(const Attributes& file) {
   return !S_ISDIR(file.mode) && file.link_count == 1 &&

@@ -13,6 +13,7 @@ namespace {
 
 // Larger caches are dropped between two entries.
 constexpr size_t kMaxCachedDirectoryCount = 4096;
+constexpr size_t kMaxCachedLeaseSummaryCount = 57'000;  // Fills a table of 2^16 slots.
 constexpr size_t kMaxCachedSessionCount = 32'768;
 
 // After a miss, this many further commands run speculatively, so that their misses load with it.
@@ -195,6 +196,7 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   path_cache_.advance_txid();
   caches->txid = entry.position.txid;
   caches->records.directories.limit_size(kMaxCachedDirectoryCount);
+  caches->records.lease_summaries.limit_size(kMaxCachedLeaseSummaryCount);
   if (caches->records.sessions.get_size() <= kMaxCachedSessionCount) caches_ = std::move(caches);
   co_return applied;
 }

@@ -3,6 +3,7 @@
 #include "fs/operations/chunk_compaction.h"
 #include "fs/operations/chunk_references.h"
 #include "fs/operations/extent_changes.h"
+#include "fs/operations/lease_check.h"
 #include "fs/operations/orphans.h"
 #include "fs/operations/sessions.h"
 #include "fs/operations/snapshots.h"
@@ -65,6 +66,7 @@ OperationResult run_mutation(Transaction& transaction, const ClientMutation& mut
   OperationResult result = std::visit(
       [&](const auto& operation) { return run_operation(context, operation); }, mutation.operation);
   refuse_oversized_records(transaction, result);
+  if (result) result = check_leases(transaction, mutation.id.session, std::move(*result));
   if (result) {
     result->txid = transaction.get_txid();
   } else {

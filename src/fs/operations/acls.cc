@@ -1,7 +1,6 @@
 #include "fs/operations/acls.h"
 
 #include "fs/operations/inodes.h"
-#include "fs/operations/leases.h"
 #include "fs/operations/xattr_records.h"
 #include "fs/schema/permissions.h"
 
@@ -24,8 +23,6 @@ Status store_default_acl(Transaction& transaction, Inode& directory, const Acl& 
 }
 
 Status change_access_acl(const OperationContext& context, Inode& inode, const Acl& acl) {
-  QFS_TRY(recall_parent_leases(context, inode));
-  QFS_TRY(recall_leases(context, {{inode, DirectoryChange::binding}}));
   const uint32_t old_access = read_squashed_access(context.transaction, inode);
   if (!acl.empty()) {
     inode.mode = (inode.mode & ~ACCESSPERMS) | get_acl_mode(acl);

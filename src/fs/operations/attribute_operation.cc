@@ -1,7 +1,7 @@
 #include "fs/operations/acls.h"
 #include "fs/operations/file_contents.h"
 #include "fs/operations/inodes.h"
-#include "fs/operations/leases.h"
+#include "fs/operations/version1_leases.h"
 #include "fs/operations/xattrs.h"
 #include "fs/schema/permissions.h"
 
@@ -90,11 +90,11 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   if (update.mode && S_ISLNK(previous.mode)) return ErrorCode::not_supported;
   QFS_TRY(check_ownership_change(caller, previous, update));
   QFS_TRY(check_time_change(transaction, caller, previous, update));
-  QFS_TRY(recall_parent_leases(context, previous));
+  QFS_TRY(version1::recall_parent_leases(context, previous));
 
   Inode inode = previous;
   if (changes_binding(caller, update, inode)) {
-    QFS_TRY(recall_leases(context, {{inode, DirectoryChange::binding}}));
+    QFS_TRY(version1::recall_leases(context, {{inode, version1::DirectoryChange::binding}}));
   }
   if (update.size) {
     QFS_TRY(resize_file(transaction, inode, *update.size));
@@ -108,7 +108,6 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   change_time(update.access_time, transaction.get_time(), inode.access_time);
   change_time(update.modify_time, transaction.get_time(), inode.modify_time);
   QFS_TRY(update_inode(transaction, previous, inode));
-  if (update.size) return finish_contents_change(context, inode);
   return MutationResult{.attributes = inode.get_attributes()};
 }
 

@@ -1,7 +1,7 @@
 #include "fs/operations/extent_changes.h"
 #include "fs/operations/file_contents.h"
 #include "fs/operations/inodes.h"
-#include "fs/operations/leases.h"
+#include "fs/operations/version1_leases.h"
 #include "fs/schema/permissions.h"
 
 namespace quorumfs::fs {
@@ -32,10 +32,11 @@ Status check_unchanged(Transaction& transaction, InodeId file, Txid txid) {
 }
 
 OperationResult store_modified_file(const OperationContext& context, const Inode& previous,
-                                    Inode& file, const MutationResult& result) {
+                                    Inode& file, MutationResult result) {
   mark_modified(context, file);
   QFS_TRY(update_inode(context.transaction, previous, file));
-  return finish_contents_change(context, file, result);
+  result.attributes = file.get_attributes();
+  return result;
 }
 
 Result<CloneSource> read_clone_source(Reader& reader, const OperationContext& context,
@@ -91,7 +92,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   const Inode previous =
       QFS_TRY(resolve_file(transaction, context, write.location, W_OK, write.is_open));
   QFS_TRY(check_unchanged(transaction, previous.id, write.unchanged_since_txid));
-  QFS_TRY(recall_parent_leases(context, previous));
+  QFS_TRY(version1::recall_parent_leases(context, previous));
   Inode file = previous;
   const uint64_t offset = write.appends ? file.size : write.offset;
   const uint64_t size = QFS_TRY(write_data(transaction, file, offset, context.data));
@@ -107,7 +108,7 @@ OperationResult run_operation(const OperationContext& context,
   const Inode previous =
       QFS_TRY(resolve_file(transaction, context, allocate.location, W_OK, allocate.is_open));
   QFS_TRY(check_file_range(allocate.offset, allocate.size));
-  QFS_TRY(recall_parent_leases(context, previous));
+  QFS_TRY(version1::recall_parent_leases(context, previous));
 
   Inode file = previous;
   const uint64_t end = allocate.offset + allocate.size;
@@ -134,7 +135,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (has_overlap(clone, source, previous)) return ErrorCode::invalid_argument;
   QFS_TRY(check_file_range(offset, size));
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
-  QFS_TRY(recall_parent_leases(context, previous));
+  QFS_TRY(version1::recall_parent_leases(context, previous));
 
   Inode file = previous;
   const uint64_t cloned_size = QFS_TRY(clone_extents(transaction, file, clone, source.map));

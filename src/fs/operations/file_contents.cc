@@ -132,6 +132,7 @@ Status check_file_range(uint64_t offset, uint64_t size) {
 
 void mark_modified(const OperationContext& context, Inode& file) {
   ++file.content_version;
+  context.transaction.add_change({NotedChangeKind::contents, file.id});
   // Clients validate cached data by this time, so it must change even if it was set explicitly.
   const WallTime now = context.transaction.get_time();
   file.modify_time = file.modify_time == now ? now + 1ns : now;

@@ -47,6 +47,20 @@ void store_changed_inode(Transaction& transaction, Inode& inode) {
   }
 }
 
+// No lease covers a file with several links, so a change has only one chain of ancestors to check.
+void note_file_change(Transaction& transaction, const Inode& file) {
+  if (file.link_count == 1) transaction.add_change({NotedChangeKind::file, file.get_parent()});
+}
+
+// An access ACL can change while the Permissions stay equal.
+void note_directory_change(Transaction& transaction, const Inode& previous,
+                           const Inode& directory) {
+  transaction.add_change({NotedChangeKind::directory, directory.id});
+  if (directory.has_access_acl || directory.get_permissions() != previous.get_permissions()) {
+    transaction.add_change({NotedChangeKind::binding, directory.id});
+  }
+}
+
 Status charge_directory(Transaction& transaction, InodeId directory, const Totals& change) {
   transaction.add_totals_delta(directory, change);
   return charge_quotas(transaction, directory, change);
@@ -79,6 +93,7 @@ Status count_entry(Transaction& transaction, const Link& link, const StoredEntry
   }
   parent.modify_time = parent.change_time = transaction.get_time();
   transaction.put_inode(parent);
+  transaction.add_change({NotedChangeKind::directory, parent.id});
   return {};
 }
 
@@ -147,6 +162,7 @@ Status add_link(Transaction& transaction, const ResolvedName& name, Inode& inode
     inode.primary_link = link;
     QFS_TRY(charge_directory(transaction, link.directory, get_own_totals(inode)));
   } else {
+    note_file_change(transaction, inode);
     add_secondary_link(transaction, inode, link);
   }
   inode.link_count += inode.is_directory() ? 2 : 1;
@@ -159,6 +175,7 @@ Status remove_link(Transaction& transaction, const ResolvedName& name, Inode& in
   if (inode.is_directory() || inode.link_count == 1) {
     QFS_TRY(charge_directory(transaction, link.directory, -get_own_totals(inode)));
     inode.link_count = 0;
+    if (inode.is_directory()) transaction.add_change({NotedChangeKind::removal, inode.id});
     add_orphan(transaction, inode);
   } else {
     QFS_TRY(remove_one_of_links(transaction, inode, link));
@@ -188,6 +205,10 @@ Result<Link> detach_link(Transaction& transaction, const ResolvedName& name) {
 Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& inode,
                    const Link& old_link) {
   const Link link = QFS_TRY(insert_entry(transaction, name, inode));
+  if (inode.is_directory()) {
+    transaction.add_change({NotedChangeKind::binding, inode.id});
+    transaction.add_change({NotedChangeKind::position, inode.id});
+  }
   if (old_link == inode.primary_link) {
     QFS_TRY(change_primary_link(transaction, inode, link));
   } else {
@@ -201,7 +222,12 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
 Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
   store_changed_inode(transaction, inode);
   if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link, inode.id);
-  if (inode.is_orphan() || inode.is_directory()) return {};
+  if (inode.is_orphan()) return {};
+  if (inode.is_directory()) {
+    note_directory_change(transaction, previous, inode);
+    return {};
+  }
+  note_file_change(transaction, inode);
   return charge_directory(transaction, inode.get_parent(),
                           {.byte_count = static_cast<int64_t>(inode.size - previous.size)});
 }

@@ -1,6 +1,7 @@
 // Changes of inodes and their names that keep entries, back-references, link counts, times, totals
-// and quotas consistent. They check no permission or lease. Each stores the inode that it is given
-// and reads the parent directory anew, so the caller's copy of a parent must not be stored later.
+// and quotas consistent. They check no permission, and note each NotedChange for check_leases. Each
+// stores the inode that it is given and reads the parent directory anew, so the caller's copy of a
+// parent must not be stored later.
 #pragma once
 
 #include "fs/operations/transaction.h"

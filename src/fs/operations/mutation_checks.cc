@@ -40,7 +40,7 @@ Status check_field(const T& field) {
   } else if constexpr (std::same_as<T, std::vector<InodeId>>) {
     return check_limit("inode_count", field.size(), kMaxInodeListSize);
   } else if constexpr (std::same_as<T, LeaseScope>) {
-    return check_enumerator("lease_scope", LeaseScope::contents);
+    return check_enumerator("lease_scope", LeaseScope::subtree);
   } else if constexpr (std::same_as<T, operation::RenameMode>) {
     return check_enumerator("rename_mode", operation::RenameMode::exchange);
   } else if constexpr (std::same_as<T, operation::XattrMode>) {

@@ -5,6 +5,7 @@
 #include "fs/operations/orphans.h"
 #include "fs/operations/quotas.h"
 #include "fs/operations/totals.h"
+#include "fs/operations/version1_leases.h"
 #include "fs/schema/permissions.h"
 
 namespace quorumfs::fs {
@@ -60,12 +61,12 @@ OperationResult open_existing_file(const OperationContext& context, const operat
   if (!create.truncates) return grant_lease(context, existing, create.lease_scope);
 
   Inode file = existing;
-  QFS_TRY(recall_parent_leases(context, existing));
+  QFS_TRY(version1::recall_parent_leases(context, existing));
   QFS_TRY(resize_file(context.transaction, file, 0));
   QFS_TRY(write_data(context.transaction, file, 0, context.data));
   mark_modified(context, file);
   QFS_TRY(update_inode(context.transaction, existing, file));
-  return finish_contents_change(context, file, grant_lease(context, file, create.lease_scope));
+  return grant_lease(context, file, create.lease_scope);
 }
 
 OperationResult remove_name(const OperationContext& context, ResolvedName& name,
@@ -75,8 +76,8 @@ OperationResult remove_name(const OperationContext& context, ResolvedName& name,
   QFS_TRY(
       check_may_delete(context.transaction, context.caller, name.parent, inode, expects_directory));
   if (inode.is_directory() && inode.directory->entry_count != 0) return ErrorCode::not_empty;
-  QFS_TRY(recall_leases(
-      context, {{name.parent, DirectoryChange::entries}, {inode, DirectoryChange::removal}}));
+  QFS_TRY(version1::recall_leases(context, {{name.parent, version1::DirectoryChange::entries},
+                                            {inode, version1::DirectoryChange::removal}}));
   QFS_TRY(remove_link(context.transaction, name, inode));
   return MutationResult{.attributes = inode.get_attributes()};
 }
@@ -116,7 +117,8 @@ OperationResult run_operation(const OperationContext& context, const operation::
   }
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
   QFS_TRY(create.is_unnamed ? check_unnamed_file(transaction, create, name)
-                            : recall_leases(context, {{name.parent, DirectoryChange::entries}}));
+                            : version1::recall_leases(
+                                  context, {{name.parent, version1::DirectoryChange::entries}}));
 
   Inode inode = QFS_TRY(allocate_inode(transaction, name.parent.id, create.mode));
   assign_owner(context.caller, name.parent, inode);
@@ -156,8 +158,8 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (inode.is_directory()) return ErrorCode::not_permitted;
   if (inode.is_orphan() && !link.replaces) return ErrorCode::not_found;
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
-  QFS_TRY(recall_leases(context, {{name.parent, DirectoryChange::entries}}));
-  QFS_TRY(recall_parent_leases(context, inode));
+  QFS_TRY(version1::recall_leases(context, {{name.parent, version1::DirectoryChange::entries}}));
+  QFS_TRY(version1::recall_parent_leases(context, inode));
   if (inode.is_orphan()) QFS_TRY(remove_unnamed_file(transaction, inode, context.session));
   if (name.child) QFS_TRY(remove_link(transaction, name, *name.child));
   QFS_TRY(add_link(transaction, name, inode));

@@ -1,6 +1,7 @@
 #include "fs/operations/orphans.h"
 
 #include "fs/operations/extent_changes.h"
+#include "fs/operations/lease_suspensions.h"
 #include "fs/operations/totals.h"
 
 namespace quorumfs::fs {
@@ -27,7 +28,10 @@ void delete_inode(Transaction& transaction, const Inode& inode) {
   volume.inline_bytes -= inode.xattr_bytes;
   if (inode.is_directory() && inode.directory->has_quota) --volume.quota_count;
   transaction.erase_inode(inode);
-  if (inode.is_directory()) transaction.erase_record(Key(KeySpace::totals, inode.id));
+  if (inode.is_directory()) {
+    transaction.erase_record(Key(KeySpace::totals, inode.id));
+    erase_suspensions(transaction, inode.id);
+  }
 
   const bool has_only_attributes = inode.is_regular() && inode.allocated_size == 0 &&
                                    inode.xattr_bytes == 0 && !inode.has_pending_punches;

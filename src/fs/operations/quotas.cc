@@ -1,5 +1,6 @@
 #include "fs/operations/quotas.h"
 
+#include "fs/operations/ancestry.h"
 #include "fs/operations/operations.h"
 #include "fs/operations/totals.h"
 #include "fs/schema/path_resolution.h"
@@ -7,17 +8,11 @@
 namespace quorumfs::fs {
 namespace {
 
-using DirectoryList = absl::InlinedVector<InodeId, 4>;
+using DirectoryList = Ancestry::DirectoryList;
 
-// Returns the directories with a quota at or above `directory`, the highest last.
 Result<DirectoryList> list_quotas(Transaction& transaction, InodeId directory) {
-  DirectoryList directories;
-  if (transaction.get_volume().quota_count == 0) return directories;
-  QFS_TRY(visit_ancestors(transaction, directory, [&](const Inode& ancestor) {
-    if (ancestor.directory->has_quota) directories.push_back(ancestor.id);
-    return true;
-  }));
-  return directories;
+  if (transaction.get_volume().quota_count == 0) return DirectoryList();
+  return QFS_TRY(read_ancestry(transaction, directory)).quotas;
 }
 
 bool exceeds_limit(__uint128_t old_usage, __uint128_t new_usage, __uint128_t limit) {

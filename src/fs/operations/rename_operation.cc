@@ -1,7 +1,7 @@
 // The checks follow the order of Linux, which decides between several applicable errors.
 #include "fs/operations/inodes.h"
-#include "fs/operations/leases.h"
 #include "fs/operations/quotas.h"
+#include "fs/operations/version1_leases.h"
 #include "fs/schema/permissions.h"
 
 namespace quorumfs::fs {
@@ -56,15 +56,15 @@ Status check_permissions(Reader& reader, const Caller& caller, const ResolvedNam
   return check_access(reader, caller, *destination.child, W_OK);
 }
 
-Status recall_affected_leases(const OperationContext& context, ResolvedName& source,
+Status recall_version1_leases(const OperationContext& context, ResolvedName& source,
                               ResolvedName& destination, bool exchanges) {
   Inode no_target;
-  return recall_leases(context,
-                       {{source.parent, DirectoryChange::entries},
-                        {destination.parent, DirectoryChange::entries},
-                        {*source.child, DirectoryChange::binding},
-                        {destination.child ? *destination.child : no_target,
-                         exchanges ? DirectoryChange::binding : DirectoryChange::removal}});
+  return version1::recall_leases(context, {{source.parent, version1::DirectoryChange::entries},
+                                           {destination.parent, version1::DirectoryChange::entries},
+                                           {*source.child, version1::DirectoryChange::binding},
+                                           {destination.child ? *destination.child : no_target,
+                                            exchanges ? version1::DirectoryChange::binding
+                                                      : version1::DirectoryChange::removal}});
 }
 
 Status move_file(Transaction& transaction, const ResolvedName& name, Inode& file,
@@ -107,14 +107,11 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (!target && destination.name.size() > source.name.size()) {
     QFS_TRY(transaction.get_volume().check_reserve());
   }
-  QFS_TRY(recall_affected_leases(context, source, destination, exchanges));
+  QFS_TRY(recall_version1_leases(context, source, destination, exchanges));
 
   QFS_TRY(enforce_quotas(transaction, {source.parent.id, destination.parent.id},
                          [&] { return move_links(transaction, source, destination, exchanges); }));
-  MutationResult result{.attributes = moved.get_attributes(), .replaced_inode = target_id};
-  result.needs_confirmations = recall_position(context, moved);
-  if (exchanges) result.needs_confirmations |= recall_position(context, *target);
-  return result;
+  return MutationResult{.attributes = moved.get_attributes(), .replaced_inode = target_id};
 }
 
 }  // namespace quorumfs::fs

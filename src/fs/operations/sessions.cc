@@ -1,6 +1,6 @@
 #include "fs/operations/sessions.h"
 
-#include "fs/operations/leases.h"
+#include "fs/operations/lease_records.h"
 #include "fs/operations/locks.h"
 #include "fs/operations/orphans.h"
 #include "fs/operations/result_table.h"

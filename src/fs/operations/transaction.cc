@@ -80,6 +80,37 @@ void Transaction::put_session(SessionId id, const Session& session) {
 
 void Transaction::erase_session(SessionId id) { decoded_.sessions.write_value(id, std::nullopt); }
 
+LeaseSummary Transaction::read_lease_summary(InodeId directory) {
+  if (const auto* cached = decoded_.lease_summaries.find_value(directory)) {
+    return cached->value_or(LeaseSummary());
+  }
+  const LeaseSummary summary =
+      find_value<LeaseSummary>(make_key(directory, LeaseStatePart::summary))
+          .value_or(LeaseSummary());
+  if (!has_misses()) decoded_.lease_summaries.add_clean_value(directory, summary);
+  return summary;
+}
+
+void Transaction::put_lease_summary(InodeId directory, const LeaseSummary& summary) {
+  decoded_.lease_summaries.write_value(directory,
+                                       summary.is_empty() ? std::nullopt : std::optional(summary));
+}
+
+void Transaction::add_change(NotedChange change) {
+  if (std::ranges::count(changes_, change) == 0) changes_.push_back(change);
+}
+
+void Transaction::add_ancestry(InodeId directory, const Ancestry& ancestry) {
+  ancestries_.emplace_back(directory, ancestry);
+}
+
+const Ancestry* Transaction::find_ancestry(InodeId directory) const {
+  for (const auto& [known_directory, ancestry] : ancestries_) {
+    if (known_directory == directory) return &ancestry;
+  }
+  return nullptr;
+}
+
 void Transaction::add_totals_delta(InodeId directory, Totals change) {
   change.last_change_txid = get_txid();
   totals_deltas_.push_back({directory, change});
@@ -117,6 +148,9 @@ void Transaction::set_savepoint() {
   overlay_.set_savepoint();
   decoded_.directories.set_savepoint();
   decoded_.sessions.set_savepoint();
+  decoded_.lease_summaries.set_savepoint();
+  changes_.clear();
+  ancestries_.clear();
   savepoint_ = {volume_, totals_deltas_.size(), embedded_chunks_.size(), recalled_sessions_.size()};
   keeps_changes_ = false;
 }
@@ -125,6 +159,9 @@ void Transaction::roll_back() {
   overlay_.roll_back();
   decoded_.directories.roll_back();
   decoded_.sessions.roll_back();
+  decoded_.lease_summaries.roll_back();
+  changes_.clear();
+  ancestries_.clear();
   volume_ = savepoint_.volume;
   totals_deltas_.resize(savepoint_.totals_delta_count);
   embedded_chunks_.resize(savepoint_.embedded_chunk_count);
@@ -142,6 +179,10 @@ AppliedEntry Transaction::take_effects() {
   decoded_.sessions.flush_writes([&](SessionId id, const std::optional<Session>& session) {
     write_record(Key(KeySpace::session, id), session);
   });
+  decoded_.lease_summaries.flush_writes(
+      [&](InodeId id, const std::optional<LeaseSummary>& summary) {
+        write_record(make_key(id, LeaseStatePart::summary), summary);
+      });
   put_value(Key(KeySpace::volume), volume_);
 
   AppliedEntry applied{.changes = overlay_.take_changes(),

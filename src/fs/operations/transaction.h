@@ -14,6 +14,34 @@ namespace quorumfs::fs {
 struct DecodedRecords {
   RecordCache<InodeId, Inode> directories;
   RecordCache<SessionId, Session> sessions;
+  RecordCache<InodeId, LeaseSummary> lease_summaries;  // Also of directories that have no record.
+};
+
+// What a command has changed, as far as a lease can depend on it.
+enum class NotedChangeKind : uint8_t {
+  file,       // The attributes or data of a file with one link, in the given directory.
+  directory,  // Its attributes or names.
+  binding,    // The parent, name or permissions of a directory.
+  removal,    // Of a directory.
+  contents,   // The size or data of a file.
+  position,   // The parent or name of a directory.
+};
+
+struct NotedChange {
+  NotedChangeKind kind{};
+  InodeId inode{};
+
+  bool operator==(const NotedChange&) const = default;
+};
+
+using NotedChangeList = absl::InlinedVector<NotedChange, 8>;
+
+// The directories at or above one directory that affect a change in it, the highest last.
+struct Ancestry {
+  using DirectoryList = absl::InlinedVector<InodeId, 4>;
+
+  DirectoryList quotas;
+  DirectoryList leased_subtrees;  // Only those whose lease reaches down to the directory.
 };
 
 // The state of the filesystem while the commands of one log entry run. Each command ends with
@@ -49,6 +77,14 @@ class Transaction final : public Reader {
   void erase_inode(const Inode& inode);
   void put_session(SessionId id, const Session& session);
   void erase_session(SessionId id);
+  LeaseSummary read_lease_summary(InodeId directory);
+  void put_lease_summary(InodeId directory, const LeaseSummary& summary);
+
+  // These four concern the current command. See lease_check.h and ancestry.h.
+  void add_change(NotedChange change);
+  const NotedChangeList& get_changes() const { return changes_; }
+  void add_ancestry(InodeId directory, const Ancestry& ancestry);
+  const Ancestry* find_ancestry(InodeId directory) const;
 
   // Returns the inode of a directory that this transaction has written, or nullptr. It may be
   // changed in place only after the last command.
@@ -57,6 +93,7 @@ class Transaction final : public Reader {
   // Must accompany each change of the link or the permissions of a directory.
   void invalidate_binding(const Link& link, InodeId directory) {
     path_cache_.invalidate_binding(link, directory);
+    ancestries_.clear();
   }
 
   void add_totals_delta(InodeId directory, Totals change);
@@ -103,6 +140,8 @@ class Transaction final : public Reader {
   std::vector<TotalsDelta> totals_deltas_;
   std::vector<EmbeddedChunk> embedded_chunks_;
   std::vector<SessionId> recalled_sessions_;
+  NotedChangeList changes_;
+  absl::InlinedVector<std::pair<InodeId, Ancestry>, 2> ancestries_;
   Savepoint savepoint_;
   bool keeps_changes_ = false;
 };

@@ -3,7 +3,7 @@
 
 #include "fs/operations/directory_entries.h"
 #include "fs/operations/inodes.h"
-#include "fs/operations/leases.h"
+#include "fs/operations/operations.h"
 #include "fs/schema/permissions.h"
 
 namespace quorumfs::fs {
@@ -70,12 +70,6 @@ OperationResult run_operation(const OperationContext& context,
       check_may_delete(transaction, caller, name.parent, target, target.is_directory());
   if (entry_count == 0) QFS_TRY(permission);
   const bool removes_target = permission && plan.files.size() == entry_count;
-  if (removes_target) {
-    QFS_TRY(recall_leases(
-        context, {{name.parent, DirectoryChange::entries}, {target, DirectoryChange::removal}}));
-  } else if (!plan.files.empty()) {
-    QFS_TRY(recall_leases(context, {{target, DirectoryChange::entries}}));
-  }
 
   ResolvedName entry{.parent = target};
   for (const auto& [file_name, inode] : plan.files) {

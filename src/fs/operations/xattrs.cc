@@ -2,8 +2,8 @@
 
 #include "fs/operations/acls.h"
 #include "fs/operations/inodes.h"
-#include "fs/operations/leases.h"
 #include "fs/operations/operations.h"
+#include "fs/operations/version1_leases.h"
 #include "fs/operations/xattr_records.h"
 #include "fs/schema/permissions.h"
 
@@ -88,7 +88,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
     return set_acl_xattr(context, previous, update.name, update.value);
   }
   QFS_TRY(check_xattr_access(transaction, context.caller, previous, update.name, W_OK));
-  QFS_TRY(recall_parent_leases(context, previous));
+  QFS_TRY(version1::recall_parent_leases(context, previous));
   Inode inode = previous;
   const bool existed = erase_xattr(transaction, inode, update.name);
   if (existed && update.mode == operation::XattrMode::create) return ErrorCode::already_exists;
@@ -107,7 +107,7 @@ OperationResult run_operation(const OperationContext& context,
     return set_acl_xattr(context, previous, removal.name, {});
   }
   QFS_TRY(check_xattr_access(transaction, context.caller, previous, removal.name, W_OK));
-  QFS_TRY(recall_parent_leases(context, previous));
+  QFS_TRY(version1::recall_parent_leases(context, previous));
   Inode inode = previous;
   if (!erase_xattr(transaction, inode, removal.name)) return ErrorCode::no_attribute;
   QFS_TRY(update_inode(transaction, previous, inode));

@@ -62,6 +62,12 @@ enum class SessionPart : uint8_t {
   open_inode,       // inode
 };
 
+// The records of a directory under KeySpace::lease that are no lease. They have the scope zero.
+enum class LeaseStatePart : uint8_t {
+  summary,      // -> LeaseSummary
+  suspensions,  // -> Suspension list
+};
+
 enum class PinPart : uint8_t {
   totals,  // -> PinTotals
   root,    // txid -> holder count
@@ -185,6 +191,10 @@ Key make_key(InodeId inode, InodePart part, const Components&... components) {
 template <typename... Components>
 Key make_key(SessionId session, SessionPart part, const Components&... components) {
   return Key(KeySpace::session_part, session, part, components...);
+}
+
+inline Key make_key(InodeId directory, LeaseStatePart part) {
+  return Key(KeySpace::lease, directory, 0U, part);
 }
 
 inline btree::KeyRange make_key_range(KeySpace first, KeySpace last) {

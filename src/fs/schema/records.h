@@ -49,6 +49,7 @@ struct Volume {
   JournalState journal;
   Txid unattributed_change_txid = 0;  // The last change that counts for every directory.
   bool is_reserve_in_use = false;     // See SetCapacity.
+  uint64_t subtree_lease_count = 0;   // Void ones included.
 
   uint64_t get_used_bytes() const {
     return live_chunk_bytes + dead_chunk_bytes + inline_bytes + inode_count * kRecordOverhead;
@@ -94,7 +95,7 @@ struct DirectoryState {
   uint32_t reserved_inode_count = 0;
   bool has_quota = false;
 
-  // A summary of the lease records, so that most mutations need not read them.
+  // Only semantics version 1 maintains these. See LeaseSummary.
   uint32_t binding_lease_count = 0;
   uint32_t entries_lease_count = 0;
   uint64_t entries_holder_sum = 0;  // Of the session IDs.
@@ -102,6 +103,25 @@ struct DirectoryState {
   WallTime entries_recall_time;
 
   Totals inline_totals;  // The settled deltas that the totals record lacks. See totals.h.
+};
+
+struct LeaseHolders {
+  uint32_t count = 0;
+  uint64_t session_sum = 0;  // Identifies a sole holder.
+};
+
+// The leases on one directory, void ones included, so that most mutations need not read their
+// records. Leases on its binding are not counted, since few mutations conflict with those.
+struct LeaseSummary {
+  LeaseHolders directory;
+  LeaseHolders files;
+  LeaseHolders subtree;
+
+  bool is_empty() const { return directory.count == 0 && files.count == 0 && subtree.count == 0; }
+  LeaseHolders& get_holders(LeaseScope scope) {
+    if (scope == LeaseScope::directory) return directory;
+    return scope == LeaseScope::files ? files : subtree;
+  }
 };
 
 // What a walk along a path needs of an inode.

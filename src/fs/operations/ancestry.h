@@ -1,0 +1,12 @@
+// The one walk from a changed directory to the root, which serves both quotas and subtree leases. A
+// volume that has neither pays nothing.
+#pragma once
+
+#include "fs/operations/transaction.h"
+
+namespace quorumfs::fs {
+
+// Each command walks from `directory` once. Later calls return the same lists.
+Result<Ancestry> read_ancestry(Transaction& transaction, InodeId directory);
+
+}  // namespace quorumfs::fs
