@@ -85,12 +85,6 @@ Result<Header> parse_expected_header(std::string_view prefix, const ChunkRange& 
                     format_chunk_id(range.chunk.id), range.chunk.checksum, header.chunk.checksum);
 }
 
-Status check_size(size_t expected_size, size_t actual_size) {
-  if (expected_size == actual_size) return {};
-  return make_error(ErrorCode::corruption, "chunk size mismatch: expected_size={} actual_size={}",
-                    expected_size, actual_size);
-}
-
 Result<Header> parse_whole_chunk(std::string_view encoded) {
   if (encoded.empty()) return Header{};
   Header header = QFS_TRY(parse_header(encoded));
@@ -180,6 +174,10 @@ Result<ChunkReference> describe_chunk(std::string_view encoded) {
   return QFS_TRY(parse_whole_chunk(encoded)).chunk;
 }
 
+Result<ChunkReference> describe_prefix(std::string_view prefix) {
+  return QFS_TRY(parse_header(prefix)).chunk;
+}
+
 Result<ChunkReference> validate_chunk(std::string_view encoded) {
   const Header header = QFS_TRY(parse_whole_chunk(encoded));
   QFS_TRY(verify_blocks(header.blocks, encoded.substr(header.size)));
@@ -197,6 +195,12 @@ Status verify_chunk(std::string_view encoded, const ChunkReference& chunk) {
 Result<Buffer> decode_chunk(const Buffer& encoded) {
   const Header header = QFS_TRY(parse_whole_chunk(encoded.view()));
   return decode_blocks(header.blocks, encoded.slice(header.size, encoded.size() - header.size));
+}
+
+Status check_size(size_t expected_size, size_t actual_size) {
+  if (expected_size == actual_size) return {};
+  return make_error(ErrorCode::corruption, "chunk size mismatch: expected_size={} actual_size={}",
+                    expected_size, actual_size);
 }
 
 Status check_range(const ChunkRange& range) {

@@ -25,11 +25,16 @@ Buffer encode_uncompressed_chunk(std::string_view bytes);
 Result<ChunkReference> describe_chunk(std::string_view encoded);
 Result<ChunkReference> validate_chunk(std::string_view encoded);
 
+// Like describe_chunk, from a prefix that holds the header.
+Result<ChunkReference> describe_prefix(std::string_view prefix);
+
 // Checks that `encoded` is an intact copy of `chunk`.
 Status verify_chunk(std::string_view encoded, const ChunkReference& chunk);
 
 // Verifies and decodes a whole chunk. Shares the memory of `encoded` if no block is compressed.
 Result<Buffer> decode_chunk(const Buffer& encoded);
+
+Status check_size(size_t expected_size, size_t actual_size);
 
 // Fails with invalid_argument if `range` is empty, exceeds its chunk, or the chunk exceeds a limit.
 Status check_range(const ChunkRange& range);

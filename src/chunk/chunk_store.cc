@@ -85,23 +85,34 @@ Task<Status> ChunkStore::write_chunks(std::vector<EncodedChunk> chunks) {
   co_return {};
 }
 
-Task<Status> ChunkStore::write_new_chunk(ChunkReference chunk, Buffer encoded) {
+Task<Status> ChunkStore::write_new_chunk(ChunkReference chunk, ArrivingChunk& data) {
   // With the right size and location, the write cannot reach another chunk.
-  QFS_CO_TRY(slice_chunk(encoded, {chunk, 0, chunk.logical_size}));
+  QFS_CO_TRY(locate_slice(data.get_prefix().view(), {chunk, 0, chunk.logical_size}));
+  QFS_CO_TRY(check_size(chunk.stored_size, data.get_size()));
   QFS_CO_TRY(check_location(chunk));
   if (!is_aligned_segment(chunk.id.segment)) {
     co_return make_error(ErrorCode::invalid_argument, "the segment is not aligned: {}",
                          format_chunk_id(chunk.id));
   }
   const auto write_durably = [&]() -> Task<Status> {
-    co_await files_.write_range(chunk.id, align_to_blocks(encoded));
+    for (size_t offset = 0; offset < chunk.stored_size;) {
+      QFS_CO_TRY(co_await data.wait_for_part(offset));
+      const Buffer prefix = data.get_prefix();
+      co_await files_.write_range({chunk.id.segment, chunk.id.offset + offset},
+                                  align_to_blocks(prefix.slice(offset, prefix.size() - offset)));
+      offset = prefix.size();
+    }
     co_await files_.sync_segment(chunk.id.segment);
     co_return {};
   };
+  const auto verify_bytes = [&]() -> Task<Status> {
+    const Buffer encoded = QFS_CO_TRY(co_await data.wait_for_all_parts());
+    co_return co_await process_bytes(runtime_, encoded.size(),
+                                     [=] { return verify_chunk(encoded.view(), chunk); });
+  };
   std::vector<Task<Status>> tasks;
   tasks.push_back(write_durably());
-  tasks.push_back(
-      process_bytes(runtime_, encoded.size(), [=] { return verify_chunk(encoded.view(), chunk); }));
+  tasks.push_back(verify_bytes());
   co_return co_await run_concurrently(std::move(tasks));
 }
 

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "chunk/arriving_chunk.h"
 #include "chunk/chunk_source.h"
 #include "chunk/write_behind_buffer.h"
 
@@ -24,9 +25,10 @@ class ChunkStore : public ChunkSource {
   // written nothing, if one is damaged or its ID is invalid. Waits while the disk is full.
   Task<Status> write_chunks(std::vector<EncodedChunk> chunks);
 
-  // Like write_chunks for a chunk of an aligned segment that has no local copy yet. It verifies
-  // while it writes, so a failure may leave a damaged copy. Aligned memory is not copied.
-  Task<Status> write_new_chunk(ChunkReference chunk, Buffer encoded);
+  // Like write_chunks for a chunk of an aligned segment that has no local copy yet. It writes the
+  // parts as they arrive and verifies them meanwhile, so a failure may leave a damaged copy.
+  // Aligned memory is not copied.
+  Task<Status> write_new_chunk(ChunkReference chunk, ArrivingChunk& data);
 
   // Takes small chunks, which are readable at once and durable after sync_buffered_chunks.
   WriteBehindBuffer& get_buffer() { return buffer_; }

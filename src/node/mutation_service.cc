@@ -106,8 +106,12 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
                                                              MutateRequest request,
                                                              Responder responder) {
   const MonotonicTime start_time = runtime_.get_time();
-  const size_t data_size = request.encoded_chunk.size();
-  Result<MutationResult> result = co_await admit_request(peer, request, responder);
+  LargeChunk large_chunk;
+  if (request.encoded_chunk.size() > kMaxEmbeddedChunkSize) {
+    large_chunk = chunks_.receive_chunk(peer, std::move(request.encoded_chunk));
+  }
+  const size_t data_size = large_chunk ? large_chunk->get_size() : request.encoded_chunk.size();
+  Result<MutationResult> result = co_await admit_request(peer, request, large_chunk, responder);
   metrics_.record_request(start_time, result);
   if (result) written_bytes_ += data_size;
   co_return result;
@@ -115,8 +119,9 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
 
 Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& peer,
                                                             MutateRequest& request,
+                                                            const LargeChunk& large_chunk,
                                                             Responder responder) {
-  const size_t data_size = request.encoded_chunk.size();
+  const size_t data_size = large_chunk ? large_chunk->get_size() : request.encoded_chunk.size();
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
   QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
   if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
@@ -127,15 +132,15 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
   co_await ticket;
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
   if (ticket.is_congested()) request.subscriber = {};  // Only the reply reports congestion.
-  Result<MutationResult> result = co_await commit_request(peer, request, responder);
+  Result<MutationResult> result = co_await commit_request(peer, request, large_chunk, responder);
   if (result) result->is_congested = ticket.is_congested();
   co_return result;
 }
 
 Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity& peer,
                                                              MutateRequest& request,
+                                                             const LargeChunk& large_chunk,
                                                              Responder responder) {
-  const size_t data_size = request.encoded_chunk.size();
   Submission submission{
       .command = {.body = fs::ClientMutation{.id = request.id,
                                              .caller = std::move(request.caller),
@@ -144,39 +149,39 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
       .deadline = runtime_.get_time() + kRequestTimeout,
       .subscriber = request.subscriber,
       .responder = responder};
-  if (data_size > kMaxEmbeddedChunkSize) {
-    co_return co_await commit_with_stored_chunk(submission, std::move(request.encoded_chunk));
+  if (large_chunk) co_return co_await commit_with_stored_chunk(submission, large_chunk);
+  if (!request.encoded_chunk.empty()) {
+    QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
   }
-  if (data_size > 0) QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
   std::get<fs::ClientMutation>(submission.command.body).data = std::move(request.encoded_chunk);
   co_return co_await commit_command(submission);
 }
 
 Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submission& submission,
-                                                                       Buffer encoded_chunk) {
+                                                                       const LargeChunk& data) {
   fs::Command& command = submission.command;
-  const MonotonicTime deadline = submission.deadline;
   // A late refusal would miss the client's timeout, which turns EROFS into EIO.
   if (log_.get_availability() == consensus::Availability::no_quorum) {
     co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
   }
   // Full disks would stall the transfer until the deadline, which turns ENOSPC into EIO.
-  if (!volume_.check_space(encoded_chunk.size())) {
+  if (!volume_.check_space(data->get_size())) {
     std::get<fs::ClientMutation>(command.body).data =
-        fs::UnstoredChunk{static_cast<uint32_t>(encoded_chunk.size())};
+        fs::UnstoredChunk{static_cast<uint32_t>(data->get_size())};
     auto result = co_await commit_command(submission);
     if (!result.has_error(ErrorCode::retry)) co_return result;
   }
   // The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
   Result<fs::StoredChunk> stored;
   const auto store_chunk = [&]() -> Task<> {
-    stored = co_await chunks_.store_chunk(encoded_chunk, deadline);
+    stored = co_await chunks_.store_chunk(data, kRequestTimeout);
   };
   TaskScope transfer;
   transfer.spawn(store_chunk());
-  QFS_CO_TRY(co_await chunk::process_bytes(runtime_, encoded_chunk.size(), [encoded_chunk] {
-    return chunk::validate_chunk(encoded_chunk.view());
-  }));
+  const Buffer encoded = QFS_CO_TRY(co_await data->wait_for_all_parts());
+  submission.deadline = std::max(submission.deadline, data->get_last_part_time() + kRequestTimeout);
+  QFS_CO_TRY(co_await chunk::process_bytes(
+      runtime_, encoded.size(), [encoded] { return chunk::validate_chunk(encoded.view()); }));
   co_await transfer.join_all();
   std::get<fs::ClientMutation>(command.body).data = QFS_CO_TRY(stored);
   co_return co_await commit_command(submission);

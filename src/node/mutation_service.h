@@ -35,6 +35,8 @@ class MutationService {
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
+  using LargeChunk = std::shared_ptr<chunk::ArrivingChunk>;  // Null if the data is embedded.
+
   using Responder = RpcServer::PartialResponder<MutateRequest>;
 
   struct Submission {
@@ -53,11 +55,11 @@ class MutationService {
   Task<Result<MutationResult>> handle_request(const PeerIdentity& peer, MutateRequest request,
                                               Responder responder);
   Task<Result<MutationResult>> admit_request(const PeerIdentity& peer, MutateRequest& request,
-                                             Responder responder);
+                                             const LargeChunk& large_chunk, Responder responder);
   Task<Result<MutationResult>> commit_request(const PeerIdentity& peer, MutateRequest& request,
-                                              Responder responder);
+                                              const LargeChunk& large_chunk, Responder responder);
   Task<Result<MutationResult>> commit_with_stored_chunk(Submission& submission,
-                                                        Buffer encoded_chunk);
+                                                        const LargeChunk& data);
   Task<Result<MutationResult>> commit_command(Submission& submission);
   void add_routing_hints(Result<MutationResult>& result);
   Task<> forward_loss_notifications();

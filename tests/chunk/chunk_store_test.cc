@@ -78,8 +78,8 @@ TEST_F(ChunkStoreTest, NewChunksAreDurableAtAnyMemoryAlignment) {
           durable_chunks.emplace_back(make_next_chunk(kAlignedSegment, size));
       Buffer memory = Buffer::allocate_aligned(memory_offset + encoded.size());
       encoded.view().copy(memory.mutable_data() + memory_offset, encoded.size());
-      EXPECT_TRUE(simulation.run_task(
-          store->write_new_chunk(chunk, memory.slice(memory_offset, encoded.size()))));
+      ArrivingChunk data(machine, memory.slice(memory_offset, encoded.size()));
+      EXPECT_TRUE(simulation.run_task(store->write_new_chunk(chunk, data)));
     }
   }
   restart_after_power_loss();
@@ -92,8 +92,9 @@ TEST_F(ChunkStoreTest, DamagedNewChunkFailsAndCannotReachItsNeighbor) {
   const Buffer oversized = flatten_chain({encoded, encoded});
   encoded.mutable_data()[200'000] ^= 1;
   for (const Buffer& damaged : {encoded, oversized}) {
-    EXPECT_TRUE(simulation.run_task(store->write_new_chunk(chunk, damaged))
-                    .has_error(ErrorCode::corruption));
+    ArrivingChunk data(machine, damaged);
+    EXPECT_TRUE(
+        simulation.run_task(store->write_new_chunk(chunk, data)).has_error(ErrorCode::corruption));
   }
   expect_readable(durable_chunks);
 }

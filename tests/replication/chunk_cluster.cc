@@ -56,7 +56,8 @@ void ChunkCluster::restart_node(Node& node) {
 
 Result<fs::StoredChunk> ChunkCluster::store_chunk(Node& node, size_t size) {
   const Buffer encoded = chunk::make_random_chunk(random, {}, size).encoded;
-  return simulation.run_task(node.master->store_chunk(encoded, simulation.get_time() + 3s));
+  return simulation.run_task(
+      node.master->store_chunk(std::make_shared<chunk::ArrivingChunk>(node.machine, encoded), 3s));
 }
 
 Status ChunkCluster::commit_chunk(const fs::StoredChunk& stored) {

@@ -66,9 +66,10 @@ class FileWorkload : public Workload {
   // Long names spread the directory over several pages.
   Location get_location(size_t index) const { return {directory_, fmt::format("{:0200}", index)}; }
 
-  // The sizes cover inline, embedded and separately replicated data.
+  // The sizes cover inline, embedded, separately replicated and pipelined data.
   Task<Status> replace_file(Actor& actor, size_t index) {
-    static constexpr size_t kMaxSizes[] = {1000, 1000, 30 * kKiB, 30 * kKiB, 150 * kKiB};
+    static constexpr size_t kMaxSizes[] = {1000,      1000,       30 * kKiB,
+                                           30 * kKiB, 150 * kKiB, 700 * kKiB};
     Random& random = actor.runtime.get_random();
     const size_t size = random.draw_index(kMaxSizes[random.draw_index(std::size(kMaxSizes))]);
     const Buffer content = generate_content(random(), size);

@@ -2,6 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "chunk/chunk_codec.h"
+#include "chunk/part_sender.h"
+
 namespace quorumfs::client {
 namespace {
 
@@ -10,6 +13,8 @@ namespace {
 constexpr Duration kMaxReplyAge = 250ms;
 // A client with more calls in flight is limited by throughput, so it spreads them over the masters.
 constexpr size_t kMaxDirectCallCount = 32;
+// More large writes than this keep the links and disks busy without a pipeline.
+constexpr size_t kMaxSplitCallCount = 2;
 constexpr Duration kSubscriptionTimeout = SubscribeAcknowledgementsRequest::kLifetime + 2s;
 constexpr Duration kSubscriptionRetryDelay = 500ms;
 
@@ -40,7 +45,9 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
     result = co_await route_call<MutationResult>(
         router_, route, [&](RpcChannel& channel) { return exchange_directly(channel, request); });
   } else {
-    result = co_await call_cluster(router_, request, route);
+    result = co_await route_call<MutationResult>(router_, route, [&](RpcChannel& channel) {
+      return call_master(channel, request, [](const TentativeResult&) {});
+    });
   }
   if (result) {
     sequencer_ = result->sequencer;
@@ -85,6 +92,29 @@ Task<> MutationSender::run_subscription(NodeLink& link, Subscription& subscripti
   subscription = {.retry_time = runtime_.get_time() + (result ? 0s : kSubscriptionRetryDelay)};
 }
 
+Task<Result<MutationResult>> MutationSender::call_master(RpcChannel& channel,
+                                                         const MutateRequest& request,
+                                                         const TentativeHandler& handler) {
+  const size_t size = request.encoded_chunk.size();
+  if (chunk::get_part_size(size, 0) < size) return send_large_write(channel, request, handler);
+  return channel.call(request, RoutedCall::kCopyTimeout, handler);
+}
+
+Task<Result<MutationResult>> MutationSender::send_large_write(RpcChannel& channel,
+                                                              MutateRequest request,
+                                                              TentativeHandler handler) {
+  ++large_write_count_;
+  const absl::Cleanup end_write = [this] { --large_write_count_; };
+  chunk::ArrivingChunk data(runtime_, request.encoded_chunk);
+  TaskScope sender;
+  if (channel.is_connected() && large_write_count_ <= kMaxSplitCallCount) {
+    const ChunkReference chunk = QFS_CO_TRY(chunk::describe_chunk(request.encoded_chunk.view()));
+    request.encoded_chunk = request.encoded_chunk.slice(0, chunk::kPartSize);
+    sender.spawn(chunk::send_remaining_parts(channel, chunk, data));
+  }
+  co_return co_await channel.call(request, RoutedCall::kCopyTimeout, std::move(handler));
+}
+
 Task<Result<MutationResult>> MutationSender::exchange_directly(RpcChannel& channel,
                                                                const MutateRequest& request) {
   ++direct_call_count_;
@@ -96,7 +126,7 @@ Task<Result<MutationResult>> MutationSender::exchange_directly(RpcChannel& chann
     message_received_.notify_all();
   };
   const auto wait_for_reply = [&]() -> Task<> {
-    reply = co_await channel.call(request, RoutedCall::kCopyTimeout, record_tentative_result);
+    reply = co_await call_master(channel, request, record_tentative_result);
     message_received_.notify_all();
   };
   TaskScope scope;

@@ -19,6 +19,8 @@ class MutationSender {
   Task<Result<MutationResult>> send_mutation(MutateRequest& request, Route route);
 
  private:
+  using TentativeHandler = std::function<void(TentativeResult)>;
+
   struct Subscription {
     bool is_active = false;
     MonotonicTime retry_time;
@@ -27,6 +29,10 @@ class MutationSender {
   NodeLink* find_sequencer(MonotonicTime now) const;
   void subscribe_to_masters(MonotonicTime now);
   Task<> run_subscription(NodeLink& link, Subscription& subscription);
+  Task<Result<MutationResult>> call_master(RpcChannel& channel, const MutateRequest& request,
+                                           const TentativeHandler& handler);
+  Task<Result<MutationResult>> send_large_write(RpcChannel& channel, MutateRequest request,
+                                                TentativeHandler handler);
   Task<Result<MutationResult>> exchange_directly(RpcChannel& channel, const MutateRequest& request);
 
   Router& router_;
@@ -36,6 +42,7 @@ class MutationSender {
   NodeId sequencer_{};  // From the newest reply.
   MonotonicTime reply_time_;
   size_t direct_call_count_ = 0;
+  size_t large_write_count_ = 0;
   std::map<const NodeLink*, Subscription> subscriptions_;
   AcknowledgementTable acknowledgements_;
   Notifier message_received_;

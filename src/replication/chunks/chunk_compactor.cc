@@ -87,8 +87,8 @@ Task<Status> ChunkCompactor::copy_chunk(fs::CompactionPlan plan) {
   const ChunkSlice slice = QFS_CO_TRY(co_await chunks_.read_slice(range));
   Buffer encoded = QFS_CO_TRY(co_await chunk::process_bytes(
       runtime_, range.size, [=] { return encode_intervals(slice, range, plan.intervals); }));
-  const fs::StoredChunk copy = QFS_CO_TRY(
-      co_await chunks_.store_chunk(std::move(encoded), runtime_.get_time() + kStoreTimeout));
+  const fs::StoredChunk copy = QFS_CO_TRY(co_await chunks_.store_chunk(
+      std::make_shared<chunk::ArrivingChunk>(runtime_, std::move(encoded)), kStoreTimeout));
   propose_(fs::CompactChunk{plan.source, std::move(plan.intervals), copy});
   co_return {};
 }

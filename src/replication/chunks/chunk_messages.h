@@ -18,7 +18,7 @@ struct StoreChunkRequest {
   using Response = StoreChunkResponse;
 
   ChunkReference chunk;
-  Buffer encoded;
+  Buffer encoded;  // Or its first part: see chunk/arriving_chunk.h.
 };
 
 // Returns a whole encoded chunk.

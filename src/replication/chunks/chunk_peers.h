@@ -25,6 +25,8 @@ class RequestMonitor {
 
   bool has_capacity() const { return pending_size_ < max_pending_size_; }
 
+  Duration get_average_latency() const { return average_latency_; }
+
   // Returns for how long requests have been pending without an answer.
   Duration get_silent_duration() const;
 
@@ -61,6 +63,7 @@ class ChunkPeer {
     return monitor_.run_request(size, call_with_timeout(request, timeout));
   }
 
+  RpcChannel& get_channel() { return channel_; }
   const NodeDescriptor& get_node() const { return channel_.get_node(); }
   const RequestMonitor& get_monitor() const { return monitor_; }
 

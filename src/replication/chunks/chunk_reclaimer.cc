@@ -101,8 +101,9 @@ Task<Status> ChunkReclaimer::write_chunks(std::vector<chunk::EncodedChunk> chunk
   return track_write(std::move(ids), store_.write_chunks(std::move(chunks)));
 }
 
-Task<Status> ChunkReclaimer::write_new_chunk(const ChunkReference& chunk, Buffer encoded) {
-  return track_write({chunk.id.segment}, store_.write_new_chunk(chunk, std::move(encoded)));
+Task<Status> ChunkReclaimer::write_new_chunk(const ChunkReference& chunk,
+                                             chunk::ArrivingChunk& data) {
+  return track_write({chunk.id.segment}, store_.write_new_chunk(chunk, data));
 }
 
 Task<Status> ChunkReclaimer::track_write(SegmentIds ids, Task<Status> write) {

@@ -26,7 +26,7 @@ class ChunkReclaimer {
   // Like those of ChunkStore, for chunks that may be garbage by the time they are written.
   // Their segments are examined again, even after a crash.
   Task<Status> write_chunks(std::vector<chunk::EncodedChunk> chunks);
-  Task<Status> write_new_chunk(const ChunkReference& chunk, Buffer encoded);
+  Task<Status> write_new_chunk(const ChunkReference& chunk, chunk::ArrivingChunk& data);
 
   void record_write(SegmentId id);
   void record_free(ChunkId id);

@@ -134,8 +134,14 @@ class FullChunkReplica final : public MasterChunkReplica {
     reclaimer_.request_full_scan();
   }
 
-  Task<Result<fs::StoredChunk>> store_chunk(Buffer encoded, MonotonicTime deadline) override {
-    return replicator_->store_chunk(std::move(encoded), deadline);
+  Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
+                                            Duration timeout) override {
+    return replicator_->store_chunk(std::move(data), timeout);
+  }
+
+  std::shared_ptr<chunk::ArrivingChunk> receive_chunk(const PeerIdentity& client,
+                                                      Buffer prefix) override {
+    return replicator_->get_receiver().receive_chunk(client, {}, std::move(prefix));
   }
 
  private:
@@ -166,12 +172,11 @@ class FullChunkReplica final : public MasterChunkReplica {
     return sources;
   }
 
-  Task<Status> write_pushed_chunk(ChunkReference chunk, Buffer encoded) {
+  Task<Status> write_pushed_chunk(ChunkReference chunk, chunk::ArrivingChunk& data) {
     ++write_count_;
-    QFS_CO_TRY(
-        co_await backfiller_.track_push(chunk.id, reclaimer_.write_new_chunk(chunk, encoded)));
+    QFS_CO_TRY(co_await backfiller_.track_push(chunk.id, reclaimer_.write_new_chunk(chunk, data)));
     // The write bypassed the kernel's cache, and slaves are about to fetch the chunk.
-    reader_.get_memory_cache().insert_chunk(chunk, encoded);
+    reader_.get_memory_cache().insert_chunk(chunk, data.get_prefix());
     co_return {};
   }
 

@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "chunk/chunk_codec.h"
+#include "chunk/part_sender.h"
 #include "chunk/segment.h"
 #include "consensus/quorum.h"
 
@@ -13,6 +16,10 @@ namespace {
 // it is skipped and has to backfill.
 constexpr uint64_t kMaxStoringSize = 24 * kMiB;
 constexpr uint64_t kMaxPendingDiskSize = 5 * ChunkPeer::kMaxPendingSize;
+
+// With more chunks in progress, the disks and links are busy without a pipeline.
+constexpr size_t kMaxPipelinedCount = 2;
+constexpr Duration kMinHedgeDelay = 5ms;
 
 constexpr Duration kRetransmitInterval = 25ms;
 // A store fails before its deadline once a majority cannot do without members that failed this
@@ -31,27 +38,37 @@ ChunkReplicator::ChunkReplicator(ChunkEnvironment environment, NodeId self,
       self_(self),
       callbacks_(std::move(callbacks)),
       write_chunk_(std::move(write_chunk)),
+      receiver_(runtime_, environment.server),
       peers_(runtime_, environment.network),
       disk_monitor_(runtime_, kMaxPendingDiskSize),
       store_budget_(kMaxStoringSize) {
   environment.server.add_request_handler<StoreChunkRequest>(
-      kMasterRoles, [this](const PeerIdentity&, StoreChunkRequest request) {
-        return store_local_copy(std::move(request));
-      });
+      kMasterRoles, std::bind_front(&ChunkReplicator::handle_store_request, this));
   tasks_.spawn(seal_segments());
 }
 
-Task<Result<fs::StoredChunk>> ChunkReplicator::store_chunk(Buffer encoded, MonotonicTime deadline) {
-  ChunkReference chunk = QFS_CO_TRY(chunk::describe_chunk(encoded.view()));
-  const auto permit = co_await store_budget_.acquire(encoded.size());
+Task<Result<fs::StoredChunk>> ChunkReplicator::store_chunk(
+    std::shared_ptr<chunk::ArrivingChunk> data, Duration timeout) {
+  ChunkReference chunk = QFS_CO_TRY(chunk::describe_prefix(data->get_prefix().view()));
+  QFS_CO_TRY(chunk::check_size(chunk.stored_size, data->get_size()));
+  const MonotonicTime start_time = runtime_.get_time();
+  const bool is_pipelined = data->is_split() && active_store_count_ < kMaxPipelinedCount;
+  // Slow clients must not use up the budget.
+  if (!is_pipelined) QFS_CO_TRY(co_await data->wait_for_all_parts());
+  const auto permit = co_await store_budget_.acquire(chunk.stored_size);
   const std::shared_ptr<Segment> segment = assign_id(chunk);
+  ++active_store_count_;
   ++segment->active_store_count;
   const absl::Cleanup release_segment = [&] {
+    --active_store_count_;
     --segment->active_store_count;
     segment->last_use_time = runtime_.get_time();
   };
-  while (true) {
-    auto stored = co_await replicate_chunk({chunk, encoded}, deadline);
+  std::shared_ptr<Transfer> transfer = create_transfer(chunk, data);
+  if (is_pipelined) QFS_CO_TRY(co_await run_pipeline(transfer));
+  const MonotonicTime deadline = std::max(start_time, data->get_last_part_time()) + timeout;
+  for (;; transfer = create_transfer(chunk, data)) {
+    auto stored = co_await replicate_chunk(transfer, deadline);
     if (!stored.has_error(ErrorCode::retry)) co_return stored;
   }
 }
@@ -95,9 +112,11 @@ Task<> ChunkReplicator::seal_segments() {
 }
 
 std::shared_ptr<ChunkReplicator::Transfer> ChunkReplicator::create_transfer(
-    const StoreChunkRequest& request) {
+    const ChunkReference& chunk, std::shared_ptr<chunk::ArrivingChunk> data) {
   auto transfer = std::make_shared<Transfer>();
-  transfer->request = request;
+  transfer->chunk = chunk;
+  transfer->data = std::move(data);
+  transfer->membership_epoch = callbacks_.get_membership().epoch;
   for (const consensus::Member& member : callbacks_.get_membership().members) {
     transfer->copies.push_back(
         {.peer = member.node.id == self_ ? nullptr : peers_.get_peer(member.node),
@@ -108,56 +127,105 @@ std::shared_ptr<ChunkReplicator::Transfer> ChunkReplicator::create_transfer(
 }
 
 // Fails with `retry` if the epoch changes.
-Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(StoreChunkRequest request,
+Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(std::shared_ptr<Transfer> transfer,
                                                                MonotonicTime deadline) {
-  const uint64_t epoch = callbacks_.get_membership().epoch;
-  const auto transfer = create_transfer(request);
-  const auto is_durable = [](const Copy& copy) { return copy.state == CopyState::durable; };
   const auto is_available = [](const Copy& copy) { return copy.failure_count < kMaxFailureCount; };
-  while (callbacks_.get_membership().epoch == epoch) {
-    if (transfer->has_majority(is_durable)) co_return fs::StoredChunk{request.chunk, epoch};
+  while (callbacks_.get_membership().epoch == transfer->membership_epoch) {
     const MonotonicTime now = runtime_.get_time();
-    if (now >= deadline || !transfer->has_majority(is_available)) {
+    const bool is_stored = transfer->has_majority(Copy::is_durable);
+    if (!is_stored && (now >= deadline || !transfer->has_majority(is_available))) {
       co_return make_error(
           ErrorCode::no_quorum, "no majority stored the chunk: durable_count={} member_count={}",
-          std::ranges::count_if(transfer->copies, is_durable), transfer->copies.size());
+          std::ranges::count_if(transfer->copies, Copy::is_durable), transfer->copies.size());
     }
-    send_absent_copies(transfer);
+    for (Copy& copy : transfer->copies) {
+      if (copy.state == CopyState::absent && now >= copy.retry_time)
+        start_copy(transfer, copy, /*sends_parts=*/false);
+    }
+    if (is_stored) co_return fs::StoredChunk{transfer->chunk, transfer->membership_epoch};
     co_await runtime_.wait_until(transfer->copy_finished,
                                  std::min(deadline, now + kRetransmitInterval));
   }
   co_return ErrorCode::retry;
 }
 
-void ChunkReplicator::send_absent_copies(const std::shared_ptr<Transfer>& transfer) {
-  for (Copy& copy : transfer->copies) {
-    if (copy.state != CopyState::absent || runtime_.get_time() < copy.retry_time) continue;
-    if (!(copy.peer ? copy.peer->get_monitor() : disk_monitor_).has_capacity()) continue;
-    copy.state = CopyState::in_transit;
-    tasks_.spawn(send_copy(transfer, copy));
+// Returns when the whole chunk has arrived, and the fastest majority holds it, has failed or is
+// late.
+Task<Status> ChunkReplicator::run_pipeline(const std::shared_ptr<Transfer>& transfer) {
+  std::ranges::sort(transfer->copies, {}, [this](const Copy& copy) {
+    const RequestMonitor& monitor = get_monitor(copy);
+    const bool is_usable = copy.is_voter &&
+                           (!copy.peer || copy.peer->get_channel().is_connected()) &&
+                           monitor.get_hedge_delay(kMinHedgeDelay) > Duration::zero();
+    return std::pair(!is_usable, monitor.get_average_latency());
+  });
+  const size_t voter_count = std::ranges::count_if(transfer->copies, &Copy::is_voter);
+  Duration hedge_delay = Duration::max();
+  for (Copy& copy : std::span(transfer->copies).first(voter_count / 2 + 1)) {
+    hedge_delay = std::min(hedge_delay, get_monitor(copy).get_hedge_delay(kMinHedgeDelay));
+    start_copy(transfer, copy, /*sends_parts=*/true);
   }
+  QFS_CO_TRY(co_await transfer->data->wait_for_all_parts());
+  const MonotonicTime hedge_time = runtime_.get_time() + std::min(hedge_delay, kRetransmitInterval);
+  const auto is_started = [](const Copy& copy) { return copy.state != CopyState::absent; };
+  while (transfer->has_majority(is_started) && !transfer->has_majority(Copy::is_durable) &&
+         runtime_.get_time() < hedge_time) {
+    co_await runtime_.wait_until(transfer->copy_finished, hedge_time);
+  }
+  co_return {};
 }
 
-Task<> ChunkReplicator::send_copy(std::shared_ptr<Transfer> transfer, Copy& copy) {
-  const StoreChunkRequest& request = transfer->request;
-  const auto response =
-      co_await (copy.peer ? copy.peer->send_request(request, request.encoded.size())
-                          : store_local_copy(request));
+const RequestMonitor& ChunkReplicator::get_monitor(const Copy& copy) const {
+  return copy.peer ? copy.peer->get_monitor() : disk_monitor_;
+}
+
+void ChunkReplicator::start_copy(const std::shared_ptr<Transfer>& transfer, Copy& copy,
+                                 bool sends_parts) {
+  if (!get_monitor(copy).has_capacity()) return;
+  copy.state = CopyState::in_transit;
+  tasks_.spawn(send_copy(transfer, copy, sends_parts));
+}
+
+Task<> ChunkReplicator::send_copy(std::shared_ptr<Transfer> transfer, Copy& copy,
+                                  bool sends_parts) {
+  const auto response = co_await (copy.peer ? store_remote_copy(*transfer, *copy.peer, sends_parts)
+                                            : store_local_copy(transfer->chunk, *transfer->data));
   if (response && response->incarnation == copy.incarnation) {
     copy.state = CopyState::durable;
     copy.failure_count = 0;
-    transfer->copy_finished.notify_all();
-    co_return;
+  } else {
+    copy.state = CopyState::absent;
+    copy.retry_time = runtime_.get_time() + kRetransmitInterval / 2;
+    if (!response.has_error(ErrorCode::overloaded)) ++copy.failure_count;
   }
-  copy.state = CopyState::absent;
-  copy.retry_time = runtime_.get_time() + kRetransmitInterval / 2;
-  if (!response.has_error(ErrorCode::overloaded)) ++copy.failure_count;
+  if (sends_parts || Copy::is_durable(copy)) transfer->copy_finished.notify_all();
 }
 
-Task<Result<StoreChunkResponse>> ChunkReplicator::store_local_copy(StoreChunkRequest request) {
+Task<Result<StoreChunkResponse>> ChunkReplicator::store_remote_copy(const Transfer& transfer,
+                                                                    ChunkPeer& peer,
+                                                                    bool sends_parts) {
+  const ChunkReference& chunk = transfer.chunk;
+  StoreChunkRequest request{chunk};
+  TaskScope sender;
+  if (sends_parts && peer.get_channel().is_connected()) {
+    request.encoded = transfer.data->get_prefix().slice(0, chunk::kPartSize);
+    sender.spawn(chunk::send_remaining_parts(peer.get_channel(), chunk, *transfer.data));
+  } else {
+    request.encoded = QFS_CO_TRY(co_await transfer.data->wait_for_all_parts());
+  }
+  co_return co_await peer.send_request(request, chunk.stored_size);
+}
+
+Task<Result<StoreChunkResponse>> ChunkReplicator::handle_store_request(const PeerIdentity& peer,
+                                                                       StoreChunkRequest request) {
+  const auto data = receiver_.receive_chunk(peer, request.chunk.id, std::move(request.encoded));
+  co_return co_await store_local_copy(request.chunk, *data);
+}
+
+Task<Result<StoreChunkResponse>> ChunkReplicator::store_local_copy(ChunkReference chunk,
+                                                                   chunk::ArrivingChunk& data) {
   // A stale master keeps the chunk too, which saves it a fetch.
-  QFS_CO_TRY(co_await disk_monitor_.run_request(request.encoded.size(),
-                                                write_chunk_(request.chunk, request.encoded)));
+  QFS_CO_TRY(co_await disk_monitor_.run_request(data.get_size(), write_chunk_(chunk, data)));
   const consensus::Member* member = consensus::find_member(callbacks_.get_membership(), self_);
   if (member != nullptr && !callbacks_.is_stale()) {
     co_return StoreChunkResponse{member->incarnation};

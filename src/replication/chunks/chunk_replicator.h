@@ -4,21 +4,29 @@
 #include "replication/chunks/chunk_messages.h"
 #include "replication/chunks/chunk_peers.h"
 #include "replication/chunks/chunk_service.h"
+#include "replication/chunks/part_receiver.h"
 
 namespace quorumfs::replication {
 
 // Names the chunks that this master takes from clients and sends them to all masters. Serves
 // StoreChunkRequest.
+//
+// While few chunks are in progress, one that arrives in parts is pipelined: the fastest majority
+// gets each part at once, and the other masters get the chunk afterwards, so that they take no
+// bandwidth from that majority. See journal/pipelined-writes.md.
 class ChunkReplicator {
  public:
   // Returns once the chunk is durable on this master.
-  using WriteChunk = std::function<Task<Status>(ChunkReference, Buffer encoded)>;
+  using WriteChunk = std::function<Task<Status>(ChunkReference, chunk::ArrivingChunk&)>;
 
   ChunkReplicator(ChunkEnvironment environment, NodeId self, MasterChunkCallbacks callbacks,
                   WriteChunk write_chunk);
 
   // See MasterChunkReplica::store_chunk.
-  Task<Result<fs::StoredChunk>> store_chunk(Buffer encoded, MonotonicTime deadline);
+  Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
+                                            Duration timeout);
+
+  PartReceiver& get_receiver() { return receiver_; }
 
   // Returns the segment that takes the next chunk, or zero if that chunk opens a new one.
   SegmentId get_open_segment() const { return open_segment_ ? open_segment_->id : SegmentId{}; }
@@ -35,6 +43,8 @@ class ChunkReplicator {
   enum class CopyState : uint8_t { absent, in_transit, durable };
 
   struct Copy {
+    static bool is_durable(const Copy& copy) { return copy.state == CopyState::durable; }
+
     std::shared_ptr<ChunkPeer> peer;  // Null for this master.
     uint64_t incarnation = 0;
     bool is_voter = false;
@@ -47,26 +57,39 @@ class ChunkReplicator {
   struct Transfer {
     bool has_majority(bool (*predicate)(const Copy&)) const;
 
-    StoreChunkRequest request;
+    ChunkReference chunk;
+    std::shared_ptr<chunk::ArrivingChunk> data;
     std::vector<Copy> copies;
+    uint64_t membership_epoch = 0;
     Notifier copy_finished;
   };
 
   std::shared_ptr<Segment> assign_id(ChunkReference& chunk);
   Task<> seal_segments();
-  std::shared_ptr<Transfer> create_transfer(const StoreChunkRequest& request);
-  Task<Result<fs::StoredChunk>> replicate_chunk(StoreChunkRequest request, MonotonicTime deadline);
-  void send_absent_copies(const std::shared_ptr<Transfer>& transfer);
-  Task<> send_copy(std::shared_ptr<Transfer> transfer, Copy& copy);
-  Task<Result<StoreChunkResponse>> store_local_copy(StoreChunkRequest request);
+  std::shared_ptr<Transfer> create_transfer(const ChunkReference& chunk,
+                                            std::shared_ptr<chunk::ArrivingChunk> data);
+  Task<Result<fs::StoredChunk>> replicate_chunk(std::shared_ptr<Transfer> transfer,
+                                                MonotonicTime deadline);
+  Task<Status> run_pipeline(const std::shared_ptr<Transfer>& transfer);
+  const RequestMonitor& get_monitor(const Copy& copy) const;
+  void start_copy(const std::shared_ptr<Transfer>& transfer, Copy& copy, bool sends_parts);
+  Task<> send_copy(std::shared_ptr<Transfer> transfer, Copy& copy, bool sends_parts);
+  Task<Result<StoreChunkResponse>> store_remote_copy(const Transfer& transfer, ChunkPeer& peer,
+                                                     bool sends_parts);
+  Task<Result<StoreChunkResponse>> handle_store_request(const PeerIdentity& peer,
+                                                        StoreChunkRequest request);
+  Task<Result<StoreChunkResponse>> store_local_copy(ChunkReference chunk,
+                                                    chunk::ArrivingChunk& data);
 
   Runtime& runtime_;
   const NodeId self_;
   const MasterChunkCallbacks callbacks_;
   const WriteChunk write_chunk_;
+  PartReceiver receiver_;
   ChunkPeers peers_;
   RequestMonitor disk_monitor_;
   Semaphore store_budget_;
+  size_t active_store_count_ = 0;
   std::shared_ptr<Segment> open_segment_;
   std::vector<std::shared_ptr<Segment>> unsealed_segments_;
   Notifier segment_opened_;

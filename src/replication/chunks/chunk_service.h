@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 
+#include "chunk/arriving_chunk.h"
 #include "consensus/log_entry.h"
 #include "fs/operations/applied_entry.h"
 #include "fs/schema/command.h"
@@ -101,10 +102,15 @@ class ChunkReplica : public ChunkService {
 // A full copy that also takes new chunks.
 class MasterChunkReplica : public ChunkReplica {
  public:
-  // Names `encoded`, and returns once a majority of the voters holds it durably. Fails with
-  // no_quorum. The chunk must pass chunk::validate_chunk before it is proposed. If apply answers
-  // `retry`, call it again.
-  virtual Task<Result<fs::StoredChunk>> store_chunk(Buffer encoded, MonotonicTime deadline) = 0;
+  // `prefix` is the chunk of a request from `client`, whose handler must not have suspended yet.
+  virtual std::shared_ptr<chunk::ArrivingChunk> receive_chunk(const PeerIdentity& client,
+                                                              Buffer prefix) = 0;
+
+  // Names `data`, and returns once a majority of the voters holds it durably. Fails with no_quorum
+  // after `timeout`, which restarts with each part. The chunk must pass chunk::validate_chunk
+  // before it is proposed. If apply answers `retry`, call it again.
+  virtual Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
+                                                    Duration timeout) = 0;
 
   // See consensus::StateMachine.
   virtual Task<> wait_for_acknowledged_data(Txid txid) = 0;
