@@ -16,8 +16,12 @@ quorum. Both feed one set in `Network`, which the RPC layer checks for each requ
 A node reads the list through its query executor, so a cache needs no code of its own. It reads again only when the
 feed shows a change of the list, or has a gap. A timer alone would leave a hole: a returning node admits a request,
 the request waits until the node has caught up, and is answered before the timer fires. So queries and mutations
-check once more when they run. Reads of chunks and of the feed rely on the timer, and on such a node they are open
-until it has caught up.
+check once more when they run.
+
+Reads of chunks, of the feed and of records at first relied on the timer, and were open on such a node until it had caught up.
+Now each of their responses passes the same check, and a node sends none before it has caught up once since its start. Masters are
+exempt, since they catch up from each other, and so are offline reads, which need no quorum by design. The price is that a master
+that restarts without a quorum gives no chunks to the read nodes.
 
 ## Ending connections
 

@@ -33,6 +33,21 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
                                            [this](const PeerIdentity& peer, QueryRequest request) {
                                              return handle_request(peer, std::move(request));
                                            });
+  server.set_recipient_check(std::bind_front(&QueryService::check_recipient, this));
+}
+
+// A node that has been away does not know the revocations until it has caught up. Masters are
+// exempt, because they catch up from each other.
+Task<Status> QueryService::check_recipient(const PeerIdentity& peer, bool is_offline) {
+  if (peer.role == CredentialRole::master) co_return {};
+  if (!has_caught_up_ && !is_offline) {
+    const QueryRequest strict_request;
+    if (const Status status = co_await wait_until_readable_(strict_request); !status) {
+      co_return make_error(ErrorCode::unavailable, "node has not caught up: {}", status.error());
+    }
+    has_caught_up_ = true;
+  }
+  co_return co_await revocations_.check_peer(peer);
 }
 
 void QueryService::append_metrics(std::vector<Metric>& metrics) const {
@@ -65,6 +80,7 @@ Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& pee
   const MonotonicTime admission_time = runtime_.get_time();
   const bool is_behind = request.is_lagging && feed_.get_txid() < request.minimum_txid;
   QFS_CO_TRY(co_await wait_until_readable_(request));
+  has_caught_up_ |= !request.is_offline;
   const Duration feed_wait = is_behind ? runtime_.get_time() - admission_time : Duration();
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
   Result<QueryResponse> response = co_await executor_.run_query(request);

@@ -20,6 +20,7 @@ class QueryService {
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
+  Task<Status> check_recipient(const PeerIdentity& peer, bool is_offline);
   Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request);
   Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request);
   Task<> attach_slices(const query::ReadFile& read, FileContents& contents);
@@ -30,6 +31,7 @@ class QueryService {
   replication::ChunkService& chunks_;
   const replication::ChangeFeed& feed_;
   const WaitUntilReadable wait_until_readable_;
+  bool has_caught_up_ = false;  // At any time since the start of the process.
   RevocationMonitor revocations_;
   SubscriptionService subscriptions_;
   AdmissionQueue admission_{runtime_};

@@ -48,7 +48,7 @@ Task<Status> RevocationMonitor::load_revocations() {
   co_return {};
 }
 
-// Covers the requests that do not call check_peer, and idle connections. A cache that nobody
+// Covers the requests that return no data, and idle connections. A cache that nobody
 // uses yet reads nothing, since its upstream may still be a master.
 Task<> RevocationMonitor::load_periodically() {
   while (true) {

@@ -14,7 +14,7 @@ SubscriptionService::SubscriptionService(Runtime& runtime, RpcServer& server,
       executor_(executor),
       feed_(feed),
       wait_until_readable_(std::move(wait_until_readable)) {
-  server.add_request_handler<UpdateSubscriptionRequest>(
+  server.add_data_handler<UpdateSubscriptionRequest>(
       kAllRoles, std::bind_front(&SubscriptionService::handle_request, this));
 }
 

@@ -124,6 +124,7 @@ struct ReadChunkRequest {
   using Response = ChunkSlice;
 
   ChunkRange range;
+  bool is_offline = false;  // See QueryRequest.
 };
 
 // A cache appends chunks to numbered segments, and evicts the lowest number first.

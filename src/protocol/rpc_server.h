@@ -91,6 +91,25 @@ class RpcServer {
         });
   }
 
+  // Like add_request_handler, for a response with records or file data. An error of the function
+  // that set_recipient_check has installed replaces it.
+  template <typename Request, typename Handler>
+  void add_data_handler(RoleSet roles, Handler handler) {
+    add_request_handler<Request>(
+        roles,
+        [this, handler = std::move(handler)](
+            const PeerIdentity& peer, Request request) -> Task<Result<typename Request::Response>> {
+          bool is_offline = false;
+          if constexpr (requires { request.is_offline; }) is_offline = request.is_offline;
+          auto response = co_await handler(peer, std::move(request));
+          if (response && check_recipient_) QFS_CO_TRY(co_await check_recipient_(peer, is_offline));
+          co_return response;
+        });
+  }
+
+  using RecipientCheck = std::function<Task<Status>(const PeerIdentity&, bool is_offline)>;
+  void set_recipient_check(RecipientCheck check) { check_recipient_ = std::move(check); }
+
   // Registers `void handler(const PeerIdentity&, Message)` for a one-way message. It runs as soon
   // as the frame is read.
   template <typename Message, typename Handler>
@@ -143,6 +162,7 @@ class RpcServer {
   absl::flat_hash_map<MessageType, std::unique_ptr<Route>> routes_;
   // By credential and host, for the peers that have a connection.
   std::map<std::pair<std::string, std::string>, PeerActivity> peer_activity_;
+  RecipientCheck check_recipient_;
   std::unique_ptr<Listener> listener_;
   TaskScope tasks_;
 };

@@ -76,7 +76,7 @@ Task<> ChunkCache::fill_entry(std::shared_ptr<Entry> entry) {
 }
 
 Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
-  const ReadChunkRequest request{range};
+  const ReadChunkRequest request{range, router_.is_offline()};
   Route route{Destination::chunk_holder,
               range.size > chunk::kBlockSize ? RequestClass::bulk_read : RequestClass::query};
   Result<Buffer> bytes;

@@ -26,7 +26,7 @@ RangeFiller::RangeFiller(Runtime& runtime, RpcServer& server, RangeCache& cache,
       feed_(feed),
       upstream_(upstream),
       fill_slots_(kMaxConcurrentFills) {
-  server.add_request_handler<FillRequest>(
+  server.add_data_handler<FillRequest>(
       kNodeRoles,
       [this](const PeerIdentity&, FillRequest request) { return handle_fill(std::move(request)); });
 }

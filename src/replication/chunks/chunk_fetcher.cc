@@ -41,7 +41,7 @@ ChunkFetcher::ChunkFetcher(ChunkEnvironment environment, ChunkTableReader& table
       callbacks_(std::move(callbacks)),
       peers_(runtime_, environment.network),
       disk_monitor_(runtime_, kMaxServingSize) {
-  environment.server.add_request_handler<FetchChunkBatchRequest>(
+  environment.server.add_data_handler<FetchChunkBatchRequest>(
       kNodeRoles, [this](const PeerIdentity&, FetchChunkBatchRequest request) {
         return serve_batch(std::move(request));
       });

@@ -33,10 +33,10 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
       disk_monitor_(runtime_, kMaxPendingDiskSize),
       peers_(runtime_, environment.network),
       load_budget_(kMaxLoadingSize) {
-  environment.server.add_request_handler<ReadChunkRequest>(
+  environment.server.add_data_handler<ReadChunkRequest>(
       kAllRoles,
       [this](const PeerIdentity&, ReadChunkRequest request) { return read_slice(request.range); });
-  environment.server.add_request_handler<FetchChunkRequest>(
+  environment.server.add_data_handler<FetchChunkRequest>(
       kNodeRoles,
       [this](const PeerIdentity&, FetchChunkRequest request) { return read_chunk(request); });
 }

@@ -47,7 +47,7 @@ ChangeFeed::ChangeFeed(Runtime& runtime, RpcServer& server, uint64_t capacity,
       [this](const PeerIdentity&, GetFeedPositionRequest) -> Task<Result<FeedPosition>> {
         co_return get_position();
       });
-  server.add_request_handler<PollFeedRequest>(
+  server.add_data_handler<PollFeedRequest>(
       kNodeAndAdminRoles,
       [this](const PeerIdentity&, PollFeedRequest request) { return handle_poll(request); });
 }

@@ -22,7 +22,7 @@ RecordRange to_record_range(btree::DiffBatch batch) {
 template <typename Request>
 void TreeService::add_handler(RpcServer& server, RoleSet roles) {
   using Response = Result<typename Request::Response>;
-  server.add_request_handler<Request>(
+  server.add_data_handler<Request>(
       roles, [this](const PeerIdentity&, Request request) -> Task<Response> {
         Response response = co_await handle_request(std::move(request));
         if (!response.has_error(ErrorCode::corruption)) co_return response;
