@@ -1,7 +1,7 @@
 #include "node/query_executor.h"
 
+#include "fs/queries/fetched_inodes.h"
 #include "fs/schema/key.h"
-#include "protocol/acl.h"
 
 namespace quorumfs::node {
 namespace {
@@ -45,33 +45,24 @@ class ChangeTxidTracker final : public btree::RecordSource {
   Txid change_txid_ = 0;
 };
 
-// With it the client can check the access of its other callers.
-void attach_acl(btree::RecordSource& source, const Caller& caller, const Attributes& file,
-                QueryResponse& response) {
-  if (!file.has_access_acl) return;
-  const query::GetXattr read{{file.inode}, std::string(kAccessAclName)};
-  if (auto acl = fs::run_query(source, caller, read)) {
-    response.access_acls.push_back({file.inode, std::get<std::string>(std::move(*acl))});
+QueryResponse answer_query(btree::RecordSource& source, const QueryRequest& request,
+                           fs::PathCache* path_cache) {
+  QueryResponse response{source.get_txid(), fs::run_query(source, request.caller, request.query,
+                                                          path_cache, request.claim)};
+  const auto* lookup = std::get_if<query::GetAttributes>(&request.query);
+  if (lookup != nullptr && request.includes_inodes) {
+    fs::Reader reader(source);
+    response.inodes = fs::fetch_lookup_inodes(reader, request.caller, *lookup, response.answer);
+    if (!reader.get_status()) response.inodes.clear();
   }
+  return response;
 }
 
 // It uses no PathCache, which would hide the directories that the answer depends on.
 QueryResponse answer_lagging_query(btree::RecordSource& source, const QueryRequest& request) {
   ChangeTxidTracker tracker(source);
-  QueryResponse response{source.get_txid(), fs::run_query(tracker, request.caller, request.query,
-                                                          nullptr, request.claim)};
+  QueryResponse response = answer_query(tracker, request, nullptr);
   response.change_txid = tracker.get_change_txid();
-  const auto* lookup = std::get_if<query::GetAttributes>(&request.query);
-  if (lookup == nullptr) return response;
-  if (response.answer) {
-    attach_acl(source, request.caller, std::get<Attributes>(*response.answer), response);
-  }
-  if (lookup->location.path.empty()) return response;
-  const query::GetAttributes stat{{lookup->location.base}};
-  if (const auto base = fs::run_query(source, request.caller, stat)) {
-    response.base = std::get<Attributes>(*base);
-    attach_acl(source, request.caller, *response.base, response);
-  }
   return response;
 }
 
@@ -81,8 +72,7 @@ Task<Result<QueryResponse>> read_answer(btree::RecordSource& source, const Query
                                         fs::PathCache* path_cache) {
   return btree::run_read(source, [&source, &request, path_cache]() -> Result<QueryResponse> {
     if (request.is_lagging) return answer_lagging_query(source, request);
-    return QueryResponse{source.get_txid(), fs::run_query(source, request.caller, request.query,
-                                                          path_cache, request.claim)};
+    return answer_query(source, request, path_cache);
   });
 }
 

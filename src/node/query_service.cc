@@ -6,7 +6,6 @@
 namespace quorumfs::node {
 namespace {
 
-constexpr uint64_t kMaxAttachedSize = 256 * kKiB;
 // A slice holds whole blocks, so many tiny extents would make a response far larger than the read.
 constexpr size_t kMaxAttachedSliceCount = 16;
 
@@ -90,6 +89,13 @@ Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& pee
     auto* contents = std::get_if<FileContents>(&*response->answer);
     if (contents != nullptr) co_await attach_slices(*read, *contents);
   }
+  // A cache that has forwarded the query attaches the slices itself.
+  if (response && !kNodeRoles.contains(peer.role)) {
+    auto* inodes =
+        response->answer ? std::get_if<std::vector<FetchedInode>>(&*response->answer) : nullptr;
+    if (inodes == nullptr) inodes = &response->inodes;
+    if (!inodes->empty()) co_await attach_slices(*inodes);
+  }
   if (response) {
     response->is_congested = ticket.is_congested();
     response->is_root_allowed = !request.caller.is_squashed;
@@ -99,7 +105,7 @@ Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& pee
 }
 
 Task<> QueryService::attach_slices(const query::ReadFile& read, FileContents& contents) {
-  const uint64_t max_size = std::min<uint64_t>(read.max_attached_size, kMaxAttachedSize);
+  const uint64_t max_size = std::min<uint64_t>(read.max_attached_size, kMaxAttachedFileSize);
   std::vector<Task<Status>> reads;
   for (FileExtent& extent : contents.extents) {
     if (!extent.inline_data.empty()) continue;
@@ -110,6 +116,19 @@ Task<> QueryService::attach_slices(const query::ReadFile& read, FileContents& co
   // The client fetches a slice that is not attached, and sees any error then.
   if (reads.size() == 1) std::ignore = co_await reads.front();
   if (reads.size() > 1) std::ignore = co_await run_concurrently(std::move(reads));
+}
+
+Task<> QueryService::attach_slices(std::vector<FetchedInode>& inodes) {
+  std::vector<Task<Status>> reads;
+  for (FetchedInode& file : inodes) {
+    if (file.extents_end != file.attributes.size || file.extents_end > kMaxAttachedFileSize) {
+      continue;
+    }
+    for (FileExtent& extent : file.extents) {
+      if (extent.inline_data.empty()) reads.push_back(attach_slice(extent));
+    }
+  }
+  if (!reads.empty()) std::ignore = co_await run_concurrently(std::move(reads));
 }
 
 Task<Status> QueryService::attach_slice(FileExtent& extent) {

@@ -24,6 +24,7 @@ class QueryService {
   Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request);
   Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request);
   Task<> attach_slices(const query::ReadFile& read, FileContents& contents);
+  Task<> attach_slices(std::vector<FetchedInode>& inodes);
   Task<Status> attach_slice(FileExtent& extent);
 
   Runtime& runtime_;

@@ -76,24 +76,18 @@ struct SessionClaim {
   uint64_t owner = 0;  // Set by the node that authenticates the client. See fs::compute_owner.
 };
 
-struct InodeAcl {
-  InodeId inode{};
-  std::string xattr_value;
-};
-
 struct QueryResponse {
   Txid txid = 0;  // The transaction that `answer` shows, an error included.
   Result<QueryAnswer> answer;
   // The request waited long for admission, so the client must keep fewer in flight.
   bool is_congested = false;
-  bool is_root_allowed = false;  // By the client's credential.
+  bool is_root_allowed = false;      // By the client's credential.
+  std::vector<FetchedInode> inodes;  // See QueryRequest::includes_inodes.
 
   // The remaining fields are set only for a request with `is_lagging`.
   // Unless it is zero, the answer is the same at each txid from this one to `txid`.
   Txid change_txid = 0;
-  std::optional<Attributes> base;     // Of `location.base`, for a GetAttributes with a path.
-  std::vector<InodeAcl> access_acls;  // Of those files of a GetAttributes that have one.
-  Duration feed_wait{};               // For how long the node was behind `minimum_txid`.
+  Duration feed_wait{};  // For how long the node was behind `minimum_txid`.
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot
@@ -116,6 +110,9 @@ struct QueryRequest {
   bool is_offline = false;
   bool is_lagging = false;  // A master that has applied `minimum_txid` needs no read barrier.
   SessionClaim claim;       // The client's current session, if it has one.
+  // The response to a GetAttributes also holds the file and, if the path is one name, its directory
+  // with the entries that share the name's hash.
+  bool includes_inodes = false;
 };
 
 // Any node answers, from its peers if it has no good copy. Use a bulk connection.

@@ -45,6 +45,33 @@ struct FileContents {
   uint64_t end_offset = 0;
 };
 
+constexpr uint64_t kEndOfDirectory = UINT64_MAX;
+
+// All entries of a directory whose offsets lie in [begin_offset, end_offset), without attributes.
+struct EntryRange {
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;  // kEndOfDirectory if no entry follows.
+  std::vector<DirectoryEntry> entries;
+};
+
+// One version of an inode, with those of its records that were requested and may be read.
+struct FetchedInode {
+  Attributes attributes;
+  std::string access_acl;  // The value of its xattr, if it has one.
+  std::string symlink_target;
+  InodeId parent{};  // Set together with `entries`.
+  std::optional<EntryRange> entries;
+  // They describe the file up to `extents_end`. The node attaches slices if that is the end of a
+  // file of at most kMaxAttachedFileSize bytes.
+  std::vector<FileExtent> extents;
+  uint64_t extents_end = 0;
+};
+
+struct DirectoryCursor {
+  InodeId directory{};
+  uint64_t begin_offset = 0;
+};
+
 // The expiry time of a snapshot that PinTree created. It ends with the last of its pins.
 constexpr WallTime kPinnedExpiryTime = WallTime::max();
 
@@ -94,6 +121,10 @@ struct DirectoryPosition {
 
 constexpr size_t kMaxListedInodeCount = 4096;
 constexpr size_t kMaxPositionCount = 2048;
+// These bound the size of an answer to FetchInodes, and the time for which it occupies a node.
+constexpr uint32_t kMaxFetchedInodeCount = 1024;
+constexpr uint32_t kMaxFetchedDataSize = kMiB;
+constexpr uint32_t kMaxAttachedFileSize = 256 * kKiB;
 
 namespace query {
 
@@ -101,7 +132,24 @@ namespace query {
 struct GetAttributes {
   using Answer = Attributes;
   Location location;
-  uint32_t access_mask = 0;  // R_OK, W_OK and X_OK.
+  uint32_t access_mask = 0;    // R_OK, W_OK and X_OK.
+  uint32_t max_data_size = 0;  // Of the file's data in QueryResponse::inodes.
+};
+
+// Returns `files` with their extents, then a page of each of `directories`, followed by the
+// children that it names. It stops at the first limit that is reached. It omits an inode that no
+// longer exists, and the entries, children or extents of one that may not be read.
+struct FetchInodes {
+  using Answer = std::vector<FetchedInode>;
+  std::vector<DirectoryCursor> directories;
+  std::vector<InodeId> files;
+  uint32_t max_inode_count = kMaxFetchedInodeCount;
+  uint32_t max_data_size = kMaxFetchedDataSize;
+  bool is_recursive = false;   // Lists the subdirectories too, depth first.
+  bool includes_data = false;  // The children come with their extents.
+  // If false, the answer has all that any user of the credential may read, and the client must
+  // check each of its callers.
+  bool checks_caller = true;
 };
 
 // GetAttributes for each of `inodes`, with nullopt for one that no longer exists.
@@ -216,17 +264,18 @@ struct ListRevocations {
 
 }  // namespace query
 
-using Query =
-    std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile, query::ReadSymlink,
-                 query::SeekExtent, query::GetXattr, query::ListXattrs, query::FindRealName,
-                 query::TestLock, query::ListSnapshots, query::GetVolumeUsage,
-                 query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
-                 query::ListRevocations, query::ListAttributes, query::ListPositions>;
+using Query = std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile,
+                           query::ReadSymlink, query::SeekExtent, query::GetXattr,
+                           query::ListXattrs, query::FindRealName, query::TestLock,
+                           query::ListSnapshots, query::GetVolumeUsage, query::GetDirectoryTotals,
+                           query::ListSnapshotSchedules, query::ListChanges, query::ListRevocations,
+                           query::ListAttributes, query::ListPositions, query::FetchInodes>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
                  std::vector<std::string>, FileLock, std::vector<SnapshotInfo>, VolumeUsage,
                  DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>,
-                 std::vector<std::optional<Attributes>>, std::vector<DirectoryPosition>>;
+                 std::vector<std::optional<Attributes>>, std::vector<DirectoryPosition>,
+                 std::vector<FetchedInode>>;
 
 }  // namespace quorumfs

@@ -22,11 +22,15 @@ inline Checksum compute_fingerprint(const std::optional<Attributes>& attributes)
 struct Watch {
   InodeId inode{};
   Checksum fingerprint = 0;  // Of the version that the client holds.
+  Txid txid = 0;             // At which that version was valid.
 };
 
 struct InodeChange {
   InodeId inode{};
   std::optional<Attributes> attributes;  // Unset if the inode no longer exists.
+  // For a directory, these cover each entry that differs from the version that the client holds.
+  // Unset if there are too many, or if the credential may not list the directory.
+  std::optional<std::vector<EntryRange>> changed_entries;
 };
 
 struct SubscriptionUpdate {
@@ -55,6 +59,7 @@ struct UpdateSubscriptionRequest {
   std::vector<Watch> added;  // At most kMaxListedInodeCount. Each replaces any watch of its inode.
   // Without changes, the response waits this long for one, or until the next request arrives.
   Duration timeout{};
+  bool awaits_own_change = false;  // The node's feed should not wait to fill a batch.
 };
 
 }  // namespace quorumfs

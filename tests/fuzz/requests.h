@@ -70,6 +70,7 @@ inline std::vector<Query> list_example_queries() {
   const Location file{.path = "g"};
   return {GetAttributes{file},
           ListDirectory{.includes_attributes = true},
+          FetchInodes{.directories = {{kRootInode}}, .is_recursive = true, .includes_data = true},
           ReadFile{file, 0, kMiB, kMiB},
           ReadSymlink{{.path = "s"}},
           SeekExtent{file},

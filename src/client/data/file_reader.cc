@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "chunk/chunk_codec.h"
+#include "client/data/attached_data.h"
 #include "client/routing/query_answer.h"
 
 namespace quorumfs::client {
@@ -25,18 +26,6 @@ ChunkRange clip_range(const FileExtent& extent, uint64_t end) {
   ChunkRange range = extent.range;
   range.size = std::min(extent.get_size(), end - extent.file_offset);
   return range;
-}
-
-Status check_extents(const FileContents& contents, uint64_t offset) {
-  bool is_valid = contents.end_offset > offset && contents.end_offset <= kMaxFileSize;
-  for (const FileExtent& extent : contents.extents) {
-    if (extent.inline_data.empty()) QFS_TRY(chunk::check_range(extent.range));
-    is_valid &= extent.file_offset >= offset && extent.file_offset < contents.end_offset;
-    offset = extent.file_offset + extent.get_size();
-  }
-  if (is_valid) return {};
-  return make_error(ErrorCode::corruption, "malformed extent list: inode={} end_offset={}",
-                    contents.attributes.inode, contents.end_offset);
 }
 
 // Turns verified slices into inline data. A damaged slice is left to be fetched.
@@ -106,7 +95,7 @@ Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read
     const FileVersion version{txid, contents.attributes};
     const uint64_t file_end = std::min(end, contents.attributes.size);
     if (read.offset >= file_end) co_return FileData{std::move(chain), version};
-    QFS_CO_TRY(check_extents(contents, read.offset));
+    QFS_CO_TRY(check_extents(contents.extents, read.offset, contents.end_offset));
     decode_attached_slices(contents);
     cache_extents(contents, read.offset, options);
 

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/view/inode_cache.h"
-#include "client/view/plain_name.h"
 #include "protocol/client_messages.h"
 #include "protocol/permissions.h"
+#include "protocol/plain_name.h"
 
 namespace quorumfs::client {
 

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "client/routing/wait_timer.h"
-#include "client/view/plain_name.h"
 
 namespace quorumfs::client {
 namespace {
@@ -52,6 +51,7 @@ Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination d
   const Txid required_txid = is_live ? required_txid_ : 0;
   const std::optional<Query> query =
       is_live && is_caching() ? std::optional(request.query) : std::nullopt;
+  request.includes_inodes = query.has_value();
   QueryResponse response = QFS_CO_TRY(co_await fetch_answer(std::move(request), destination));
   if (!is_caching()) {
     require_txid(response.txid);
@@ -174,19 +174,19 @@ bool View::is_valid(InodeId inode) {
 }
 
 void View::record_answer(const Query& query, const QueryResponse& response) {
-  const Attributes* file = response.answer ? std::get_if<Attributes>(&*response.answer) : nullptr;
   if (const auto* contents =
           response.answer ? std::get_if<FileContents>(&*response.answer) : nullptr) {
-    file = &contents->attributes;
+    record_version(contents->attributes, response);
   }
-  if (file != nullptr) record_version(*file, response);
-
-  const auto* lookup = std::get_if<query::GetAttributes>(&query);
-  if (lookup != nullptr && response.base && is_plain_name(lookup->location.path) &&
-      (file != nullptr || response.answer.has_error(ErrorCode::not_found))) {
-    record_version(*response.base, response);
-    cache_.add_watched_name(*response.base, lookup->location.path,
-                            file != nullptr ? file->inode : InodeId{});
+  for (const FetchedInode& inode : response.inodes) {
+    record_version(inode.attributes, response);
+    if (const auto acl = decode_acl(inode.access_acl); acl && !acl->empty()) {
+      cache_.add_acl(inode.attributes, *acl);
+    }
+    if (!inode.entries) continue;
+    cache_.add_watched_name(
+        inode.attributes, std::get<query::GetAttributes>(query).location.path,
+        response.answer ? std::get<Attributes>(*response.answer).inode : InodeId{});
   }
 }
 
@@ -200,9 +200,6 @@ void View::record_version(const Attributes& attributes, const QueryResponse& res
   }
   subscription_->watch_version(attributes, response.txid);
   cache_.add_watched_version(attributes);
-  for (const InodeAcl& acl : response.access_acls) {
-    if (acl.inode == inode) cache_.add_acl(attributes, decode_acl(acl.xattr_value).value_or(Acl()));
-  }
 }
 
 void View::record_feed_wait(Duration feed_wait) {

@@ -1,6 +1,6 @@
 #include "fs/operations/directory_entries.h"
 
-#include "fs/schema/case_folding.h"
+#include "protocol/case_folding.h"
 
 namespace quorumfs::fs {
 

@@ -9,6 +9,7 @@
 #include "fs/operations/quotas.h"
 #include "fs/operations/totals.h"
 #include "fs/operations/xattrs.h"
+#include "fs/queries/fetched_inodes.h"
 #include "fs/schema/extents.h"
 #include "fs/schema/path_resolution.h"
 #include "fs/schema/permissions.h"
@@ -18,13 +19,6 @@ namespace {
 
 constexpr size_t kMaxRecallCount = 4096;
 constexpr size_t kMaxPageNameBytes = 512 * kKiB;
-
-FileExtent to_file_extent(const Extent& extent) {
-  if (const ChunkRange* range = extent.get_chunk_range()) {
-    return {.file_offset = extent.get_begin(), .range = *range};
-  }
-  return {extent.get_begin(), Buffer::copy_from(*extent.get_inline_data())};
-}
 
 Status check_inode_count(size_t inode_count) {
   if (inode_count <= kMaxListedInodeCount) return {};
@@ -52,6 +46,10 @@ class QueryRunner {
       files.push_back(inode ? std::optional(inode->get_attributes()) : std::nullopt);
     }
     return files;
+  }
+
+  Result<std::vector<FetchedInode>> operator()(const query::FetchInodes& query) {
+    return fetch_inodes(reader_, caller_, query);
   }
 
   Result<std::vector<DirectoryPosition>> operator()(const query::ListPositions& query) {

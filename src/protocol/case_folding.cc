@@ -1,8 +1,8 @@
-#include "fs/schema/case_folding.h"
+#include "protocol/case_folding.h"
 
 #include <algorithm>
 
-namespace quorumfs::fs {
+namespace quorumfs {
 namespace {
 
 // Each `stride`th code point in [first, last] is a lowercase letter.
@@ -104,4 +104,4 @@ FoldedName fold_case(std::string_view name) {
   return folded;
 }
 
-}  // namespace quorumfs::fs
+}  // namespace quorumfs

@@ -6,7 +6,7 @@
 
 #include "protocol/file_types.h"
 
-namespace quorumfs::fs {
+namespace quorumfs {
 
 using FoldedName = absl::InlinedVector<char16_t, kMaxNameSize>;
 
@@ -14,4 +14,4 @@ using FoldedName = absl::InlinedVector<char16_t, kMaxNameSize>;
 // depend on the result, so it must never change.
 FoldedName fold_case(std::string_view name);
 
-}  // namespace quorumfs::fs
+}  // namespace quorumfs

@@ -2,7 +2,7 @@
 
 #include "protocol/file_types.h"
 
-namespace quorumfs::client {
+namespace quorumfs {
 
 // Returns true if `path` is one ordinary name, so that its parent is known without resolving it.
 inline bool is_plain_name(std::string_view path) {
@@ -10,4 +10,4 @@ inline bool is_plain_name(std::string_view path) {
          path != kSnapshotDirectoryName && path.find('/') == std::string_view::npos;
 }
 
-}  // namespace quorumfs::client
+}  // namespace quorumfs

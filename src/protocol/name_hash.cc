@@ -1,8 +1,11 @@
-#include "fs/schema/entry_bucket.h"
+#include "protocol/name_hash.h"
 
-#include "fs/schema/case_folding.h"
+#include <algorithm>
 
-namespace quorumfs::fs {
+#include "base/checksum.h"
+#include "protocol/case_folding.h"
+
+namespace quorumfs {
 
 uint64_t hash_name(std::string_view name) {
   const FoldedName folded = fold_case(name);
@@ -17,8 +20,4 @@ uint64_t hash_exact_name(std::string_view name) {
   return compute_checksum(name) >> (64 - kExactHashBits);
 }
 
-uint64_t get_exact_name_hash(const Link& link) {
-  return link.entry_offset / kBucketSlotCount % (uint64_t{1} << kExactHashBits);
-}
-
-}  // namespace quorumfs::fs
+}  // namespace quorumfs
