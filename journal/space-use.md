@@ -60,6 +60,19 @@ The options were compared by reasoning; only the last was built.
 - `diff` compared extent records to tell whether a renamed file was modified. It now compares a counter in the
   inode. An incremental backup still resends the compacted extents of a file that also changed in another way.
 
+## Releasing many small holes
+
+After every second of 64 interleaved files was deleted, a master held 4.5 GiB for 0.9 GiB, because it punched 500 holes per second, one at a time. A scrub then
+punched every old hole again before any new one. On ext4 with `discard`, a hole of 4 KiB took 0.58 to 0.78 ms whatever the order or the page cache, four files
+at once took 0.69 ms for four holes, and an existing hole took 8 µs. So the cost is the device's latency.
+
+| Option | Verdict |
+| --- | --- |
+| Release 16 segments at once | Chosen |
+| A scrub's scan in a task of its own, and `SEEK_DATA` before each punch | Chosen. Old holes delay nothing, and change nothing on disk |
+| Move the surviving chunks to a new segment | Needs an index from every chunk to its extents, which files that are written once do not have |
+| Rewrite a sealed segment locally, with a map of its ranges | Not built. It would also free the blocks that a dead chunk shares with a live one, which cost up to 8 KiB for each survivor |
+
 ## A bug that the tests of compaction found
 
 The model test wrote at most 4 KiB at a time, too little to make a chunk sparse. With writes of up to 128 KiB,

@@ -72,7 +72,11 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   Future<Status> punch_hole(uint64_t offset, uint64_t size) override {
     return run_system_call("fallocate", [=](int descriptor) {
       constexpr int kMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-      return size == 0 ? 0 : fallocate(descriptor, kMode, offset, size);
+      // Punching an existing hole would still lock the file and start a journal transaction.
+      const off_t data_offset = lseek(descriptor, offset, SEEK_DATA);
+      const bool is_hole =
+          data_offset < 0 ? errno == ENXIO : std::cmp_greater_equal(data_offset, offset + size);
+      return size == 0 || is_hole ? 0 : fallocate(descriptor, kMode, offset, size);
     });
   }
 

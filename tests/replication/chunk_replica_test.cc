@@ -121,9 +121,27 @@ TEST_F(ChunkReclamation, KeepsFreedChunkUntilCheckpoint) {
   free_chunk(chunk.id);
   simulation.run_for(60s);
   EXPECT_EQ(count_durable_copies(chunk), 1U);
+  EXPECT_EQ(get_metric(nodes[0], "unreleased_chunks"), 1);
   nodes[0].writes_checkpoints = true;
   simulation.run_for(15s);
   EXPECT_EQ(get_segment_disk_usage(nodes[0]), 0U);
+  EXPECT_EQ(get_metric(nodes[0], "unreleased_chunks"), 0);
+}
+
+// With this latency, the 400 holes would take 20 s one after another.
+TEST_F(ChunkReclamation, PunchesTheHolesOfSeveralSegmentsAtOnce) {
+  std::vector<ChunkId> freed_ids;
+  for (int index = 0; index < 800; ++index) {
+    const ChunkId id = write_embedded_chunk(16 * kKiB).id;
+    if (index % 2 == 0) freed_ids.push_back(id);
+  }
+  simulation.run_for(15s);
+  const uint64_t initial_usage = get_segment_disk_usage(nodes[0]);
+  nodes[0].disk.set_latency({50ms, 50ms});
+  for (const ChunkId id : freed_ids) free_chunk(id);
+  simulation.run_for(8s);
+  EXPECT_EQ(get_metric(nodes[0], "unreleased_chunks"), 0);
+  EXPECT_LE(get_segment_disk_usage(nodes[0]), initial_usage - freed_ids.size() * 12 * kKiB);
 }
 
 TEST_F(ChunkReclamation, ReleasesUnreferencedSegmentOfDeadMaster) {

@@ -88,6 +88,14 @@ void print_cluster_status(const ClusterStatus& cluster) {
         format_size(usage->live_bytes), usage->inode_count, format_size(usage->snapshot_bytes),
         format_size(usage->reclaimable_bytes), format_size(usage->capacity_bytes));
   }
+  const auto count_unreleased = [](const NodeStatus& node) {
+    return find_metric(node, "unreleased_chunks").value_or(0);
+  };
+  const auto slowest = std::ranges::max_element(cluster.nodes, {}, count_unreleased);
+  if (slowest != cluster.nodes.end() && count_unreleased(*slowest) > 0) {
+    fmt::print("Deleted data still takes disk space: up to {:.0f} chunks, on {}.\n",
+               count_unreleased(*slowest), slowest->node.name);
+  }
   fmt::print("\n");
   print_table(build_status_table(cluster.nodes));
 }

@@ -16,6 +16,8 @@ constexpr const char* kStatePath = "chunks/reclaim.state";
 constexpr size_t kMaxDirtyOffsetCount = 1'000'000;
 constexpr size_t kMaxSavedSegmentCount = 10'000;
 constexpr size_t kMaxGarbageRangeCount = 1'000'000;
+// A filesystem punches the holes of one file one at a time, and each may wait for a discard.
+constexpr size_t kConcurrentReleaseCount = 16;
 
 constexpr Duration kWatchInterval = 5s;
 constexpr Duration kAbandonedSegmentTimeout = 20s;
@@ -91,6 +93,7 @@ Task<> ChunkReclaimer::start_reclaiming() {
   request_scan();
   tasks_.spawn(watch_written_segments());
   tasks_.spawn(run_rounds());
+  tasks_.spawn(run_full_scans());
 }
 
 Task<Status> ChunkReclaimer::write_chunks(std::vector<chunk::EncodedChunk> chunks) {
@@ -155,7 +158,7 @@ void ChunkReclaimer::request_scan() {
 }
 
 void ChunkReclaimer::request_full_scan() {
-  scan_base_txid_ = 0;
+  needs_full_scan_ = true;
   work_added_.notify_all();
 }
 
@@ -212,13 +215,9 @@ Task<> ChunkReclaimer::run_rounds() {
     const Txid txid = table_.observe_txid();
     DirtySegments dirty_segments = std::exchange(dirty_segments_, {});
     const std::optional<Txid> scan_base_txid = std::exchange(scan_base_txid_, {});
-    dirty_offset_count_ = 0;
-    while (true) {
-      const Status status = co_await run_round(dirty_segments, scan_base_txid);
-      if (status) break;
-      QFS_LOG(warning, "cannot release disk space: {}", status.error());
-      co_await runtime_.sleep_for(kRetryInterval);
-    }
+    round_offset_count_ = std::exchange(dirty_offset_count_, 0);
+    co_await retry_round(std::move(dirty_segments), scan_base_txid);
+    round_offset_count_ = 0;
     const auto lock = co_await save_mutex_.acquire();
     watermark_txid_ = txid;
     absl::erase_if(unswept_segments_, [this](const auto& entry) {
@@ -226,6 +225,23 @@ Task<> ChunkReclaimer::run_rounds() {
              !dirty_segments_.contains(entry.first);
     });
     co_await save_state();
+  }
+}
+
+Task<> ChunkReclaimer::run_full_scans() {
+  while (true) {
+    while (!std::exchange(needs_full_scan_, false)) co_await work_added_.wait();
+    co_await retry_round({}, 0);
+  }
+}
+
+Task<> ChunkReclaimer::retry_round(DirtySegments dirty_segments,
+                                   std::optional<Txid> scan_base_txid) {
+  while (true) {
+    const Status status = co_await run_round(dirty_segments, scan_base_txid);
+    if (status) co_return;
+    QFS_LOG(warning, "cannot release disk space: {}", status.error());
+    co_await runtime_.sleep_for(kRetryInterval);
   }
 }
 
@@ -282,15 +298,27 @@ Task<Result<ChunkReclaimer::Garbage>> ChunkReclaimer::find_garbage(SegmentId id,
 Task<Status> ChunkReclaimer::release_garbage(std::vector<Garbage> garbage) {
   const Txid txid = table_.observe_txid();
   while (std::min(checkpoint_txid_, retained_txid_) < txid) co_await release_allowed_.wait();
-  for (const auto& [segment, is_whole_segment, ranges] : garbage) {
-    // Not checked earlier, because buffered chunks can create the file until the checkpoint.
-    if (!store_.get_files().get_segments().contains(segment)) continue;
-    if (is_whole_segment) QFS_CO_TRY(co_await store_.get_files().remove_segment(segment));
-    for (const auto [begin, end] : ranges) {
-      QFS_CO_TRY(co_await store_.get_files().punch_hole({segment, begin}, end - begin));
-    }
-    if (!ranges.empty()) co_await store_.get_files().sync_segment(segment);
+  auto next = garbage.begin();
+  const auto release_segments = [&]() -> Task<Status> {
+    while (next != garbage.end()) QFS_CO_TRY(co_await release_segment_garbage(*next++));
+    co_return {};
+  };
+  std::vector<Task<Status>> releases;
+  while (releases.size() < kConcurrentReleaseCount) releases.push_back(release_segments());
+  co_return co_await run_concurrently(std::move(releases));
+}
+
+Task<Status> ChunkReclaimer::release_segment_garbage(const Garbage& garbage) {
+  chunk::SegmentFiles& files = store_.get_files();
+  // Not checked earlier, because buffered chunks can create the file until the checkpoint.
+  if (!files.get_segments().contains(garbage.segment)) co_return {};
+  if (garbage.is_whole_segment) co_return co_await files.remove_segment(garbage.segment);
+  for (const auto [begin, end] : garbage.ranges) {
+    const Status status = co_await files.punch_hole({garbage.segment, begin}, end - begin);
+    if (status.has_error(ErrorCode::not_found)) co_return {};  // The other round has removed it.
+    QFS_CO_TRY(status);
   }
+  if (!garbage.ranges.empty()) co_await files.sync_segment(garbage.segment);
   co_return {};
 }
 

@@ -34,9 +34,13 @@ class ChunkReclaimer {
   void report_checkpoint(Txid txid);
   void retain_chunks(Txid txid);
 
-  // Examines the local segments that changed after the watermark, or all of them.
+  // Examines the local segments that changed after the watermark.
   void request_scan();
+  // Examines all local segments, and delays no other release.
   void request_full_scan();
+
+  // Returns the number of freed chunks whose space may not be released yet.
+  size_t get_backlog_count() const { return dirty_offset_count_ + round_offset_count_; }
 
  private:
   // The offsets of freed chunks. If it is empty, garbage may be anywhere in the segment.
@@ -73,10 +77,13 @@ class ChunkReclaimer {
   Task<> watch_written_segments();
   Task<> check_written_segment(SegmentId id, Duration idle_duration);
   Task<> run_rounds();
+  Task<> run_full_scans();
+  Task<> retry_round(DirtySegments dirty_segments, std::optional<Txid> scan_base_txid);
   Task<Status> run_round(DirtySegments& dirty_segments, std::optional<Txid> scan_base_txid);
   Task<Status> scan_segments(Txid base_txid, DirtySegments& dirty_segments);
   Task<Result<Garbage>> find_garbage(SegmentId id, const DirtyOffsets& offsets);
   Task<Status> release_garbage(std::vector<Garbage> garbage);
+  Task<Status> release_segment_garbage(const Garbage& garbage);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -91,7 +98,9 @@ class ChunkReclaimer {
 
   DirtySegments dirty_segments_;
   size_t dirty_offset_count_ = 0;
+  size_t round_offset_count_ = 0;
   std::optional<Txid> scan_base_txid_;
+  bool needs_full_scan_ = false;
   Notifier work_added_;
 
   // The segments that write_chunks changed and that no round has swept since.

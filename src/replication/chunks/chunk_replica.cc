@@ -83,6 +83,7 @@ class FullChunkReplica final : public MasterChunkReplica {
                          to_seconds(backlog.remaining_time.value_or(0s)));
     // To a node that is behind, a chunk that the others have freed looks the same.
     metrics.emplace_back("lost_chunks", options_.is_live() ? inventory_.get_lost_count() : 0);
+    metrics.emplace_back("unreleased_chunks", reclaimer_.get_backlog_count());
     metrics.emplace_back("unproven_segments", inventory_.get_unproven_segments().size());
   }
 
