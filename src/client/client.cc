@@ -46,6 +46,14 @@ Task<Result<QueryResponse>> finish_seek(View& view, QueryRequest request) {
   }
 }
 
+Task<Result<QueryResponse>> query_unless_cached(ClientComponents& components,
+                                                QueryRequest request) {
+  if (auto answer = components.tree.find_answer(request.caller, request.query)) {
+    co_return QueryResponse{components.view.get_required_txid(), std::move(*answer)};
+  }
+  co_return co_await components.view.send_query(std::move(request));
+}
+
 Task<> close_and_notify(std::shared_ptr<Session> session, Notifier& closed) {
   co_await session->close();
   closed.notify_all();
@@ -134,40 +142,24 @@ Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
   if (std::holds_alternative<query::SeekExtent>(request.query)) {
     return finish_seek(components_->view, std::move(request));
   }
+  if (request.view_txid == 0 && request.minimum_txid == 0) {
+    return query_unless_cached(*components_, std::move(request));
+  }
   return components_->view.send_query(std::move(request));
 }
 
 Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::string name,
                                         Txid view_txid) {
-  const Location location{parent, std::move(name)};
-  if (view_txid != 0) co_return co_await query(caller, query::GetAttributes{location}, view_txid);
-  if (!is_view_current()) QFS_CO_TRY(co_await wait_for_view());
-  if (auto entry = find_leased_entry(caller, parent, location.path)) co_return std::move(*entry);
-  View& view = components_->view;
-  if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
-  if (auto entry = view.find_entry(caller, parent, location.path)) co_return std::move(*entry);
-
-  const std::shared_ptr<Session> session =
-      components_->get_leases(0) ? components_->session : nullptr;
-  const uint64_t version = session ? session->get_leases()->get_version() : 0;
-  auto response = co_await send_query({.caller = caller, .query = query::GetAttributes{location}});
-  const Txid txid = response ? response->txid : 0;
-  auto answer = take_answer<Attributes>(std::move(response));
-  if (session && !session->has_ended()) {
-    components_->leases->record_remote_lookup(caller, location, answer, version, txid);
-  }
-  co_return answer;
+  Location location{parent, std::move(name)};
+  if (view_txid == 0) return components_->tree.look_up_name(std::move(caller), std::move(location));
+  return query(std::move(caller), query::GetAttributes{std::move(location)}, view_txid);
 }
 
 Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                                 Txid view_txid) {
-  if (view_txid == 0) {
-    if (const auto file = find_leased_file(caller, {inode}, access_mask)) co_return *file;
-    View& view = components_->view;
-    if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
-    if (const auto file = view.find_attributes(caller, inode, access_mask)) co_return *file;
-  }
-  co_return co_await query(caller, query::GetAttributes{{inode}, access_mask}, view_txid);
+  if (view_txid == 0)
+    return components_->tree.get_attributes(std::move(caller), inode, access_mask);
+  return query(std::move(caller), query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 
 Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_mask,
@@ -183,32 +175,14 @@ Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_
 
 std::optional<Result<Attributes>> Client::find_cached_entry(const Caller& caller, InodeId parent,
                                                             std::string_view name) {
-  if (auto entry = find_leased_entry(caller, parent, name)) return entry;
-  return components_->view.find_entry(caller, parent, name, CallerDetail::partial);
+  return components_->tree.find_entry(caller, parent, name);
 }
 
 std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
                                                          const Location& location,
                                                          uint32_t access_mask, Txid view_txid) {
   if (view_txid != 0 || !location.path.empty()) return std::nullopt;
-  if (auto file = find_leased_file(caller, location, access_mask)) return file;
-  return components_->view.find_attributes(caller, location.base, access_mask,
-                                           CallerDetail::partial);
-}
-
-// A lease shows the own changes at once, which the open files may not show yet.
-std::optional<Result<Attributes>> Client::find_leased_entry(const Caller& caller, InodeId parent,
-                                                            std::string_view name) {
-  LeaseManager* leases = components_->get_leases(0);
-  if (leases == nullptr || !is_view_current()) return std::nullopt;
-  return leases->lookup(caller, parent, name);
-}
-
-std::optional<Attributes> Client::find_leased_file(const Caller& caller, const Location& location,
-                                                   uint32_t access_mask) {
-  LeaseManager* leases = components_->get_leases(0);
-  if (leases == nullptr || !location.path.empty() || !is_view_current()) return std::nullopt;
-  return leases->find_file(caller, location.base, access_mask);
+  return components_->tree.find_attributes(caller, location.base, access_mask);
 }
 
 Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDirectory page_query,
@@ -217,6 +191,12 @@ Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDir
     LeaseManager* leases = components_->get_leases(view.snapshot_txid);
     if (leases != nullptr && page_query.location.path.empty()) {
       leases->record_listing(page_query.location.base);
+    }
+    if (view.snapshot_txid == 0 && page_query.location.path.empty()) {
+      if (auto page = QFS_CO_TRY(co_await components_->tree.read_listing(caller, page_query))) {
+        view = {.change_time = page->change_time};
+        co_return std::move(*page);
+      }
     }
     co_return co_await read_first_pages(caller, std::move(page_query), view,
                                         is_lagging() ? kLaggingReadAheadEntryCount : 0);

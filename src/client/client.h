@@ -188,10 +188,6 @@ class Client {
   Task<Result<DirectoryPage>> read_first_pages(const Caller& caller,
                                                query::ListDirectory page_query, ListingView& view,
                                                size_t entry_count);
-  std::optional<Result<Attributes>> find_leased_entry(const Caller& caller, InodeId parent,
-                                                      std::string_view name);
-  std::optional<Attributes> find_leased_file(const Caller& caller, const Location& location,
-                                             uint32_t access_mask);
   Task<Result<std::unique_ptr<FileHandle>>> open_live_file(Caller caller,
                                                            query::GetAttributes check);
   Task<Result<FileVersion>> check_open(const Caller& caller, query::GetAttributes check,

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "client/data/file_reader.h"
+#include "client/fetch/cached_tree.h"
 #include "client/session/directory_watcher.h"
 #include "client/session/lease_manager.h"
 #include "client/session/lock_manager.h"
 
 namespace quorumfs::client {
 
-struct ClientComponents final : DirectoryWatcher::SessionSource {
+struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::LeaseSource {
   ClientComponents(Runtime& client_runtime, Network& network, ClientOptions client_options);
 
   // Returns the current session, which may still be opening. Replaces one that has ended.
@@ -30,9 +31,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource {
   Task<Result<MutationResult>> run_mutation(const OpenSet::Reference* file, MutateRequest request,
                                             Buffer data);
 
-  // Returns the leases of the current session, or null if they do not apply to `view_txid`. The
-  // pointer is valid until the caller next suspends.
-  LeaseManager* get_leases(Txid view_txid);
+  LeaseManager* get_leases(Txid view_txid) override;
 
   Status check_writable() const;
 
@@ -49,6 +48,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource {
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
   bool is_session_overdue = false;       // Since try_to_confirm_session gave up.
   DirectoryWatcher directories{router, view, readers, *this, options.uses_leases};
+  CachedTree tree{runtime, view, reader, *this};
   TaskScope heartbeats;
 
  private:

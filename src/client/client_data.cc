@@ -21,10 +21,13 @@ Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset,
   View& view = components_->view;
   ReadOptions options{.view_txid = file.view_txid_, .pattern = &file.read_pattern_};
   if (file.view_txid_ == 0) {
+    CachedTree& tree = components_->tree;
+    if (offset == 0) co_await tree.prepare_read(file.get_attributes_at_open(), /*may_wait=*/true);
     if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
-    std::optional<Attributes> current = find_leased_file(file.caller_, file.get_location(), F_OK);
+    std::optional<Attributes> current = tree.find_leased_file(file.caller_, file.get_inode(), F_OK);
     options.is_leased = current.has_value();
-    if (!current) current = view.find_attributes(file.caller_, file.get_inode(), F_OK);
+    if (!current)
+      current = QFS_CO_TRY(co_await tree.wait_for_attributes(file.caller_, file.get_inode(), F_OK));
     if (current) options.known_version = {view.get_txid(), *current};
   }
   co_return co_await read_through_handle(file, offset, size, options);
@@ -37,6 +40,9 @@ Task<Result<FileData>> Client::read_version(FileHandle& file, FileVersion versio
   const bool selects_version = version.txid != 0 && file.view_txid_ == 0;
   // A strict client must not answer without a quorum.
   if (selects_version && is_lagging()) options.known_version = version;
+  if (selects_version && offset == 0) {
+    co_await components_->tree.prepare_read(version.attributes, components_->view.is_current());
+  }
   FileData newest = QFS_CO_TRY(co_await read_through_handle(file, offset, size, options));
   if (selects_version && newest.version.attributes != version.attributes) {
     // A file that stays open is usually much older than the pins, but has changed only just now.

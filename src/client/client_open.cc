@@ -82,9 +82,18 @@ Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAtt
                                              bool needs_lease) {
   View& view = components_->view;
   const bool is_strict = !is_lagging() || (check.access_mask & W_OK) != 0;
-  if (!is_strict) QFS_CO_TRY(co_await view.wait_until_current());
+  CachedTree& tree = components_->tree;
+  const bool names_inode = check.location.path.empty();
+  if (!is_strict && names_inode) {
+    if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
+    const auto file = QFS_CO_TRY(
+        co_await tree.wait_for_attributes(caller, check.location.base, check.access_mask));
+    if (file) co_return FileVersion{view.get_txid(), *file};
+  }
   // A leased file is still linked, so the session's watermark is below any unlink of it.
-  std::optional<Attributes> cached = find_leased_file(caller, check.location, check.access_mask);
+  const std::optional<Attributes> cached =
+      names_inode ? tree.find_leased_file(caller, check.location.base, check.access_mask)
+                  : std::nullopt;
   const std::shared_ptr<Session> session = components_->get_session();
   FileLeaseTable& leases = session->get_file_leases();
   if (needs_lease) components_->leases->start_maintenance();
@@ -92,10 +101,6 @@ Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAtt
     const FileVersion version{view.get_required_txid(), *cached};
     if (needs_lease) leases.cover_file(version);
     co_return version;
-  }
-  if (!is_strict && check.location.path.empty()) {
-    cached = view.find_attributes(caller, check.location.base, check.access_mask);
-    if (cached) co_return FileVersion{view.get_txid(), *cached};
   }
   if (needs_lease && !leases.is_held(check.location.base)) {
     co_return co_await leases.acquire_lease(check.location.base, caller, check.access_mask);

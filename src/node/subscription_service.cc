@@ -1,7 +1,12 @@
 #include "node/subscription_service.h"
 
+#include <sys/stat.h>
+
 namespace quorumfs::node {
 namespace {
+
+// The transactions that one request may have searched for the changes of its directories.
+constexpr Txid kMaxHistoryLength = 4096;
 
 Error make_drop_error() { return make_error(ErrorCode::not_found, "the subscription was dropped"); }
 
@@ -50,7 +55,7 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   QFS_CO_TRY(check_limits(*subscription, 0));
   ++update_count_;
   update.txid = txid_;
-  update.changes = subscriber.list_changes();
+  update.changes = subscriber.list_changes(peer.allows_root);
   co_return update;
 }
 
@@ -95,8 +100,20 @@ Task<Status> SubscriptionService::add_watches(Subscription& subscription,
   const QueryAnswer answer = QFS_CO_TRY(std::move(response.answer));
   const auto& files = std::get<query::ListAttributes::Answer>(answer);
   QFS_CO_TRY(check_limits(subscription, watches.size()));
+  Txid history_budget = kMaxHistoryLength;
   for (size_t index = 0; index < watches.size(); ++index) {
-    index_.add_watch(subscription.subscriber, watches[index], txid_, files[index]);
+    const Watch& watch = watches[index];
+    index_.add_watch(subscription.subscriber, watch, txid_, files[index]);
+    // Otherwise a directory that changes once per round trip would never keep its names.
+    if (!files[index] || !S_ISDIR(files[index]->mode) || watch.txid >= txid_ ||
+        txid_ - watch.txid > history_budget || feed_.find_changes(watch.txid + 1) == nullptr ||
+        compute_fingerprint(files[index]) == watch.fingerprint) {
+      continue;
+    }
+    history_budget -= txid_ - watch.txid;
+    for (Txid txid = watch.txid + 1; txid <= txid_; ++txid) {
+      WatchIndex::replay_changes(subscription.subscriber, watch.inode, *feed_.find_changes(txid));
+    }
   }
   co_return {};
 }

@@ -7,7 +7,8 @@
 namespace quorumfs::node {
 
 // Serves UpdateSubscriptionRequest on a master, a slave or a cache. A client learns only the
-// attributes of inodes that it names, as a query would show them. See journal/lagging-view.md.
+// attributes and entries of inodes that it names, as a query would show them. See
+// journal/lagging-view.md.
 //
 // A connection has at most one subscription. The node may drop it at any time, which costs its
 // client the cached answers, and does so after a gap in the feed, past a limit, or when it is idle.

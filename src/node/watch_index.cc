@@ -1,36 +1,99 @@
 #include "node/watch_index.h"
 
-#include "fs/schema/key.h"
-#include "fs/schema/records.h"
+#include "fs/queries/fetched_inodes.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::node {
 namespace {
 
-std::optional<Attributes> decode_attributes(InodeId id, std::optional<std::string_view> value) {
-  if (!value) return std::nullopt;
-  Decoder decoder(*value);
-  fs::Inode inode;
-  fs::decode_record(decoder, inode);
-  inode.id = id;
-  return inode.get_attributes();
+using RecordSpan = std::span<const btree::RecordChange>;
+
+// Returns the records of `inode`, given that none of `records` precedes them.
+RecordSpan take_inode_records(RecordSpan& records, InodeId inode) {
+  const fs::Key prefix(fs::KeySpace::inode, inode);
+  const auto end = std::ranges::find_if(records, [&](const btree::RecordChange& record) {
+    return !std::string_view(record.key).starts_with(prefix);
+  });
+  const RecordSpan taken(records.begin(), end);
+  records = {end, records.end()};
+  return taken;
+}
+
+// It disregards what an ACL grants.
+bool may_list(const Attributes& directory, bool allows_root) {
+  return allows_root || (get_squashed_access(directory.get_permissions(), {}) & R_OK) != 0;
 }
 
 }  // namespace
 
-std::vector<InodeChange> Subscriber::list_changes() const {
+std::vector<InodeChange> Subscriber::list_changes(bool allows_root) const {
   std::vector<InodeChange> changes;
   changes.reserve(changes_.size());
-  for (const auto& [inode, change] : changes_) changes.push_back({inode, change.attributes});
+  for (const auto& [inode, change] : changes_) {
+    InodeChange& listed = changes.emplace_back(inode, change.attributes);
+    if (!change.attributes || !S_ISDIR(change.attributes->mode) || change.gap_txid != 0 ||
+        !may_list(*change.attributes, allows_root)) {
+      continue;
+    }
+    EntryChanges& entries = listed.changed_entries.emplace(change.parent);
+    for (const auto& [offset, bucket] : change.buckets) entries.ranges.push_back(*bucket.entries);
+  }
   return changes;
 }
 
 void Subscriber::acknowledge_changes(Txid txid) {
+  for (auto& [inode, change] : changes_) {
+    if (change.gap_txid <= txid) change.gap_txid = 0;
+    bucket_count_ -= absl::erase_if(change.buckets,
+                                    [&](const auto& bucket) { return bucket.second.txid <= txid; });
+  }
   absl::erase_if(changes_, [&](const auto& entry) { return entry.second.txid <= txid; });
 }
 
-void Subscriber::add_change(InodeId inode, const Change& change) {
-  changes_[inode] = change;
+// Returns a txid of zero unless `records` include the attributes.
+Subscriber::Delta Subscriber::decode_delta(Txid txid, InodeId inode, RecordSpan records) {
+  Delta delta;
+  for (const btree::RecordChange& record : records) {
+    fs::KeyParser key = fs::parse_key(record.key);
+    key.read_integer<InodeId>();
+    const auto part = key.read_integer<fs::InodePart>();
+    Decoder decoder(record.value.value_or(""));
+    if (part == fs::InodePart::attributes) {
+      delta.txid = txid;
+      if (!record.value) continue;
+      fs::Inode stored;
+      fs::decode_record(decoder, stored);
+      stored.id = inode;
+      delta.attributes = stored.get_attributes();
+      delta.parent = inode == kRootInode ? kRootInode : stored.get_parent();
+    } else if (part == fs::InodePart::entry) {
+      const auto bucket = record.value ? decoder.read_value<fs::EntryBucket>() : fs::EntryBucket();
+      delta.buckets.push_back(
+          std::make_shared<EntryRange>(fs::to_entry_range(key.read_integer(), bucket)));
+    }
+  }
+  return delta;
+}
+
+void Subscriber::add_delta(InodeId inode, const Delta& delta) {
+  Change& change = changes_[inode];
+  change.txid = std::max(change.txid, delta.txid);
+  change.attributes = delta.attributes;
+  change.parent = delta.parent;
+  bucket_count_ -= change.buckets.size();
+  for (const auto& entries : delta.buckets) {
+    change.buckets[entries->begin_offset] = {delta.txid, entries};
+  }
+  if (bucket_count_ + change.buckets.size() > kMaxBucketCount) {
+    change.buckets.clear();
+    change.gap_txid = change.txid;
+  }
+  bucket_count_ += change.buckets.size();
   notifier_.notify_all();
+}
+
+void Subscriber::remove_change(InodeId inode) {
+  if (const auto change = changes_.extract(inode)) bucket_count_ -= change.mapped().buckets.size();
 }
 
 void WatchIndex::add_watch(Subscriber& subscriber, const Watch& watch, Txid txid,
@@ -41,15 +104,30 @@ void WatchIndex::add_watch(Subscriber& subscriber, const Watch& watch, Txid txid
     watched.subscribers.push_back(&subscriber);
     ++watch_count_;
   }
-  subscriber.changes_.erase(watch.inode);
-  if (watch.fingerprint != watched.fingerprint) {
-    subscriber.add_change(watch.inode, {txid, attributes});
-  }
+  subscriber.remove_change(watch.inode);
+  if (watch.fingerprint == watched.fingerprint) return;
+  subscriber.add_delta(watch.inode, {txid, attributes});
+  subscriber.changes_.at(watch.inode).gap_txid = txid;
+}
+
+void WatchIndex::replay_changes(Subscriber& subscriber, InodeId directory,
+                                const btree::ChangeSet& change_set) {
+  const fs::Key prefix(fs::KeySpace::inode, directory);
+  RecordSpan records(std::ranges::lower_bound(change_set.changes, std::string_view(prefix), {},
+                                              &btree::RecordChange::key),
+                     change_set.changes.end());
+  const Subscriber::Delta delta =
+      Subscriber::decode_delta(change_set.txid, directory, take_inode_records(records, directory));
+  if (delta.txid == 0) return;
+  // Only the gap that add_watch has recorded is closed. It left the parent unknown.
+  Subscriber::Change& change = subscriber.changes_.at(directory);
+  if (change.parent == InodeId{}) change.gap_txid = 0;
+  subscriber.add_delta(directory, delta);
 }
 
 void WatchIndex::remove_watch(Subscriber& subscriber, InodeId inode) {
   if (subscriber.inodes_.erase(inode) == 0) return;
-  subscriber.changes_.erase(inode);
+  subscriber.remove_change(inode);
   --watch_count_;
   const auto entry = inodes_.find(inode);
   auto& subscribers = entry->second.subscribers;
@@ -63,18 +141,19 @@ void WatchIndex::remove_subscriber(Subscriber& subscriber) {
 }
 
 void WatchIndex::apply_changes(const btree::ChangeSet& change_set) {
-  for (const btree::RecordChange& record : fs::select_changes(change_set, fs::KeySpace::inode)) {
-    fs::KeyParser key = fs::parse_key(record.key);
-    const auto inode = key.read_integer<InodeId>();
-    if (key.read_integer<fs::InodePart>() != fs::InodePart::attributes) continue;
+  RecordSpan records = fs::select_changes(change_set, fs::KeySpace::inode);
+  while (!records.empty()) {
+    const auto inode = fs::parse_key(records.front().key).read_integer<InodeId>();
+    const RecordSpan inode_records = take_inode_records(records, inode);
     const auto entry = inodes_.find(inode);
     if (entry == inodes_.end()) continue;
 
     // The record of a directory is also written for each change of its totals.
-    const Subscriber::Change change{change_set.txid, decode_attributes(inode, record.value)};
-    const Checksum fingerprint = compute_fingerprint(change.attributes);
+    const Subscriber::Delta delta = Subscriber::decode_delta(change_set.txid, inode, inode_records);
+    if (delta.txid == 0) continue;
+    const Checksum fingerprint = compute_fingerprint(delta.attributes);
     if (std::exchange(entry->second.fingerprint, fingerprint) == fingerprint) continue;
-    for (Subscriber* subscriber : entry->second.subscribers) subscriber->add_change(inode, change);
+    for (Subscriber* subscriber : entry->second.subscribers) subscriber->add_delta(inode, delta);
   }
 }
 

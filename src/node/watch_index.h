@@ -4,6 +4,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <memory>
+#include <span>
+
 #include "base/notifier.h"
 #include "btree/record.h"
 #include "protocol/subscription_messages.h"
@@ -15,7 +18,9 @@ class Subscriber {
  public:
   size_t get_watch_count() const { return inodes_.size(); }
   size_t get_change_count() const { return changes_.size(); }
-  std::vector<InodeChange> list_changes() const;
+
+  // Omits the entries of the directories that the subscriber's credential may not list.
+  std::vector<InodeChange> list_changes(bool allows_root) const;
 
   // Forgets the changes up to `txid`.
   void acknowledge_changes(Txid txid);
@@ -26,15 +31,36 @@ class Subscriber {
  private:
   friend class WatchIndex;
 
+  static constexpr size_t kMaxBucketCount = 8192;
+
+  // What one transaction did to an inode.
+  struct Delta {
+    Txid txid = 0;
+    std::optional<Attributes> attributes;
+    InodeId parent{};
+    std::vector<std::shared_ptr<const EntryRange>> buckets;
+  };
+
+  struct Bucket {
+    Txid txid = 0;
+    std::shared_ptr<const EntryRange> entries;
+  };
+
   struct Change {
     Txid txid = 0;
     std::optional<Attributes> attributes;
+    InodeId parent{};
+    absl::btree_map<uint64_t, Bucket> buckets;  // By offset.
+    Txid gap_txid = 0;                          // Buckets that changed up to here may be missing.
   };
 
-  void add_change(InodeId inode, const Change& change);
+  static Delta decode_delta(Txid txid, InodeId inode, std::span<const btree::RecordChange> records);
+  void add_delta(InodeId inode, const Delta& delta);
+  void remove_change(InodeId inode);
 
   absl::flat_hash_set<InodeId> inodes_;
   absl::btree_map<InodeId, Change> changes_;
+  size_t bucket_count_ = 0;
   Notifier notifier_;
 };
 
@@ -48,6 +74,11 @@ class WatchIndex {
   void add_watch(Subscriber& subscriber, const Watch& watch, Txid txid,
                  const std::optional<Attributes>& attributes);
   void remove_watch(Subscriber& subscriber, InodeId inode);
+
+  // After add_watch has found another version of `directory`, call it for each transaction since
+  // the subscriber's version, in order. The change then lists the changed entries.
+  static void replay_changes(Subscriber& subscriber, InodeId directory,
+                             const btree::ChangeSet& change_set);
 
   // Must precede the destruction of `subscriber`.
   void remove_subscriber(Subscriber& subscriber);

@@ -25,12 +25,18 @@ struct Watch {
   Txid txid = 0;             // At which that version was valid.
 };
 
+// How a directory differs from an earlier version, apart from its attributes.
+struct EntryChanges {
+  InodeId parent{};
+  std::vector<EntryRange> ranges;  // They cover each entry that was added or removed.
+};
+
 struct InodeChange {
   InodeId inode{};
   std::optional<Attributes> attributes;  // Unset if the inode no longer exists.
-  // For a directory, these cover each entry that differs from the version that the client holds.
-  // Unset if there are too many, or if the credential may not list the directory.
-  std::optional<std::vector<EntryRange>> changed_entries;
+  // Relative to the version that the client holds. Unset if there are too many, or if the
+  // credential may not list the directory.
+  std::optional<EntryChanges> changed_entries;
 };
 
 struct SubscriptionUpdate {

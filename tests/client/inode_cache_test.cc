@@ -13,7 +13,7 @@ constexpr Attributes kFile{.inode = InodeId{3}, .mode = S_IFREG | 0644, .link_co
 class InodeCacheTest : public testing::Test {
  protected:
   bool is_absent(InodeId directory, std::string_view name) {
-    return cache.find_name(directory, name, Validator::lease) == InodeId{};
+    return cache.find_leased_name(directory, name) == InodeId{};
   }
 
   InodeCache cache{kCapacity, [](InodeId) {}};

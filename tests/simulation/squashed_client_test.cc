@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "protocol/subscription_messages.h"
 #include "simulation/simulated_cluster.h"
 #include "support/random_bytes.h"
 
@@ -58,6 +59,40 @@ TEST_F(SquashedClientTest, NoNodeServesAChunkOrRevealsItsChecksumWithoutTheCheck
     ASSERT_FALSE(slice) << node->get_descriptor().name;
     EXPECT_THAT(slice.error().message,
                 testing::Not(testing::HasSubstr(fmt::format("{:x}", range.chunk.checksum))));
+  }
+}
+
+TEST_F(SquashedClientTest, NoBatchAndNoUpdateRevealsPrivateNamesOrData) {
+  const auto create = [&](Location location, uint32_t mode) {
+    const operation::Create operation{std::move(location), mode};
+    return simulation.run_task(admin->mutate({}, operation)).value();
+  };
+  const MutationResult closed = create({.path = "closed"}, S_IFDIR | 0711);
+  const InodeId directory = closed.attributes->inode;
+  create({directory, "hidden"}, S_IFREG | 0644);
+  const InodeId unsearchable = create({.path = "unsearchable"}, S_IFDIR | 0744).attributes->inode;
+  create({unsearchable, "name"}, S_IFREG | 0644);
+  ASSERT_TRUE(cluster.wait_for_convergence());
+
+  const QueryRequest request{.query = query::FetchInodes{.directories = {{kRootInode}, {directory}},
+                                                         .files = {secret.base},
+                                                         .is_recursive = true,
+                                                         .includes_data = true,
+                                                         .checks_caller = false}};
+  const UpdateSubscriptionRequest watch{
+      .subscription = 1,
+      .sequence = 1,
+      .added = {{directory, compute_fingerprint(closed.attributes), closed.txid}}};
+  for (const SimulatedNode* node : cluster.get_nodes()) {
+    const auto inodes =
+        client::take_answer<std::vector<FetchedInode>>(call_node(*node, request)).value();
+    EXPECT_EQ(inodes.size(), 6);  // The two that it names, the root, and the root's children.
+    for (const FetchedInode& inode : inodes) {
+      const InodeId id = inode.attributes.inode;
+      EXPECT_EQ(inode.entries.has_value(), id == kRootInode || id == unsearchable);
+      EXPECT_TRUE(inode.extents.empty());
+    }
+    EXPECT_FALSE(call_node(*node, watch).value().changes.at(0).changed_entries);
   }
 }
 

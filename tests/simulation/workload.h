@@ -64,6 +64,8 @@ std::unique_ptr<Workload> create_lease_workload();
 std::unique_ptr<Workload> create_open_file_workload();
 // The view of lagging clients, in their own caches and in an ExternalCache: P4.
 std::unique_ptr<Workload> create_view_workload();
+// Listings, names and data that are cached and fetched ahead during a walk: P3 and P4.
+std::unique_ptr<Workload> create_walk_workload();
 // A counter that is incremented under a lock: mutual exclusion, and the fencing of expired
 // sessions.
 std::unique_ptr<Workload> create_lock_workload();

@@ -70,7 +70,7 @@ def test_lagging_mount_repeats_calls_without_queries(cluster: Cluster) -> None:
             assert not (lagging / f"{name}.absent").exists()
         return sum_metrics(cluster, "queries_total") - previous_count
 
-    assert count_queries_of_one_pass() >= len(names)
+    assert 0 < count_queries_of_one_pass() < len(names) / 4
     # A node that a loaded machine stalls costs the mount its subscription, and so one more pass.
     wait_until(lambda: count_queries_of_one_pass() < 10, "a pass is answered from the view")
 

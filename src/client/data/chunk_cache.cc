@@ -15,6 +15,15 @@ constexpr Duration kReadAheadTime = 250ms;
 
 uint64_t get_charged_size(const ChunkRange& range) { return range.size + kEntryOverhead; }
 
+ChunkRange extend_to_blocks(const ChunkRange& range, bool reads_to_end) {
+  const auto begin = static_cast<uint32_t>(align_down(range.offset, chunk::kBlockSize));
+  uint32_t end = range.chunk.logical_size;
+  if (!reads_to_end) {
+    end = std::min<uint32_t>(end, align_up(range.offset + range.size, chunk::kBlockSize));
+  }
+  return {range.chunk, begin, end - begin};
+}
+
 }  // namespace
 
 ChunkCache::ChunkCache(Router& router, uint64_t capacity)
@@ -22,34 +31,50 @@ ChunkCache::ChunkCache(Router& router, uint64_t capacity)
 
 std::shared_ptr<ChunkCache::Entry> ChunkCache::request_range(const ChunkRange& range,
                                                              bool reads_to_end) {
-  const uint32_t range_end = range.offset + range.size;
+  std::shared_ptr<Entry> entry = find_entry(range);
+  if (entry) {
+    entry->unlink();
+    eviction_order_.push_back(*entry);
+    return entry;
+  }
+  entry = add_entry(extend_to_blocks(range, reads_to_end));
+  pending_size_ += get_charged_size(entry->range);
+  tasks_.spawn(fill_entry(entry));
+  return entry;
+}
+
+void ChunkCache::add_slice(const ChunkRange& range, const ChunkSlice& slice) {
+  if (has_range(range)) return;
+  const ChunkRange blocks = extend_to_blocks(range, /*reads_to_end=*/false);
+  // The slice would keep its whole response alive.
+  if (const Result<Buffer> bytes = chunk::decode_slice(slice, blocks)) {
+    add_entry(blocks)->bytes = Buffer::copy_from(bytes->view());
+  }
+}
+
+std::shared_ptr<ChunkCache::Entry> ChunkCache::find_entry(const ChunkRange& range) const {
   for (auto position = entries_.lower_bound({range.chunk.id, 0});
        position != entries_.end() && position->first <= Key(range.chunk.id, range.offset);
        ++position) {
-    Entry& entry = *position->second;
-    if (entry.range.chunk != range.chunk || entry.range.offset + entry.range.size < range_end) {
-      continue;
+    const ChunkRange& cached = position->second->range;
+    if (cached.chunk == range.chunk && cached.offset + cached.size >= range.offset + range.size) {
+      return position->second;
     }
-    entry.unlink();
-    eviction_order_.push_back(entry);
-    return position->second;
   }
+  return nullptr;
+}
 
-  const auto begin = static_cast<uint32_t>(align_down(range.offset, chunk::kBlockSize));
-  uint32_t end = range.chunk.logical_size;
-  if (!reads_to_end) end = std::min<uint32_t>(end, align_up(range_end, chunk::kBlockSize));
-  const Key key(range.chunk.id, begin);
+std::shared_ptr<ChunkCache::Entry> ChunkCache::add_entry(const ChunkRange& range) {
+  const Key key(range.chunk.id, range.offset);
   if (const auto shorter = entries_.find(key); shorter != entries_.end()) {
     remove_entry(*shorter->second);
   }
   auto entry = std::make_shared<Entry>();
-  entry->range = {range.chunk, begin, end - begin};
+  entry->range = range;
   entries_.emplace(key, entry);
   eviction_order_.push_back(*entry);
-  size_ += get_charged_size(entry->range);
-  pending_size_ += get_charged_size(entry->range);
+  size_ += get_charged_size(range);
   while (size_ > capacity_) remove_entry(eviction_order_.front());
-  tasks_.spawn(fill_entry(entry));
   return entry;
 }
 

@@ -26,6 +26,12 @@ class ChunkCache {
   // `reads_to_end`, such a fetch extends to the end of the chunk.
   std::shared_ptr<Entry> request_range(const ChunkRange& range, bool reads_to_end);
 
+  // True if the valid `range` is cached or being fetched. It does not count as a use.
+  bool has_range(const ChunkRange& range) const { return find_entry(range) != nullptr; }
+
+  // Verifies and keeps the blocks of `slice`, which came with a query. Ignores a damaged one.
+  void add_slice(const ChunkRange& range, const ChunkSlice& slice);
+
   // Waits for `entry` and returns the bytes of `range`.
   static Task<Result<Buffer>> read_range(Entry& entry, const ChunkRange& range);
 
@@ -44,6 +50,8 @@ class ChunkCache {
  private:
   using Key = std::pair<ChunkId, uint32_t>;  // The second part is the range's offset.
 
+  std::shared_ptr<Entry> find_entry(const ChunkRange& range) const;
+  std::shared_ptr<Entry> add_entry(const ChunkRange& range);
   Task<> fill_entry(std::shared_ptr<Entry> entry);
   Task<Result<Buffer>> fetch_range(ChunkRange range);
   void update_read_ahead_limit(uint64_t queued_size, Duration latency);

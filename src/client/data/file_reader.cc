@@ -11,7 +11,6 @@
 namespace quorumfs::client {
 namespace {
 
-constexpr uint32_t kMaxAttachedSize = 256 * kKiB;
 constexpr uint64_t kMinReadAheadSize = 256 * kKiB;
 constexpr uint64_t kMaxReadAheadSize = 32 * kMiB;
 constexpr size_t kMaxPrefetchCount = 256;
@@ -20,6 +19,9 @@ constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
 // How often a read starts again because the file changed while it was read.
 constexpr size_t kMaxRestartCount = 16;
 constexpr Duration kMissingChunkRetryInterval = 50ms;
+// Every few misses, a caller that seeks gets the extents around its offset.
+constexpr uint32_t kExtentPrefetchInterval = 4;
+constexpr uint64_t kExtentWindowSizes[] = {64 * kMiB, kMiB};
 
 // Returns the part of the extent's range that lies before the file offset `end`.
 ChunkRange clip_range(const FileExtent& extent, uint64_t end) {
@@ -43,7 +45,7 @@ void decode_attached_slices(FileContents& contents) {
 FileReader::FileReader(Router& router, View& view, const ClientOptions& options)
     : router_(router),
       view_(view),
-      max_attached_size_(options.chunk_node.empty() ? kMaxAttachedSize : chunk::kBlockSize),
+      max_attached_size_(options.chunk_node.empty() ? kMaxAttachedFileSize : chunk::kBlockSize),
       chunks_(router, options.memory_limit / 2) {}
 
 Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read,
@@ -59,6 +61,10 @@ Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read
     auto data = co_await read_cached_extents(*options.known_version, read.offset, end, query_end,
                                              is_sequential);
     if (data) co_return std::move(*data);
+    if (pattern != nullptr && !is_sequential &&
+        ++pattern->miss_count % kExtentPrefetchInterval == 2) {
+      tasks_.spawn(prefetch_extents(caller, read.location.base, read.offset));
+    }
   }
 
   const uint64_t begin = read.offset;
@@ -96,8 +102,9 @@ Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read
     const uint64_t file_end = std::min(end, contents.attributes.size);
     if (read.offset >= file_end) co_return FileData{std::move(chain), version};
     QFS_CO_TRY(check_extents(contents.extents, read.offset, contents.end_offset));
-    decode_attached_slices(contents);
-    cache_extents(contents, read.offset, options);
+    if (pattern == nullptr || !cache_contents(contents, read.offset)) {
+      decode_attached_slices(contents);
+    }
 
     const uint64_t part_end = std::min(file_end, contents.end_offset);
     auto part = co_await read_extents(contents, read.offset, part_end, is_sequential);
@@ -148,7 +155,7 @@ uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint
   const bool is_sequential =
       (pattern.sequential_size > 0 && offset == pattern.next_offset) ||
       (offset < pattern.prefetch_end && offset + kMaxReorderDistance >= pattern.next_offset);
-  if (!is_sequential) pattern = {};
+  if (!is_sequential) pattern = {.miss_count = pattern.miss_count};
   pattern.next_offset = std::max(pattern.next_offset, end);
   pattern.sequential_size += std::min(end - offset, kMaxReadAheadSize);
   if (!is_sequential) return end;
@@ -179,10 +186,58 @@ Task<std::optional<Result<FileData>>> FileReader::read_cached_extents(const File
   co_return std::nullopt;
 }
 
-// The version is already cached if a watch or a lease can prove that it is current.
-void FileReader::cache_extents(const FileContents& contents, uint64_t offset,
-                               const ReadOptions& options) {
-  if (options.pattern != nullptr) view_.get_cache().add_extents(contents, offset);
+void FileReader::add_fetched_data(std::span<const FetchedInode> inodes) {
+  for (const FetchedInode& file : inodes) {
+    if (file.extents_end == 0 || !check_extents(file.extents, 0, file.extents_end)) continue;
+    cache_contents({file.attributes, file.extents, file.extents_end}, 0);
+  }
+}
+
+void FileReader::prefetch_chunks(const FetchedInode& file, uint64_t size) {
+  const auto contents =
+      file.extents_end == 0
+          ? std::nullopt
+          : view_.get_cache().find_extents(file.attributes, 0, std::min(size, file.extents_end));
+  if (!contents) return;
+  for (const FileExtent& extent : contents->extents) {
+    if (!extent.inline_data.empty() || !chunks_.may_prefetch()) continue;
+    chunks_.request_range(extent.range, /*reads_to_end=*/false);
+  }
+}
+
+bool FileReader::needs_data(const Attributes& file) {
+  if (!S_ISREG(file.mode) || file.size == 0) return false;
+  // The data that a node would attach must come from the client's chunk_node instead.
+  if (file.size > max_attached_size_ && file.size <= kMaxAttachedFileSize) return false;
+  const auto contents = view_.get_cache().find_extents(file, 0, 1);
+  if (!contents) return true;
+  return !contents->extents.empty() && contents->extents.front().inline_data.empty() &&
+         !chunks_.has_range(contents->extents.front().range);
+}
+
+// Returns false unless the version is cached, as it is if a watch or a lease can prove it current.
+bool FileReader::cache_contents(const FileContents& contents, uint64_t offset) {
+  if (!view_.get_cache().add_extents(contents, offset)) return false;
+  for (const FileExtent& extent : contents.extents) {
+    if (extent.slice && extent.inline_data.empty()) chunks_.add_slice(extent.range, *extent.slice);
+  }
+  return true;
+}
+
+// In a fragmented file, one answer ends before `offset` unless it begins close to it.
+Task<> FileReader::prefetch_extents(Caller caller, InodeId file, uint64_t offset) {
+  for (const uint64_t window_size : kExtentWindowSizes) {
+    const query::ReadFile read{.location = {file},
+                               .offset = align_down(offset, window_size),
+                               .size = window_size,
+                               .is_open = true};
+    const auto contents =
+        take_answer<FileContents>(co_await view_.fetch_answer({.caller = caller, .query = read}));
+    if (!contents || !check_extents(contents->extents, read.offset, contents->end_offset)) break;
+    if (contents->end_offset <= offset) continue;
+    cache_contents(*contents, read.offset);
+    break;
+  }
 }
 
 Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents, uint64_t offset,

@@ -25,6 +25,17 @@ class FileReader {
   // Reads the range in `read`. A read of up to kMaxChunkSize shows one version of the file.
   Task<Result<FileData>> read_file(Caller caller, query::ReadFile read, ReadOptions options);
 
+  uint64_t get_capacity() const { return chunks_.get_capacity(); }
+
+  // Keeps the extents and the attached data of those of `inodes` whose version is cached.
+  void add_fetched_data(std::span<const FetchedInode> inodes);
+
+  // Starts to fetch the chunks that hold the first `size` bytes, after add_fetched_data.
+  void prefetch_chunks(const FetchedInode& file, uint64_t size);
+
+  // True if a read at the start of `file` would send a request that a FetchInodes could save.
+  bool needs_data(const Attributes& file);
+
  private:
   struct RestartState {
     std::optional<Attributes> failed_version;
@@ -45,7 +56,8 @@ class FileReader {
   Task<std::optional<Result<FileData>>> read_cached_extents(const FileVersion& version,
                                                             uint64_t offset, uint64_t end,
                                                             uint64_t query_end, bool is_sequential);
-  void cache_extents(const FileContents& contents, uint64_t offset, const ReadOptions& options);
+  bool cache_contents(const FileContents& contents, uint64_t offset);
+  Task<> prefetch_extents(Caller caller, InodeId file, uint64_t offset);
 
   // Returns the bytes in [offset, end), and prefetches the extents after them.
   Task<Result<BufferChain>> read_extents(const FileContents& contents, uint64_t offset,
@@ -57,6 +69,7 @@ class FileReader {
   const uint32_t max_attached_size_;
   ChunkCache chunks_;
   Buffer zeros_;
+  TaskScope tasks_;
 };
 
 }  // namespace quorumfs::client

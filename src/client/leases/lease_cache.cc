@@ -25,7 +25,7 @@ std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, Inode
     return child->attributes;
   }
   if (get_slot(parent, name).pending_count > 0) return std::nullopt;
-  const std::optional<InodeId> child = inodes_.find_name(parent, name, Validator::lease);
+  const std::optional<InodeId> child = inodes_.find_leased_name(parent, name);
   if (!child) return std::nullopt;
   if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
   return find_file(caller, *child, F_OK, minimum_txid);

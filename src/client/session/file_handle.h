@@ -13,6 +13,7 @@ struct ReadPattern {
   uint64_t next_offset = 0;
   uint64_t sequential_size = 0;  // Bytes requested since the last seek.
   uint64_t prefetch_end = 0;     // Read-ahead has been started up to this offset.
+  uint32_t miss_count = 0;       // Of the reads whose extents were not cached, across seeks.
 };
 
 // Bytes of a file, and the version that they belong to.

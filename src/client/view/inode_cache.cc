@@ -30,6 +30,11 @@ uint64_t InodeCache::ExtentRange::get_memory_size() const {
   return size;
 }
 
+CachedInode* InodeCache::peek_inode(InodeId inode) {
+  const auto entry = entries_.find(inode);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
 const Attributes* InodeCache::find_attributes(InodeId inode, Validator validator) {
   const Entry* entry = find_entry(inode);
   if (entry == nullptr) return nullptr;
@@ -59,30 +64,69 @@ void InodeCache::remove_watched_version(InodeId inode) {
   if (entry == nullptr) return;
   if (!entry->covering_entry && !entry->leased_names) return remove_entry(*entry);
   entry->is_watched = false;
-  remove_names(*entry, Validator::watch);
 }
 
-void InodeCache::add_acl(const Attributes& file, Acl acl) {
-  Entry* entry = find_version(file);
-  if (entry == nullptr || !find_acl(file).empty()) return;
-  reserve_details(*entry, acl.size() * sizeof(AclEntry)).acl.assign(acl.begin(), acl.end());
+void InodeCache::add_details(std::span<const FetchedInode> inodes) {
+  for (const FetchedInode& inode : inodes) {
+    Entry* entry = find_version(inode.attributes);
+    if (entry == nullptr) continue;
+    if (!inode.access_acl.empty() && find_acl(inode.attributes).empty()) {
+      const Acl acl = decode_acl(inode.access_acl).value_or(Acl());
+      reserve_details(*entry, acl.size() * sizeof(AclEntry)).acl.assign(acl.begin(), acl.end());
+    }
+    if (!inode.symlink_target.empty() && find_symlink_target(inode.attributes) == nullptr) {
+      reserve_details(*entry, inode.symlink_target.size()).symlink_target = inode.symlink_target;
+    }
+    if (!inode.entries) continue;
+    set_entry_range(*entry, *inode.entries);
+    entry->names->parent = inode.parent;
+  }
   evict_entries();
 }
 
-// Returns an empty ACL if it is not known.
+const std::string* InodeCache::find_symlink_target(const Attributes& link) {
+  const Entry* entry = find_version(link);
+  const bool is_known =
+      entry != nullptr && entry->details && !entry->details->symlink_target.empty();
+  return is_known ? &entry->details->symlink_target : nullptr;
+}
+
+const DirectoryNames* InodeCache::find_directory_names(const Attributes& directory) {
+  const Entry* entry = find_version(directory);
+  return entry == nullptr ? nullptr : entry->names.get();
+}
+
+void InodeCache::update_directory(const Attributes& previous, const Attributes& next,
+                                  const EntryChanges& changes) {
+  Entry* entry = find_version(previous);
+  if (entry == nullptr || !entry->names) return;
+  std::unique_ptr<DirectoryNames> names = take_directory_names(*entry);
+  add_version(next);
+  size_ += names->get_memory_size();
+  entry->names = std::move(names);
+  for (const EntryRange& range : changes.ranges) {
+    if (entry->names->overlaps(range)) set_entry_range(*entry, range);
+  }
+  entry->names->parent = changes.parent;
+  evict_entries();
+}
+
 Acl InodeCache::find_acl(const Attributes& file) {
   const Entry* entry = find_version(file);
   if (entry == nullptr || !entry->details) return {};
   return {entry->details->acl.begin(), entry->details->acl.end()};
 }
 
-void InodeCache::add_extents(const FileContents& contents, uint64_t offset) {
+bool InodeCache::add_extents(const FileContents& contents, uint64_t offset) {
   QFS_ASSERT(offset < contents.end_offset, "offset={} end_offset={}", offset, contents.end_offset);
   Entry* entry = find_version(contents.attributes);
-  if (entry == nullptr) return;
+  if (entry == nullptr) return false;
+  // The answer to a small read may arrive after that of a prefetch around it.
+  if (find_extents(contents.attributes, offset, contents.end_offset)) return true;
   ExtentRange added{offset, contents.extents};
   // A slice would keep a whole receive buffer alive.
   for (FileExtent& extent : added.extents) {
+    extent.slice.reset();
     if (!extent.inline_data.empty())
       extent.inline_data = Buffer::copy_from(extent.inline_data.view());
   }
@@ -96,6 +140,7 @@ void InodeCache::add_extents(const FileContents& contents, uint64_t offset) {
   }
   ranges.emplace(contents.end_offset, std::move(added));
   evict_entries();
+  return true;
 }
 
 std::optional<FileContents> InodeCache::find_extents(const Attributes& file, uint64_t offset,
@@ -151,7 +196,7 @@ InodeCache::Entry& InodeCache::add_version(const Attributes& attributes) {
   Entry& entry = add_entry(attributes.inode);
   if (std::exchange(entry.attributes, attributes) != attributes) {
     clear_details(entry);
-    remove_names(entry, Validator::watch);
+    take_directory_names(entry);
     entry.is_watched = false;
     entry.covering_entry.reset();
   }
@@ -161,8 +206,8 @@ InodeCache::Entry& InodeCache::add_version(const Attributes& attributes) {
 void InodeCache::remove_entry(Entry& entry) {
   const InodeId inode = entry.attributes.inode;
   clear_details(entry);
-  remove_names(entry, Validator::watch);
-  remove_names(entry, Validator::lease);
+  take_directory_names(entry);
+  remove_names(entry);
   size_ -= kInodeOverhead;
   entries_.erase(inode);
 }
@@ -186,6 +231,28 @@ InodeCache::Details& InodeCache::reserve_details(Entry& entry, uint64_t size) {
 void InodeCache::clear_details(Entry& entry) {
   size_ -= std::exchange(entry.details_size, 0);
   entry.details.reset();
+}
+
+// A table that overflows starts again.
+void InodeCache::set_entry_range(Entry& directory, const EntryRange& range) {
+  std::unique_ptr<DirectoryNames> names = take_directory_names(directory);
+  if (!names || names->get_memory_size() >= capacity_ / kMaxDetailsDivisor) {
+    names = std::make_unique<DirectoryNames>();
+  }
+  names->set_range(range);
+  size_ += names->get_memory_size();
+  directory.names = std::move(names);
+  for (const DirectoryEntry& entry : range.entries) {
+    if (CachedInode* child = peek_inode(entry.inode)) {
+      child->usage.parent = directory.attributes.inode;
+      child->usage.offset = entry.offset;
+    }
+  }
+}
+
+std::unique_ptr<DirectoryNames> InodeCache::take_directory_names(Entry& directory) {
+  if (directory.names) size_ -= directory.names->get_memory_size();
+  return std::move(directory.names);
 }
 
 void InodeCache::evict_entries() {

@@ -7,8 +7,10 @@
 #include <functional>
 
 #include "base/notifier.h"
+#include "client/view/directory_names.h"
+#include "client/view/inode_usage.h"
 #include "protocol/acl.h"
-#include "protocol/queries.h"
+#include "protocol/subscription_messages.h"
 
 namespace quorumfs::client {
 
@@ -21,15 +23,23 @@ enum class Validator : uint8_t {
 // Whether a Caller lists all its groups and capabilities, as one that is sent to a node must.
 enum class CallerDetail : uint8_t { partial, complete };
 
+// The part of an entry of InodeCache that the choice of what to fetch depends on.
+struct CachedInode {
+  Attributes attributes;  // Only the inode, for a leased directory whose version is unknown.
+  std::unique_ptr<DirectoryNames> names;
+  InodeUsage usage;
+  bool is_watched = false;
+};
+
 // All metadata that a client caches, in one memory bound. It does no I/O, and evicts the least
 // recently used inodes.
 //
-// It holds one version of each inode: the attributes, the ACL and some extents. These facts never
-// become wrong, since the attributes identify the version. The cache records which Validator was
-// given a version or a name, and only that one can tell whether it is still current.
+// It holds one version of each inode: the attributes, the ACL, and some extents or entries. These
+// facts never become wrong, since the attributes identify the version. The cache records which
+// Validator was given a version or a name, and only that one can tell whether it is still current.
 //
-// A directory has one table of names for each Validator. Watched names belong to one version of the
-// directory. Leased names outlast its versions, because the holder applies its own changes to them.
+// A leased directory also has a table of names that outlasts its versions, because the holder
+// applies its own changes to it.
 class InodeCache {
  public:
   static constexpr size_t kMaxInodeCount = 1 << 18;
@@ -39,12 +49,17 @@ class InodeCache {
       : capacity_(capacity), on_eviction_(std::move(on_eviction)) {}
 
   uint64_t get_size() const { return size_; }
+  uint64_t get_capacity() const { return capacity_; }
+
+  // Returns null if `inode` is not cached. It does not count as a use. Only `usage` may be
+  // modified.
+  CachedInode* peek_inode(InodeId inode);
 
   // The pointer is valid until the cache is next modified.
   const Attributes* find_attributes(InodeId inode, Validator validator);
 
   // Returns zero if `name` is absent, and nullopt if it is unknown.
-  std::optional<InodeId> find_name(InodeId directory, std::string_view name, Validator validator);
+  std::optional<InodeId> find_leased_name(InodeId directory, std::string_view name);
 
   // False may also mean that a node has to decide.
   bool is_access_granted(const Caller& caller, const Attributes& file, uint32_t access_mask,
@@ -58,8 +73,6 @@ class InodeCache {
   void add_watched_version(const Attributes& attributes);
   // Keeps what a lease covers.
   void remove_watched_version(InodeId inode);
-  // `child` is zero if `name` is absent. Does nothing unless the cache holds that `directory`.
-  void add_watched_name(const Attributes& directory, std::string_view name, InodeId child);
 
   // Starts an empty table of leased names. The names that it lacks are absent if `is_complete`.
   void add_leased_directory(InodeId directory, bool is_complete);
@@ -84,10 +97,21 @@ class InodeCache {
 
   // The remaining functions do nothing unless the cache holds exactly the given version.
 
-  void add_acl(const Attributes& file, Acl acl);
+  // Adds the ACLs, the targets of links and the entries, but no extents.
+  void add_details(std::span<const FetchedInode> inodes);
 
-  // `contents` describes the file from `offset` on, and has no slices.
-  void add_extents(const FileContents& contents, uint64_t offset);
+  // Returns an empty ACL if it is not known.
+  Acl find_acl(const Attributes& file);
+  const std::string* find_symlink_target(const Attributes& link);
+  const DirectoryNames* find_directory_names(const Attributes& directory);
+
+  // Replaces the version `previous` by `next`, which keeps the names apart from `changes`.
+  void update_directory(const Attributes& previous, const Attributes& next,
+                        const EntryChanges& changes);
+
+  // `contents` describes the file from `offset` on, and its slices are dropped. Returns whether
+  // the cache holds the version.
+  bool add_extents(const FileContents& contents, uint64_t offset);
 
   // Returns what a query for [offset, end) would, if all those extents are known. Requires
   // offset < file.size.
@@ -98,7 +122,7 @@ class InodeCache {
 
  private:
   // These include the slack of the containers, and an inode's watch.
-  static constexpr uint64_t kInodeOverhead = 320;
+  static constexpr uint64_t kInodeOverhead = 384;
   static constexpr uint64_t kDetailOverhead = 128;
   // The names of one directory, or the extents of one file, may use this fraction of the capacity.
   static constexpr uint64_t kMaxDetailsDivisor = 2;
@@ -112,27 +136,21 @@ class InodeCache {
 
   struct Details {
     std::vector<AclEntry> acl;
+    std::string symlink_target;
     absl::btree_map<uint64_t, ExtentRange> ranges;  // Disjoint, by their end.
   };
 
   struct NameTable {
-    absl::flat_hash_map<std::string, std::optional<InodeId>> children;  // As find_name returns.
+    absl::flat_hash_map<std::string, std::optional<InodeId>> children;  // See find_leased_name.
     std::optional<uint64_t> listing_offset;
     bool is_complete = false;
     uint64_t size = 0;  // In bytes.
   };
 
-  struct Entry : AutoUnlinkHook {
-    std::unique_ptr<NameTable>& get_names(Validator validator) {
-      return validator == Validator::watch ? watched_names : leased_names;
-    }
-
-    Attributes attributes;  // Only the inode, for a leased directory whose version is unknown.
+  struct Entry : AutoUnlinkHook, CachedInode {
     std::unique_ptr<Details> details;
     uint64_t details_size = 0;
-    bool is_watched = false;
     std::unique_ptr<Location> covering_entry;  // A leased name that refers to this inode.
-    std::unique_ptr<NameTable> watched_names;
     std::unique_ptr<NameTable> leased_names;
   };
 
@@ -142,17 +160,17 @@ class InodeCache {
   Entry& add_version(const Attributes& attributes);
   void remove_entry(Entry& entry);
   void mark_used(Entry& entry);
-  Acl find_acl(const Attributes& file);
   Details& reserve_details(Entry& entry, uint64_t size);
   void clear_details(Entry& entry);
+  void set_entry_range(Entry& directory, const EntryRange& range);
+  std::unique_ptr<DirectoryNames> take_directory_names(Entry& directory);
   void evict_entries();
 
   static uint64_t get_name_size(std::string_view name);
-  NameTable* find_names(InodeId directory, Validator validator);
-  NameTable& add_names(Entry& directory, Validator validator);
-  void remove_names(Entry& directory, Validator validator);
-  void set_name(Entry& directory, Validator validator, std::string_view name,
-                std::optional<InodeId> child);
+  NameTable* find_names(InodeId directory);
+  NameTable& add_names(Entry& directory);
+  void remove_names(Entry& directory);
+  void set_name(Entry& directory, std::string_view name, std::optional<InodeId> child);
   bool set_leased_name(const Location& location, std::optional<InodeId> child);
   void end_coverage(InodeId file);
 

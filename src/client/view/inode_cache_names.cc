@@ -1,4 +1,4 @@
-// The functions of InodeCache that keep the names of directories.
+// The functions of InodeCache that keep the names of leased directories.
 #include <sys/stat.h>
 
 #include "client/view/inode_cache.h"
@@ -17,26 +17,16 @@ absl::string_view to_key(std::string_view name) { return {name.data(), name.size
 
 }  // namespace
 
-std::optional<InodeId> InodeCache::find_name(InodeId directory, std::string_view name,
-                                             Validator validator) {
-  const NameTable* names = find_names(directory, validator);
+std::optional<InodeId> InodeCache::find_leased_name(InodeId directory, std::string_view name) {
+  const NameTable* names = find_names(directory);
   if (names == nullptr) return std::nullopt;
   const auto child = names->children.find(to_key(name));
   if (child != names->children.end()) return child->second;
   return names->is_complete ? std::optional(InodeId{}) : std::nullopt;
 }
 
-void InodeCache::add_watched_name(const Attributes& directory, std::string_view name,
-                                  InodeId child) {
-  Entry* entry = find_version(directory);
-  if (entry == nullptr) return;
-  if (!entry->watched_names) add_names(*entry, Validator::watch);
-  set_name(*entry, Validator::watch, name, child);
-  evict_entries();
-}
-
 void InodeCache::add_leased_directory(InodeId directory, bool is_complete) {
-  NameTable& names = add_names(add_entry(directory), Validator::lease);
+  NameTable& names = add_names(add_entry(directory));
   names.is_complete = is_complete;
   if (!is_complete) names.listing_offset = 0;
   evict_entries();
@@ -45,11 +35,11 @@ void InodeCache::add_leased_directory(InodeId directory, bool is_complete) {
 void InodeCache::remove_leased_directory(InodeId directory) {
   Entry* entry = find_entry(directory);
   if (entry == nullptr) return;
-  entry->is_watched ? remove_names(*entry, Validator::lease) : remove_entry(*entry);
+  entry->is_watched ? remove_names(*entry) : remove_entry(*entry);
 }
 
 bool InodeCache::has_leased_directory(InodeId directory) {
-  return find_names(directory, Validator::lease) != nullptr;
+  return find_names(directory) != nullptr;
 }
 
 void InodeCache::set_leased_file(const Location& location, const Attributes& attributes) {
@@ -64,7 +54,7 @@ void InodeCache::set_leased_file(const Location& location, const Attributes& att
 
 // The name is erased, so that temporary files do not fill the table.
 void InodeCache::set_name_absent(const Location& location) {
-  NameTable* names = find_names(location.base, Validator::lease);
+  NameTable* names = find_names(location.base);
   if (names == nullptr) return;
   const auto child = names->children.extract(location.path);
   if (!child) return;
@@ -84,12 +74,12 @@ const Location* InodeCache::find_covering_entry(InodeId file) {
 }
 
 std::optional<uint64_t> InodeCache::get_listing_offset(InodeId directory) {
-  const NameTable* names = find_names(directory, Validator::lease);
+  const NameTable* names = find_names(directory);
   return names == nullptr ? std::nullopt : names->listing_offset;
 }
 
 void InodeCache::advance_listing(InodeId directory, std::optional<uint64_t> offset) {
-  NameTable* names = find_names(directory, Validator::lease);
+  NameTable* names = find_names(directory);
   if (names == nullptr || !names->listing_offset) return;
   names->listing_offset = offset;
   names->is_complete = !offset;
@@ -100,50 +90,48 @@ uint64_t InodeCache::get_name_size(std::string_view name) {
   return kDetailOverhead + 2 * name.size();
 }
 
-InodeCache::NameTable* InodeCache::find_names(InodeId directory, Validator validator) {
+InodeCache::NameTable* InodeCache::find_names(InodeId directory) {
   Entry* entry = find_entry(directory);
-  return entry == nullptr ? nullptr : entry->get_names(validator).get();
+  return entry == nullptr ? nullptr : entry->leased_names.get();
 }
 
 // Replaces any previous table.
-InodeCache::NameTable& InodeCache::add_names(Entry& directory, Validator validator) {
-  remove_names(directory, validator);
-  std::unique_ptr<NameTable>& names = directory.get_names(validator);
+InodeCache::NameTable& InodeCache::add_names(Entry& directory) {
+  remove_names(directory);
+  std::unique_ptr<NameTable>& names = directory.leased_names;
   names = std::make_unique<NameTable>();
   names->size = kDetailOverhead;
   size_ += kDetailOverhead;
   return *names;
 }
 
-void InodeCache::remove_names(Entry& directory, Validator validator) {
-  const std::unique_ptr<NameTable> names = std::move(directory.get_names(validator));
+void InodeCache::remove_names(Entry& directory) {
+  const std::unique_ptr<NameTable> names = std::move(directory.leased_names);
   if (!names) return;
   size_ -= names->size;
-  if (validator == Validator::watch) return;
   for (const auto& [name, child] : names->children) {
     if (child) end_coverage(*child);
   }
 }
 
 // A table that overflows starts again, and no listing completes it.
-void InodeCache::set_name(Entry& directory, Validator validator, std::string_view name,
-                          std::optional<InodeId> child) {
-  NameTable* names = directory.get_names(validator).get();
-  if (names->size >= capacity_ / kMaxDetailsDivisor) names = &add_names(directory, validator);
+void InodeCache::set_name(Entry& directory, std::string_view name, std::optional<InodeId> child) {
+  NameTable* names = directory.leased_names.get();
+  if (names->size >= capacity_ / kMaxDetailsDivisor) names = &add_names(directory);
   const auto [position, is_new] = names->children.try_emplace(to_key(name));
   if (is_new) {
     names->size += get_name_size(name);
     size_ += get_name_size(name);
   }
   const std::optional<InodeId> previous = std::exchange(position->second, child);
-  if (previous && validator == Validator::lease) end_coverage(*previous);
+  if (previous) end_coverage(*previous);
 }
 
 // Returns false if the directory is not leased.
 bool InodeCache::set_leased_name(const Location& location, std::optional<InodeId> child) {
   Entry* directory = find_entry(location.base);
   if (directory == nullptr || !directory->leased_names) return false;
-  set_name(*directory, Validator::lease, location.path, child);
+  set_name(*directory, location.path, child);
   return true;
 }
 
@@ -153,7 +141,7 @@ void InodeCache::end_coverage(InodeId file) {
   if (position == entries_.end() || !position->second.covering_entry) return;
   Entry& entry = position->second;
   entry.covering_entry.reset();
-  if (!entry.is_watched && !entry.details) remove_entry(entry);
+  if (!entry.is_watched && !entry.details && !entry.names) remove_entry(entry);
 }
 
 }  // namespace quorumfs::client

@@ -26,6 +26,7 @@ void Subscription::watch_version(const Attributes& attributes, Txid txid) {
     unsent_inodes_.insert(attributes.inode);
   }
   entry->second.txid = std::max(entry->second.txid, txid);
+  entry->second.first_txid = 0;
 }
 
 void Subscription::remove_watch(InodeId inode) {
@@ -45,6 +46,17 @@ Txid Subscription::get_last_valid_txid(InodeId inode) const {
   const auto entry = watches_.find(inode);
   if (entry == watches_.end()) return 0;
   return std::max(entry->second.txid, entry->second.is_confirmed ? txid_ : 0);
+}
+
+bool Subscription::is_valid_at(InodeId inode, Txid txid) const {
+  const auto entry = watches_.find(inode);
+  if (entry == watches_.end() || entry->second.first_txid > txid) return false;
+  return entry->second.txid >= txid || (entry->second.is_confirmed && txid_ >= txid);
+}
+
+Checksum Subscription::accept_change(const InodeChange& change) {
+  const WatchState next{compute_fingerprint(change.attributes), txid_, true, txid_};
+  return std::exchange(watches_.at(change.inode), next).fingerprint;
 }
 
 bool Subscription::is_confirmed(InodeId inode) const {
@@ -121,7 +133,8 @@ UpdateSubscriptionRequest Subscription::make_request() {
                                     .removed = {removed_inodes_.begin(), removed_inodes_.end()}};
   while (!unsent_inodes_.empty() && request.added.size() < kMaxListedInodeCount) {
     const InodeId inode = unsent_inodes_.extract(unsent_inodes_.begin()).value();
-    request.added.push_back({inode, watches_.at(inode).fingerprint});
+    const WatchState& watch = watches_.at(inode);
+    request.added.push_back({inode, watch.fingerprint, watch.txid});
   }
   const bool is_urgent = std::exchange(is_urgent_, !unsent_inodes_.empty());
   if (!is_urgent && request.added.empty() && txid_ != 0) request.timeout = kPollWait;
@@ -163,9 +176,6 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
   }
   std::erase_if(update.changes,
                 [&](const InodeChange& change) { return !is_confirmed(change.inode); });
-  for (const InodeChange& change : update.changes) {
-    watches_.at(change.inode) = {compute_fingerprint(change.attributes), txid_, true};
-  }
 }
 
 void Subscription::reset_subscription() {

@@ -25,7 +25,13 @@ class Subscription {
 
   // Returns zero unless `inode` is watched.
   Txid get_last_valid_txid(InodeId inode) const;
+  // Returns true if the watched version is known to be the one at `txid`.
+  bool is_valid_at(InodeId inode, Txid txid) const;
   bool is_confirmed(InodeId inode) const;
+
+  // Makes the watch refer to the new version in `change`, which the last update has reported.
+  // Returns the fingerprint of the previous version.
+  Checksum accept_change(const InodeChange& change);
 
   // Returns the watches that no request has carried yet.
   const absl::btree_set<InodeId>& get_unsent_watches() const { return unsent_inodes_; }
@@ -36,9 +42,9 @@ class Subscription {
   // Requests an update without delay, even if nothing has changed.
   void request_update();
 
-  // Returns the next update, with the changes of confirmed watches, which then refer to the new
-  // versions. After an error no watch is confirmed, and the next call subscribes again. Calls must
-  // not overlap. Within a few seconds, it moves to the best node for `destination`.
+  // Returns the next update, with the changes of confirmed watches. Pass each to accept_change
+  // before suspending. After an error no watch is confirmed, and the next call subscribes again.
+  // Calls must not overlap. Within a few seconds, it moves to the best node for `destination`.
   Task<Result<SubscriptionUpdate>> receive_update(absl::FunctionRef<Destination()> get_destination);
 
   // Returns false if changes may be going unreported. While it is called, it also probes the node.
@@ -49,6 +55,7 @@ class Subscription {
     Checksum fingerprint = 0;
     Txid txid = 0;
     bool is_confirmed = false;
+    Txid first_txid = 0;  // Set for a version that no call could show when it was watched.
   };
 
   Status choose_node(Destination destination);

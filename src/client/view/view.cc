@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kMaxFeedWait = 5ms;
 constexpr Duration kOwnChangeWindow = 1s;
 constexpr Duration kMasterReadsDuration = 5s;
+constexpr Duration kMaxWatchWait = 25ms;
+// An inode that is neither open nor used is watched for this many more updates with its changes, so
+// an idle client soon gets none. A directory's names take more queries to restore.
+constexpr uint8_t kMaxUnusedFileChangeCount = 2;
+constexpr uint8_t kMaxUnusedDirectoryChangeCount = 100;
 
 }  // namespace
 
@@ -49,9 +54,7 @@ Task<Status> View::wait_until_current() {
 Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination destination) {
   const bool is_live = request.view_txid == 0;
   const Txid required_txid = is_live ? required_txid_ : 0;
-  const std::optional<Query> query =
-      is_live && is_caching() ? std::optional(request.query) : std::nullopt;
-  request.includes_inodes = query.has_value();
+  request.includes_inodes |= is_live && is_caching();
   QueryResponse response = QFS_CO_TRY(co_await fetch_answer(std::move(request), destination));
   if (!is_caching()) {
     require_txid(response.txid);
@@ -60,7 +63,7 @@ Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination d
   const Txid txid =
       std::max(required_txid, response.change_txid != 0 ? response.change_txid : response.txid);
   if (txid > txid_) QFS_CO_TRY(co_await advance_to(txid, /*may_skip_updates=*/true));
-  if (query) record_answer(*query, response);
+  if (is_live) record_answer(response);
   co_return response;
 }
 
@@ -76,24 +79,36 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
   co_return response;
 }
 
-std::optional<Attributes> View::find_attributes(const Caller& caller, InodeId inode,
-                                                uint32_t access_mask, CallerDetail detail) {
-  if (!is_caching() || !is_current()) return std::nullopt;
+const Attributes* View::find_version(InodeId inode, Txid minimum_txid) {
+  if (!is_caching() || !has_reached(minimum_txid)) return nullptr;
   const Attributes* attributes = cache_.find_attributes(inode, Validator::watch);
-  if (attributes == nullptr || !is_valid(inode) ||
-      !cache_.is_access_granted(caller, *attributes, access_mask, detail)) {
-    return std::nullopt;
+  if (attributes == nullptr) return nullptr;
+  cache_.peek_inode(inode)->usage.unused_change_count = 0;
+  if (subscription_->is_valid_at(inode, txid_)) {
+    return subscription_->check_liveness() ? attributes : nullptr;
   }
-  return *attributes;
+  if (subscription_->get_last_valid_txid(inode) != 0) subscription_->request_update();
+  return nullptr;
 }
 
-std::optional<Result<Attributes>> View::find_entry(const Caller& caller, InodeId parent,
-                                                   std::string_view name, CallerDetail detail) {
-  if (!find_attributes(caller, parent, X_OK, detail)) return std::nullopt;
-  const std::optional<InodeId> child = cache_.find_name(parent, name, Validator::watch);
-  if (!child) return std::nullopt;
-  if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
-  return find_attributes(caller, *child, F_OK);
+bool View::is_watched(InodeId inode) {
+  const CachedInode* cached = is_caching() ? cache_.peek_inode(inode) : nullptr;
+  return cached != nullptr && cached->is_watched && subscription_->get_last_valid_txid(inode) != 0;
+}
+
+bool View::is_watch_pending(InodeId inode) {
+  return is_watched(inode) && !subscription_->is_valid_at(inode, txid_);
+}
+
+// Once an update is overdue, no call waits for it.
+Task<> View::wait_for_watch(InodeId inode) {
+  if (!is_watch_pending(inode)) co_return;
+  if (!update_deadline_) update_deadline_ = runtime_.get_time() + kMaxWatchWait;
+  const MonotonicTime deadline = *update_deadline_;
+  while (is_watch_pending(inode) && runtime_.get_time() < deadline) {
+    subscription_->request_update();
+    co_await runtime_.wait_until(view_changed_, deadline);
+  }
 }
 
 Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion version) {
@@ -165,29 +180,15 @@ void View::release_inode(InodeId inode) {
   if (readers_.is_empty()) view_changed_.notify_all();
 }
 
-// Returns true if the cached version of `inode` is the one at the view.
-bool View::is_valid(InodeId inode) {
-  const Txid last_valid_txid = subscription_->get_last_valid_txid(inode);
-  if (last_valid_txid >= txid_) return subscription_->check_liveness();
-  if (last_valid_txid != 0) subscription_->request_update();
-  return false;
-}
-
-void View::record_answer(const Query& query, const QueryResponse& response) {
-  if (const auto* contents =
-          response.answer ? std::get_if<FileContents>(&*response.answer) : nullptr) {
+void View::record_answer(const QueryResponse& response) {
+  const QueryAnswer* answer = response.answer ? &*response.answer : nullptr;
+  if (const auto* contents = std::get_if<FileContents>(answer)) {
     record_version(contents->attributes, response);
   }
-  for (const FetchedInode& inode : response.inodes) {
-    record_version(inode.attributes, response);
-    if (const auto acl = decode_acl(inode.access_acl); acl && !acl->empty()) {
-      cache_.add_acl(inode.attributes, *acl);
-    }
-    if (!inode.entries) continue;
-    cache_.add_watched_name(
-        inode.attributes, std::get<query::GetAttributes>(query).location.path,
-        response.answer ? std::get<Attributes>(*response.answer).inode : InodeId{});
-  }
+  const auto* batch = std::get_if<query::FetchInodes::Answer>(answer);
+  const std::vector<FetchedInode>& inodes = batch != nullptr ? *batch : response.inodes;
+  for (const FetchedInode& inode : inodes) record_version(inode.attributes, response);
+  cache_.add_details(inodes);
 }
 
 // The version began at or before the view, and is valid up to the txid of `response`.
@@ -275,6 +276,7 @@ Task<> View::follow_changes() {
       view_changed_.notify_all();
       continue;
     }
+    update_deadline_.reset();
     record_feed_wait(update->feed_wait);
     for (const InodeChange& change : update->changes) record_change(change);
 
@@ -290,14 +292,42 @@ Task<> View::follow_changes() {
   }
 }
 
-// A file that is not open is watched only until its first change, so an idle client gets no more.
 void View::record_change(const InodeChange& change) {
-  cache_.remove_watched_version(change.inode);
+  // An eviction that an earlier change of this update has caused may have removed the watch.
+  if (!subscription_->is_confirmed(change.inode)) return;
+  const Checksum previous_fingerprint = subscription_->accept_change(change);
   const auto file = readers_.find_file(change.inode);
-  if (!file || file->attributes.inode != change.inode)
-    return subscription_->remove_watch(change.inode);
+  const bool is_open = file && file->attributes.inode == change.inode;
+  if (!cache_new_version(change, previous_fingerprint, is_open)) {
+    cache_.remove_watched_version(change.inode);
+    if (!is_open) subscription_->remove_watch(change.inode);
+  }
+  if (!is_open) return;
   file->attributes = change.attributes.value_or(Attributes{.inode = change.inode});
   changed_files_.insert(change.inode);
+}
+
+// No call finds the version before the view has moved. Returns false if it is not worth keeping.
+bool View::cache_new_version(const InodeChange& change, Checksum previous_fingerprint,
+                             bool is_open) {
+  if (!change.attributes || (!is_open && change.attributes->link_count == 0)) return false;
+  CachedInode* cached = cache_.peek_inode(change.inode);
+  // A lease may vouch for a later version, which an own change has made.
+  if (cached != nullptr && !cached->is_watched && cached->attributes != *change.attributes) {
+    return false;
+  }
+  const uint8_t max_change_count =
+      S_ISDIR(change.attributes->mode) ? kMaxUnusedDirectoryChangeCount : kMaxUnusedFileChangeCount;
+  if (!is_open && (cached == nullptr || ++cached->usage.unused_change_count > max_change_count)) {
+    return false;
+  }
+  if (change.changed_entries && cached != nullptr &&
+      compute_fingerprint(cached->attributes) == previous_fingerprint) {
+    cache_.update_directory(Attributes(cached->attributes), *change.attributes,
+                            *change.changed_entries);
+  }
+  cache_.add_watched_version(*change.attributes);
+  return true;
 }
 
 // An update says nothing of the files that were opened after it was requested.

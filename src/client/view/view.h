@@ -49,13 +49,19 @@ class View {
   Task<Result<QueryResponse>> fetch_answer(QueryRequest request,
                                            Destination destination = Destination::reader);
 
-  // Each returns the answer at the view, if it is cached and `caller` is certain to have access.
-  std::optional<Attributes> find_attributes(const Caller& caller, InodeId inode,
-                                            uint32_t access_mask,
-                                            CallerDetail detail = CallerDetail::complete);
-  std::optional<Result<Attributes>> find_entry(const Caller& caller, InodeId parent,
-                                               std::string_view name,
-                                               CallerDetail detail = CallerDetail::complete);
+  bool has_reached(Txid txid) const { return txid_ >= txid; }
+
+  // Returns the cached version at the view, provided that the view has reached `minimum_txid`, the
+  // txid that was required when the call began. It is valid until the cache is next modified.
+  const Attributes* find_version(InodeId inode, Txid minimum_txid);
+
+  bool is_watched(InodeId inode);
+
+  // True if `inode` is cached, and only lacks an update to show that it is the version at the view.
+  bool is_watch_pending(InodeId inode);
+
+  // Waits while that is true, but for no longer than a query should take.
+  Task<> wait_for_watch(InodeId inode);
 
   // Keeps `file` current from now on, given a version that a call may show. Returns the version at
   // the view, which the caller must pass to the ExternalCache without suspending.
@@ -81,8 +87,7 @@ class View {
   void release_inode(InodeId inode);
 
  private:
-  bool is_valid(InodeId inode);
-  void record_answer(const Query& query, const QueryResponse& response);
+  void record_answer(const QueryResponse& response);
   void record_version(const Attributes& attributes, const QueryResponse& response);
   void record_feed_wait(Duration feed_wait);
   Destination get_reader_destination() const;
@@ -93,6 +98,7 @@ class View {
   void start_following();
   Task<> follow_changes();
   void record_change(const InodeChange& change);
+  bool cache_new_version(const InodeChange& change, Checksum previous_fingerprint, bool is_open);
   Txid get_last_valid_txid_of_readers(Txid update_txid) const;
   Task<> invalidate_changed_files(Txid txid);
 
@@ -115,6 +121,7 @@ class View {
   bool is_following_ = false;
   MonotonicTime own_change_time_ = MonotonicTime::min();
   MonotonicTime master_reads_end_time_;
+  std::optional<MonotonicTime> update_deadline_;  // Of the update that wait_for_watch awaits.
   Notifier view_changed_;
   TaskScope tasks_;
 };

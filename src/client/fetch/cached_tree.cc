@@ -1,0 +1,192 @@
+#include "client/fetch/cached_tree.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "client/routing/query_answer.h"
+#include "protocol/plain_name.h"
+
+namespace quorumfs::client {
+namespace {
+
+// False also for a name that a node would refuse.
+bool is_xattr_absent(const Attributes& file, std::string_view name) {
+  if (name == kAccessAclName) return !file.has_access_acl;
+  if (name == kDefaultAclName) return !file.has_default_acl;
+  const std::string_view prefix = name.substr(0, name.find('.') + 1);
+  return !file.has_xattrs && (prefix == "user." || prefix == "security." || prefix == "trusted.") &&
+         name != prefix && name.size() <= kMaxNameSize && name.find('\0') == std::string_view::npos;
+}
+
+}  // namespace
+
+CachedTree::CachedTree(Runtime& runtime, View& view, FileReader& reader, LeaseSource& lease_source)
+    : view_(view),
+      cache_(view.get_cache()),
+      reader_(reader),
+      lease_source_(lease_source),
+      prefetcher_(runtime, cache_, reader, *this) {}
+
+std::optional<Result<Attributes>> CachedTree::find_entry(const Caller& caller, InodeId parent,
+                                                         std::string_view name) {
+  return find_entry(begin_access(caller, CallerDetail::partial), parent, name);
+}
+
+std::optional<Attributes> CachedTree::find_attributes(const Caller& caller, InodeId inode,
+                                                      uint32_t access_mask) {
+  return find_version(begin_access(caller, CallerDetail::partial), inode, access_mask);
+}
+
+std::optional<Attributes> CachedTree::find_leased_file(const Caller& caller, InodeId inode,
+                                                       uint32_t access_mask) {
+  LeaseManager* leases = find_usable_leases();
+  return leases != nullptr ? leases->find_file(caller, inode, access_mask) : std::nullopt;
+}
+
+Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location location) {
+  const Access access = begin_access(caller, CallerDetail::complete);
+  const auto& [parent, name] = location;
+  auto entry = find_entry(access, parent, name);
+  if (!entry && !view_.has_reached(access.minimum_txid)) {
+    QFS_CO_TRY(co_await view_.wait_until_current());
+    entry = find_entry(access, parent, name);
+  }
+  if (!entry && (prefetcher_.is_arriving(parent) || view_.is_watch_pending(parent))) {
+    if (prefetcher_.is_arriving(parent)) co_await prefetcher_.wait_for_arrival(parent);
+    co_await view_.wait_for_watch(parent);
+    entry = find_entry(access, parent, name);
+  }
+  if (const auto child = entry ? std::nullopt : find_child(access, parent, name)) {
+    co_await view_.wait_for_watch(*child);
+    entry = find_entry(access, parent, name);
+  }
+  if (entry) co_return std::move(*entry);
+
+  const uint32_t max_data_size =
+      is_plain_name(name) ? prefetcher_.record_lookup_miss(parent, name) : 0;
+  co_return co_await query_attributes(caller, {std::move(location), F_OK, max_data_size});
+}
+
+Task<Result<Attributes>> CachedTree::get_attributes(Caller caller, InodeId inode,
+                                                    uint32_t access_mask) {
+  if (const auto file = QFS_CO_TRY(co_await wait_for_attributes(caller, inode, access_mask))) {
+    co_return *file;
+  }
+  co_return take_answer<Attributes>(co_await view_.send_query(
+      {.caller = std::move(caller), .query = query::GetAttributes{{inode}, access_mask}}));
+}
+
+Task<Result<std::optional<Attributes>>> CachedTree::wait_for_attributes(const Caller& caller,
+                                                                        InodeId inode,
+                                                                        uint32_t access_mask) {
+  const Access access = begin_access(caller, CallerDetail::complete);
+  if (auto file = find_version(access, inode, access_mask)) co_return file;
+  if (!view_.has_reached(access.minimum_txid)) QFS_CO_TRY(co_await view_.wait_until_current());
+  co_await view_.wait_for_watch(inode);
+  co_return find_version(access, inode, access_mask);
+}
+
+std::optional<Result<QueryAnswer>> CachedTree::find_answer(const Caller& caller,
+                                                           const Query& query) {
+  const Access access = begin_access(caller, CallerDetail::complete);
+  const auto find_file = [&](const Location& location, uint32_t access_mask) {
+    return location.path.empty() ? find_version(access, location.base, access_mask) : std::nullopt;
+  };
+  if (const auto* read = std::get_if<query::ReadSymlink>(&query)) {
+    const auto link = find_file(read->location, F_OK);
+    const std::string* target = link ? cache_.find_symlink_target(*link) : nullptr;
+    if (target != nullptr) return QueryAnswer(*target);
+  } else if (const auto* list = std::get_if<query::ListXattrs>(&query)) {
+    const auto file = find_file(list->location, F_OK);
+    if (file && !file->has_xattrs) return QueryAnswer(std::vector<std::string>());
+  } else if (const auto* get = std::get_if<query::GetXattr>(&query)) {
+    const auto file = find_file(get->location, get->name.starts_with("user.") ? R_OK : F_OK);
+    if (!file || S_ISLNK(file->mode)) return std::nullopt;
+    if (is_xattr_absent(*file, get->name)) return Result<QueryAnswer>(ErrorCode::no_attribute);
+    const Acl acl = get->name == kAccessAclName ? cache_.find_acl(*file) : Acl();
+    if (!acl.empty()) return QueryAnswer(encode_acl(acl));
+  }
+  return std::nullopt;
+}
+
+Task<> CachedTree::prepare_read(const Attributes& file, bool may_wait) {
+  if (may_wait && prefetcher_.is_arriving(file.inode)) {
+    co_await prefetcher_.wait_for_arrival(file.inode);
+  }
+  prefetcher_.record_read(file);
+}
+
+bool CachedTree::is_tracked(InodeId inode) { return view_.is_watched(inode); }
+
+bool CachedTree::may_fetch(InodeId /*directory*/) { return view_.is_caching(); }
+
+Task<Result<std::vector<FetchedInode>>> CachedTree::fetch_inodes(query::FetchInodes query,
+                                                                 InodeId /*directory*/) {
+  query.checks_caller = false;
+  auto inodes = take_answer<query::FetchInodes::Answer>(
+      co_await view_.send_query({.query = std::move(query)}));
+  if (inodes) reader_.add_fetched_data(*inodes);
+  co_return inodes;
+}
+
+CachedTree::Access CachedTree::begin_access(const Caller& caller, CallerDetail detail) const {
+  return {caller, detail, view_.get_required_txid()};
+}
+
+// A lease shows the own changes at once, which the open files may not show yet.
+LeaseManager* CachedTree::find_usable_leases() {
+  LeaseManager* leases = lease_source_.get_leases(0);
+  return view_.is_current() || !view_.is_held_by_readers() ? leases : nullptr;
+}
+
+std::optional<Attributes> CachedTree::find_version(const Access& access, InodeId inode,
+                                                   uint32_t access_mask) {
+  if (auto file = find_leased_file(access.caller, inode, access_mask)) return file;
+  const Attributes* file = view_.find_version(inode, access.minimum_txid);
+  if (file == nullptr ||
+      !cache_.is_access_granted(access.caller, *file, access_mask, access.detail)) {
+    return std::nullopt;
+  }
+  return *file;
+}
+
+// Returns zero if `name` is absent.
+std::optional<InodeId> CachedTree::find_child(const Access& access, InodeId parent,
+                                              std::string_view name) {
+  const auto directory = is_plain_name(name) ? find_version(access, parent, X_OK) : std::nullopt;
+  const DirectoryNames* names = directory ? cache_.find_directory_names(*directory) : nullptr;
+  return names != nullptr ? names->find_child(name) : std::nullopt;
+}
+
+std::optional<Result<Attributes>> CachedTree::find_entry(const Access& access, InodeId parent,
+                                                         std::string_view name) {
+  LeaseManager* leases = find_usable_leases();
+  auto entry = leases != nullptr ? leases->lookup(access.caller, parent, name) : std::nullopt;
+  if (const auto child = entry ? std::nullopt : find_child(access, parent, name)) {
+    if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
+    entry = find_version(access, *child, F_OK);
+  }
+  if (entry && *entry) prefetcher_.record_lookup_hit(parent, (*entry)->inode);
+  return entry;
+}
+
+Task<Result<Attributes>> CachedTree::query_attributes(const Caller& caller,
+                                                      query::GetAttributes lookup) {
+  const std::shared_ptr<Session> session =
+      lease_source_.get_leases(0) != nullptr ? lease_source_.get_session() : nullptr;
+  const uint64_t version = session ? session->get_leases()->get_version() : 0;
+  auto response = co_await view_.send_query({.caller = caller, .query = lookup});
+  const Txid txid = response ? response->txid : 0;
+  if (response) {
+    reader_.add_fetched_data(response->inodes);
+    prefetcher_.record_lookup_answer(response->inodes);
+  }
+  auto answer = take_answer<Attributes>(std::move(response));
+  if (session && !session->has_ended()) {
+    lease_source_.get_leases(0)->record_remote_lookup(caller, lookup.location, answer, version,
+                                                      txid);
+  }
+  co_return answer;
+}
+
+}  // namespace quorumfs::client

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "client/fetch/prefetcher.h"
+#include "client/session/lease_manager.h"
+
+namespace quorumfs::client {
+
+// The reads of the live tree that name an inode, or one name in a directory. Each is answered from
+// the InodeCache if a lease or the view proves that the cached version is current, and otherwise by
+// a query that fills the cache. Hits and misses drive the Prefetcher.
+class CachedTree final : private Prefetcher::Source {
+ public:
+  // The calls of the client that the tree uses. It outlasts sessions.
+  class LeaseSource {
+   public:
+    virtual ~LeaseSource() = default;
+    virtual const std::shared_ptr<Session>& get_session() = 0;
+
+    // Returns the leases of the current session, or null if they do not apply to `view_txid`. The
+    // pointer is valid until the caller next suspends.
+    virtual LeaseManager* get_leases(Txid view_txid) = 0;
+  };
+
+  CachedTree(Runtime& runtime, View& view, FileReader& reader, LeaseSource& lease_source);
+
+  // These never wait, and `caller` may omit any of its groups. See Client.
+  std::optional<Result<Attributes>> find_entry(const Caller& caller, InodeId parent,
+                                               std::string_view name);
+  std::optional<Attributes> find_attributes(const Caller& caller, InodeId inode,
+                                            uint32_t access_mask);
+  std::optional<Attributes> find_leased_file(const Caller& caller, InodeId inode,
+                                             uint32_t access_mask);
+
+  Task<Result<Attributes>> look_up_name(Caller caller, Location location);
+  Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask);
+
+  // Like find_attributes for a complete `caller`, but waits for the view and for a pending watch.
+  Task<Result<std::optional<Attributes>>> wait_for_attributes(const Caller& caller, InodeId inode,
+                                                              uint32_t access_mask);
+
+  // Returns all entries as one page, or nullopt if the directory cannot be cached. An entry may
+  // lack its attributes even if `listing` asks for them.
+  Task<Result<std::optional<DirectoryPage>>> read_listing(const Caller& caller,
+                                                          const query::ListDirectory& listing);
+
+  // Answers ReadSymlink, and the queries of xattrs that the attributes and the ACL determine.
+  std::optional<Result<QueryAnswer>> find_answer(const Caller& caller, const Query& query);
+
+  // Call it before a read at the start of `file`. If it `may_wait`, it does so for a prefetch.
+  Task<> prepare_read(const Attributes& file, bool may_wait);
+
+ private:
+  // What one call may show.
+  struct Access {
+    const Caller& caller;
+    CallerDetail detail;
+    Txid minimum_txid;  // The txid that was required when the call began.
+  };
+
+  bool is_tracked(InodeId inode) override;
+  bool may_fetch(InodeId directory) override;
+  Task<Result<std::vector<FetchedInode>>> fetch_inodes(query::FetchInodes query,
+                                                       InodeId directory) override;
+
+  Access begin_access(const Caller& caller, CallerDetail detail) const;
+  LeaseManager* find_usable_leases();
+  std::optional<Attributes> find_version(const Access& access, InodeId inode, uint32_t access_mask);
+  std::optional<InodeId> find_child(const Access& access, InodeId parent, std::string_view name);
+  std::optional<Result<Attributes>> find_entry(const Access& access, InodeId parent,
+                                               std::string_view name);
+  std::optional<DirectoryPage> find_listing(const Access& access,
+                                            const query::ListDirectory& listing);
+  Task<Result<std::optional<DirectoryPage>>> fetch_listing(const Access& access,
+                                                           const query::ListDirectory& listing);
+  Task<Result<Attributes>> query_attributes(const Caller& caller, query::GetAttributes lookup);
+
+  View& view_;
+  InodeCache& cache_;
+  FileReader& reader_;
+  LeaseSource& lease_source_;
+  Prefetcher prefetcher_;
+};
+
+}  // namespace quorumfs::client

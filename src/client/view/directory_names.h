@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/queries.h"
+
+namespace quorumfs::client {
+
+// The entries of one version of a directory, as far as they are known. Since an offset follows from
+// the hash of its name, a known range of offsets also proves which names are absent.
+class DirectoryNames {
+ public:
+  struct Child {
+    std::string name;
+    InodeId inode{};
+    uint32_t file_type = 0;
+  };
+  using ChildMap = absl::btree_map<uint64_t, Child>;  // By offset.
+
+  static uint64_t get_first_offset(std::string_view name);
+
+  const ChildMap& get_children() const { return children_; }
+  uint64_t get_memory_size() const;
+
+  // Returns zero if `name` is absent, and nullopt if it is unknown.
+  std::optional<InodeId> find_child(std::string_view name) const;
+
+  // Returns the first offset from `offset` on that is unknown, or kEndOfDirectory.
+  uint64_t find_unknown_offset(uint64_t offset) const;
+  bool is_complete() const { return find_unknown_offset(0) == kEndOfDirectory; }
+
+  // True if any offset of `range` is known.
+  bool overlaps(const EntryRange& range) const;
+
+  // Replaces what is known of the offsets of `range`.
+  void set_range(const EntryRange& range);
+
+  InodeId parent{};  // Zero if unknown.
+
+ private:
+  ChildMap children_;
+  absl::btree_map<uint64_t, uint64_t> known_ranges_;  // From end to begin. They do not touch.
+  uint64_t name_size_ = 0;
+};
+
+}  // namespace quorumfs::client
