@@ -2,10 +2,11 @@
  * Election, commit, the read barrier and the restart rules of src/consensus.
  * model/README.md lists the properties, the abstractions and the planted bugs.
  *
- * Parameters: MASTER_COUNT, CAMPAIGN_COUNT, MAX_TXID, HAS_READER, HAS_TWIN, REBOOT_COUNT, and
- * DISK_LOSS_COUNT, which is how many reboots may replace the disk with an older or empty one.
+ * Parameters: MASTER_COUNT, CAMPAIGN_COUNT, MAX_TXID, HAS_READER, HAS_TWIN, HAS_CLIENT,
+ * REBOOT_COUNT, and DISK_LOSS_COUNT: how many reboots may replace the disk with an older or empty one.
  * With HAS_TWIN, one master gets a replacement or a clone while its original process still runs,
- * and entries are durable at once, which keeps the search small.
+ * and entries are durable at once, which keeps the search small. With HAS_CLIENT, a client gets the
+ * tentative result of one entry and counts its acknowledgements.
  */
 
 #ifdef BUG_SMALL_QUORUM
@@ -73,6 +74,24 @@
 #define REFUSES(receiver, sender) (sender.twin == ORIGINAL && receiver.replacement_txid > 0)
 #endif
 
+#ifdef BUG_CLIENT_IGNORES_TERM
+#define CLIENT_ACCEPTS_TERM(master) true
+#else
+#define CLIENT_ACCEPTS_TERM(master) (master.term == client.term)
+#endif
+
+#ifdef BUG_CLIENT_IGNORES_INCARNATION
+#define CLIENT_REFUSES(master) false
+#else
+#define CLIENT_REFUSES(master) REFUSES(client, master)
+#endif
+
+#ifdef BUG_CLIENT_IGNORES_DISK_STATE
+#define CLIENT_WEIGHT(master) VERIFIED
+#else
+#define CLIENT_WEIGHT(master) WEIGHT(master)
+#endif
+
 /* Positions compare by term, then by txid. */
 #define POSITION(log, txid) (log[txid].term * (MAX_TXID + 1) + (txid))
 #define LAST_POSITION(master) POSITION(master.log, master.last_txid)
@@ -102,6 +121,7 @@ typedef Master {
   bool has_lost_disk; /* Until it has caught up. Only the fault model uses it. */
   bool has_voted;
   bool has_responded;
+  byte client_weight; /* Of the last acknowledgement that the client has from it. */
   byte last_txid;
   byte durable_txid;
   Entry log[MAX_TXID + 1]; /* Entry 0 and those after last_txid are zero. */
@@ -109,6 +129,8 @@ typedef Master {
 }
 
 Master masters[PROCESS_COUNT];
+Master client; /* The term of its entry, and the log and membership on which its result depends. */
+bool has_subscribed;
 bool has_spare;
 byte campaign_count;
 byte reboot_count;
@@ -282,6 +304,41 @@ inline send_acknowledgement(master, sequencer) {
   skip
 }
 
+inline forget_client() {
+  for (peer : 0 .. PROCESS_COUNT - 1) { masters[peer].client_weight = 0 }
+  do
+  :: client.last_txid > 0 -> remove_last_entry(client)
+  :: else -> break
+  od;
+  client.term = 0
+}
+
+inline send_tentative_result(master) {
+  has_subscribed = true;
+  client.term = master.term;
+  for (entry_txid : 1 .. master.last_txid) {
+    append_entry(client, master.log[entry_txid].term, master.log[entry_txid].run_id)
+  }
+  skip
+}
+
+/* The client goes on counting whatever happens to the sequencer, and learns of no later entry. */
+inline acknowledge_to_client(master) {
+  sum = 0;
+  for (peer : 0 .. PROCESS_COUNT - 1) {
+    masters[peer].client_weight =
+        (master.twin != 0 && masters[peer].twin != 0 -> 0 : masters[peer].client_weight)
+  }
+  master.client_weight = CLIENT_WEIGHT(master);
+  for (peer : 0 .. PROCESS_COUNT - 1) { sum = sum + masters[peer].client_weight }
+  if
+  :: IS_QUORUM(sum) ->
+    commit_entries(client, client.last_txid);
+    forget_client()
+  :: else
+  fi
+}
+
 inline finish_recovery(master) {
   for (entry_txid : 1 .. MIN(master.durable_txid, commit_txid)) {
     if
@@ -333,6 +390,14 @@ end:
   :: STEP(HAS_TWIN && !has_spare -> has_spare = true; self.twin = SPARE)
   :: STEP(IS_RUNNING(self) && self.role == SEQUENCER && self.last_txid < MAX_TXID ->
       append_entry(self, self.term, 0))
+  :: STEP(HAS_CLIENT && !has_subscribed && self.role == SEQUENCER && self.last_txid < MAX_TXID ->
+      append_entry(self, self.term, 0);
+      send_tentative_result(self))
+  :: STEP(IS_RUNNING(self) && client.last_txid > 0 && self.disk_state != STALE &&
+          ACKNOWLEDGED_TXID(self) >= client.last_txid &&
+          CAN_COMMIT(self, ACKNOWLEDGED_TXID(self)) && CLIENT_ACCEPTS_TERM(self) &&
+          !CLIENT_REFUSES(self) ->
+      acknowledge_to_client(self))
   :: STEP(IS_RUNNING(self) && self.durable_txid < self.last_txid ->
       self.durable_txid = self.last_txid)
   :: STEP(IS_RUNNING(self) && self.durable_txid < self.last_txid -> restart_process(self))

@@ -38,6 +38,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, CapacityModel& capacity,
              QFS_FAULT(flap_partition),
              QFS_FAULT(reset_connections),
              QFS_FAULT(slow_link),
+             QFS_FAULT(cut_sequencer_off_from_masters),
              QFS_FAULT(step_clock),
              QFS_FAULT(resume_superseded_master),
              QFS_FAULT(replace_master)};

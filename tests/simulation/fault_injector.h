@@ -66,6 +66,7 @@ class FaultInjector {
   void flap_partition();
   void reset_connections();
   void slow_link();
+  void cut_sequencer_off_from_masters();
 
   // membership_faults.cc
   void resume_superseded_master();

@@ -24,6 +24,21 @@ void FaultInjector::block_random_links() {
   schedule_undo([this] { simulation_.unblock_all_links(); });
 }
 
+// The clients still reach it. Either its entries miss a majority, so that a takeover replaces those
+// that it has executed, or only the clients get the acknowledgements.
+void FaultInjector::cut_sequencer_off_from_masters() {
+  SimulatedNode* sequencer = cluster_.find_sequencer();
+  if (sequencer == nullptr) return;
+  const SimulatedMachine& machine = sequencer->get_machine();
+  const bool blocks_entries = random_.draw_bool(0.7);
+  for (const SimulatedNode* master : cluster_.get_masters()) {
+    simulation_.block_link(master->get_machine(), machine);
+    if (blocks_entries && random_.draw_bool(0.85))
+      simulation_.block_link(machine, master->get_machine());
+  }
+  schedule_undo([this] { simulation_.unblock_all_links(); });
+}
+
 void FaultInjector::flap_partition() {
   const std::vector side{&draw_node().get_machine(), &draw_node().get_machine()};
   for (int count = 0; count < 6; ++count) {

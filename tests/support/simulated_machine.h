@@ -27,6 +27,10 @@ class SimulatedMachine : public Runtime {
   MonotonicTime get_time() override;
   WallTime get_wall_time() override;
   Random& get_random() override { return random_; }
+
+  // The simulation charges no CPU time, so a test sets the utilization.
+  double get_utilization() const override { return utilization_; }
+  void set_utilization(double utilization) { utilization_ = utilization; }
   std::unique_ptr<StageThread> create_stage_thread(const char* name) override;
 
   // Records `error` and crashes the process at the end of the current iteration.
@@ -82,6 +86,7 @@ class SimulatedMachine : public Runtime {
   const size_t index_;
   const PeerIdentity identity_;
   Random random_;
+  double utilization_ = 0;
   Duration wall_clock_offset_ = std::chrono::years(57);
   uint64_t process_number_ = 0;
   bool is_paused_ = false;

@@ -5,6 +5,7 @@ import ctypes
 import errno
 import itertools
 import os
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -77,6 +78,42 @@ def test_clients_leave_an_isolated_sequencer_and_its_follower(
         time.sleep(2)
         load.wait_for_progress()
         routed_cluster.heal_network()
+
+
+def test_tentative_results_of_an_isolated_sequencer_are_not_used(
+    routed_cluster: RoutedCluster,
+) -> None:
+    """The client still reaches the sequencer, which executes entries that no other master gets."""
+    cluster = routed_cluster
+    sequencer, *followers = cluster.rank_masters()
+    path = cluster.mount_node(followers[0]).path / "file"
+    cluster.limit_inbound_rate(followers[0], "4mbit")  # Makes the direct path the faster one.
+    blocks: list[bytes] = []
+    is_stopping = threading.Event()
+
+    def append_blocks() -> None:
+        with path.open("ab", buffering=0) as file:
+            while not is_stopping.wait(0.01):
+                blocks.append(os.urandom(4096))
+                file.write(blocks[-1])
+
+    def count_tentative_results() -> float:
+        return cluster.get_statuses()[sequencer].metrics["tentative_results_total"]
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        writer = executor.submit(append_blocks)
+        try:
+            wait_until(lambda: count_tentative_results() > 50, "the mount takes the direct path")
+            cluster.drop_packets((sequencer, follower) for follower in followers)
+            block_count = len(blocks)
+            wait_until(lambda: len(blocks) > block_count + 50, "the appends continue")
+        finally:
+            is_stopping.set()
+    writer.result()
+    cluster.remove_rate_limit(followers[0])
+    cluster.heal_network()
+    cluster.wait_for_equal_digests()
+    assert cluster.mount_node(sequencer).path.joinpath("file").read_bytes() == b"".join(blocks)
 
 
 @pytest.mark.parametrize("shape", ["outbound", "inbound", "one_follower", "star", "ring"])
