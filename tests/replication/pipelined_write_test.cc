@@ -106,6 +106,12 @@ TEST_F(PipelinedWrites, MissingPartFailsAtOnce) {
   EXPECT_TRUE(stored.value_or(ErrorCode::timeout).has_error(ErrorCode::unavailable));
 }
 
+TEST_F(PipelinedWrites, MasterWithoutMembershipRefuses) {
+  membership.members.clear();
+  start_store();
+  EXPECT_TRUE(finish_store().has_error(ErrorCode::no_quorum));
+}
+
 TEST_F(PipelinedWrites, DamagedPartIsNeverAcknowledged) {
   start_store();
   encoded.mutable_data()[600'000] ^= 1;

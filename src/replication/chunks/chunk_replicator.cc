@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "chunk/chunk_codec.h"
 #include "chunk/part_sender.h"
@@ -161,7 +162,8 @@ Task<Status> ChunkReplicator::run_pipeline(const std::shared_ptr<Transfer>& tran
   });
   const size_t voter_count = std::ranges::count_if(transfer->copies, &Copy::is_voter);
   Duration hedge_delay = Duration::max();
-  for (Copy& copy : std::span(transfer->copies).first(voter_count / 2 + 1)) {
+  // A master whose tree is still empty knows no members.
+  for (Copy& copy : transfer->copies | std::views::take(voter_count / 2 + 1)) {
     hedge_delay = std::min(hedge_delay, get_monitor(copy).get_hedge_delay(kMinHedgeDelay));
     start_copy(transfer, copy, /*sends_parts=*/true);
   }
