@@ -21,10 +21,12 @@ class EvictionPolicy {
 
   // Accesses between the same two admissions count as one.
   void record_access(Frame& frame) const {
-    PageUsage& usage = frame.usage;
-    if (std::exchange(usage.access_tick, tick_) != tick_ && usage.access_count < kMaxAccessCount) {
-      ++usage.access_count;
-    }
+    const std::atomic_ref tick(frame.usage.access_tick);
+    if (tick.load(std::memory_order_relaxed) == tick_) return;
+    tick.store(tick_, std::memory_order_relaxed);
+    const std::atomic_ref count(frame.usage.access_count);
+    const uint8_t old_count = count.load(std::memory_order_relaxed);
+    if (old_count < kMaxAccessCount) count.store(old_count + 1, std::memory_order_relaxed);
   }
 
   // Call when a frame enters and leaves the state `clean`.

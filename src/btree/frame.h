@@ -1,11 +1,13 @@
 #pragma once
 
 #include "base/notifier.h"
+#include "btree/latch.h"
 #include "btree/page.h"
 
 namespace quorumfs::btree {
 
-// What the EvictionPolicy knows about a page.
+// What the EvictionPolicy knows about a page. A ConcurrentReader changes the first two fields, so
+// the loop accesses them atomically or under the structure latch.
 struct PageUsage {
   uint32_t access_tick = 0;
   uint8_t access_count = 0;
@@ -17,7 +19,6 @@ struct PageUsage {
 struct Frame : AutoUnlinkHook {
   enum class State : uint8_t { loading, failed, clean, dirty, writing };
 
-  bool is_loaded() const { return state >= State::clean; }
   char* get_bytes() { return reinterpret_cast<char*>(this + 1); }
   Page get_page() { return {get_bytes(), page_size}; }
 
@@ -32,6 +33,8 @@ struct Frame : AutoUnlinkHook {
   State state = State::loading;
   // While it is set, another thread reads the bytes, `page_number` and `birth_generation`.
   bool has_running_write = false;
+  bool is_loaded = false;  // Guarded by the structure latch.
+  Latch leaf_latch;        // Guards the bytes of a leaf.
   PageUsage usage;
 };
 

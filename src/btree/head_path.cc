@@ -1,6 +1,7 @@
 #include "btree/head_path.h"
 
 #include <algorithm>
+#include <mutex>
 
 namespace quorumfs::btree {
 namespace {
@@ -57,9 +58,11 @@ void HeadPath::make_writable(size_t last_depth) {
     auto& [frame, index] = get_step(depth);
     if (frame->birth_generation == generation) continue;
     PagePointer pointer = get_pointer(depth, index);
+    std::unique_lock lock(state_.cache.get_structure_latch(), std::defer_lock);
     if (state_.history.is_exclusive(pointer)) {
       frame = &state_.cache.modify_frame(*frame, generation);
     } else {
+      lock.lock();
       frame = &state_.cache.copy_frame(*frame, state_.allocator.allocate_page(), generation);
       state_.history.release_page(pointer);
     }
@@ -113,9 +116,9 @@ PagePointer HeadPath::get_pointer(size_t depth, size_t index) const {
 
 void HeadPath::set_pointer(size_t depth, const PagePointer& pointer) {
   if (depth == 0) {
-    state_.history.get_head().pointer = pointer;
+    store_pointer(&state_.history.get_head().pointer, pointer);
   } else {
-    get_page(depth - 1).overwrite_payload(get_step(depth).index_in_parent, encode_payload(pointer));
+    get_page(depth - 1).set_child(get_step(depth).index_in_parent, pointer);
   }
 }
 
@@ -150,6 +153,7 @@ bool HeadPath::merge_siblings(PageLoader& loader, size_t depth, size_t left_inde
 bool HeadPath::collapse_root() {
   const Page root = get_page(0);
   if (root.is_leaf() || root.get_entry_count() > 1) return false;
+  const std::lock_guard lock(state_.cache.get_structure_latch());
   // The only child has the root's key range, and therefore its stamps.
   state_.history.release_page(std::exchange(state_.history.get_head().pointer, root.get_child(0)));
   return true;
@@ -157,6 +161,7 @@ bool HeadPath::collapse_root() {
 
 void HeadPath::replace_pages(Siblings siblings, std::span<const PageEntry> entries,
                              size_t first_page_size) {
+  const std::lock_guard lock(state_.cache.get_structure_latch());
   const size_t level = get_page(siblings.depth).get_level();
   PagePointer summary;
   for (size_t offset = 0; offset < siblings.page_count; ++offset) {

@@ -1,5 +1,7 @@
 #include "btree/leaf_editor.h"
 
+#include <mutex>
+
 #include "base/log.h"
 
 namespace quorumfs::btree {
@@ -33,9 +35,10 @@ void LeafEditor::put_record(const RecordView& record) {
   PayloadBuffer payload_buffer;
   const PageEntry entry{record.key, encode_payload(record, payload_buffer)};
   const auto [index, is_match] = leaf.search_key(record.key);
+  const std::string_view old_payload = is_match ? leaf.get_payload(index) : "";
+  if (is_match) change_.digest -= hash_record(decode_record({record.key, old_payload}));
+  std::unique_lock lock(get_leaf_latch());
   if (is_match) {
-    const std::string_view old_payload = leaf.get_payload(index);
-    change_.digest -= hash_record(decode_record({record.key, old_payload}));
     if (entry.payload.size() <= old_payload.size()) {
       has_shrunk_ |= entry.payload.size() < old_payload.size();
       return leaf.overwrite_payload(index, entry.payload);
@@ -43,6 +46,7 @@ void LeafEditor::put_record(const RecordView& record) {
     leaf.erase_entry(index);
   }
   if (leaf.insert_entry(index, entry)) return;
+  lock.unlock();
   update_pointers();
   path_.insert_overflow(path_.get_depth(), index, {&entry, 1});
   is_open_ = false;
@@ -97,6 +101,7 @@ Page LeafEditor::get_writable_leaf() {
 void LeafEditor::erase_entry(size_t index, std::string_view key) {
   Page leaf = get_writable_leaf();
   change_.digest -= hash_record(decode_record({key, leaf.get_payload(index)}));
+  const std::lock_guard lock(get_leaf_latch());
   leaf.erase_entry(index);
   has_shrunk_ = true;
 }

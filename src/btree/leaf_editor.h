@@ -29,6 +29,7 @@ class LeafEditor {
  private:
   void open_leaf(std::string_view key);
   Page get_writable_leaf();
+  Latch& get_leaf_latch() { return path_.get_step(path_.get_depth()).frame->leaf_latch; }
   void erase_entry(size_t index, std::string_view key);
   void update_pointers();
   void close_leaf();

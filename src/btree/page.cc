@@ -112,6 +112,14 @@ RecordView decode_record(const PageEntry& entry) {
   }
 }
 
+void store_pointer(void* destination, const PagePointer& pointer) {
+  constexpr size_t kOffset = sizeof(PageNumber);
+  static_assert(offsetof(PagePointer, page_number) == 0);
+  if (std::memcmp(destination, &pointer, kOffset) != 0) std::memcpy(destination, &pointer, kOffset);
+  std::memcpy(static_cast<char*>(destination) + kOffset, encode_payload(pointer).data() + kOffset,
+              sizeof pointer - kOffset);
+}
+
 Digest hash_record(const RecordView& record) {
   char bytes[sizeof(Txid) + sizeof(uint16_t) + kMaxKeySize + kMaxValueSize];
   char* end = append_integer(bytes, record.txid);
@@ -212,6 +220,12 @@ std::string_view Page::get_payload(size_t index) const {
   return {cell.get_tail_data() + get_tail_size(cell.suffix_size), cell.payload_size};
 }
 
+PageNumber Page::get_child_number(size_t index) const {
+  PageNumber page_number = 0;
+  std::memcpy(&page_number, get_payload(index).data(), sizeof page_number);
+  return page_number;
+}
+
 void Page::assign_entries(size_t level, std::span<const PageEntry> entries) {
   std::string_view prefix;
   if (!entries.empty()) {
@@ -251,6 +265,11 @@ void Page::overwrite_payload(size_t index, std::string_view payload) {
   get_header().garbage_size += cell.payload_size - payload.size();
   cell.payload_size = payload.size();
   append_bytes(cell.get_tail_data() + get_tail_size(cell.suffix_size), payload);
+}
+
+void Page::set_child(size_t index, const PagePointer& pointer) {
+  Cell& cell = get_cell(get_slots()[index]);
+  store_pointer(cell.get_tail_data() + get_tail_size(cell.suffix_size), pointer);
 }
 
 void Page::erase_entry(size_t index) {

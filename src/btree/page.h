@@ -34,6 +34,10 @@ inline PagePointer decode_pointer(std::string_view payload) {
   return pointer;
 }
 
+// Writes the page number only if it differs, so that a ConcurrentReader can descend while the loop
+// updates stamps and digests.
+void store_pointer(void* destination, const PagePointer& pointer);
+
 Digest hash_record(const RecordView& record);
 
 size_t get_common_prefix_size(std::string_view left, std::string_view right);
@@ -82,6 +86,9 @@ class Page {
   std::string copy_key(size_t index) const;
   std::string_view get_payload(size_t index) const;
   PagePointer get_child(size_t index) const { return decode_pointer(get_payload(index)); }
+
+  // Reads only the bytes that store_pointer does not write while the page number stays the same.
+  PageNumber get_child_number(size_t index) const;
   RecordView read_record(size_t index, KeyBuffer& buffer) const {
     return decode_record(read_entry(index, buffer));
   }
@@ -94,6 +101,7 @@ class Page {
 
   // `payload` must not be longer than the current one.
   void overwrite_payload(size_t index, std::string_view payload);
+  void set_child(size_t index, const PagePointer& pointer);
   void erase_entry(size_t index);
 
   // The checksum covers the page's number and birth generation, so it also detects a lost or

@@ -1,5 +1,7 @@
 #include "btree/page_cache.h"
 
+#include <mutex>
+
 #include "io/read_retry.h"
 
 namespace quorumfs::btree {
@@ -23,6 +25,7 @@ PageCache::PageCache(Runtime& runtime, std::shared_ptr<File> file, size_t page_s
 }
 
 std::shared_ptr<Frame> PageCache::request_frame(const PagePointer& pointer) {
+  const std::lock_guard lock(structure_latch_);
   std::shared_ptr<Frame>& frame = frames_[pointer.page_number];
   if (frame == nullptr) {
     frame = make_frame(pointer.page_number, pointer.birth_generation);
@@ -39,8 +42,10 @@ Task<Result<std::shared_ptr<Frame>>> PageCache::read_page(const PagePointer& poi
 }
 
 Frame& PageCache::create_frame(PageNumber page_number, Generation birth_generation) {
+  const std::lock_guard lock(structure_latch_);
   discard_frame(page_number);
   Frame& frame = *(frames_[page_number] = make_frame(page_number, birth_generation));
+  frame.is_loaded = true;
   policy_.admit_frame(frame);
   mark_dirty(frame);
   return frame;
@@ -58,6 +63,7 @@ Frame& PageCache::modify_frame(Frame& frame, Generation birth_generation) {
 }
 
 Frame& PageCache::copy_frame(Frame& frame, PageNumber page_number, Generation birth_generation) {
+  const std::lock_guard lock(structure_latch_);
   const std::shared_ptr<Frame> source = frames_.at(frame.page_number);
   if (frame.state == Frame::State::clean && frame.get_page().is_leaf()) {
     discard_frame(frame.page_number);
@@ -76,12 +82,14 @@ Frame& PageCache::copy_frame(Frame& frame, PageNumber page_number, Generation bi
 void PageCache::discard_frame(PageNumber page_number) {
   const auto iterator = frames_.find(page_number);
   if (iterator == frames_.end()) return;
+  const std::lock_guard lock(structure_latch_);
   unlink_frame(*iterator->second);
   frames_.erase(iterator);
   get_lookaside_entry(page_number) = {};
 }
 
 void PageCache::discard_all_frames() {
+  const std::lock_guard lock(structure_latch_);
   for (const auto& [page_number, frame] : frames_) unlink_frame(*frame);
   frames_.clear();
   std::ranges::fill(lookaside_table_, LookasideEntry());
@@ -89,6 +97,7 @@ void PageCache::discard_all_frames() {
 
 void PageCache::evict_frames() {
   while (frames_.size() > frame_limit_) {
+    const std::lock_guard lock(structure_latch_);
     const Frame* const victim = policy_.find_victim(
         [this](const Frame& frame) { return frames_.at(frame.page_number).use_count() == 1; });
     if (victim == nullptr) return;
@@ -116,11 +125,18 @@ void PageCache::finish_write(Frame& frame) {
   policy_.insert_frame(frame);
 }
 
-Frame* PageCache::fill_lookaside_entry(PageNumber page_number) {
+Frame* PageCache::find_loaded_frame(PageNumber page_number) const {
   const auto iterator = frames_.find(page_number);
-  if (iterator == frames_.end() || !iterator->second->is_loaded()) return nullptr;
-  get_lookaside_entry(page_number) = {page_number, iterator->second.get()};
+  if (iterator == frames_.end() || !iterator->second->is_loaded) return nullptr;
   return iterator->second.get();
+}
+
+Frame* PageCache::fill_lookaside_entry(PageNumber page_number) {
+  Frame* const frame = find_loaded_frame(page_number);
+  if (frame == nullptr) return nullptr;
+  const std::lock_guard lock(structure_latch_);
+  get_lookaside_entry(page_number) = {page_number, frame};
+  return frame;
 }
 
 std::shared_ptr<Frame> PageCache::make_frame(PageNumber page_number, Generation birth_generation) {
@@ -192,6 +208,8 @@ Task<> PageCache::load_frame(std::shared_ptr<Frame> frame) {
     discard_frame(frame->page_number);
     co_return;
   }
+  const std::lock_guard lock(structure_latch_);
+  frame->is_loaded = true;
   frame->state = Frame::State::clean;
   policy_.insert_frame(*frame);
   evict_frames();

@@ -37,6 +37,15 @@ class PageCache {
     return entry.page_number == page_number ? entry.frame : fill_lookaside_entry(page_number);
   }
 
+  // Like find_frame, for another thread that holds the structure latch.
+  Frame* find_frame_concurrently(PageNumber page_number) const {
+    const LookasideEntry& entry = lookaside_table_[page_number & (lookaside_table_.size() - 1)];
+    return entry.page_number == page_number ? entry.frame : find_loaded_frame(page_number);
+  }
+
+  // The functions of this class lock it themselves where they need it.
+  StructureLatch& get_structure_latch() { return structure_latch_; }
+
   void record_access(Frame& frame) const { policy_.record_access(frame); }
 
   // Unlike Frame::get_page, it does not wait for a read of `frame`.
@@ -84,6 +93,7 @@ class PageCache {
   LookasideEntry& get_lookaside_entry(PageNumber page_number) {
     return lookaside_table_[page_number & (lookaside_table_.size() - 1)];
   }
+  Frame* find_loaded_frame(PageNumber page_number) const;
   Frame* fill_lookaside_entry(PageNumber page_number);
   std::shared_ptr<Frame> make_frame(PageNumber page_number, Generation birth_generation);
   bool contains_frame(const Frame& frame) const;
@@ -92,16 +102,18 @@ class PageCache {
   Task<Status> read_frame(std::shared_ptr<Frame> frame);
   Task<> load_frame(std::shared_ptr<Frame> frame);
 
+  StructureLatch structure_latch_;
   std::shared_ptr<File> file_;
   const size_t page_size_;
   const size_t frame_limit_;
   // Shared with the frames, because those of a running read or write outlive the cache.
   const std::shared_ptr<BlockPool> frame_pool_;
   EvictionPolicy policy_;
-  AutoUnlinkList<Frame> dirty_frames_;
   absl::flat_hash_map<PageNumber, std::shared_ptr<Frame>> frames_;
   // A direct-mapped index of loaded frames. Page numbers are dense, so it needs few cache lines.
   std::vector<LookasideEntry> lookaside_table_;
+  // A ConcurrentReader reads the members above, and each edit changes those below.
+  alignas(kCacheLineSize) AutoUnlinkList<Frame> dirty_frames_;
   size_t dirty_count_ = 0;
   uint64_t next_dirty_sequence_ = 0;
   uint64_t read_count_ = 0;

@@ -7,7 +7,9 @@ namespace quorumfs::btree {
 // Only an access by a later operation counts, so pages that are read once do not displace the hot
 // ones.
 PageLoader::~PageLoader() {
-  for (const std::shared_ptr<Frame>& frame : held_frames_) frame->usage.access_count = 0;
+  for (const std::shared_ptr<Frame>& frame : held_frames_) {
+    std::atomic_ref(frame->usage.access_count).store(0, std::memory_order_relaxed);
+  }
 }
 
 Frame* PageLoader::find_frame(const PagePointer& pointer) {

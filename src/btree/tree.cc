@@ -1,5 +1,7 @@
 #include "btree/tree.h"
 
+#include <mutex>
+
 #include "btree/checkpoint.h"
 #include "btree/damaged_files.h"
 #include "btree/leaf_editor.h"
@@ -114,6 +116,7 @@ Task<Status> Tree::apply(const ChangeSet& change_set) {
                          change_set.txid, get_txid());
   }
   edit_records(state, change_set, leaves);
+  const std::lock_guard lock(state.cache.get_structure_latch());
   state.history.get_head().txid = change_set.txid;
   if (change_set.creates_snapshot) state.snapshots[change_set.txid] = state.history.pin_head();
   for (const Txid txid : change_set.deleted_snapshots) state.snapshots.erase(txid);
