@@ -37,7 +37,7 @@ class PageCache {
     return entry.page_number == page_number ? entry.frame : fill_lookaside_entry(page_number);
   }
 
-  // Like find_frame, for another thread that holds the structure latch.
+  // Like find_frame, for other threads. They hold the structure latch, or the loop is blocked.
   Frame* find_frame_concurrently(PageNumber page_number) const {
     const LookasideEntry& entry = lookaside_table_[page_number & (lookaside_table_.size() - 1)];
     return entry.page_number == page_number ? entry.frame : find_loaded_frame(page_number);

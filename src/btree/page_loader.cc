@@ -13,21 +13,23 @@ PageLoader::~PageLoader() {
 }
 
 Frame* PageLoader::find_frame(const PagePointer& pointer) {
-  if (Frame* frame = cache_.find_frame(pointer.page_number)) {
+  if (Frame* frame = find_loaded_frame(pointer.page_number)) {
     cache_.record_access(*frame);
     return frame;
   }
-  std::shared_ptr<Frame> frame = cache_.request_frame(pointer);
+  std::shared_ptr<Frame> frame;
+  if (access_ == PageAccess::exclusive) frame = cache_.request_frame(pointer);
   if (misses_.empty() || misses_.back() != frame) misses_.push_back(std::move(frame));
   return nullptr;
 }
 
 Frame* PageLoader::find_leaf(const PagePointer& pointer) {
-  if (Frame* frame = cache_.find_frame(pointer.page_number)) cache_.prefetch_slots(*frame);
+  if (Frame* frame = find_loaded_frame(pointer.page_number)) cache_.prefetch_slots(*frame);
   return find_frame(pointer);
 }
 
 Task<Status> PageLoader::load_misses() {
+  QFS_ASSERT(access_ == PageAccess::exclusive);
   for (const std::shared_ptr<Frame>& frame : std::exchange(misses_, {})) {
     while (frame->state == Frame::State::loading) co_await frame->load_finished.wait();
     QFS_CO_TRY(frame->load_status);
@@ -39,6 +41,11 @@ Task<Status> PageLoader::load_misses() {
 void PageLoader::release_oldest_frames(size_t max_held_count) {
   if (held_frames_.size() <= max_held_count) return;
   held_frames_.erase(held_frames_.begin(), held_frames_.end() - max_held_count / 2);
+}
+
+Frame* PageLoader::find_loaded_frame(PageNumber page_number) {
+  return access_ == PageAccess::exclusive ? cache_.find_frame(page_number)
+                                          : cache_.find_frame_concurrently(page_number);
 }
 
 }  // namespace quorumfs::btree

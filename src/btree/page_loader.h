@@ -12,11 +12,16 @@ namespace quorumfs::btree {
 class PageCache;
 struct Frame;
 
+// With `shared`, an operation changes nothing and cannot load its misses. Several threads may run
+// such operations while the tree's loop is blocked.
+enum class PageAccess : uint8_t { exclusive, shared };
+
 // One operation's access to the page cache. Collects the operation's misses, and protects the pages
 // that it loaded from eviction so that a retry makes progress.
 class PageLoader {
  public:
-  explicit PageLoader(PageCache& cache) : cache_(cache) {}
+  explicit PageLoader(PageCache& cache, PageAccess access = PageAccess::exclusive)
+      : cache_(cache), access_(access) {}
   PageLoader(const PageLoader&) = delete;
   PageLoader& operator=(const PageLoader&) = delete;
   ~PageLoader();
@@ -41,7 +46,10 @@ class PageLoader {
   void release_oldest_frames(size_t max_held_count);
 
  private:
+  Frame* find_loaded_frame(PageNumber page_number);
+
   PageCache& cache_;
+  const PageAccess access_;
   std::vector<std::shared_ptr<Frame>> misses_;
   std::vector<std::shared_ptr<Frame>> held_frames_;
 };

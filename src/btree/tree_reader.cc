@@ -58,8 +58,8 @@ struct RangeScan {
 
 }  // namespace
 
-TreeReader::TreeReader(Tree& tree, PinnedRoot root)
-    : state_(tree.get_state()), root_(std::move(root)), loader_(state_.cache) {}
+TreeReader::TreeReader(Tree& tree, PinnedRoot root, PageAccess access)
+    : state_(tree.get_state()), root_(std::move(root)), loader_(state_.cache, access) {}
 
 Txid TreeReader::get_txid() const { return get_root().txid; }
 

@@ -11,7 +11,8 @@ namespace quorumfs::btree {
 class TreeReader final : public RecordSource {
  public:
   // Reads `root`, or if that is null the live tree, which may advance at each suspension.
-  explicit TreeReader(Tree& tree, PinnedRoot root = nullptr);
+  explicit TreeReader(Tree& tree, PinnedRoot root = nullptr,
+                      PageAccess access = PageAccess::exclusive);
 
   Txid get_txid() const override;
   std::optional<RecordView> find_record(std::string_view key) override;

@@ -4,8 +4,8 @@
 
 namespace quorumfs {
 
-// A thread that relieves an event loop of a stream of CPU-bound work. See Stage, its only user. The
-// destructor waits for the callback that the thread is running.
+// A thread that relieves an event loop of a stream of CPU-bound work, for Stage and ParallelRunner.
+// The destructor waits for the callback that the thread is running.
 class StageThread {
  public:
   using Callback = absl::AnyInvocable<void()>;

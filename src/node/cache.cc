@@ -25,7 +25,7 @@ class Cache final : public ReadNode {
       : ReadNode(environment, std::move(options)),
         ranges_(get_record_capacity(get_options())),
         filler_(environment.runtime, get_server(), ranges_, get_feed(), get_upstream()),
-        executor_(ranges_, filler_, get_upstream()),
+        executor_(environment.runtime, ranges_, filler_, get_upstream()),
         scrubs_(environment.runtime, get_server(),
                 [this](ScrubProgress& progress) { return filler_.scrub_ranges(progress); }) {}
   ~Cache() override { stop_serving(); }

@@ -6,28 +6,42 @@ namespace quorumfs::node {
 namespace {
 
 // Returns true if the client may have opened the file before the access was revoked.
-bool needs_session(const QueryRequest& request, const Result<QueryResponse>& response) {
+bool needs_session(const QueryRequest& request, const QueryResponse& response) {
   const auto uses_descriptor = []<typename T>(const T& query) {
     if constexpr (requires { query.is_open; }) return query.is_open;
     return std::same_as<T, query::SeekExtent>;
   };
-  return response && response->answer.has_error(ErrorCode::access_denied) &&
+  return response.answer.has_error(ErrorCode::access_denied) &&
          std::visit(uses_descriptor, request.query);
+}
+
+// A cache does not follow the records of sessions.
+QueryRequest remove_claim(QueryRequest request) {
+  request.claim = {};
+  return request;
 }
 
 }  // namespace
 
 Task<Result<QueryResponse>> CacheQueryExecutor::run_query(const QueryRequest& request) {
   if (request.view_txid == 0) {
-    replication::CacheReader reader(cache_, filler_);
-    QueryRequest local_request = request;
-    local_request.claim = {};  // A cache does not follow the records of sessions.
+    if (auto response = co_await batcher_.try_query(request)) co_return std::move(*response);
+    replication::CacheReader reader(cache_, &filler_);
+    const QueryRequest local_request = remove_claim(request);
     Result<QueryResponse> response = co_await read_answer(reader, local_request);
-    if (!needs_retained_view(request, response) && !needs_session(request, response)) {
+    if (!response ||
+        (!needs_retained_view(request, *response) && !needs_session(request, *response))) {
       co_return response;
     }
   }
   co_return co_await forward_query(request);
+}
+
+std::optional<QueryResponse> CacheQueryExecutor::answer_from_memory(const QueryRequest& request) {
+  replication::CacheReader reader(cache_, nullptr);
+  QueryResponse response = compute_answer(reader, remove_claim(request));
+  if (reader.has_misses() || needs_session(request, response)) return std::nullopt;
+  return response;
 }
 
 Task<Result<QueryResponse>> CacheQueryExecutor::forward_query(QueryRequest request) {

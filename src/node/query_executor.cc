@@ -68,11 +68,16 @@ QueryResponse answer_lagging_query(btree::RecordSource& source, const QueryReque
 
 }  // namespace
 
+QueryResponse compute_answer(btree::RecordSource& source, const QueryRequest& request,
+                             fs::PathCache* path_cache) {
+  if (request.is_lagging) return answer_lagging_query(source, request);
+  return answer_query(source, request, path_cache);
+}
+
 Task<Result<QueryResponse>> read_answer(btree::RecordSource& source, const QueryRequest& request,
                                         fs::PathCache* path_cache) {
   return btree::run_read(source, [&source, &request, path_cache]() -> Result<QueryResponse> {
-    if (request.is_lagging) return answer_lagging_query(source, request);
-    return answer_query(source, request, path_cache);
+    return compute_answer(source, request, path_cache);
   });
 }
 

@@ -17,20 +17,26 @@ class QueryExecutor {
 
   // Answers from the view that `request` selects, without chunk slices.
   virtual Task<Result<QueryResponse>> run_query(const QueryRequest& request) = 0;
+
+  // The number of queries that a QueryBatcher has answered.
+  virtual uint64_t get_batched_count() const = 0;
 };
+
+// Answers `request` from `source`. The result is meaningless if `source` then has misses.
+QueryResponse compute_answer(btree::RecordSource& source, const QueryRequest& request,
+                             fs::PathCache* path_cache = nullptr);
 
 // Answers `request` from `source`. Fails if `source` cannot be read.
 Task<Result<QueryResponse>> read_answer(btree::RecordSource& source, const QueryRequest& request,
                                         fs::PathCache* path_cache = nullptr);
 
 // True if the client will ask for the rest of a listing or a read at the txid of `response`.
-inline bool needs_retained_view(const QueryRequest& request,
-                                const Result<QueryResponse>& response) {
-  if (!request.retains_view || !response || !response->answer) return false;
-  if (const auto* contents = std::get_if<FileContents>(&*response->answer)) {
+inline bool needs_retained_view(const QueryRequest& request, const QueryResponse& response) {
+  if (!request.retains_view || !response.answer) return false;
+  if (const auto* contents = std::get_if<FileContents>(&*response.answer)) {
     return contents->end_offset < contents->attributes.size;
   }
-  const auto* page = std::get_if<DirectoryPage>(&*response->answer);
+  const auto* page = std::get_if<DirectoryPage>(&*response.answer);
   return page != nullptr && !page->is_last;
 }
 

@@ -51,6 +51,7 @@ Task<Status> QueryService::check_recipient(const PeerIdentity& peer, bool is_off
 
 void QueryService::append_metrics(std::vector<Metric>& metrics) const {
   metrics_.append_metrics(metrics);
+  metrics.emplace_back("batched_queries_total", executor_.get_batched_count());
   metrics.emplace_back("pending_queries", admission_.get_request_count());
   metrics.emplace_back("query_congestion_seconds",
                        to_seconds(admission_.get_congestion_duration()));

@@ -17,6 +17,10 @@ TreeQueryExecutor::TreeQueryExecutor(Runtime& runtime, btree::Tree& tree,
       report_damage_(std::move(report_damage)) {}
 
 Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& request) {
+  if (request.view_txid == 0) {
+    std::optional<QueryResponse> response = co_await batcher_.try_query(request);
+    if (response && response->txid != 0) co_return std::move(*response);
+  }
   btree::TreeReader reader(tree_);
   Result<QueryResponse> response = co_await (
       request.view_txid == 0 ? read_answer(reader, request, path_cache_) : read_view(request));
@@ -28,8 +32,23 @@ Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& req
   if (response->txid == 0) {
     co_return make_error(ErrorCode::unavailable, "the tree was emptied for repair");
   }
-  if (request.view_txid == 0 && needs_retained_view(request, response)) pins_.pin_newest_view();
+  if (request.view_txid == 0 && needs_retained_view(request, *response)) pins_.pin_newest_view();
   co_return response;
+}
+
+std::optional<QueryResponse> TreeQueryExecutor::answer_from_memory(const QueryRequest& request) {
+  btree::TreeReader reader(tree_, nullptr, btree::PageAccess::shared);
+  QueryResponse response = compute_answer(reader, request, path_cache_);
+  if (reader.has_misses()) return std::nullopt;
+  return response;
+}
+
+void TreeQueryExecutor::begin_batch() {
+  if (path_cache_ != nullptr) path_cache_->begin_sharing();
+}
+
+void TreeQueryExecutor::end_batch() {
+  if (path_cache_ != nullptr) path_cache_->end_sharing();
 }
 
 Task<Result<QueryResponse>> TreeQueryExecutor::read_view(const QueryRequest& request) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "btree/tree.h"
+#include "node/query_batcher.h"
 #include "node/query_executor.h"
 #include "replication/pins/pin_service.h"
 #include "replication/resync/tree_service.h"
@@ -9,14 +10,20 @@ namespace quorumfs::node {
 
 // Answers from the tree of a master or a slave: its newest root, a snapshot, or a pinned
 // txid. If the tree cannot be read, a query fails with `unavailable`.
-class TreeQueryExecutor final : public QueryExecutor {
+class TreeQueryExecutor final : public QueryExecutor, private QueryBatcher::Source {
  public:
   TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, replication::PinService& pins,
                     fs::PathCache* path_cache, replication::ReportDamage report_damage);
 
   Task<Result<QueryResponse>> run_query(const QueryRequest& request) override;
+  uint64_t get_batched_count() const override { return batcher_.get_answered_count(); }
 
  private:
+  Txid get_txid() const override { return tree_.get_txid(); }
+  std::optional<QueryResponse> answer_from_memory(const QueryRequest& request) override;
+  void begin_batch() override;
+  void end_batch() override;
+
   Task<Result<QueryResponse>> read_view(const QueryRequest& request);
   Task<Result<QueryResponse>> list_changes(const fs::PastRoot& target,
                                            const query::ListChanges& query);
@@ -28,6 +35,7 @@ class TreeQueryExecutor final : public QueryExecutor {
   replication::PinService& pins_;
   fs::PathCache* const path_cache_;
   const replication::ReportDamage report_damage_;
+  QueryBatcher batcher_{runtime_, *this};
 };
 
 }  // namespace quorumfs::node

@@ -27,6 +27,14 @@ void PathCache::invalidate_binding(const Link& link, InodeId directory) {
   static_cast<Slot&>(name_slot) = get_inode_slot(directory) = {.min_txid = max_txid_ + 1};
 }
 
+void PathCache::end_sharing() {
+  is_shared_ = false;
+  for (const auto& [txid, binding, name] : deferred_bindings_) {
+    name ? add_binding(txid, binding, *name) : add_binding(txid, binding);
+  }
+  deferred_bindings_.clear();
+}
+
 void PathCache::prefetch_binding(InodeId parent, std::string_view name) {
   __builtin_prefetch(&get_name_slot(parent, hash_exact_name(name)));
 }
@@ -53,13 +61,17 @@ std::optional<Binding> PathCache::find_binding(Txid txid, InodeId directory) {
 void PathCache::add_binding(Txid txid, const Binding& binding, std::string_view name) {
   NameSlot& slot = get_name_slot(binding.parent, hash_exact_name(name));
   if (!is_usable(slot, txid) || name.size() > sizeof slot.name) return;
+  if (is_shared_) return defer_binding({txid, binding, std::string(name)});
   if (slot.binding.inode != binding.inode) evict_binding(slot);
   slot.binding = binding;
   slot.name_size = name.copy(slot.name, name.size());
 }
 
 void PathCache::add_binding(Txid txid, const Binding& binding) {
-  if (Slot& slot = get_inode_slot(binding.inode); is_usable(slot, txid)) slot.binding = binding;
+  Slot& slot = get_inode_slot(binding.inode);
+  if (!is_usable(slot, txid)) return;
+  if (is_shared_) return defer_binding({txid, binding});
+  slot.binding = binding;
 }
 
 size_t PathCache::get_slot_index(uint64_t key) {
@@ -98,9 +110,14 @@ std::optional<Binding> PathCache::restore_victim(Txid txid, NameSlot& slot, Inod
   });
   if (position == victims->end()) return std::nullopt;
   const Binding binding = position->binding;
-  victims->erase(position);
+  if (!is_shared_) victims->erase(position);
   add_binding(txid, binding, name);
   return binding;
+}
+
+void PathCache::defer_binding(DeferredBinding binding) {
+  const std::lock_guard lock(deferred_mutex_);
+  deferred_bindings_.push_back(std::move(binding));
 }
 
 std::optional<Binding> PathCache::read_slot(const Slot& slot, Txid txid) const {

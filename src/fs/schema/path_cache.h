@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "btree/huge_page_region.h"
 #include "fs/schema/records.h"
 
@@ -33,6 +35,11 @@ class PathCache {
   // permissions or erases it.
   void invalidate_binding(const Link& link, InodeId directory);
 
+  // Between these calls several threads may find and add bindings, and nothing else may happen. The
+  // additions take effect at the end.
+  void begin_sharing() { is_shared_ = true; }
+  void end_sharing();
+
   // Each starts to load the slot that find_binding reads into the CPU cache.
   void prefetch_binding(InodeId parent, std::string_view name);
   void prefetch_binding(InodeId directory);
@@ -62,6 +69,12 @@ class PathCache {
   };
   using VictimList = std::vector<Victim>;  // Oldest first.
 
+  struct DeferredBinding {
+    Txid txid = 0;
+    Binding binding;
+    std::optional<std::string> name;
+  };
+
   static constexpr int kSlotIndexBits = 16;
 
   struct Tables {
@@ -77,6 +90,7 @@ class PathCache {
   void evict_binding(const NameSlot& slot);
   std::optional<Binding> restore_victim(Txid txid, NameSlot& slot, InodeId parent,
                                         std::string_view name);
+  void defer_binding(DeferredBinding binding);
   std::optional<Binding> read_slot(const Slot& slot, Txid txid) const;
 
   bool is_usable(const Slot& slot, Txid txid) const {
@@ -88,6 +102,9 @@ class PathCache {
   size_t max_slot_victim_count_ = 1;
   Txid min_txid_ = 0;
   Txid max_txid_ = 0;
+  bool is_shared_ = false;
+  std::mutex deferred_mutex_;
+  std::vector<DeferredBinding> deferred_bindings_;  // Guarded by deferred_mutex_.
 };
 
 }  // namespace quorumfs::fs

@@ -34,11 +34,12 @@ void CacheReader::scan_records(std::string_view begin, std::string_view end, Vis
 
 Task<Status> CacheReader::load_misses() {
   if (!pin_.is_linked()) cache_.add_pin(pin_);
-  return filler_.load_ranges(std::exchange(missed_keys_, {}));
+  return filler_->load_ranges(std::exchange(missed_keys_, {}));
 }
 
 const RecordRange* CacheReader::find_readable_range(std::string_view key) {
-  const auto [state, range] = cache_.find_range(key);
+  const auto [state, range] =
+      filler_ != nullptr ? cache_.find_range(key) : cache_.find_shared_range(key);
   if (state == RangeCache::State::readable) return range;
   missed_keys_.emplace_back(key);
   return nullptr;

@@ -8,7 +8,9 @@ namespace quorumfs::replication {
 // Reads the newest transaction of a RangeCache. A key outside the readable ranges is a miss.
 class CacheReader final : public btree::RecordSource {
  public:
-  CacheReader(RangeCache& cache, RangeFiller& filler) : cache_(cache), filler_(filler) {}
+  // Readers without a `filler` cannot load their misses. Several threads may use one each while the
+  // cache's loop is blocked.
+  CacheReader(RangeCache& cache, RangeFiller* filler) : cache_(cache), filler_(filler) {}
 
   Txid get_txid() const override { return cache_.get_txid(); }
   std::optional<btree::RecordView> find_record(std::string_view key) override;
@@ -21,7 +23,7 @@ class CacheReader final : public btree::RecordSource {
   const RecordRange* find_readable_range(std::string_view key);
 
   RangeCache& cache_;
-  RangeFiller& filler_;
+  RangeFiller* const filler_;
   std::vector<std::string> missed_keys_;
   RangeCache::Pin pin_;
 };

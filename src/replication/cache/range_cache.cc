@@ -1,6 +1,7 @@
 #include "replication/cache/range_cache.h"
 
 #include "base/units.h"
+#include "btree/key_range.h"
 
 namespace quorumfs::replication {
 namespace {
@@ -17,8 +18,14 @@ RangeCache::Lookup RangeCache::find_range(std::string_view key) {
   Entry* entry = find_entry(key);
   if (entry == nullptr) return {};
   mark_used(*entry);
-  if (entry->is_stale) return {State::stale, &entry->range};
-  return {entry->range.change_txid > txid_ ? State::pending : State::readable, &entry->range};
+  return make_lookup(*entry);
+}
+
+RangeCache::Lookup RangeCache::find_shared_range(std::string_view key) const {
+  Entry* entry = find_entry(key);
+  if (entry == nullptr) return {};
+  if (!entry->has_shared_use) entry->has_shared_use.store(true, std::memory_order_relaxed);
+  return make_lookup(*entry);
 }
 
 std::optional<std::string_view> RangeCache::find_next_range(std::string_view key) const {
@@ -100,7 +107,12 @@ RangeCache::Entry* RangeCache::find_entry(std::string_view key) const {
   const auto next = entries_.upper_bound(key);
   if (next == entries_.begin()) return nullptr;
   Entry* entry = std::prev(next)->second.get();
-  return entry->range.keys.contains(key) ? entry : nullptr;
+  return btree::is_before_end(key, entry->range.keys.end) ? entry : nullptr;
+}
+
+RangeCache::Lookup RangeCache::make_lookup(const Entry& entry) const {
+  if (entry.is_stale) return {State::stale, &entry.range};
+  return {entry.range.change_txid > txid_ ? State::pending : State::readable, &entry.range};
 }
 
 Txid RangeCache::get_last_valid_txid(const Entry& entry) const {
@@ -116,6 +128,7 @@ RangeCache::Entry& RangeCache::add_entry(RecordRange range) {
 }
 
 void RangeCache::mark_used(Entry& entry) {
+  entry.has_shared_use.store(false, std::memory_order_relaxed);
   entry.use_number = next_use_number_++;
   entry.unlink();
   eviction_order_.push_back(entry);
@@ -133,7 +146,11 @@ void RangeCache::split_entry(Entry& entry) {
 
 void RangeCache::evict_entries() {
   while (size_ > capacity_) {
-    const Entry& entry = eviction_order_.front();
+    Entry& entry = eviction_order_.front();
+    if (entry.has_shared_use) {
+      mark_used(entry);
+      continue;
+    }
     const bool is_pinned = !pins_.empty() && entry.use_number >= pins_.front().first_use_number;
     if (is_pinned && size_ <= capacity_ + kMaxExcessSize) return;
     take_range(entry.range.keys.begin);

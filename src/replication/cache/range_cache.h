@@ -2,7 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
+
 #include "base/notifier.h"
+#include "btree/key_order.h"
 #include "replication/cache/record_range.h"
 
 namespace quorumfs::replication {
@@ -39,6 +42,10 @@ class RangeCache {
   // Finds the range that contains `key` and marks it as recently used.
   Lookup find_range(std::string_view key);
 
+  // Like find_range, for several threads while no other function runs. The range moves in the
+  // eviction order only when it is about to be evicted.
+  Lookup find_shared_range(std::string_view key) const;
+
   // Returns the first key of the first range that begins at or after `key`.
   std::optional<std::string_view> find_next_range(std::string_view key) const;
 
@@ -67,11 +74,20 @@ class RangeCache {
   struct Entry : AutoUnlinkHook {
     RecordRange range;
     bool is_stale = false;
+    std::atomic<bool> has_shared_use = false;
     uint64_t size = 0;
     uint64_t use_number = 0;
   };
 
+  struct KeyOrder {
+    using is_transparent = void;
+    bool operator()(std::string_view left, std::string_view right) const {
+      return btree::compare_keys(left, right) < 0;
+    }
+  };
+
   Entry* find_entry(std::string_view key) const;
+  Lookup make_lookup(const Entry& entry) const;
   Txid get_last_valid_txid(const Entry& entry) const;
   Entry& add_entry(RecordRange range);
   void mark_used(Entry& entry);
@@ -85,7 +101,7 @@ class RangeCache {
   uint64_t next_use_number_ = 0;
   AutoUnlinkList<Entry> eviction_order_;
   AutoUnlinkList<Pin> pins_;
-  absl::btree_map<std::string, std::unique_ptr<Entry>, std::less<>> entries_;  // By first key.
+  absl::btree_map<std::string, std::unique_ptr<Entry>, KeyOrder> entries_;  // By first key.
 };
 
 }  // namespace quorumfs::replication

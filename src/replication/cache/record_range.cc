@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "btree/key_order.h"
 #include "btree/page.h"
 
 namespace quorumfs::replication {
@@ -29,8 +30,10 @@ Status validate_range(const RecordRange& range) {
 }
 
 size_t find_lower_bound(const RecordRange& range, std::string_view key) {
-  return std::ranges::lower_bound(range.records, key, {}, &btree::DiffRecord::key) -
-         range.records.begin();
+  const auto is_below = [&](const btree::DiffRecord& record) {
+    return btree::compare_keys(record.key, key) < 0;
+  };
+  return std::ranges::partition_point(range.records, is_below) - range.records.begin();
 }
 
 std::span<const btree::DiffRecord> select_records(const RecordRange& range,
