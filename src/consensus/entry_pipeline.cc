@@ -18,31 +18,35 @@ EntryPipeline::EntryPipeline(Runtime& runtime, Replica& replica, StateMachine& s
       replica_(replica),
       state_machine_(state_machine),
       callbacks_(std::move(callbacks)) {
-  tasks_.spawn(run_execution());
+  tasks_.spawn(follow_executions());
   tasks_.spawn(run_apply());
 }
 
 void EntryPipeline::run_step() {
   report_commits();
-  if (can_execute_entry()) execution_needed_.notify_all();
+  start_executions();
   if (!state_.needs_resync()) prefetch_entries();
 }
 
-bool EntryPipeline::can_execute_entry() const {
-  return is_execution_valid() && executed_.txid < state_.log.get_last().txid &&
-         state_machine_.can_execute_entry();
+void EntryPipeline::start_executions() {
+  while (is_execution_valid() && started_.txid < state_.log.get_last().txid &&
+         state_machine_.can_start_execution()) {
+    const EntryPointer entry = state_.log.get_entry(started_.txid + 1);
+    started_ = entry->position;
+    state_machine_.start_execution(entry);
+  }
 }
 
 void EntryPipeline::report_commits() {
   if (!is_execution_valid()) return apply_needed_.notify_all();
-  while (reported_txid_ < std::min(executed_.txid, state_.log.get_commit_txid())) {
+  while (reported_txid_ < std::min(executed_txid_, state_.log.get_commit_txid())) {
     state_machine_.report_commit(state_.log.get_position(++reported_txid_));
     apply_needed_.notify_all();
   }
 }
 
 void EntryPipeline::prefetch_entries() {
-  const Txid start_txid = std::max(executed_.txid, state_.log.get_base().txid);
+  const Txid start_txid = std::max(executed_txid_, state_.log.get_base().txid);
   const Txid last_txid = std::min(state_.log.get_last().txid, start_txid + kMaxPrefetchDistance);
   prefetched_txid_ = std::max(std::min(prefetched_txid_, last_txid), start_txid);
   for (size_t count = 0; prefetched_txid_ < last_txid && count < kMaxStepPrefetchCount;) {
@@ -53,36 +57,22 @@ void EntryPipeline::prefetch_entries() {
   }
 }
 
-// Both stages are long, so each starts after the messages and the write of a step.
-Task<> EntryPipeline::run_execution() {
+Task<> EntryPipeline::follow_executions() {
   while (true) {
-    while (!can_execute_entry()) co_await execution_needed_.wait();
-    co_await runtime_.yield();
-    co_await execute_entries();
-  }
-}
-
-Task<> EntryPipeline::execute_entries() {
-  const MonotonicTime end_time = runtime_.get_time() + kMaxSliceDuration;
-  while (can_execute_entry()) {
-    const EntryPointer entry = state_.log.get_entry(executed_.txid + 1);
-    is_executing_ = true;
-    const Status status = co_await state_machine_.execute_entry(*entry);
-    is_executing_ = false;
-    if (status) {
-      executed_ = entry->position;
+    if (const Result<LogPosition> position = co_await state_machine_.wait_for_execution()) {
+      executed_txid_ = position->txid;
     } else {
-      QFS_LOG(error, "cannot execute txid={}: {}", entry->position.txid, status.error());
+      QFS_LOG(error, "cannot execute txid={}: {}", executed_txid_ + 1, position.error());
       callbacks_.request_resync();
     }
     report_commits();
-    if (runtime_.get_time() >= end_time) co_return;
   }
 }
 
+// Apply is long, so it starts after the messages and the write of a step.
 Task<> EntryPipeline::run_apply() {
   while (true) {
-    if (!is_execution_valid() && !is_executing_) {
+    if (!is_execution_valid()) {
       co_await restart_execution();
     } else if (can_apply_entry()) {
       co_await runtime_.yield();
@@ -113,11 +103,13 @@ Task<> EntryPipeline::apply_entries() {
 }
 
 Task<> EntryPipeline::restart_execution() {
+  is_restarting_ = true;
   state_machine_.discard_executed_entries();
   while (state_.needs_resync()) co_await resync_state();
-  executed_ = state_.applied;
-  reported_txid_ = executed_.txid;
-  QFS_ASSERT(is_execution_valid(), "the log lacks the applied entry: txid={}", executed_.txid);
+  is_restarting_ = false;
+  started_ = state_.applied;
+  executed_txid_ = reported_txid_ = started_.txid;
+  QFS_ASSERT(is_execution_valid(), "the log lacks the applied entry: txid={}", started_.txid);
   callbacks_.request_step();
 }
 

@@ -28,19 +28,18 @@ class EntryPipeline {
   Notifier& get_epoch_notifier() { return epoch_changed_; }
 
  private:
-  // False if the executed entries must be discarded.
+  // False if the started entries must be discarded.
   bool is_execution_valid() const {
-    return !state_.needs_resync() && state_.log.contains(executed_);
+    return !is_restarting_ && !state_.needs_resync() && state_.log.contains(started_);
   }
-  bool can_execute_entry() const;
   bool can_apply_entry() const {
     return is_execution_valid() && state_.applied.txid < reported_txid_;
   }
 
+  void start_executions();
   void report_commits();
   void prefetch_entries();
-  Task<> run_execution();
-  Task<> execute_entries();
+  Task<> follow_executions();
   Task<> run_apply();
   Task<> apply_entries();
   Task<> restart_execution();
@@ -51,11 +50,11 @@ class EntryPipeline {
   const ReplicaState& state_ = replica_.get_state();
   StateMachine& state_machine_;
   const Callbacks callbacks_;
-  LogPosition executed_ = state_.applied;
-  Txid reported_txid_ = executed_.txid;  // See StateMachine::report_commit.
+  LogPosition started_ = state_.applied;
+  Txid executed_txid_ = started_.txid;
+  Txid reported_txid_ = started_.txid;  // See StateMachine::report_commit.
   Txid prefetched_txid_ = 0;
-  bool is_executing_ = false;
-  Notifier execution_needed_;
+  bool is_restarting_ = false;
   Notifier apply_needed_;
   Notifier epoch_changed_;
   TaskScope tasks_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/result.h"
 #include "base/task.h"
 #include "consensus/log_entry.h"
@@ -7,8 +9,8 @@
 namespace quorumfs::consensus {
 
 // What the replicated log drives. Each entry is executed, reported as committed and applied, and
-// each of these stages takes the entries in order. One execute_entry and one apply_entry may run at
-// the same time, but neither beside resync_state. None is cancelled before the log is destroyed.
+// each of these stages takes the entries in order. Execution and one apply_entry may run at the
+// same time, but neither beside resync_state. No task is cancelled before the log is destroyed.
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -16,14 +18,18 @@ class StateMachine {
   // All zero before the first entry.
   virtual const AppliedState& get_applied_state() const = 0;
 
-  // If it is false, the next execute_entry must wait for an apply_entry.
-  virtual bool can_execute_entry() const = 0;
+  // If it is false, the next start_execution must wait for an apply_entry.
+  virtual bool can_start_execution() const = 0;
 
-  // Computes the effect of an entry that may never commit, so only later executions may see it. An
-  // error means that the local state is damaged; the log then calls resync_state.
-  virtual Task<Status> execute_entry(const LogEntry& entry) = 0;
+  // Starts to compute the effect of an entry, after that of the earlier ones. The entry may never
+  // commit, so only later executions may see its effect.
+  virtual void start_execution(std::shared_ptr<const LogEntry> entry) = 0;
 
-  // Forgets the entries that are executed but not applied. The log calls it after a truncation and
+  // Waits until the next entry is executed, and returns its position. An error means that the local
+  // state is damaged; the log then calls resync_state.
+  virtual Task<Result<LogPosition>> wait_for_execution() = 0;
+
+  // Forgets the entries that are started but not applied. The log calls it after a truncation and
   // before resync_state.
   virtual void discard_executed_entries() = 0;
 

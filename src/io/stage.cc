@@ -18,8 +18,25 @@ void Stage::Transfer::await_suspend(std::coroutine_handle<> coroutine) const {
   });
 }
 
+bool Stage::WorkAwaiter::await_suspend(std::coroutine_handle<> coroutine) const {
+  Stage& owner = stage;
+  const bool was_on_thread = std::exchange(owner.is_on_thread_, false);
+  owner.work_waiter_.coroutine = coroutine;
+  WorkState state = WorkState::running;
+  if (owner.work_state_.compare_exchange_strong(state, WorkState::waiting)) return true;
+  owner.work_state_.exchange(WorkState::running);
+  owner.is_on_thread_ = was_on_thread;
+  return false;
+}
+
 Stage::Stage(Runtime& runtime, const char* thread_name)
     : runtime_(runtime), thread_(runtime.create_stage_thread(thread_name)) {}
+
+void Stage::notify_work() {
+  if (work_state_.exchange(WorkState::notified) != WorkState::waiting) return;
+  work_state_ = WorkState::running;
+  work_waiter_.wake();
+}
 
 Task<> Stage::yield() {
   if (is_on_thread_) {
@@ -42,6 +59,8 @@ void Stage::cancel_work() {
   const std::lock_guard lock(cancelled->mutex);
   cancellation_ = std::make_shared<Cancellation>();
   is_on_thread_ = false;
+  work_state_ = WorkState::running;
+  work_waiter_.unlink();
 }
 
 }  // namespace quorumfs

@@ -25,6 +25,12 @@ class Stage {
     bool targets_thread;
   };
 
+  struct [[nodiscard]] WorkAwaiter : std::suspend_always {
+    bool await_suspend(std::coroutine_handle<> coroutine) const;
+
+    Stage& stage;
+  };
+
   Stage(Runtime& runtime, const char* thread_name);
   ~Stage() { cancel_work(); }
 
@@ -32,9 +38,15 @@ class Stage {
   bool should_offload() { return thread_->should_offload(); }
   Transfer move_to_thread() { return {*this, false, true}; }
 
-  // The coroutine calls these four on either thread.
+  void notify_work();
+
+  // The coroutine calls the next five on either thread.
   bool is_on_thread() const { return is_on_thread_; }
   Transfer move_to_loop() { return {*this, !is_on_thread_, false}; }
+
+  // Continues at once if notify_work was called since the last wait. Otherwise the next call
+  // resumes the coroutine on the loop, possibly before the callbacks of call_on_loop have run.
+  WorkAwaiter wait_for_work() { return {{}, *this}; }
 
   // Lets the loop handle its events, or cancel_work proceed. The coroutine stays on its thread.
   Task<> yield();
@@ -53,7 +65,11 @@ class Stage {
     std::atomic<bool> is_cancelled = false;
   };
 
+  enum class WorkState : uint8_t { running, notified, waiting };
+
   Runtime& runtime_;
+  std::atomic<WorkState> work_state_ = WorkState::running;
+  Waiter work_waiter_;
   std::shared_ptr<Cancellation> cancellation_ = std::make_shared<Cancellation>();
   bool is_on_thread_ = false;  // Belongs to the thread that runs the coroutine.
   const std::unique_ptr<StageThread> thread_;

@@ -10,8 +10,8 @@ namespace quorumfs::node {
 // older view: those of a snapshot or a pinned txid, and listings of several pages.
 class CacheQueryExecutor final : public QueryExecutor, private QueryBatcher::Source {
  public:
-  CacheQueryExecutor(Runtime& runtime, replication::RangeCache& cache, replication::RangeFiller& filler,
-                     replication::Upstream& upstream)
+  CacheQueryExecutor(Runtime& runtime, replication::RangeCache& cache,
+                     replication::RangeFiller& filler, replication::Upstream& upstream)
       : cache_(cache), filler_(filler), upstream_(upstream), batcher_(runtime, *this) {}
 
   Task<Result<QueryResponse>> run_query(const QueryRequest& request) override;

@@ -44,8 +44,11 @@ class Master final : public Node, private consensus::StateMachine {
 
  private:
   const consensus::AppliedState& get_applied_state() const override { return applied_state_; }
-  bool can_execute_entry() const override { return executions_.can_execute_entry(); }
-  Task<Status> execute_entry(const consensus::LogEntry& entry) override;
+  bool can_start_execution() const override { return !executions_.is_full(); }
+  void start_execution(std::shared_ptr<const consensus::LogEntry> entry) override {
+    executions_.add_entry(std::move(entry));
+  }
+  Task<Result<consensus::LogPosition>> wait_for_execution() override;
   void discard_executed_entries() override { executions_.discard_entries(); }
   void report_commit(const consensus::LogPosition& position) override {
     if (mutations_) mutations_->deliver_results(executions_.get_effects(position).results);
@@ -107,7 +110,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       options_(std::move(options)),
       tree_(std::move(tree)),
       server_(runtime_, environment.network),
-      executions_(runtime_, fs::make_source_opener(*tree_)),
+      executions_(runtime_, *tree_, options_.page_cache_size / 8),
       prefetcher_(fs::make_source_opener(*tree_), executions_.get_path_cache()),
       feed_(runtime_, server_, options_.feed_size,
             [this] { return replication::FeedRoute{is_live()}; }),
@@ -122,7 +125,6 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       scrubs_(runtime_, server_, std::bind_front(&Master::run_scrub, this)) {}
 
 Task<Status> Master::open_and_serve() {
-  executions_.get_path_cache().limit_victim_size(options_.page_cache_size / 8);
   QFS_CO_TRY(co_await load_applied_state());
   QFS_CO_TRY(co_await volume_marker_.load_volume());
   QFS_CO_TRY(co_await open_full_copy());
@@ -184,6 +186,7 @@ NodeStatus Master::get_status() {
   status.metrics.emplace_back("clock_error_seconds", to_seconds(log.clock_error));
   status.metrics.emplace_back("term", log.term);
   status.metrics.emplace_back("takeovers_total", log.takeover_count);
+  status.metrics.emplace_back("offloaded_transactions_total", executions_.get_offloaded_count());
   status.metrics.emplace_back("log_write_seconds", to_seconds(log.disk_latency));
   if (status.state == NodeState::serving) {
     status.metrics.emplace_back("lag_transactions", std::max(log.commit_txid, txid) - txid);
@@ -210,15 +213,14 @@ Task<> Master::shut_down() {
   co_await full_copy_->wait_for_checkpoint();
 }
 
-Task<Status> Master::execute_entry(const consensus::LogEntry& entry) {
-  if (const Status status = co_await executions_.execute_entry(entry); !status) {
-    co_return co_await handle_read_error(status.error());
-  }
+Task<Result<consensus::LogPosition>> Master::wait_for_execution() {
+  const Result<consensus::LogPosition> position = co_await executions_.wait_for_execution();
+  if (!position) co_return co_await handle_read_error(position.error());
   if (mutations_) {
-    mutations_->send_tentative_results(entry.position, executions_.get_newest_membership(),
-                                       executions_.get_effects(entry.position).results);
+    mutations_->send_tentative_results(*position, executions_.get_newest_membership(),
+                                       executions_.get_effects(*position).results);
   }
-  co_return {};
+  co_return position;
 }
 
 Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {

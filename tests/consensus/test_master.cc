@@ -45,11 +45,25 @@ Task<> TestProcess::write_checkpoint(AppliedState state) {
   checkpoint_txid_ = state.position.txid;
 }
 
-Task<Status> TestProcess::execute_entry(const LogEntry& entry) {
-  if (machine_.get_random().draw_bool(0.01)) co_await machine_.sleep_for(100us);
-  EXPECT_EQ(entry.position.txid, applied_.position.txid + executed_.size() + 1);
-  executed_.push_back(entry);
-  co_return {};
+void TestProcess::start_execution(std::shared_ptr<const LogEntry> entry) {
+  EXPECT_EQ(entry->position.txid, applied_.position.txid + executed_.size() + started_.size() + 1);
+  started_.push_back(*entry);
+  execution_started_.notify_all();
+}
+
+Task<Result<LogPosition>> TestProcess::wait_for_execution() {
+  do {
+    if (started_.empty()) co_await execution_started_.wait();
+    if (machine_.get_random().draw_bool(0.01)) co_await machine_.sleep_for(100us);
+  } while (started_.empty());
+  executed_.push_back(std::move(started_.front()));
+  started_.pop_front();
+  co_return executed_.back().position;
+}
+
+void TestProcess::discard_executed_entries() {
+  started_.clear();
+  executed_.clear();
 }
 
 void TestProcess::report_commit(const LogPosition& position) {

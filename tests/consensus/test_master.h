@@ -34,9 +34,10 @@ class TestProcess final : public StateMachine {
   void spawn_task(Task<> task) { tasks_.spawn(std::move(task)); }
 
   const AppliedState& get_applied_state() const override { return applied_; }
-  bool can_execute_entry() const override { return executed_.size() < 8; }
-  Task<Status> execute_entry(const LogEntry& entry) override;
-  void discard_executed_entries() override { executed_.clear(); }
+  bool can_start_execution() const override { return started_.size() + executed_.size() < 8; }
+  void start_execution(std::shared_ptr<const LogEntry> entry) override;
+  Task<Result<LogPosition>> wait_for_execution() override;
+  void discard_executed_entries() override;
   void report_commit(const LogPosition& position) override;
   Task<Status> apply_entry(const LogEntry& entry) override;
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
@@ -52,6 +53,8 @@ class TestProcess final : public StateMachine {
   RpcServer server_;
   AppliedState applied_;
   std::deque<LogEntry> executed_;  // The entries after `applied_`.
+  std::deque<LogEntry> started_;   // The entries after those.
+  Notifier execution_started_;
   std::shared_ptr<File> checkpoint_file_;
   Semaphore checkpoint_mutex_{1};
   Txid checkpoint_txid_ = 0;

@@ -1,5 +1,6 @@
 #include "fs/apply/execution_queue.h"
 
+#include "btree/tree_reader.h"
 #include "test_volume.h"
 
 namespace quorumfs::fs {
@@ -58,14 +59,23 @@ class ExecutionQueueTest : public testing::Test {
     AppliedEntry expected = simulation.run_task(serial_applier.apply_entry(entry)).value();
     serial_tree.apply_changes(expected.changes.change_set);
 
-    while (!queue.can_execute_entry()) apply_oldest_entry();
-    EXPECT_TRUE(simulation.run_task(queue.execute_entry(entry)));
+    if (queue.is_full()) apply_oldest_entry();
+    execute_entry(entry);
     EXPECT_EQ(encode_to_string(queue.get_effects(entry.position).changes.change_set),
               encode_to_string(expected.changes.change_set));
     return expected;
   }
 
-  void apply_oldest_entry() { tree.apply_changes(queue.take_oldest_effects().changes.change_set); }
+  void execute_entry(const consensus::LogEntry& entry) {
+    queue.add_entry(std::make_shared<consensus::LogEntry>(entry));
+    EXPECT_EQ(simulation.run_task(queue.wait_for_execution()).value(), entry.position);
+  }
+
+  void apply_oldest_entry() {
+    const AppliedEntry& effects = queue.get_effects({1, tree.get_txid() + 1});
+    EXPECT_TRUE(simulation.run_task(tree.apply(effects.changes.change_set)));
+    queue.take_oldest_effects();
+  }
 
   void apply_all_entries() {
     while (tree.get_txid() < serial_tree.get_txid()) apply_oldest_entry();
@@ -77,8 +87,11 @@ class ExecutionQueueTest : public testing::Test {
   TestClient client;
   MemoryTree serial_tree{0};
   Applier serial_applier{machine, serial_tree.get_opener()};
-  MemoryTree tree{0.05};
-  ExecutionQueue queue{machine, tree.get_opener()};
+  const btree::TreeOptions options{.page_size = btree::kMinPageSize, .cache_size = 0};
+  const std::unique_ptr<btree::Tree> owned_tree =
+      simulation.run_task(btree::Tree::open(machine, machine.get_disk(), options)).value();
+  btree::Tree& tree = *owned_tree;
+  ExecutionQueue queue{machine, tree, 0};
 };
 
 TEST_F(ExecutionQueueTest, ChangesEqualThoseOfSerialApply) {
@@ -88,7 +101,17 @@ TEST_F(ExecutionQueueTest, ChangesEqualThoseOfSerialApply) {
     if (random.draw_bool(0.02)) apply_all_entries();
   }
   apply_all_entries();
-  EXPECT_EQ(tree.get_records(), serial_tree.get_records());
+  btree::TreeReader reader(tree);
+  MemoryTree::Records records;
+  const auto read_records = [&] {
+    reader.scan_records("", "", [&](const btree::RecordView& record) {
+      records[std::string(record.key)] = record.value;
+      return true;
+    });
+    return Status();
+  };
+  EXPECT_TRUE(simulation.run_task(btree::run_read(reader, read_records)));
+  EXPECT_EQ(records, serial_tree.get_records());
 }
 
 TEST_F(ExecutionQueueTest, DiscardedEntriesLeaveNoTrace) {
@@ -96,7 +119,7 @@ TEST_F(ExecutionQueueTest, DiscardedEntriesLeaveNoTrace) {
     apply_all_entries();
     for (const Txid txid : {tree.get_txid() + 1, tree.get_txid() + 2}) {
       const auto entry = make_entry({2, txid}, {draw_command(), draw_command(), draw_command()});
-      ASSERT_TRUE(simulation.run_task(queue.execute_entry(entry)));
+      execute_entry(entry);
     }
     queue.discard_entries();
     for (int index = 0; index < 4; ++index) commit_entry({draw_command(), draw_command()});
@@ -105,9 +128,19 @@ TEST_F(ExecutionQueueTest, DiscardedEntriesLeaveNoTrace) {
 
 TEST_F(ExecutionQueueTest, WaitsUntilTheTreeHoldsASnapshot) {
   commit_entry({client.make_mutation(operation::CreateSnapshot{"snapshot"})});
-  EXPECT_FALSE(queue.can_execute_entry());
+  queue.add_entry(std::make_shared<consensus::LogEntry>(
+      make_entry({1, serial_tree.get_txid() + 1}, {draw_command()})));
+  bool is_executed = false;
+  const auto wait_for_execution = [&]() -> Task<> {
+    is_executed = (co_await queue.wait_for_execution()).has_value();
+  };
+  TaskScope tasks;
+  tasks.spawn(wait_for_execution());
+  simulation.run_for(1s);
+  EXPECT_FALSE(is_executed);
   apply_all_entries();
-  EXPECT_TRUE(queue.can_execute_entry());
+  simulation.run_for(1s);
+  EXPECT_TRUE(is_executed);
 }
 
 TEST_F(ExecutionQueueTest, VolumeFollowsTheTreeAndMembershipTheNewestEntry) {

@@ -107,7 +107,8 @@ void prefetch_directories(PathCache& path_cache, const DecodedRecords& records,
   }
 }
 
-Task<Result<std::vector<CommandResult>>> run_commands(Runtime& runtime, Transaction& transaction,
+Task<Result<std::vector<CommandResult>>> run_commands(const Applier::Yield& yield,
+                                                      Transaction& transaction,
                                                       PathCache& path_cache,
                                                       const DecodedRecords& records,
                                                       ResultTable& result_table, WallTime timestamp,
@@ -129,7 +130,7 @@ Task<Result<std::vector<CommandResult>>> run_commands(Runtime& runtime, Transact
     commands = commands.subspan(1);
     if (transaction.get_access_count() >= slice_end) {
       slice_end = transaction.get_access_count() + kSliceAccessCount;
-      co_await runtime.yield();
+      co_await yield();
     }
   }
   co_return results;
@@ -143,8 +144,11 @@ struct Applier::Caches {
   ResultTable results;
 };
 
+Applier::Applier(Yield yield, SourceOpener open_source)
+    : yield_(std::move(yield)), open_source_(std::move(open_source)) {}
+
 Applier::Applier(Runtime& runtime, SourceOpener open_source)
-    : runtime_(runtime), open_source_(std::move(open_source)) {}
+    : Applier([&runtime]() -> Task<> { co_await runtime.yield(); }, std::move(open_source)) {}
 
 Applier::~Applier() = default;
 
@@ -181,7 +185,7 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
   transaction.set_savepoint();
 
   std::vector<CommandResult> results =
-      QFS_CO_TRY(co_await run_commands(runtime_, transaction, path_cache_, caches->records,
+      QFS_CO_TRY(co_await run_commands(yield_, transaction, path_cache_, caches->records,
                                        caches->results, entry.timestamp, commands));
   QFS_CO_TRY(transaction.get_status());
   caches->results.flush_results(transaction);

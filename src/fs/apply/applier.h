@@ -16,6 +16,10 @@ namespace quorumfs::fs {
 // must not change meanwhile. On a master, "the tree" includes the ExecutionQueue.
 class Applier {
  public:
+  // Awaited between the slices of a long entry.
+  using Yield = std::function<Task<>()>;
+
+  Applier(Yield yield, SourceOpener open_source);
   Applier(Runtime& runtime, SourceOpener open_source);
   Applier(Runtime& runtime, btree::Tree& tree) : Applier(runtime, make_source_opener(tree)) {}
   ~Applier();
@@ -41,7 +45,7 @@ class Applier {
  private:
   struct Caches;
 
-  Runtime& runtime_;
+  Yield yield_;
   SourceOpener open_source_;
   std::unique_ptr<Caches> caches_;
   PathCache path_cache_;

@@ -133,6 +133,11 @@ class PendingChanges::Source final : public btree::RecordSource {
   const std::unique_ptr<btree::RecordSource> tree_;
 };
 
+void PendingChanges::pop_changes(Txid tree_txid) {
+  while (!layers_.empty() && layers_.front().get_change_set().txid <= tree_txid)
+    layers_.pop_front();
+}
+
 std::unique_ptr<btree::RecordSource> PendingChanges::open_source(
     std::unique_ptr<btree::RecordSource> tree) {
   if (layers_.empty()) return tree;

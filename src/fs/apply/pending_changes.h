@@ -10,21 +10,21 @@ namespace quorumfs::fs {
 // The ChangeSets of consecutive transactions that are executed, but not in the tree yet.
 class PendingChanges {
  public:
-  // `change_set` must stay valid until it is removed.
-  void push_changes(const btree::ChangeSet& change_set) { layers_.emplace_back(change_set); }
+  void push_changes(btree::OwnedChangeSet changes) { layers_.emplace_back(std::move(changes)); }
 
-  // Removes the oldest. Call it once the tree holds that transaction.
-  void pop_changes() { layers_.pop_front(); }
+  // Removes the transactions up to `tree_txid`, which the tree holds.
+  void pop_changes(Txid tree_txid);
   void clear() { layers_.clear(); }
 
-  // Returns the records after the newest transaction. `tree` must read the live tree. Neither its
-  // progress nor pop_changes changes what the source shows.
+  // Returns the records after the newest transaction. `tree` must read the live tree. Its
+  // progress does not change what the source shows. No other function may be called during a read.
   std::unique_ptr<btree::RecordSource> open_source(std::unique_ptr<btree::RecordSource> tree);
 
  private:
   class Layer {
    public:
-    explicit Layer(const btree::ChangeSet& change_set) : change_set_(change_set) {}
+    explicit Layer(btree::OwnedChangeSet changes)
+        : change_set_(std::move(changes.change_set)), storage_(std::move(changes.storage)) {}
 
     const btree::ChangeSet& get_change_set() const { return change_set_; }
     const btree::RecordChange* find_change(std::string_view key, size_t key_hash);
@@ -32,7 +32,8 @@ class PendingChanges {
    private:
     void build_filter();
 
-    const btree::ChangeSet& change_set_;
+    btree::ChangeSet change_set_;
+    BufferChain storage_;
     std::vector<uint64_t> filter_;  // A Bloom filter of the keys, built for the first search.
   };
   class Source;

@@ -11,13 +11,21 @@ void PathCache::limit_victim_size(uint64_t size) {
       std::clamp<uint64_t>((size / sizeof(Victim)) >> kSlotIndexBits, 1, kMaxSlotVictimCount);
 }
 
+void PathCache::advance_txid() {
+  ++max_txid_;
+  last_invalidations_.swap(invalidations_);
+  invalidations_.clear();
+}
+
 void PathCache::reset_txid(Txid txid) {
+  invalidations_.clear();
   victims_.clear();
   region_ = btree::HugePageRegion(sizeof(Tables));
   min_txid_ = max_txid_ = txid;
 }
 
 void PathCache::invalidate_binding(const Link& link, InodeId directory) {
+  invalidations_.push_back({link, directory});
   NameSlot& name_slot = get_name_slot(link.directory, get_exact_name_hash(link));
   const auto is_affected = [&](const auto& cached) {
     return cached.binding.inode == directory || cached.binding.parent == link.directory;

@@ -7,8 +7,9 @@
 
 namespace quorumfs::fs {
 
-// A direct-mapped cache of the bindings of directories, by name and by inode. The Applier keeps it
-// coherent, and queries share it. It changes their speed, never their outcome.
+// A direct-mapped cache of the bindings of directories, by name and by inode. Execution has one and
+// queries have another, each coherent with its own view. It changes their speed, never their
+// outcome.
 //
 // Each slot has the txid of the last transaction that may have changed a binding that maps to it.
 // Only readers of that txid or of a later one use or fill the slot. A running transaction reads as
@@ -19,6 +20,11 @@ namespace quorumfs::fs {
 // page cache: see journal/btree-page-io.md.
 class PathCache {
  public:
+  struct Invalidation {
+    Link link;
+    InodeId directory{};
+  };
+
   // Bounds the memory of the victims, but allows at least one per slot.
   void limit_victim_size(uint64_t size);
 
@@ -26,7 +32,10 @@ class PathCache {
   Txid get_txid() const { return max_txid_; }
 
   // Call when the transaction get_txid() + 1 has made all its invalidations.
-  void advance_txid() { ++max_txid_; }
+  void advance_txid();
+
+  // Those of the transaction get_txid(), with which another cache can follow this one.
+  const std::vector<Invalidation>& get_last_invalidations() const { return last_invalidations_; }
 
   // Drops all bindings. Call when the tree has reached `txid` in another way.
   void reset_txid(Txid txid);
@@ -102,6 +111,8 @@ class PathCache {
   size_t max_slot_victim_count_ = 1;
   Txid min_txid_ = 0;
   Txid max_txid_ = 0;
+  std::vector<Invalidation> invalidations_;
+  std::vector<Invalidation> last_invalidations_;
   bool is_shared_ = false;
   std::mutex deferred_mutex_;
   std::vector<DeferredBinding> deferred_bindings_;  // Guarded by deferred_mutex_.
