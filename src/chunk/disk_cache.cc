@@ -15,6 +15,11 @@ constexpr uint64_t kMinChargedSize = 8 * kKiB;
 
 constexpr Duration kSaveDelay = 1s;
 constexpr Duration kSpacePollInterval = 5ms;
+// The free space that the cache leaves, for its records and for what arrives between measurements.
+constexpr uint64_t kMaxReservedSize = kGiB;
+constexpr uint64_t kReserveDivisor = 8;
+constexpr Duration kBusyMeasurementInterval = 50ms;
+constexpr Duration kIdleMeasurementInterval = 1s;
 
 constexpr const char* kSegmentDirectory = "chunk_cache/segments";
 constexpr const char* kIndexDirectory = "chunk_cache/indexes";
@@ -31,7 +36,7 @@ DiskCache::DiskCache(Runtime& runtime, Disk& disk, uint64_t capacity)
     : runtime_(runtime),
       disk_(disk),
       capacity_(capacity),
-      segment_size_(std::min(capacity / kMinSegmentCount, kMaxSegmentSize)),
+      limit_(capacity),
       store_(runtime, disk, kSegmentDirectory, SegmentLayout::bare) {}
 
 Task<Status> DiskCache::open_cache() {
@@ -45,15 +50,17 @@ Task<Status> DiskCache::open_cache() {
     current_segment_ = get_successor(id);
   }
   while (needs_eviction()) co_await evict_oldest_segment();
-  tasks_.spawn(maintain_segments());
+  co_await measure_space();
+  tasks_.spawn(evict_segments());
+  tasks_.spawn(save_indexes_periodically());
   co_return {};
 }
 
 void DiskCache::insert_chunk(const ChunkReference& chunk, const Buffer& encoded) {
-  if (store_.get_buffer().is_full() || size_ >= capacity_) return;
+  if (store_.get_buffer().is_full() || size_ >= limit_) return;
   const ChunkId local_id = add_entry(current_segment_, {chunk.id, chunk.stored_size});
   store_.get_buffer().append_chunk(local_id, encoded.view());
-  if (segments_.at(current_segment_).charged_size >= segment_size_) {
+  if (segments_.at(current_segment_).charged_size >= get_segment_size()) {
     current_segment_ = get_successor(current_segment_);
   }
   if (!save_time_) save_time_ = runtime_.get_time() + kSaveDelay;
@@ -82,6 +89,10 @@ SegmentId DiskCache::get_oldest_segment() const {
   return segments_.empty() ? current_segment_ : segments_.begin()->first;
 }
 
+uint64_t DiskCache::get_missing_space() const {
+  return size_ >= limit_ / 2 ? capacity_ - limit_ : 0;
+}
+
 Task<Result<Buffer>> DiskCache::read_chunk(ChunkReference chunk) {
   const ChunkReference local_chunk = QFS_CO_TRY(locate_chunk(chunk));
   Buffer encoded = QFS_CO_TRY(co_await store_.read_chunk(local_chunk));
@@ -100,7 +111,7 @@ Task<Status> DiskCache::load_segment(SegmentId id) {
   for (const IndexEntry& entry : entries) add_entry(id, entry);
   Segment& segment = segments_[id];
   segment.saved_entry_count = entries.size();
-  if (segment.charged_size < segment_size_) {
+  if (segment.charged_size < get_segment_size()) {
     // Releases what was appended after the index was saved. Eviction does so too if this fails.
     std::ignore =
         co_await store_.get_files().punch_hole({id, segment.file_size}, 2 * kMaxSegmentSize);
@@ -128,25 +139,47 @@ Result<ChunkReference> DiskCache::locate_chunk(ChunkReference chunk) const {
 }
 
 // Evicting early leaves space for the insertions that arrive meanwhile.
-bool DiskCache::needs_eviction() const { return size_ + 2 * segment_size_ > capacity_; }
+bool DiskCache::needs_eviction() const {
+  return !segments_.empty() && size_ + 2 * get_segment_size() > limit_;
+}
+
+uint64_t DiskCache::get_segment_size() const {
+  return std::min(limit_ / kMinSegmentCount, kMaxSegmentSize);
+}
 
 bool DiskCache::is_near_eviction(SegmentId id) const {
   const uint64_t newer_segment_count = to_underlying(current_segment_) - to_underlying(id);
-  return size_ > capacity_ / 4 * 3 && newer_segment_count > segments_.size() * 3 / 4;
+  return size_ > limit_ / 4 * 3 && newer_segment_count > segments_.size() * 3 / 4;
 }
 
-Task<> DiskCache::maintain_segments() {
+// The buffered chunks are part of the size, but have not taken their space yet.
+Task<> DiskCache::measure_space() {
+  const uint64_t written_size = size_ - std::min<uint64_t>(size_, store_.get_buffer().get_size());
+  const Result<DiskSpace> space = co_await disk_.get_space();
+  if (!space) co_return;
+  const uint64_t reserved_size = std::min(space->total_bytes / kReserveDivisor, kMaxReservedSize);
+  const uint64_t usable_size = written_size + space->available_bytes;
+  limit_ = std::min(capacity_, usable_size - std::min(usable_size, reserved_size));
+}
+
+// It is a task of its own, because a write to a full disk waits for it.
+Task<> DiskCache::evict_segments() {
+  MonotonicTime measurement_time = runtime_.get_time();
   while (true) {
-    if (needs_eviction()) {
-      co_await evict_oldest_segment();
-    } else if (!save_time_) {
-      co_await chunk_inserted_.wait();
-    } else if (runtime_.get_time() < *save_time_) {
-      co_await runtime_.wait_until(chunk_inserted_, *save_time_);
-    } else {
-      save_time_.reset();
-      co_await save_indexes();
-    }
+    while (needs_eviction()) co_await evict_oldest_segment();
+    co_await runtime_.wait_until(chunk_inserted_, measurement_time + kIdleMeasurementInterval);
+    if (runtime_.get_time() < measurement_time + kBusyMeasurementInterval) continue;
+    measurement_time = runtime_.get_time();
+    co_await measure_space();
+  }
+}
+
+Task<> DiskCache::save_indexes_periodically() {
+  while (true) {
+    while (!save_time_) co_await chunk_inserted_.wait();
+    co_await runtime_.sleep_until(*save_time_);
+    save_time_.reset();
+    co_await save_indexes();
   }
 }
 
@@ -159,9 +192,7 @@ Task<> DiskCache::evict_oldest_segment() {
     if (position != local_ids_.end() && position->second.segment == id) local_ids_.erase(position);
   }
   // A buffered write would create the file again.
-  if (node.mapped().saved_entry_count < node.mapped().entries.size()) {
-    co_await store_.sync_buffered_chunks();
-  }
+  if (store_.get_buffer().has_segment(id)) co_await store_.get_buffer().wait_until_written();
   co_await remove_files(id);
   size_ -= node.mapped().charged_size;
 }
@@ -181,11 +212,14 @@ Task<> DiskCache::save_indexes() {
     if (segment.saved_entry_count < segment.entries.size()) ids.push_back(id);
   }
   for (const SegmentId id : ids) {
+    if (!segments_.contains(id)) continue;
     Segment& segment = segments_.at(id);
     segment.saved_entry_count = segment.entries.size();
     const Status status =
         co_await write_state_file(disk_, get_index_path(id), encode_to_buffer(segment.entries));
-    if (!status) {
+    if (!segments_.contains(id)) {
+      std::ignore = co_await disk_.remove_file(get_index_path(id));  // It was evicted meanwhile.
+    } else if (!status) {
       QFS_LOG(warning, "cannot save cache index: segment={} error={}", id, status.error());
     }
   }

@@ -6,7 +6,7 @@ namespace quorumfs::chunk {
 
 // The chunks of a cache node. They are appended to local segments, each with an index file, and the
 // oldest segment is evicted whole. A chunk that is read shortly before its eviction is appended
-// again. A crash loses about the last second of insertions.
+// again. It shrinks if its disk fills first. A crash loses about the last second of insertions.
 class DiskCache : public ChunkSource {
  public:
   DiskCache(Runtime& runtime, Disk& disk, uint64_t capacity);
@@ -29,6 +29,10 @@ class DiskCache : public ChunkSource {
 
   uint64_t get_size() const { return size_; }
 
+  // By how much the capacity exceeds the space on the disk, or zero until the cache has filled
+  // that.
+  uint64_t get_missing_space() const;
+
  private:
   struct IndexEntry {
     ChunkId id;
@@ -46,7 +50,10 @@ class DiskCache : public ChunkSource {
   ChunkId add_entry(SegmentId id, IndexEntry entry);
   Result<ChunkReference> locate_chunk(ChunkReference chunk) const;
   bool needs_eviction() const;
-  Task<> maintain_segments();
+  uint64_t get_segment_size() const;
+  Task<> measure_space();
+  Task<> evict_segments();
+  Task<> save_indexes_periodically();
   Task<> evict_oldest_segment();
   Task<> remove_files(SegmentId id);
   Task<> save_indexes();
@@ -54,7 +61,7 @@ class DiskCache : public ChunkSource {
   Runtime& runtime_;
   Disk& disk_;
   const uint64_t capacity_;
-  const uint64_t segment_size_;
+  uint64_t limit_;  // The capacity, or less if the disk has no space for it.
   ChunkStore store_;
   absl::btree_map<SegmentId, Segment> segments_;
   absl::btree_map<ChunkId, ChunkId> local_ids_;

@@ -1,5 +1,7 @@
 #include "chunk/write_behind_buffer.h"
 
+#include <algorithm>
+
 namespace quorumfs::chunk {
 namespace {
 
@@ -32,6 +34,10 @@ std::optional<Buffer> WriteBehindBuffer::find_chunk(const ChunkReference& chunk)
     }
   }
   return std::nullopt;
+}
+
+bool WriteBehindBuffer::has_segment(SegmentId id) const {
+  return std::ranges::any_of(runs_, [&](const Run& run) { return run.begin.segment == id; });
 }
 
 Task<> WriteBehindBuffer::wait_for_space() {

@@ -20,6 +20,8 @@ class WriteBehindBuffer {
   // Returns the bytes of `chunk` if they have not reached their file yet.
   std::optional<Buffer> find_chunk(const ChunkReference& chunk) const;
 
+  bool has_segment(SegmentId id) const;
+  size_t get_size() const { return size_; }
   bool is_full() const { return size_ >= kMaxSize; }
   Task<> wait_for_space();
 

@@ -76,6 +76,25 @@ TEST_F(DiskCacheTest, KeepsChunksAndLeaksNothingAcrossPowerLoss) {
   }
 }
 
+TEST_F(DiskCacheTest, KeepsEvictingOnADiskThatIsSmallerThanItsCapacity) {
+  const auto expect_progress = [&] {
+    for (int index = 0; index < 300; ++index) insert_chunk();
+    const ChunkReference chunk = insert_chunk();
+    simulation.run_for(2s);
+    EXPECT_GT(cache->get_missing_space(), kCapacity / 2);
+    open_cache(kCapacity);
+    EXPECT_TRUE(has_chunk(chunk));
+  };
+  for (int index = 0; index < 100; ++index) insert_chunk();
+  EXPECT_EQ(cache->get_missing_space(), 0);
+  disk.set_capacity(kCapacity / 2);  // As when another program takes the space.
+  expect_progress();
+  expect_progress();
+  disk.set_capacity(2 * kCapacity);
+  simulation.run_for(2s);
+  EXPECT_EQ(cache->get_missing_space(), 0);
+}
+
 TEST_F(DiskCacheTest, ShrinksToReducedCapacity) {
   for (int index = 0; index < 100; ++index) insert_chunk();
   simulation.run_for(2s);

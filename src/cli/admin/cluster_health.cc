@@ -89,6 +89,10 @@ std::vector<std::string> find_serving_problems(const NodeStatus& status, Txid la
     problems.push_back(
         fmt::format("has a nearly full disk: {} free", format_size(available_bytes)));
   }
+  if (const double size = get_metric("chunk_disk_cache_missing_bytes"); size > 0) {
+    problems.push_back(fmt::format("evicts early, because its disk lacks {} for its cache_size",
+                                   format_size(size)));
+  }
   if (const auto count = find_metric(status, "disk_available_inodes");
       count && *count < kMinNormalInodeCount) {
     problems.push_back(

@@ -40,6 +40,7 @@ class CacheChunkService final : public ChunkService {
   void append_metrics(std::vector<Metric>& metrics) const override {
     reader_.append_metrics(metrics);
     metrics.emplace_back("chunk_disk_cache_bytes", disk_cache_.get_size());
+    metrics.emplace_back("chunk_disk_cache_missing_bytes", disk_cache_.get_missing_space());
   }
 
  private:
