@@ -25,7 +25,7 @@ class Cache final : public ReadNode {
       : ReadNode(environment, std::move(options)),
         ranges_(get_record_capacity(get_options())),
         filler_(environment.runtime, get_server(), ranges_, get_feed(), get_upstream()),
-        executor_(environment.runtime, ranges_, filler_, get_upstream()),
+        executor_(environment.runtime, ranges_, filler_, snapshots_, get_upstream()),
         scrubs_(environment.runtime, get_server(),
                 [this](ScrubProgress& progress) { return filler_.scrub_ranges(progress); }) {}
   ~Cache() override { stop_serving(); }
@@ -41,6 +41,7 @@ class Cache final : public ReadNode {
 
   replication::RangeCache ranges_;
   replication::RangeFiller filler_;
+  replication::SnapshotRanges snapshots_{get_record_capacity(get_options()) / 2};
   CacheQueryExecutor executor_;
   ScrubService scrubs_;
   std::unique_ptr<replication::ChunkService> chunks_;
@@ -75,6 +76,7 @@ NodeStatus Cache::get_status() {
     status.metrics.emplace_back("disk_available_bytes", disk_space_->available_bytes);
   }
   filler_.append_metrics(status.metrics);
+  status.metrics.emplace_back("cache_snapshot_record_bytes", snapshots_.get_size());
   chunks_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
   return status;
@@ -92,6 +94,7 @@ Task<Status> Cache::catch_up() {
     co_return make_error(ErrorCode::unavailable, "upstream is behind: upstream_txid={} txid={}",
                          position.txid, ranges_.get_txid());
   }
+  snapshots_.clear_ranges();  // They may come from a fork.
   filler_.skip_to_position(position.txid, position.root_digest);
   co_return {};
 }

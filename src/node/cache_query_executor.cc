@@ -1,5 +1,6 @@
 #include "node/cache_query_executor.h"
 
+#include "fs/schema/key.h"
 #include "replication/cache/cache_reader.h"
 
 namespace quorumfs::node {
@@ -33,6 +34,12 @@ Task<Result<QueryResponse>> CacheQueryExecutor::run_query(const QueryRequest& re
         (!needs_retained_view(request, *response) && !needs_session(request, *response))) {
       co_return response;
     }
+  } else if (!std::holds_alternative<query::ListChanges>(request.query) &&
+             QFS_CO_TRY(co_await has_snapshot(request.view_txid))) {
+    replication::SnapshotReader reader(request.view_txid, cache_, filler_, snapshots_);
+    const QueryRequest local_request = remove_claim(request);
+    Result<QueryResponse> response = co_await read_answer(reader, local_request);
+    if (!response || !needs_session(request, *response)) co_return response;
   }
   co_return co_await forward_query(request);
 }
@@ -42,6 +49,13 @@ std::optional<QueryResponse> CacheQueryExecutor::answer_from_memory(const QueryR
   QueryResponse response = compute_answer(reader, remove_claim(request));
   if (reader.has_misses() || needs_session(request, response)) return std::nullopt;
   return response;
+}
+
+Task<Result<bool>> CacheQueryExecutor::has_snapshot(Txid txid) {
+  replication::CacheReader reader(cache_, &filler_);
+  const fs::Key key(fs::KeySpace::snapshot, txid);
+  co_return co_await btree::run_read(
+      reader, [&]() -> Result<bool> { return reader.find_record(key).has_value(); });
 }
 
 Task<Result<QueryResponse>> CacheQueryExecutor::forward_query(QueryRequest request) {

@@ -121,6 +121,26 @@ TEST_F(CacheTest, AttachesSlicesAndSquashesRootInSnapshots) {
   EXPECT_TRUE(response.value().answer.has_error(ErrorCode::access_denied));
 }
 
+TEST_F(CacheTest, SnapshotKeepsItsRecordsWhileTheLiveOnesChange) {
+  const auto count_entries = [&](Txid view_txid) {
+    const QueryAnswer answer = run_query(child, listing, view_txid).value().answer.value();
+    return std::get<DirectoryPage>(answer).entries.size();
+  };
+  const size_t entry_count = count_entries(0);
+  std::vector<Txid> snapshots;
+  for (int index = 0; index < 20; ++index) {
+    snapshots.push_back(
+        run_mutation(operation::CreateSnapshot{std::to_string(index)}).value().txid);
+    ASSERT_TRUE(run_mutation(operation::Unlink{{.path = fmt::format("build/{}", index)}}));
+    for (int older = index; older >= 0; --older) {
+      ASSERT_EQ(count_entries(snapshots[older]), entry_count - older);
+    }
+  }
+  ASSERT_TRUE(run_mutation(operation::DeleteSnapshot{"19"}));
+  simulation.run_for(1min);
+  EXPECT_TRUE(run_query(child, listing, snapshots.back()).has_error(ErrorCode::txid_not_covered));
+}
+
 TEST_F(CacheTest, ScrubFindsNoDifferenceWhileRecordsChange) {
   ASSERT_TRUE(run_query(child, listing));
   ScrubProgress progress;

@@ -42,6 +42,27 @@ def test_warm_cache_serves_a_tree_without_fetching(start_cluster: ClusterFactory
         assert expected_message in result.stderr
 
 
+def test_cache_serves_warm_snapshots_without_its_upstream(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=3, slaves=0, caches=1)
+    root = cluster.mount_node().path
+    files = {f"{name}/{index}": os.urandom(5000) for name in ["old", "new"] for index in range(200)}
+    for path, contents in files.items():
+        (root / path).parent.mkdir(exist_ok=True)
+        (root / path).write_bytes(contents)
+    cluster.run_client_command("snapshot", "create", "monday")
+    for index in range(0, 200, 2):
+        (root / f"old/{index}").unlink()
+        (root / f"old/{index + 1}").write_bytes(b"changed")
+
+    cluster.run_client_command("cache", "warm", "/new")
+    output = cluster.run_client_command("cache", "warm", "/.snapshots/monday").stdout
+    assert output.startswith("cache-1: warmed: 400 files")
+    snapshot = cluster.mount_node("cache-1").path / ".snapshots/monday"
+    cluster.kill_nodes(*cluster.get_node_names("master"))
+    assert sorted(os.listdir(snapshot / "old")) == sorted(str(index) for index in range(200))
+    assert all((snapshot / path).read_bytes() == files[path] for path in files)
+
+
 def test_warm_fails_unless_all_chunks_are_stored(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster(masters=3, slaves=0, caches=1, cache_size="32MiB")
     root = cluster.mount_node().path

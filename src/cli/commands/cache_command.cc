@@ -48,23 +48,24 @@ class CacheWarmer {
 
  private:
   Task<Result<QueryResponse>> send_query(QueryRequest request) {
-    if (request.view_txid != 0) {
-      co_return make_error(ErrorCode::not_supported, "a cache holds no snapshots");
-    }
     request.minimum_txid = minimum_txid_;
     co_return co_await channel_.call(request, kRequestTimeout);
   }
 
   template <typename TypedQuery>
   Task<Result<typename TypedQuery::Answer>> run_query(TypedQuery typed_query) {
-    co_return client::take_answer<typename TypedQuery::Answer>(
-        co_await send_query({caller_, std::move(typed_query)}));
+    co_return client::take_answer<typename TypedQuery::Answer>(co_await send_query(
+        {.caller = caller_, .query = std::move(typed_query), .view_txid = view_txid_}));
   }
 
   Task<Status> warm_tree(std::string path) {
     const client::PathContext context{std::bind_front(&CacheWarmer::send_query, this), caller_};
-    const Attributes root =
-        *QFS_CO_TRY(co_await resolve_existing_operand(context, path)).attributes;
+    // With this list, the cache can serve the unchanged parts of snapshots by itself too.
+    QFS_CO_TRY(co_await run_query(query::ListSnapshots{.includes_temporary = true}));
+    const client::ResolvedPath resolved =
+        QFS_CO_TRY(co_await resolve_existing_operand(context, path));
+    const Attributes root = *resolved.attributes;
+    view_txid_ = resolved.view_txid;
     QFS_CO_TRY(co_await warm_file(root.inode, root.mode));
     while (!directories_.empty()) {
       std::vector<Task<Status>> tasks;
@@ -154,6 +155,7 @@ class CacheWarmer {
 
   RpcChannel& channel_;
   const Txid minimum_txid_;
+  Txid view_txid_ = 0;
   const Caller caller_ = client::get_process_caller();
   std::vector<InodeId> directories_;  // Not yet listed.
   Semaphore open_files_{kMaxConcurrentFileCount};

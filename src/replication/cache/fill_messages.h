@@ -30,6 +30,7 @@ struct FillRequest {
   std::string key;
   Txid minimum_txid = 0;
   std::optional<StaleRange> stale_range;  // Contains `key`. Its txid is at most `minimum_txid`.
+  Txid snapshot_txid = 0;  // Selects that snapshot instead. Fails with txid_not_covered.
 };
 
 }  // namespace quorumfs::replication

@@ -75,6 +75,15 @@ Task<Status> RangeFiller::load_ranges(std::vector<std::string> keys) {
   co_return {};
 }
 
+Task<Result<RecordRange>> RangeFiller::fetch_snapshot_range(Txid snapshot_txid, std::string key) {
+  const Semaphore::Permit permit = co_await fill_slots_.acquire();
+  const FillRequest request{
+      .key = std::move(key), .minimum_txid = snapshot_txid, .snapshot_txid = snapshot_txid};
+  FillResponse response = QFS_CO_TRY(co_await request_fill(request));
+  ++fetched_count_;
+  co_return std::move(*response.range);
+}
+
 void RangeFiller::apply_entry(FeedEntry entry) {
   const Txid txid = entry.changes.change_set.txid;
   const auto early_fill = early_fill_digests_.extract(txid);
@@ -213,6 +222,7 @@ Task<> RangeFiller::revalidate_ranges() {
 }
 
 Task<Result<FillResponse>> RangeFiller::handle_fill(FillRequest request) {
+  if (request.snapshot_txid != 0) co_return co_await upstream_.call(request);
   QFS_CO_TRY(co_await feed_.wait_for_txid(request.minimum_txid));
   QFS_CO_TRY(co_await load_range(request.key));
   const RecordRange& range = *cache_.find_range(request.key).range;

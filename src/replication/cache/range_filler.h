@@ -27,6 +27,9 @@ class RangeFiller {
   // Like load_range for many keys, with few requests for keys that turn out to share a range.
   Task<Status> load_ranges(std::vector<std::string> keys);
 
+  // Returns the range around `key` in a snapshot, and does not cache it.
+  Task<Result<RecordRange>> fetch_snapshot_range(Txid snapshot_txid, std::string key);
+
   // Applies the next transaction to the cache and publishes it.
   void apply_entry(FeedEntry entry);
 

@@ -105,7 +105,12 @@ Task<Result<std::vector<btree::RangeDigest>>> TreeService::handle_request(
 Task<Result<FillResponse>> TreeService::handle_request(FillRequest request) {
   const std::optional<StaleRange>& stale = request.stale_range;
   QFS_CO_TRY(co_await feed_.wait_for_txid(request.minimum_txid));
-  const btree::PinnedRoot root = tree_.pin_root();
+  const btree::PinnedRoot root =
+      request.snapshot_txid == 0 ? tree_.pin_root() : tree_.pin_snapshot(request.snapshot_txid);
+  if (!root) {
+    co_return make_error(ErrorCode::txid_not_covered, "there is no such snapshot: txid={}",
+                         request.snapshot_txid);
+  }
   ++fill_count_;
   if (stale && stale->txid <= root->get_txid()) {
     btree::DiffProducer producer(tree_, root, {stale->txid, stale->keys, /*max_batch_size=*/1});
