@@ -133,6 +133,17 @@ Task<Status> Client::wait_for_view() {
   co_return co_await components_->view.wait_until_current();
 }
 
+Task<Result<Txid>> Client::wait_for_newest_txid() {
+  if (components_->options.is_offline) co_return ErrorCode::not_supported;
+  View& view = components_->view;
+  const Txid txid =
+      QFS_CO_TRY(co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::master))
+          .txid;
+  view.require_txid(txid);
+  QFS_CO_TRY(co_await view.wait_until_current());
+  co_return txid;
+}
+
 Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, Buffer data) {
   return components_->run_mutation(
       nullptr, {.caller = std::move(caller), .operation = std::move(operation)}, std::move(data));

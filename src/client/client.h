@@ -81,6 +81,11 @@ class Client {
   bool is_view_current() const;
   Task<Status> wait_for_view();
 
+  // Returns a txid that includes every change that was acknowledged before this call, once all
+  // calls and the ExternalCache show it. It needs a quorum. An offline client fails with
+  // not_supported.
+  Task<Result<Txid>> wait_for_newest_txid();
+
   // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
   // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.
   Task<Result<MutationResult>> mutate(Caller caller, Operation operation, Buffer data = {});

@@ -11,6 +11,7 @@ void add_cluster_commands(CLI::App& program);
 void add_init_command(CLI::App& program);
 void add_serve_command(CLI::App& program);
 void add_mount_command(CLI::App& program);
+void add_wait_command(CLI::App& program);
 void add_copy_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);

@@ -16,6 +16,7 @@ void add_all_commands(CLI::App& program) {
   add_init_command(program);
   add_serve_command(program);
   add_mount_command(program);
+  add_wait_command(program);
   add_copy_commands(program);
   add_status_command(program);
   add_top_command(program);

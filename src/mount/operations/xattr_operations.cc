@@ -1,6 +1,7 @@
 #include <sys/xattr.h>
 
 #include "mount/operations/operations.h"
+#include "protocol/mount_xattrs.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -66,6 +67,9 @@ Task<Result<std::string>> find_real_name(Request& request, std::string_view name
 Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
   QFS_CO_TRY(check_supported(name));
   if (name == kClusterIdXattrName) co_return std::to_string(request.mount.client.get_cluster_id());
+  if (name == kNewestTxidXattrName) {
+    co_return std::to_string(QFS_CO_TRY(co_await request.mount.client.wait_for_newest_txid()));
+  }
   if (request.node.is_snapshot_list()) {
     co_return is_acl_name(name) ? ErrorCode::no_attribute : ErrorCode::not_supported;
   }
