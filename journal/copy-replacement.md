@@ -5,6 +5,8 @@ faults followed from that order. A quota or a signal left a partial file and no 
 the destination itself, seen through a mount, was unlinked after its first megabyte had been read, so every
 larger file was emptied. And a reader could open a half-written file.
 
+Small files without xattrs have since got a way that needs no staging: see [sync.md](sync.md).
+
 ## Staging
 
 The options were compared by counting mutations and by asking what SIGKILL leaves. They were not timed.

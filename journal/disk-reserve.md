@@ -50,6 +50,12 @@ The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected four vers
 If another program takes the last bytes of a disk, that node stalls until it has space, as before. A master whose disk is smaller than
 those of the majority stops storing large chunks at its reserve, but still stores the data that travels in the log.
 
+## Watchers
+
+Each cursor of `watch` is a snapshot, so every watcher exited as soon as the reserve was in use. Exempting pins would
+let them use up the reserve that deletions need. A watcher now waits and asks again. It does not renew its older cursors
+meanwhile, because those may hold the very space that is missing.
+
 ## Compaction
 
 On a full volume with a snapshot, the compactor copied the same sparse chunks every 2 s for ever, because only apply checked the

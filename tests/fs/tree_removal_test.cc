@@ -94,7 +94,7 @@ TEST_F(TreeRemovalTest, StepWaitsForTheLeasesOfOtherSessions) {
 TEST(TreeRemovalVersionTest, NeedsSemanticsVersionTwo) {
   TestVolume volume(0, 1);
   const InodeId file = volume.create_file("file");
-  EXPECT_OUTCOME(version_mismatch,
+  EXPECT_OUTCOME(not_supported,
                  volume.run_mutation(RemoveTree{locate_path("file"), file, locate_path("file")}));
 }
 

@@ -71,6 +71,8 @@ std::unique_ptr<Workload> create_walk_workload();
 std::unique_ptr<Workload> create_lock_workload();
 // Callers other than root under a quota: permissions, limits and file times.
 std::unique_ptr<Workload> create_user_workload();
+// Recursive removals that race with renames and with lookups under leases: P2.
+std::unique_ptr<Workload> create_removal_workload();
 
 // True for the errors with which a call may end while nodes are failing.
 bool is_fault_error(const Error& error);

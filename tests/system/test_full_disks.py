@@ -3,14 +3,16 @@
 import concurrent.futures
 import errno
 import itertools
+import json
 import os
 import random
+import subprocess
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, wait_until
+from harness import BINARY, Cluster, ClusterFactory, wait_until
 from harness.disk import get_allocated_bytes, move_to_loop_disks
 
 MIB = 2**20
@@ -84,3 +86,28 @@ def test_full_disks_get_back_to_empty(start_cluster: ClusterFactory, seed: int) 
         )
         (root / "new").write_bytes(os.urandom(DISK_SIZE // 4))
         cluster.run_client_command("scrub")
+
+
+@pytest.mark.needs_root
+def test_watch_waits_while_the_reserve_is_in_use(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=1, slaves=0, caches=0, log_size="4MiB")
+    command = [str(BINARY), "watch", "/", "--interval=100ms", f"--config={cluster.config_path}"]
+    with move_to_loop_disks(cluster, DISK_SIZE) as disks:
+        root = cluster.mount_node().path
+        (root / "file").touch()
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watch:
+            assert watch.stdout and watch.stderr
+            try:
+                assert json.loads(watch.stdout.readline())["event"] == "cursor"
+                filler = disks["master-1"].path / "filler"
+                status = os.statvfs(filler.parent)
+                filler.write_bytes(bytes(status.f_bavail * status.f_frsize - MIB))
+                names = map(str, itertools.count())
+                wait_until(lambda: not create_snapshot(cluster, next(names)), "the reserve is used")
+                (root / "file").unlink()
+                assert b"waiting for space" in watch.stderr.readline()
+                filler.unlink()
+                event = next(each for each in map(json.loads, watch.stdout) if "path" in each)
+                assert event["path"] in ("/", "/file")
+            finally:
+                watch.kill()

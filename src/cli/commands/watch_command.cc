@@ -79,8 +79,20 @@ class Watcher {
     co_return !totals || totals->last_change_txid > cursor_;
   }
 
+  // Full disks refuse a new pin. The older ones are not renewed meanwhile, because they may hold
+  // the space that is missing.
+  Task<Result<Txid>> pin_next_cursor(Txid minimum_txid) {
+    const bool can_wait = !options_.runs_once && (is_cursor_pinned_ || options_.since_txid);
+    for (bool is_reported = false;; is_reported = true) {
+      const Result<Txid> txid = co_await pins_.pin_tree(minimum_txid);
+      if (!can_wait || !txid.has_error(ErrorCode::no_space)) co_return txid;
+      if (!is_reported) fmt::print(stderr, "quorumfs: waiting for space: {}\n", txid.error());
+      co_await client_.get_runtime().sleep_for(options_.interval);
+    }
+  }
+
   Task<Status> advance_cursor(Txid minimum_txid) {
-    const Txid txid = QFS_CO_TRY(co_await pins_.pin_tree(minimum_txid));
+    const Txid txid = QFS_CO_TRY(co_await pin_next_cursor(minimum_txid));
     // The node decides whether it covers the txid of --since, which may have no pin.
     if (is_cursor_pinned_ ? co_await may_have_changes(txid) : options_.since_txid.has_value()) {
       if (const Status status = co_await print_changes_until(txid); !status) {

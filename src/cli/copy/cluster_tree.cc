@@ -1,11 +1,16 @@
+#include <absl/container/flat_hash_map.h>
 #include <sys/stat.h>
 
+#include "base/text.h"
 #include "cli/copy/file_tree.h"
+#include "client/data/attached_data.h"
 #include "client/path_access.h"
 #include "client/path_resolver.h"
 
 namespace quorumfs::cli {
 namespace {
+
+constexpr uint32_t kPageEntryCount = 2048;
 
 Location locate_file(const TreeFile& file, std::string name = {}) {
   return {file.attributes.inode, std::move(name)};
@@ -16,12 +21,18 @@ TreeFile make_child(const TreeFile& directory, std::string_view name,
   return {.path = join_path(directory.path, name),
           .attributes = attributes,
           .view_txid = directory.view_txid,
-          .is_in_volume = directory.is_in_volume};
+          .is_in_volume = directory.is_in_volume,
+          .is_in_snapshot = directory.is_in_snapshot};
 }
 
 class ClusterTree final : public FileTree {
  public:
-  ClusterTree(client::Client& client, Txid view_txid) : client_(client), view_txid_(view_txid) {}
+  ClusterTree(client::Client& client, const client::TreePin* pin)
+      : client_(client),
+        view_txid_(pin != nullptr ? pin->get_txid() : 0),
+        is_view_snapshot_(pin != nullptr && pin->is_replicated()) {}
+
+  bool is_cluster() const override { return true; }
 
   Task<Result<TreeFile>> find_file(std::string path) override {
     TreeFile file = QFS_CO_TRY(co_await resolve_file(path, client::FinalLink::follow_if_slash));
@@ -39,14 +50,20 @@ class ClusterTree final : public FileTree {
     co_return make_child(directory, name, attributes);
   }
 
-  Task<Result<std::vector<TreeFile>>> list_directory(const TreeFile& directory) override {
-    const auto entries = QFS_CO_TRY(co_await client_.list_directory(caller_, locate_file(directory),
-                                                                    true, directory.view_txid));
+  Task<Result<std::vector<TreeFile>>> read_directory(const TreeFile& directory,
+                                                     ListingCursor& cursor) override {
+    if (cursor.includes_contents) co_return co_await fetch_entries(directory, cursor);
+    const DirectoryPage page = QFS_CO_TRY(co_await run_query(
+        directory, query::ListDirectory{locate_file(directory), cursor.offset, kPageEntryCount,
+                                        /*includes_attributes=*/true}));
     std::vector<TreeFile> files;
-    for (const DirectoryEntry& entry : entries) {
+    files.reserve(page.entries.size());
+    for (const DirectoryEntry& entry : page.entries) {
       if (!entry.attributes) co_return ErrorCode::access_denied;
       files.push_back(make_child(directory, entry.name, *entry.attributes));
+      cursor.offset = entry.offset;
     }
+    cursor.is_finished = page.is_last;
     co_return files;
   }
 
@@ -92,6 +109,33 @@ class ClusterTree final : public FileTree {
     co_return file;
   }
 
+  Task<Result<TreeFile>> install_file(const TreeFile& directory, const std::string& name,
+                                      const Attributes& model, SmallContents contents,
+                                      bool replaces) override {
+    const TreeFile* source = contents.clone_source;
+    if (!supports_replacement_ || (source != nullptr && !source->is_in_snapshot)) {
+      co_return ErrorCode::not_supported;
+    }
+    operation::InstallFile install{.location = locate_file(directory, name),
+                                   .mode = model.mode,
+                                   .uid = model.uid,
+                                   .access_time = model.access_time,
+                                   .modify_time = model.modify_time,
+                                   .replaces = replaces,
+                                   .device = model.device};
+    if (model.gid != kAnyGroup) install.gid = model.gid;
+    if (S_ISLNK(model.mode)) install.symlink_target = std::exchange(contents.data, {}).view();
+    if (source != nullptr) {
+      install.clone_size = source->attributes.size;
+      install.clone_source = source->attributes.inode;
+      install.clone_snapshot = source->view_txid;
+    }
+    const auto result =
+        co_await client_.mutate(caller_, std::move(install), std::move(contents.data));
+    if (result.has_error(ErrorCode::not_supported)) supports_replacement_ = false;
+    co_return make_child(directory, name, QFS_CO_TRY(client::get_result_attributes(result)));
+  }
+
   Task<Status> link_file(const TreeFile& file, const TreeFile& directory,
                          const std::string& name) override {
     operation::Link link{locate_file(file), locate_file(directory, name), supports_replacement_};
@@ -102,13 +146,45 @@ class ClusterTree final : public FileTree {
   }
 
   Task<Status> rename_file(const TreeFile& directory, const std::string& name,
-                           const std::string& new_name) override {
+                           const std::string& new_name, operation::RenameMode mode) override {
     return run_mutation(
-        operation::Rename{locate_file(directory, name), locate_file(directory, new_name)});
+        operation::Rename{locate_file(directory, name), locate_file(directory, new_name), mode});
   }
 
   Task<Status> unlink_file(const TreeFile& directory, const std::string& name) override {
     return run_mutation(operation::Unlink{locate_file(directory, name)});
+  }
+
+  Task<Status> remove_tree(const TreeFile& directory, const TreeFile& file,
+                           client::RemovalTotals& totals) override {
+    return client::remove_tree(client_,
+                               {.caller = caller_,
+                                .root = locate_file(directory, std::string(file.get_name())),
+                                .root_inode = file.attributes.inode,
+                                .root_path = file.path,
+                                .overrides_own_modes = true,
+                                .report_failure = report_removal_failure},
+                               totals);
+  }
+
+  // A master can clone only from a snapshot or the live tree. If `source.view_txid` is neither, the
+  // live file must still be the one in that view.
+  Task<Result<uint64_t>> clone_data(const TreeFile& source, const TreeFile& copy,
+                                    uint64_t offset) override {
+    const operation::CloneRange clone{
+        .source = locate_file(source),
+        .source_snapshot = source.is_in_snapshot ? source.view_txid : 0,
+        .source_offset = offset,
+        .destination = locate_file(copy),
+        .destination_offset = offset,
+        .size = source.attributes.size - offset};
+    const uint64_t size = QFS_CO_TRY(co_await client_.mutate(caller_, clone)).size;
+    if (!source.is_in_snapshot &&
+        QFS_CO_TRY(co_await client_.query(caller_, query::GetAttributes{clone.source})) !=
+            source.attributes) {
+      co_return make_error(ErrorCode::io_error, "the file changed during the copy");
+    }
+    co_return size;
   }
 
   Task<Status> write_data(const TreeFile& file, uint64_t offset, Buffer data) override {
@@ -143,13 +219,44 @@ class ClusterTree final : public FileTree {
   }
 
  private:
+  Task<Result<std::vector<TreeFile>>> fetch_entries(const TreeFile& directory,
+                                                    ListingCursor& cursor) {
+    std::vector<FetchedInode> inodes = QFS_CO_TRY(co_await run_query(
+        directory, query::FetchInodes{.directories = {{directory.attributes.inode, cursor.offset}},
+                                      .includes_data = true}));
+    if (inodes.empty()) co_return ErrorCode::stale_inode;
+    if (!inodes.front().entries) co_return ErrorCode::access_denied;
+    absl::flat_hash_map<InodeId, FetchedInode*> inodes_by_id;
+    for (FetchedInode& inode : inodes) inodes_by_id[inode.attributes.inode] = &inode;
+
+    const EntryRange& range = *inodes.front().entries;
+    std::vector<TreeFile> files;
+    files.reserve(range.entries.size());
+    for (const DirectoryEntry& entry : range.entries) {
+      FetchedInode* inode = inodes_by_id[entry.inode];
+      if (inode == nullptr) co_return ErrorCode::access_denied;
+      TreeFile& file = files.emplace_back(make_child(directory, entry.name, inode->attributes));
+      if (!inode->symlink_target.empty()) {
+        file.contents = Buffer::copy_from(inode->symlink_target);
+      } else if (S_ISREG(file.attributes.mode) && file.attributes.link_count == 1 &&
+                 file.attributes.allocated_size >= file.attributes.size) {
+        if (auto pieces = client::take_whole_contents(*inode))
+          file.contents = flatten_chain(*pieces);
+      }
+    }
+    cursor.offset = range.end_offset;
+    cursor.is_finished = range.end_offset == kEndOfDirectory;
+    co_return files;
+  }
+
   Task<Result<TreeFile>> resolve_file(std::string path, client::FinalLink final_link) {
     const client::ResolvedPath resolved = QFS_CO_TRY(co_await client::resolve_existing_path(
         client::make_path_context(client_, caller_, view_txid_), std::move(path), final_link));
     co_return TreeFile{.path = resolved.path,
                        .attributes = *resolved.attributes,
                        .view_txid = resolved.view_txid,
-                       .is_in_volume = resolved.snapshot_name.empty()};
+                       .is_in_volume = resolved.snapshot_name.empty(),
+                       .is_in_snapshot = is_view_snapshot_ || !resolved.snapshot_name.empty()};
   }
 
   template <typename TypedQuery>
@@ -180,14 +287,19 @@ class ClusterTree final : public FileTree {
 
   client::Client& client_;
   const Txid view_txid_;
+  const bool is_view_snapshot_;
   const Caller caller_ = client::get_process_caller();
   bool supports_replacement_ = true;  // False on a cluster whose upgrade is not finalized.
 };
 
 }  // namespace
 
-std::unique_ptr<FileTree> make_cluster_tree(client::Client& client, Txid view_txid) {
-  return std::make_unique<ClusterTree>(client, view_txid);
+std::unique_ptr<FileTree> make_cluster_tree(client::Client& client, const client::TreePin* pin) {
+  return std::make_unique<ClusterTree>(client, pin);
+}
+
+void report_removal_failure(const std::string& path, const Error& error) {
+  fmt::print(stderr, "quorumfs: cannot remove {}: {}\n", escape_bytes(path), error);
 }
 
 }  // namespace quorumfs::cli

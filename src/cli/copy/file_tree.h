@@ -1,6 +1,9 @@
 #pragma once
 
-#include "client/client.h"
+#include <dirent.h>
+
+#include "client/pins/tree_pin.h"
+#include "client/tree_remover.h"
 #include "io/file_descriptor.h"
 
 namespace quorumfs::cli {
@@ -13,6 +16,28 @@ struct TreeFile {
   // The inode is that of a file in the cluster's live tree, reached directly or through a mount.
   bool is_in_volume = false;
   std::shared_ptr<const FileDescriptor> descriptor;  // Keeps a local unnamed file in existence.
+  bool is_mount_root = false;
+  bool is_in_snapshot = false;     // `view_txid` is that of a snapshot, which masters can clone.
+  std::optional<Buffer> contents;  // Of a small file or a symbolic link, if its listing had them.
+
+  std::string_view get_name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
+};
+
+// The position of a listing.
+struct ListingCursor {
+  bool includes_contents = false;  // The caller is going to read the files.
+  bool is_finished = false;
+  uint64_t offset = 0;
+  std::shared_ptr<DIR> stream;
+};
+
+// In the argument of FileTree::install_file, the group that a new file gets anyway.
+constexpr uint32_t kAnyGroup = UINT32_MAX;
+
+// The whole contents of a small file: `data`, or those of `clone_source`.
+struct SmallContents {
+  Buffer data;
+  const TreeFile* clone_source = nullptr;
 };
 
 struct ByteRange {
@@ -25,11 +50,15 @@ class FileTree {
  public:
   virtual ~FileTree() = default;
 
+  virtual bool is_cluster() const = 0;
+
   virtual Task<Result<TreeFile>> find_file(std::string path) = 0;
   // Follows a symbolic link in the last component too, and returns a path without links.
   virtual Task<Result<TreeFile>> find_target(std::string path) = 0;
   virtual Task<Result<TreeFile>> find_child(const TreeFile& directory, const std::string& name) = 0;
-  virtual Task<Result<std::vector<TreeFile>>> list_directory(const TreeFile& directory) = 0;
+  // Returns the next few thousand entries at most.
+  virtual Task<Result<std::vector<TreeFile>>> read_directory(const TreeFile& directory,
+                                                             ListingCursor& cursor) = 0;
   virtual Task<Result<std::string>> read_symlink(const TreeFile& file) = 0;
   virtual Task<Result<std::vector<Xattr>>> read_xattrs(const TreeFile& file) = 0;
 
@@ -48,21 +77,36 @@ class FileTree {
                                              const Attributes& original, Buffer data) = 0;
 
   // The same for a file that gets `name` only from link_file, and otherwise ends with this process.
-  // Fails with not_supported if the filesystem has no such files of that type. If `data` is the
-  // whole file, the result may already have the mode and times of `original`.
+  // Fails with not_supported if the filesystem has no such files of that type.
   virtual Task<Result<TreeFile>> create_unnamed_file(const TreeFile& directory,
                                                      const std::string& name,
                                                      const Attributes& original, Buffer data) = 0;
+
+  // Creates a small file in one step, with the mode and times of `model`, no ACL, and if possible
+  // its owner. Fails with not_supported, file_too_large or already_exists if that takes more steps.
+  virtual Task<Result<TreeFile>> install_file(const TreeFile& directory, const std::string& name,
+                                              const Attributes& model, SmallContents contents,
+                                              bool replaces) = 0;
 
   // Replaces an existing `name` if the filesystem can do that in the same step, and otherwise fails
   // with already_exists.
   virtual Task<Status> link_file(const TreeFile& file, const TreeFile& directory,
                                  const std::string& name) = 0;
 
-  // Replaces an existing `new_name`.
   virtual Task<Status> rename_file(const TreeFile& directory, const std::string& name,
-                                   const std::string& new_name) = 0;
+                                   const std::string& new_name, operation::RenameMode mode) = 0;
   virtual Task<Status> unlink_file(const TreeFile& directory, const std::string& name) = 0;
+
+  // Removes the entry `file` of `directory` with all that is below it, also in read-only
+  // directories of this user. It follows no symbolic link and enters no mount point. Adds to
+  // `totals`, and reports each file that stays on stderr.
+  virtual Task<Status> remove_tree(const TreeFile& directory, const TreeFile& file,
+                                   client::RemovalTotals& totals) = 0;
+
+  // Shares the data of `source`, a file in any view of the same cluster, from `offset` on with
+  // `copy`. Returns how many bytes.
+  virtual Task<Result<uint64_t>> clone_data(const TreeFile& source, const TreeFile& copy,
+                                            uint64_t offset) = 0;
 
   virtual Task<Status> write_data(const TreeFile& file, uint64_t offset, Buffer data) = 0;
   virtual Task<Status> set_size(const TreeFile& file, uint64_t size) = 0;
@@ -78,8 +122,10 @@ class FileTree {
 // `cluster_id` identifies the mounts whose files are `is_in_volume`.
 std::unique_ptr<FileTree> make_local_tree(Runtime& runtime, uint64_t cluster_id);
 
-// Paths start in the view `view_txid`, which is zero or a pinned transaction of the live tree.
-std::unique_ptr<FileTree> make_cluster_tree(client::Client& client, Txid view_txid);
+// Paths start in the view of `pin`, or in the live tree if that is null.
+std::unique_ptr<FileTree> make_cluster_tree(client::Client& client, const client::TreePin* pin);
+
+void report_removal_failure(const std::string& path, const Error& error);
 
 // For two files of different FileTrees, of which at least one is the cluster.
 inline bool is_same_file(const TreeFile& first, const TreeFile& second) {

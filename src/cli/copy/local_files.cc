@@ -12,12 +12,15 @@
 
 #include "cli/posix_file.h"
 #include "io/posix_time.h"
+#include "protocol/acl.h"
 
 namespace quorumfs::cli::local {
 namespace {
 
 // Without privileges, linkat(2) accepts a file from O_TMPFILE only by its path in here.
 constexpr const char* kDescriptorDirectory = "/proc/self/fd";
+
+constexpr size_t kPageEntryCount = 2048;
 
 TreeFile make_file(std::string path, const struct stat& status) {
   return {.path = std::move(path),
@@ -30,9 +33,35 @@ TreeFile make_file(std::string path, const struct stat& status) {
                          .allocated_size = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE,
                          .device = status.st_rdev,
                          .access_time = to_wall_time(status.st_atim),
-                         .modify_time = to_wall_time(status.st_mtim),
-                         .has_xattrs = true},  // It would take another call to know.
+                         .modify_time = to_wall_time(status.st_mtim)},
           .device = status.st_dev};
+}
+
+// `name` is relative to the descriptor `directory`, and `path` names the same file.
+Result<TreeFile> describe_entry(int directory, const char* name, std::string path) {
+  struct stat status{};
+  QFS_TRY(check_system_call(fstatat(directory, name, &status, AT_SYMLINK_NOFOLLOW), "lstat", path));
+  TreeFile file = make_file(std::move(path), status);
+  if (S_ISDIR(status.st_mode)) {
+    struct statx details{};
+    QFS_TRY(check_system_call(
+        statx(directory, name, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, 0, &details), "statx",
+        file.path));
+    file.is_mount_root = (details.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  }
+  // After a failure, read_xattrs will report the cause.
+  const ssize_t list_size = llistxattr(file.path.c_str(), nullptr, 0);
+  file.attributes.has_xattrs = list_size > 0 || (list_size < 0 && errno != ENOTSUP);
+  return file;
+}
+
+Result<FileDescriptor> open_unnamed_file(const std::string& directory_path, const std::string& path,
+                                         const Buffer& data) {
+  static const bool has_descriptor_directory = access(kDescriptorDirectory, X_OK) == 0;
+  if (!has_descriptor_directory) return ErrorCode::not_supported;
+  FileDescriptor descriptor = QFS_TRY(open_descriptor(directory_path, O_TMPFILE | O_WRONLY));
+  QFS_TRY(write_fully(descriptor, path, 0, {data}, /*flags=*/0));
+  return descriptor;
 }
 
 Result<TreeFile> describe_descriptor(const FileDescriptor& descriptor, const std::string& path) {
@@ -74,9 +103,7 @@ Status set_descriptor_mode_and_times(const FileDescriptor& descriptor, const std
 }  // namespace
 
 Result<TreeFile> find_file(const std::string& path) {
-  struct stat status{};
-  QFS_TRY(check_system_call(lstat(path.c_str(), &status), "lstat", path));
-  return make_file(path, status);
+  return describe_entry(AT_FDCWD, path.c_str(), path);
 }
 
 Result<TreeFile> find_target(const std::string& path) {
@@ -86,14 +113,25 @@ Result<TreeFile> find_target(const std::string& path) {
   return find_file(target);
 }
 
-Result<std::vector<TreeFile>> list_directory(const std::string& path) {
-  std::vector<TreeFile> files;
-  const std::vector<DirectoryEntry> entries = QFS_TRY(list_posix_directory(path));
-  files.reserve(entries.size());
-  for (const DirectoryEntry& entry : entries) {
-    files.push_back(QFS_TRY(find_file(join_path(path, entry.name))));
+Result<DirectoryPage> read_directory(const std::string& path, std::shared_ptr<DIR> stream) {
+  if (!stream) {
+    DIR* opened = opendir(path.c_str());
+    QFS_TRY(check_system_call(opened == nullptr ? -1 : 0, "opendir", path));
+    stream.reset(opened, closedir);
   }
-  return files;
+  DirectoryPage page;
+  for (errno = 0; const dirent* entry = readdir(stream.get()); errno = 0) {
+    const std::string_view name = entry->d_name;
+    if (name == "." || name == "..") continue;
+    auto file = describe_entry(dirfd(stream.get()), entry->d_name, join_path(path, name));
+    if (file.has_error(ErrorCode::not_found)) continue;  // As if the listing had begun later.
+    page.files.push_back(QFS_TRY(std::move(file)));
+    if (page.files.size() < kPageEntryCount) continue;
+    page.stream = std::move(stream);
+    return page;
+  }
+  QFS_TRY(check_system_call(-errno, "readdir", path));
+  return page;
 }
 
 Result<std::string> read_symlink(const std::string& path) {
@@ -165,26 +203,35 @@ Result<TreeFile> create_file(const std::string& path, const Attributes& original
     const mode_t mode = (original.mode & S_IFMT) | 0600;
     QFS_TRY(check_system_call(mknod(path.c_str(), mode, original.device), "mknod", path));
   }
-  TreeFile file = QFS_TRY(find_file(path));
-  file.attributes.has_xattrs = llistxattr(path.c_str(), nullptr, 0) > 0;
-  return file;
+  return find_file(path);
 }
 
 Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
-                                     const Attributes& original, const Buffer& data) {
-  static const bool has_descriptor_directory = access(kDescriptorDirectory, X_OK) == 0;
-  if (!has_descriptor_directory) return ErrorCode::not_supported;
+                                     const Buffer& data) {
   const std::string path = join_path(directory_path, name);
-  FileDescriptor descriptor = QFS_TRY(open_descriptor(directory_path, O_TMPFILE | O_WRONLY));
-  QFS_TRY(write_fully(descriptor, path, 0, {data}, /*flags=*/0));
-  // Nobody else can open the file, so most small ones need no further call before their link.
-  if (original.size > 0 && data.size() == original.size &&
-      (original.mode & ~ACCESSPERMS) == S_IFREG && (original.mode & S_IWUSR) != 0) {
-    std::ignore = set_descriptor_mode_and_times(descriptor, path, original);
-  }
+  FileDescriptor descriptor = QFS_TRY(open_unnamed_file(directory_path, path, data));
   TreeFile file = QFS_TRY(describe_descriptor(descriptor, path));
   file.attributes.has_xattrs = flistxattr(descriptor.get(), nullptr, 0) > 0;
   file.descriptor = std::make_shared<FileDescriptor>(std::move(descriptor));
+  return file;
+}
+
+Result<TreeFile> install_file(const TreeFile& directory, const std::string& name,
+                              const Attributes& model, const Buffer& data) {
+  if (directory.attributes.has_xattrs &&
+      lgetxattr(directory.path.c_str(), std::string(kDefaultAclName).c_str(), nullptr, 0) > 0) {
+    return ErrorCode::not_supported;
+  }
+  const std::string path = join_path(directory.path, name);
+  const auto descriptor =
+      std::make_shared<FileDescriptor>(QFS_TRY(open_unnamed_file(directory.path, path, data)));
+  // The staged way deals with a refusal.
+  if (fchown(descriptor->get(), model.uid, model.gid) != 0 ||
+      !set_descriptor_mode_and_times(*descriptor, path, model)) {
+    return ErrorCode::not_supported;
+  }
+  TreeFile file = QFS_TRY(describe_descriptor(*descriptor, path));
+  QFS_TRY(link_file({.descriptor = descriptor}, path));
   return file;
 }
 
@@ -194,8 +241,12 @@ Status link_file(const TreeFile& file, const std::string& path) {
       linkat(AT_FDCWD, get_access_path(file).c_str(), AT_FDCWD, path.c_str(), flags), "link", path);
 }
 
-Status rename_file(const std::string& path, const std::string& new_path) {
-  return check_system_call(rename(path.c_str(), new_path.c_str()), "rename", new_path);
+Status rename_file(const std::string& path, const std::string& new_path,
+                   operation::RenameMode mode) {
+  constexpr unsigned kFlagsByMode[] = {0, RENAME_NOREPLACE, RENAME_EXCHANGE};
+  const int result = renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, new_path.c_str(),
+                               kFlagsByMode[to_underlying(mode)]);
+  return check_system_call(result, "rename", new_path);
 }
 
 Status unlink_file(const std::string& path) {

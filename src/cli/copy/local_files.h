@@ -6,9 +6,14 @@
 
 namespace quorumfs::cli::local {
 
+struct DirectoryPage {
+  std::vector<TreeFile> files;
+  std::shared_ptr<DIR> stream;  // Continues the listing. Null at its end.
+};
+
 Result<TreeFile> find_file(const std::string& path);
 Result<TreeFile> find_target(const std::string& path);
-Result<std::vector<TreeFile>> list_directory(const std::string& path);
+Result<DirectoryPage> read_directory(const std::string& path, std::shared_ptr<DIR> stream);
 Result<std::string> read_symlink(const std::string& path);
 Result<std::vector<Xattr>> read_xattrs(const std::string& path);
 Result<Buffer> read_range(const TreeFile& file, ByteRange range);
@@ -23,10 +28,15 @@ std::string get_access_path(const TreeFile& file);
 Result<TreeFile> create_file(const std::string& path, const Attributes& original,
                              const Buffer& data);
 Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
-                                     const Attributes& original, const Buffer& data);
+                                     const Buffer& data);
+Result<TreeFile> install_file(const TreeFile& directory, const std::string& name,
+                              const Attributes& model, const Buffer& data);
 Status link_file(const TreeFile& file, const std::string& path);
-Status rename_file(const std::string& path, const std::string& new_path);
+Status rename_file(const std::string& path, const std::string& new_path,
+                   operation::RenameMode mode);
 Status unlink_file(const std::string& path);
+Result<client::RemovalTotals> remove_tree(const std::string& directory_path,
+                                          const std::string& name);
 
 Status write_data(const TreeFile& file, uint64_t offset, const Buffer& data);
 Status set_size(const TreeFile& file, uint64_t size);

@@ -13,6 +13,8 @@ class LocalTree final : public FileTree {
  public:
   LocalTree(Runtime& runtime, uint64_t cluster_id) : runtime_(runtime), cluster_id_(cluster_id) {}
 
+  bool is_cluster() const override { return false; }
+
   Task<Result<TreeFile>> find_file(std::string path) override {
     return identify_result(run_blocking(local::find_file, std::move(path)));
   }
@@ -22,16 +24,21 @@ class LocalTree final : public FileTree {
   Task<Result<TreeFile>> find_child(const TreeFile& directory, const std::string& name) override {
     return find_file(join_path(directory.path, name));
   }
-  Task<Result<std::vector<TreeFile>>> list_directory(const TreeFile& directory) override {
-    auto files = QFS_CO_TRY(co_await run_blocking(local::list_directory, directory.path));
-    for (TreeFile& file : files) co_await identify_file(file);
-    co_return files;
+  Task<Result<std::vector<TreeFile>>> read_directory(const TreeFile& directory,
+                                                     ListingCursor& cursor) override {
+    local::DirectoryPage page =
+        QFS_CO_TRY(co_await run_blocking(local::read_directory, directory.path, cursor.stream));
+    cursor.stream = std::move(page.stream);
+    cursor.is_finished = cursor.stream == nullptr;
+    for (TreeFile& file : page.files) co_await identify_file(file);
+    co_return std::move(page.files);
   }
   Task<Result<std::string>> read_symlink(const TreeFile& file) override {
     return run_blocking(local::read_symlink, file.path);
   }
   Task<Result<std::vector<Xattr>>> read_xattrs(const TreeFile& file) override {
-    return run_blocking(local::read_xattrs, file.path);
+    if (!file.attributes.has_xattrs) co_return {};
+    co_return co_await run_blocking(local::read_xattrs, file.path);
   }
   Task<Result<Buffer>> read_range(const TreeFile& file, ByteRange range) override {
     return run_blocking(local::read_range, file, range);
@@ -51,26 +58,47 @@ class LocalTree final : public FileTree {
     if (!S_ISREG(original.mode) || devices_without_unnamed_files_.contains(directory.device)) {
       co_return ErrorCode::not_supported;
     }
-    auto file =
-        co_await run_blocking(local::create_unnamed_file, directory.path, name, original, data);
+    auto file = co_await run_blocking(local::create_unnamed_file, directory.path, name, data);
     if (file.has_error(ErrorCode::not_supported)) {
       devices_without_unnamed_files_.insert(directory.device);
     }
     co_return file;
+  }
+  Task<Result<TreeFile>> install_file(const TreeFile& directory, const std::string& name,
+                                      const Attributes& model, SmallContents contents,
+                                      bool replaces) override {
+    if (replaces || !S_ISREG(model.mode) ||
+        devices_without_unnamed_files_.contains(directory.device)) {
+      co_return ErrorCode::not_supported;
+    }
+    co_return co_await run_blocking(local::install_file, directory, name, model,
+                                    std::move(contents.data));
   }
   Task<Status> link_file(const TreeFile& file, const TreeFile& directory,
                          const std::string& name) override {
     return run_blocking(local::link_file, file, join_path(directory.path, name));
   }
   Task<Status> rename_file(const TreeFile& directory, const std::string& name,
-                           const std::string& new_name) override {
+                           const std::string& new_name, operation::RenameMode mode) override {
     return run_blocking(local::rename_file, join_path(directory.path, name),
-                        join_path(directory.path, new_name));
+                        join_path(directory.path, new_name), mode);
   }
   Task<Status> unlink_file(const TreeFile& directory, const std::string& name) override {
     return run_blocking(local::unlink_file, join_path(directory.path, name));
   }
+  Task<Status> remove_tree(const TreeFile& directory, const TreeFile& file,
+                           client::RemovalTotals& totals) override {
+    const client::RemovalTotals removed = QFS_CO_TRY(
+        co_await run_blocking(local::remove_tree, directory.path, std::string(file.get_name())));
+    totals.file_count += removed.file_count;
+    totals.directory_count += removed.directory_count;
+    totals.failure_count += removed.failure_count;
+    co_return {};
+  }
 
+  Task<Result<uint64_t>> clone_data(const TreeFile&, const TreeFile&, uint64_t) override {
+    co_return ErrorCode::not_supported;
+  }
   Task<Status> write_data(const TreeFile& file, uint64_t offset, Buffer data) override {
     return run_blocking(local::write_data, file, offset, std::move(data));
   }

@@ -3,8 +3,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "base/text.h"
+#include "client/path_access.h"
 #include "protocol/acl.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -25,18 +29,11 @@ class MetadataCopier {
     if (S_ISDIR(model_.mode)) QFS_CO_TRY(co_await remove_inherited_acl(kDefaultAclName, xattrs));
     std::ranges::partition(xattrs, [](const Xattr& xattr) { return xattr.name != kAccessAclName; });
     for (const Xattr& xattr : xattrs) QFS_CO_TRY(co_await copy_xattr(xattr));
-    if (!xattrs.empty() || !has_mode_and_times()) QFS_CO_TRY(co_await copy_mode_and_times());
+    QFS_CO_TRY(co_await copy_mode_and_times());
     co_return std::move(losses_);
   }
 
  private:
-  // See FileTree::create_unnamed_file.
-  bool has_mode_and_times() const {
-    const Attributes& current = copy_.attributes;
-    return copy_.descriptor && current.mode == model_.mode &&
-           current.access_time == model_.access_time && current.modify_time == model_.modify_time;
-  }
-
   Status record_loss(std::string_view subject, const Error& error) {
     if (affects_all_files(error.code)) return error;
     losses_.descriptions.push_back(fmt::format("{}: {}", subject, error));
@@ -99,7 +96,70 @@ class MetadataCopier {
   MetadataLosses losses_;
 };
 
+Task<Result<std::map<std::string, std::string>>> read_xattr_map(FileTree& tree,
+                                                                const TreeFile& file) {
+  std::map<std::string, std::string> xattrs;
+  for (Xattr& xattr : QFS_CO_TRY(co_await tree.read_xattrs(file))) {
+    if (xattr.name != kSecurityLabelName) xattrs[xattr.name] = std::move(xattr.value);
+  }
+  co_return xattrs;
+}
+
+const Caller& get_caller() {
+  static const Caller caller = client::get_process_caller();
+  return caller;
+}
+
 }  // namespace
+
+Attributes get_retainable_attributes(const Attributes& original) {
+  const Caller& caller = get_caller();
+  const bool is_member = is_group_member(caller, original.gid);
+  Attributes model = original;
+  if (caller.uid == 0 || (original.uid == caller.uid && is_member)) return model;
+  model.uid = caller.uid;
+  if (!is_member) model.gid = kAnyGroup;
+  if (!S_ISDIR(model.mode)) model.mode &= ~(S_ISUID | S_ISGID);
+  return model;
+}
+
+bool may_change_metadata(const Attributes& file) {
+  return get_caller().uid == 0 || get_caller().uid == file.uid;
+}
+
+bool has_attributes_of(const Attributes& copy, const Attributes& original) {
+  const Attributes model = get_retainable_attributes(original);
+  const bool has_owner = copy.uid == model.uid && (model.gid == kAnyGroup || copy.gid == model.gid);
+  return (copy.mode == model.mode || copy.mode == original.mode) &&
+         copy.modify_time == model.modify_time && (has_owner || !may_change_metadata(copy));
+}
+
+Task<Result<bool>> have_equal_xattrs(FileTree& first_tree, const TreeFile& first,
+                                     FileTree& second_tree, const TreeFile& second) {
+  if (!first.attributes.has_xattrs && !second.attributes.has_xattrs) co_return true;
+  const auto first_xattrs = QFS_CO_TRY(co_await read_xattr_map(first_tree, first));
+  co_return first_xattrs == QFS_CO_TRY(co_await read_xattr_map(second_tree, second));
+}
+
+Task<Status> remove_other_xattrs(FileTree& tree, const TreeFile& copy,
+                                 const std::vector<Xattr>& xattrs) {
+  for (const auto& [name, value] : QFS_CO_TRY(co_await read_xattr_map(tree, copy))) {
+    if (std::ranges::count(xattrs, name, &Xattr::name) == 0) {
+      QFS_CO_TRY(co_await tree.remove_xattr(copy, name));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<bool>> grant_owner_access(FileTree& tree, const TreeFile& directory) {
+  Attributes model = directory.attributes;
+  if (get_caller().uid == 0 || get_caller().uid != model.uid || (~model.mode & S_IRWXU) == 0) {
+    co_return false;
+  }
+  model.mode |= S_IRWXU;
+  QFS_CO_TRY(co_await tree.set_mode_and_times(directory, model));
+  co_return true;
+}
 
 Task<Result<MetadataLosses>> copy_metadata(FileTree& tree, const TreeFile& copy,
                                            const Attributes& original, std::vector<Xattr> xattrs) {

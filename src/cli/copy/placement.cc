@@ -55,15 +55,44 @@ Task<Result<Placement>> find_placement(FileTree& tree, const std::string& path,
   co_return co_await place_at_path(tree, target->path);
 }
 
-Task<Status> check_outside_source(FileTree& cluster, TreeFile directory, const TreeFile& source) {
-  if (!directory.is_in_volume || !source.is_in_volume) co_return {};
-  while (!is_same_file(directory, source)) {
-    if (directory.attributes.inode == kRootInode) co_return {};
+Task<Result<DirectoryPath>> find_directory_path(FileTree& tree, std::string path) {
+  DirectoryPath found;
+  Result<TreeFile> directory;
+  while ((directory = co_await tree.find_target(path)).has_error(ErrorCode::not_found)) {
+    auto [parent_path, name] = split_path(path);
+    if (name.empty() || name == ".." || path == ".") co_return directory.error();
+    parent_path.pop_back();
+    if (co_await tree.find_file(parent_path + name)) {
+      co_return make_error(ErrorCode::not_found, "not writing through a dangling symbolic link");
+    }
+    if (name != ".") found.missing_names.insert(found.missing_names.begin(), std::move(name));
+    path = parent_path.empty() ? "." : std::move(parent_path);
+  }
+  found.directory = QFS_CO_TRY(std::move(directory));
+  QFS_CO_TRY(check_writable(found.directory));
+  if (!S_ISDIR(found.directory.attributes.mode)) co_return ErrorCode::not_directory;
+  co_return found;
+}
+
+Task<Result<Placement>> find_parent(FileTree& tree, const TreeFile& file) {
+  return place_at_path(tree, file.path);
+}
+
+Task<Result<bool>> is_at_or_below(FileTree& cluster, TreeFile directory, const TreeFile& ancestor) {
+  if (!directory.is_in_volume || !ancestor.is_in_volume) co_return false;
+  while (!is_same_file(directory, ancestor)) {
+    if (directory.attributes.inode == kRootInode) co_return false;
     auto parent = co_await cluster.find_child(directory, "..");
     // The copy cannot pass through a directory that it may not search.
-    if (parent.has_error(ErrorCode::access_denied)) co_return {};
+    if (parent.has_error(ErrorCode::access_denied)) co_return false;
+    if (parent.has_error(ErrorCode::stale_inode)) co_return false;  // A snapshot in a mount.
     directory = QFS_CO_TRY(std::move(parent));
   }
+  co_return true;
+}
+
+Task<Status> check_outside_source(FileTree& cluster, TreeFile directory, const TreeFile& source) {
+  if (!QFS_CO_TRY(co_await is_at_or_below(cluster, std::move(directory), source))) co_return {};
   co_return make_error(ErrorCode::invalid_argument, "cannot copy {} into itself",
                        escape_bytes(source.path));
 }

@@ -15,8 +15,22 @@ struct Placement {
 Task<Result<Placement>> find_placement(FileTree& tree, const std::string& path,
                                        const TreeFile& source);
 
-// Fails if `directory` is `source` or lies below it. `cluster` supplies the ancestors, which a bind
-// mount would hide.
+// Returns the directory that `path` names, or else the deepest one that exists on the way. Follows
+// symbolic links. `missing_names` are the components below it.
+struct DirectoryPath {
+  TreeFile directory;
+  std::vector<std::string> missing_names;
+};
+Task<Result<DirectoryPath>> find_directory_path(FileTree& tree, std::string path);
+
+// Returns the parent of the directory `file`, whose path has no symbolic link.
+Task<Result<Placement>> find_parent(FileTree& tree, const TreeFile& file);
+
+// Returns whether `directory` is `ancestor` or lies below it, as files of the cluster.
+// `cluster` supplies the ancestors, which a bind mount would hide.
+Task<Result<bool>> is_at_or_below(FileTree& cluster, TreeFile directory, const TreeFile& ancestor);
+
+// Fails if `directory` is `source` or lies below it.
 Task<Status> check_outside_source(FileTree& cluster, TreeFile directory, const TreeFile& source);
 
 }  // namespace quorumfs::cli

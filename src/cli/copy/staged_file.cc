@@ -23,7 +23,8 @@ Task<Result<TreeFile>> StagedFile::publish(TreeFile file) {
                                    : status);
   }
   if (has_temporary_name_) {
-    QFS_CO_TRY(co_await tree_.rename_file(directory_, temporary_name_, name_));
+    QFS_CO_TRY(co_await tree_.rename_file(directory_, temporary_name_, name_,
+                                          operation::RenameMode::replace));
     has_temporary_name_ = false;
   }
   file.path = join_path(directory_.path, name_);

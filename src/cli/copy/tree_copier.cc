@@ -3,259 +3,386 @@
 #include <sys/stat.h>
 
 #include "base/task_scope.h"
-#include "base/text.h"
 #include "cli/copy/metadata_copier.h"
+#include "client/path_access.h"
 
 namespace quorumfs::cli {
 namespace {
 
-constexpr size_t kWorkerCount = 256;
-constexpr size_t kMaxPiecesPerFile = 48;
-constexpr uint64_t kMaxInFlightSize = 64 * kMiB;
+constexpr size_t kWorkerCount = 512;
+constexpr size_t kMaxRunningDirectoryCount = 32;
 
-bool is_special_file(uint32_t mode) { return !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode); }
+// No further page is listed while the queued files take this much memory.
+constexpr uint64_t kMaxQueuedSize = 4 * kMiB;
+constexpr uint64_t kJobSize = 512;
 
-Error make_refusal(const TreeFile& existing, std::string_view relation) {
-  return make_error(ErrorCode::invalid_argument, "the destination {} is {}",
-                    escape_bytes(existing.path), relation);
+// Deletions wait for the end of the copy, unless this many directories have some.
+constexpr size_t kMaxUnprunedDirectoryCount = 16'384;
+constexpr size_t kPruneTaskCount = 8;
+
+// Listing a directory with fewer files costs the masters less than its totals.
+constexpr size_t kMinSkippedFileCount = 256;
+
+bool is_directory(const TreeFile& file) { return S_ISDIR(file.attributes.mode); }
+
+uint64_t estimate_job_size(const TreeFile& file) {
+  return kJobSize + (file.contents ? file.contents->size() : 0);
 }
 
 }  // namespace
 
-TreeCopier::TreeCopier(Random& random, FileTree& source, FileTree& destination,
-                       CloneFunction clone_data)
-    : random_(random),
-      source_(source),
-      destination_(destination),
-      clone_data_(std::move(clone_data)),
-      memory_(kMaxInFlightSize) {}
+TreeCopier::TreeCopier(CopyContext& context, const FetchCache* fetch_cache)
+    : context_(context), fetch_cache_(fetch_cache), file_copier_(context) {}
 
-Task<Status> TreeCopier::copy_tree(TreeFile source, Placement placement) {
+Task<Status> TreeCopier::copy_tree(TreeFile source, Placement placement,
+                                   std::vector<TreeFile> bases) {
   source_root_ = source;
-  jobs_.push_back({std::move(source),
-                   std::make_shared<Directory>(nullptr, std::move(placement.directory)),
-                   std::move(placement.name)});
+  base_roots_ = std::move(bases);
+  const auto receiver = std::make_shared<Directory>(
+      nullptr, source, DirectoryIndex(context_.destination, std::move(placement.directory)));
+  directory_jobs_.push_back({receiver, std::move(source), std::move(placement.name)});
   TaskScope workers;
   for (size_t index = 0; index < kWorkerCount; ++index) workers.spawn(run_worker());
   co_await workers.join_all();
-  co_return status_;
-}
-
-void TreeCopier::stop(Error error) {
-  if (status_) status_ = std::move(error);
+  co_await prune_directories();
+  co_return context_.status;
 }
 
 Task<> TreeCopier::run_worker() {
-  while (status_ && (!jobs_.empty() || running_job_count_ > 0)) {
-    if (jobs_.empty()) {
+  while (context_.status) {
+    if (may_start_directory()) {
+      Job job = std::move(directory_jobs_.back());
+      directory_jobs_.pop_back();
+      ++running_directory_count_;
+      co_await run_job(std::move(job));
+      --running_directory_count_;
+    } else if (!file_jobs_.empty()) {
+      Job job = std::move(file_jobs_.front());
+      file_jobs_.pop_front();
+      queued_size_ -= estimate_job_size(*job.source);
+      co_await run_job(std::move(job));
+    } else if (running_job_count_ > 0) {
       co_await jobs_changed_.wait();
-      continue;
+    } else {
+      break;
     }
-    const Job job = std::move(jobs_.back());
-    jobs_.pop_back();
-    ++running_job_count_;
-    Status status = co_await (S_ISDIR(job.source.attributes.mode) ? copy_directory(job)
-                                                                  : copy_or_link_file(job));
-    if (!status && job.name == kSnapshotDirectoryName && job.directory->copy.is_in_volume) {
-      status.error().message = "the name is reserved";
-    }
-    if (!status) record_failure(job.source.path, status.error());
-    co_await finish_entry(job.directory);
-    --running_job_count_;
   }
   jobs_changed_.notify_all();
 }
 
+bool TreeCopier::may_start_directory() const {
+  return !directory_jobs_.empty() && running_directory_count_ < kMaxRunningDirectoryCount &&
+         queued_size_ < kMaxQueuedSize;
+}
+
+Task<> TreeCopier::run_job(Job job) {
+  ++running_job_count_;
+  if (may_start_directory() || !file_jobs_.empty()) jobs_changed_.notify_one();
+  Status status = co_await (!job.source                 ? list_next_page(job.directory)
+                            : is_directory(*job.source) ? copy_directory(job)
+                                                        : copy_file(job));
+  if (!status && job.name == kSnapshotDirectoryName &&
+      job.directory->copy.get_directory().is_in_volume) {
+    status.error().message = "the name is reserved";
+  }
+  if (!status) {
+    context_.record_failure(job.source.value_or(job.directory->source).path, status.error());
+  }
+  co_await finish_entry(std::move(job.directory));
+  --running_job_count_;
+}
+
+void TreeCopier::queue_entry(const std::shared_ptr<Directory>& directory, TreeFile source) {
+  ++directory->unfinished_count;
+  std::string name(source.get_name());
+  if (is_directory(source)) {
+    directory_jobs_.push_back({directory, std::move(source), std::move(name)});
+  } else {
+    queued_size_ += estimate_job_size(source);
+    file_jobs_.push_back({directory, std::move(source), std::move(name)});
+  }
+  jobs_changed_.notify_one();
+}
+
+Task<Result<std::optional<TreeFile>>> TreeCopier::find_existing_file(const Job& job) {
+  Directory& directory = *job.directory;
+  std::optional<TreeFile> existing = QFS_CO_TRY(co_await directory.copy.find_entry(job.name));
+  if (!existing || !directory.parent) co_return existing;
+  if (is_excluded(directory, *existing)) co_return make_refusal(*existing, "excluded");
+  if (directory.copy.is_complete()) --directory.unmatched_count;
+  co_return existing;
+}
+
+Task<Status> TreeCopier::copy_file(const Job& job) {
+  Directory& directory = *job.directory;
+  FileJob file{*job.source, directory.copy.get_directory(), job.name,
+               QFS_CO_TRY(co_await find_existing_file(job))};
+  if (file.existing && is_directory(*file.existing)) {
+    directory.is_modified = true;
+    QFS_CO_TRY(co_await remove_replaced_directory(job, *file.existing));
+    file.existing.reset();
+  }
+  for (const std::optional<DirectoryIndex>& index : directory.bases) {
+    if (!index) continue;
+    std::optional<TreeFile> base = (co_await index->find_entry(job.name)).value_or(std::nullopt);
+    if (!base || is_directory(*base)) continue;
+    if (&index == &directory.bases.front()) ++context_.totals.first_base_file_count;
+    file.bases.push_back(std::move(*base));
+  }
+  const Result<bool> is_changed = co_await file_copier_.copy_file(file);
+  directory.is_modified |= is_changed.value_or(true);
+  QFS_CO_TRY(is_changed);
+  co_return {};
+}
+
+Task<Status> TreeCopier::remove_replaced_directory(const Job& job, const TreeFile& existing) {
+  if (!context_.policy.is_sync) co_return make_refusal(existing, "a directory");
+  if (!context_.policy.deletes) {
+    co_return make_refusal(existing, "a directory, which only --delete replaces");
+  }
+  const TreeFile& source = *job.source;
+  if (S_ISREG(source.attributes.mode)) {  // An unreadable file must replace nothing.
+    const ByteRange range{0, std::min<uint64_t>(source.attributes.size, 1)};
+    QFS_CO_TRY(co_await context_.source.read_range(source, range));
+  }
+  const Directory& directory = *job.directory;
+  if (QFS_CO_TRY(co_await remove_unless_excluded(context_, directory.copy.get_directory(),
+                                                 directory.relative_path, existing))) {
+    co_return {};
+  }
+  co_return make_refusal(existing, "a directory with files that must stay");
+}
+
 Task<Status> TreeCopier::copy_directory(const Job& job) {
   // A local source can contain a mount that leads to the destination.
-  if (destination_root_ && is_same_file(job.source, *destination_root_)) {
+  if (destination_root_ && is_same_file(*job.source, *destination_root_)) {
     co_return make_error(ErrorCode::invalid_argument, "cannot copy a directory into itself");
   }
-  auto children = QFS_CO_TRY(co_await source_.list_directory(job.source));
-  Result<TreeFile> copy = ErrorCode::already_exists;
-  if (job.name != ".") {
-    copy =
-        co_await destination_.create_file(job.directory->copy, job.name, job.source.attributes, {});
-  }
-  const bool is_new = copy.has_value();
-  if (copy.has_error(ErrorCode::already_exists)) copy = co_await find_existing_directory(job);
-  if (!copy) co_return copy.error();
-  if (!destination_root_) destination_root_ = *copy;
+  const std::shared_ptr<Directory> directory = QFS_CO_TRY(co_await open_copy(job));
+  if (!destination_root_) destination_root_ = directory->copy.get_directory();
+  QFS_CO_TRY(co_await open_bases(job, *directory));
 
   // The directory counts as an entry of its parent until it is finished, and as one of its own
-  // until all others are queued.
+  // until its first page is queued.
   ++job.directory->unfinished_count;
-  const auto directory = std::make_shared<Directory>(job.directory, std::move(*copy), job.source,
-                                                     children.size() + 1, is_new);
-  for (TreeFile& child : children) {
-    std::string name = child.path.substr(child.path.rfind('/') + 1);
-    jobs_.push_back({std::move(child), directory, std::move(name)});
-    jobs_changed_.notify_one();
-  }
+  Status status;
+  if (!co_await skip_unchanged_listing(directory)) status = co_await list_next_page(directory);
+  if (!status) context_.record_failure(job.source->path, status.error());
   co_await finish_entry(directory);
   co_return {};
 }
 
-Task<Result<TreeFile>> TreeCopier::find_existing_directory(const Job& job) {
-  TreeFile existing = QFS_CO_TRY(co_await destination_.find_child(job.directory->copy, job.name));
-  if (is_same_file(existing, job.source)) co_return make_refusal(existing, "the same file");
-  if (is_same_file(existing, source_root_)) co_return make_refusal(existing, "the source");
-  if (!S_ISDIR(existing.attributes.mode)) co_return make_refusal(existing, "not a directory");
-  co_return existing;
+// Creates the copy of a directory, or indexes the existing one.
+Task<Result<std::shared_ptr<TreeCopier::Directory>>> TreeCopier::open_copy(const Job& job) {
+  FileTree& tree = context_.destination;
+  Directory& parent = *job.directory;
+  const TreeFile& receiver = parent.copy.get_directory();
+  std::optional<TreeFile> existing = QFS_CO_TRY(co_await find_existing_file(job));
+  if (existing && !is_directory(*existing) && context_.policy.is_sync) {
+    ListingCursor cursor;  // An unreadable directory must replace nothing.
+    QFS_CO_TRY(co_await context_.source.read_directory(*job.source, cursor));
+    QFS_CO_TRY(co_await tree.unlink_file(receiver, job.name));
+    ++context_.totals.deleted.file_count;
+    existing.reset();
+  }
+  Result<TreeFile> copy = ErrorCode::already_exists;
+  if (!existing) {
+    parent.is_modified = true;
+    copy = co_await tree.create_file(receiver, job.name, job.source->attributes, {});
+  }
+  const bool is_new = copy.has_value();
+  if (copy.has_error(ErrorCode::already_exists)) {
+    copy = existing ? *existing : QFS_CO_TRY(co_await tree.find_child(receiver, job.name));
+    QFS_CO_TRY(check_existing_directory(job, *copy));
+  }
+
+  auto directory = std::make_shared<Directory>(job.directory, *job.source,
+                                               DirectoryIndex(tree, QFS_CO_TRY(std::move(copy))));
+  if (parent.parent) directory->relative_path = join_path(parent.relative_path, job.name);
+  directory->last_change_txid = parent.last_change_txid;
+  if (is_new) {
+    directory->is_modified = true;
+    directory->copy.mark_empty();
+  } else {
+    directory->is_modified =
+        QFS_CO_TRY(co_await grant_owner_access(tree, directory->copy.get_directory()));
+    QFS_CO_TRY(co_await directory->copy.load_entries());
+  }
+  directory->unmatched_count =
+      std::ranges::count_if(directory->copy.get_entries(),
+                            [&](const TreeFile& entry) { return !is_excluded(*directory, entry); });
+  directory->cursor.includes_contents =
+      !tree.is_cluster() && base_roots_.empty() &&
+      (!context_.policy.is_sync ||
+       (directory->copy.is_complete() && directory->unmatched_count == 0));
+  co_return directory;
+}
+
+Status TreeCopier::check_existing_directory(const Job& job, const TreeFile& existing) const {
+  if (is_same_file(existing, *job.source)) return make_refusal(existing, "the same file");
+  if (is_same_file(existing, source_root_)) return make_refusal(existing, "the source");
+  if (!is_directory(existing)) return make_refusal(existing, "not a directory");
+  // Its position in the cluster was not checked against the source.
+  if (context_.policy.is_sync && existing.is_mount_root && existing.is_in_volume &&
+      job.directory->parent) {
+    return make_refusal(existing, "a mount of this cluster");
+  }
+  return {};
+}
+
+// A base that cannot be read only saves nothing.
+Task<Status> TreeCopier::open_bases(const Job& job, Directory& directory) {
+  directory.bases.resize(base_roots_.size());
+  for (size_t index = 0; index < base_roots_.size(); ++index) {
+    std::optional<TreeFile> base;
+    if (!job.directory->parent) {
+      base = base_roots_[index];
+    } else if (const std::optional<DirectoryIndex>& parent = job.directory->bases[index]) {
+      base = (co_await parent->find_entry(job.name)).value_or(std::nullopt);
+    }
+    if (!base || !is_directory(*base)) continue;
+    QFS_CO_TRY(co_await directory.bases[index].emplace(context_.destination, *base).load_entries());
+  }
+  co_return {};
+}
+
+Task<Status> TreeCopier::list_next_page(const std::shared_ptr<Directory>& directory) {
+  const TreeFile& source = directory->source;
+  auto entries = QFS_CO_TRY(co_await context_.source.read_directory(source, directory->cursor));
+  if (!directory->cursor.is_finished) {
+    ++directory->unfinished_count;
+    directory_jobs_.push_back({directory});
+  }
+  for (TreeFile& entry : entries) {
+    if (is_excluded(*directory, entry)) continue;
+    if (fetch_cache_ != nullptr) directory->digest.add_entry(entry);
+    queue_entry(directory, std::move(entry));
+  }
+  const std::optional<Checksum> digest = directory->digest.get_value();
+  if (fetch_cache_ != nullptr && directory->cursor.is_finished && digest) {
+    fetch_cache_->put_record(
+        directory->parent->source.attributes.inode, directory->relative_path,
+        {source.attributes.inode, source.view_txid, *digest, source.attributes.change_time});
+  }
+  co_return {};
+}
+
+// If the copy has the entries that the source had at a txid since which it has not changed, queues
+// the subdirectories as a listing would, and returns true.
+Task<bool> TreeCopier::skip_unchanged_listing(const std::shared_ptr<Directory>& directory) {
+  if (fetch_cache_ == nullptr || !directory->copy.is_complete()) co_return false;
+  const TreeFile& source = directory->source;
+  const InodeId parent = directory->parent->source.attributes.inode;
+  std::optional<ListingRecord> record = fetch_cache_->find_record(parent, directory->relative_path);
+  if (!record || record->directory != source.attributes.inode ||
+      record->change_time != source.attributes.change_time) {
+    co_return false;
+  }
+  if (directory->last_change_txid == 0) co_await find_last_change(*directory, record->txid);
+  if (directory->last_change_txid == 0) co_return false;
+
+  ListingDigest digest;
+  std::vector<TreeFile> subdirectories;
+  Txid min_txid = record->txid;
+  Txid max_txid = record->txid;
+  for (const TreeFile& entry : directory->copy.get_entries()) {
+    if (is_excluded(*directory, entry)) continue;
+    digest.add_entry(entry);
+    if (!is_directory(entry)) continue;
+    const auto child = fetch_cache_->find_record(
+        source.attributes.inode, join_path(directory->relative_path, entry.get_name()));
+    if (!child) co_return false;
+    min_txid = std::min(min_txid, child->txid);
+    max_txid = std::max(max_txid, child->txid);
+    TreeFile& subdirectory = subdirectories.emplace_back(source);
+    subdirectory.path = join_path(source.path, entry.get_name());
+    subdirectory.attributes = entry.attributes;
+    subdirectory.attributes.inode = child->directory;
+    subdirectory.attributes.change_time = child->change_time;
+  }
+  if (digest.get_value() != record->digest || min_txid < directory->last_change_txid ||
+      max_txid > source.view_txid) {
+    co_return false;
+  }
+
+  const size_t file_count = directory->unmatched_count - subdirectories.size();
+  record->txid = source.view_txid;
+  fetch_cache_->put_record(parent, directory->relative_path, *record);
+  context_.totals.unchanged_file_count += file_count;
+  directory->unmatched_count -= file_count;
+  directory->cursor.is_finished = true;
+  for (TreeFile& subdirectory : subdirectories) queue_entry(directory, std::move(subdirectory));
+  co_return true;
+}
+
+// Sets `last_change_txid` if the source has not changed after `fetch_txid`.
+Task<> TreeCopier::find_last_change(Directory& directory, Txid fetch_txid) {
+  const std::vector<TreeFile>& entries = directory.copy.get_entries();
+  if (entries.size() < kMinSkippedFileCount && std::ranges::none_of(entries, is_directory))
+    co_return;
+  const auto totals = co_await context_.client.query(
+      client::get_process_caller(), query::GetDirectoryTotals{{directory.source.attributes.inode}},
+      directory.source.view_txid);
+  if (totals && totals->last_change_txid <= fetch_txid) {
+    directory.last_change_txid = totals->last_change_txid;
+  }
+}
+
+bool TreeCopier::is_excluded(const Directory& directory, const TreeFile& entry) const {
+  return context_.policy.excludes.excludes_entry(directory.relative_path, entry.get_name(),
+                                                 is_directory(entry));
 }
 
 // A directory gets its attributes last, because adding entries changes its times and needs access.
 Task<> TreeCopier::finish_entry(std::shared_ptr<Directory> directory) {
-  for (; directory->parent && --directory->unfinished_count == 0 && status_;
+  for (; directory->parent && --directory->unfinished_count == 0 && context_.status;
        directory = directory->parent) {
-    const Status status = co_await copy_and_report_metadata(directory->source, directory->copy);
-    if (!status) record_failure(directory->copy.path, status.error());
-  }
-}
-
-Task<Status> TreeCopier::copy_and_report_metadata(const TreeFile& source, const TreeFile& copy) {
-  std::vector<Xattr> xattrs = QFS_CO_TRY(co_await source_.read_xattrs(source));
-  const MetadataLosses losses =
-      QFS_CO_TRY(co_await copy_metadata(destination_, copy, source.attributes, std::move(xattrs)));
-  for (const std::string& description : losses.descriptions) {
-    fmt::print(stderr, "quorumfs: the copy of {} lacks {}\n", escape_bytes(source.path),
-               description);
-  }
-  if (!losses.descriptions.empty()) ++totals_.failure_count;
-  if (losses.has_other_owner) ++totals_.other_owner_count;
-  co_return {};
-}
-
-Task<Status> TreeCopier::copy_or_link_file(const Job& job) {
-  const bool replaces = QFS_CO_TRY(co_await check_existing_file(job));
-  LinkedFile single_link;
-  LinkedFile& linked = job.source.attributes.link_count > 1
-                           ? linked_files_[{job.source.device, job.source.attributes.inode}]
-                           : single_link;
-  const Semaphore::Permit permit = co_await linked.mutex.acquire();
-  StagedFile staged(destination_, random_, job.directory->copy, job.name);
-  auto copy = co_await (linked.first_copy ? staged.publish(*linked.first_copy)
-                                          : copy_file(job, staged, replaces));
-  co_await staged.discard();
-  linked.first_copy = QFS_CO_TRY(std::move(copy));
-  ++totals_.file_count;
-  co_return {};
-}
-
-// Returns whether the job's name exists. Fails if that file must not be replaced.
-Task<Result<bool>> TreeCopier::check_existing_file(const Job& job) {
-  if (job.directory->is_new) co_return false;
-  const auto existing = co_await destination_.find_child(job.directory->copy, job.name);
-  if (existing.has_error(ErrorCode::not_found)) co_return false;
-  const uint32_t mode = QFS_CO_TRY(existing).attributes.mode;
-  if (is_same_file(*existing, job.source)) co_return make_refusal(*existing, "the same file");
-  if (S_ISDIR(mode)) co_return make_refusal(*existing, "a directory");
-  if (is_special_file(mode) && !is_special_file(job.source.attributes.mode)) {
-    co_return make_refusal(*existing, "a device, FIFO or socket");
-  }
-  if (S_ISLNK(job.source.attributes.mode) && !S_ISLNK(mode) && existing->is_in_volume) {
-    const auto target = co_await source_.find_target(job.source.path);
-    if (target && is_same_file(*existing, *target)) {
-      co_return make_refusal(*existing, "the same file as the target of this symbolic link");
+    const TreeFile& copy = directory->copy.get_directory();
+    const Status status = co_await finish_directory(*directory);
+    if (!status) context_.record_failure(directory->source.path, status.error());
+    if (context_.policy.deletes &&
+        (directory->unmatched_count > 0 || !directory->copy.is_complete())) {
+      unpruned_directories_.push_back({directory->source, copy, directory->relative_path});
     }
+    if (unpruned_directories_.size() >= kMaxUnprunedDirectoryCount) co_await prune_directories();
   }
-  co_return true;
 }
 
-// A new name whose contents fit in the call that creates it needs no staging.
-Task<Result<TreeFile>> TreeCopier::copy_file(const Job& job, StagedFile& staged, bool replaces) {
-  const Attributes& original = job.source.attributes;
-  const uint64_t size = S_ISREG(original.mode) ? original.size : 0;
-  const bool fits_in_create =
-      size == 0 || (!clone_data_ && size <= std::min(kMaxChunkSize, original.allocated_size));
-  bool is_staged = replaces || !fits_in_create || size > destination_.get_max_atomic_size();
-  Result<TreeFile> copy;
-  {
-    const uint64_t initial_size = fits_in_create ? size : 0;
-    const Semaphore::Permit permit = co_await memory_.acquire(initial_size);
-    QFS_CO_TRY(status_);
-    const Buffer data = QFS_CO_TRY(co_await read_initial_data(job.source, initial_size));
-    if (!is_staged) {
-      copy = co_await destination_.create_file(job.directory->copy, job.name, original, data);
-      is_staged = copy.has_error(ErrorCode::already_exists);
+Task<Status> TreeCopier::finish_directory(const Directory& directory) {
+  FileTree& tree = context_.destination;
+  const TreeFile& source = directory.source;
+  const TreeFile& copy = directory.copy.get_directory();
+  const bool is_sync = context_.policy.is_sync;
+  if (!directory.cursor.is_finished) {  // An unreadable source must not make its copy unreadable.
+    if (directory.is_modified) QFS_CO_TRY(co_await tree.set_mode_and_times(copy, copy.attributes));
+    co_return {};
+  }
+  if (context_.policy.needs_stable_source) {
+    QFS_CO_TRY(co_await context_.check_source_unchanged(source));
+  }
+  if (is_sync && !directory.is_modified && has_attributes_of(copy.attributes, source.attributes) &&
+      QFS_CO_TRY(co_await have_equal_xattrs(context_.source, source, tree, copy))) {
+    co_return {};
+  }
+  std::vector<Xattr> xattrs = QFS_CO_TRY(co_await context_.source.read_xattrs(source));
+  if (is_sync) QFS_CO_TRY(co_await remove_other_xattrs(tree, copy, xattrs));
+  co_return co_await context_.copy_and_report_metadata(source, copy, std::move(xattrs));
+}
+
+// After a failure, what looks like an extra file may be the only copy of one that was moved.
+Task<> TreeCopier::prune_directories() {
+  std::vector<DirectoryPair> pairs = std::exchange(unpruned_directories_, {});
+  const auto run_task = [&]() -> Task<> {
+    while (!pairs.empty() && context_.status && context_.totals.failure_count == 0) {
+      const DirectoryPair pair = std::move(pairs.back());
+      pairs.pop_back();
+      const Status status = co_await prune_directory(context_, pair);
+      if (!status) context_.record_failure(pair.source.path, status.error());
     }
-    if (is_staged) copy = co_await staged.create(original, data);
-    if (!copy) co_return copy;
-    totals_.byte_count += initial_size;
-  }
-  if (!fits_in_create) {
-    QFS_CO_TRY(co_await (clone_data_ ? clone_contents(job.source, *copy)
-                                     : copy_contents(job.source, *copy)));
-  }
-  QFS_CO_TRY(co_await copy_and_report_metadata(job.source, *copy));
-  co_return is_staged ? co_await staged.publish(std::move(*copy)) : copy;
-}
-
-// Returns the argument `data` of FileTree::create_file.
-Task<Result<Buffer>> TreeCopier::read_initial_data(const TreeFile& source, uint64_t size) {
-  if (S_ISLNK(source.attributes.mode)) {
-    co_return Buffer::copy_from(QFS_CO_TRY(co_await source_.read_symlink(source)));
-  }
-  if (size == 0) co_return Buffer();
-  co_return co_await source_.read_range(source, {0, size});
-}
-
-Task<Status> TreeCopier::clone_contents(const TreeFile& source, const TreeFile& copy) {
-  for (uint64_t offset = 0; offset < source.attributes.size;) {
-    QFS_CO_TRY(status_);
-    const uint64_t size = QFS_CO_TRY(co_await clone_data_(source, copy, offset));
-    if (size == 0)
-      co_return make_error(ErrorCode::io_error, "the file ends early: offset={}", offset);
-    offset += size;
-    totals_.byte_count += size;
-  }
-  co_return {};
-}
-
-Task<Status> TreeCopier::copy_contents(const TreeFile& source, const TreeFile& copy) {
-  const uint64_t size = source.attributes.size;
-  for (uint64_t offset = 0; offset < size;) {
-    Result<ByteRange> run = ByteRange{offset, size};
-    if (source.attributes.allocated_size < size) run = co_await source_.find_data(source, offset);
-    if (run.has_error(ErrorCode::no_such_offset)) {
-      co_return co_await destination_.set_size(copy, size);
-    }
-    ByteRange remainder = QFS_CO_TRY(run);
-    offset = remainder.end;
-    std::vector<Task<Status>> copiers;
-    while (copiers.size() < kMaxPiecesPerFile &&
-           copiers.size() * kMaxChunkSize < remainder.end - remainder.begin) {
-      copiers.push_back(copy_pieces(source, copy, remainder));
-    }
-    QFS_CO_TRY(co_await run_concurrently(std::move(copiers)));
-  }
-  co_return {};
-}
-
-Task<Status> TreeCopier::copy_pieces(const TreeFile& source, const TreeFile& copy,
-                                     ByteRange& remainder) {
-  while (remainder.begin < remainder.end) {
-    const ByteRange range{remainder.begin,
-                          std::min(remainder.begin + kMaxChunkSize, remainder.end)};
-    remainder.begin = range.end;
-    const Semaphore::Permit permit = co_await memory_.acquire(range.end - range.begin);
-    QFS_CO_TRY(status_);
-    Buffer piece = QFS_CO_TRY(co_await source_.read_range(source, range));
-    QFS_CO_TRY(co_await destination_.write_data(copy, range.begin, std::move(piece)));
-    totals_.byte_count += range.end - range.begin;
-  }
-  co_return {};
-}
-
-void TreeCopier::record_failure(const std::string& path, const Error& error) {
-  if (!status_) return;
-  const Error failure = make_error(error.code, "cannot copy {}: {}", escape_bytes(path), error);
-  ++totals_.failure_count;
-  if (affects_all_files(error.code)) {
-    status_ = failure;
-  } else {
-    fmt::print(stderr, "quorumfs: {}\n", failure);
-  }
+  };
+  TaskScope tasks;
+  for (size_t index = 0; index < kPruneTaskCount; ++index) tasks.spawn(run_task());
+  co_await tasks.join_all();
 }
 
 }  // namespace quorumfs::cli

@@ -1,89 +1,85 @@
 #pragma once
 
-#include <functional>
-#include <map>
+#include <deque>
 
-#include "base/semaphore.h"
+#include "cli/copy/directory_index.h"
+#include "cli/copy/fetch_cache.h"
+#include "cli/copy/file_copier.h"
 #include "cli/copy/placement.h"
-#include "cli/copy/staged_file.h"
+#include "cli/copy/pruner.h"
 
 namespace quorumfs::cli {
 
-struct CopyTotals {
-  uint64_t file_count = 0;
-  uint64_t byte_count = 0;
-  uint64_t failure_count = 0;
-  uint64_t other_owner_count = 0;  // See MetadataLosses.
-};
-
-// Copies a file or a tree like `cp -a`, many files and many pieces of a large file at a time. It
-// merges into existing directories and replaces other existing files. A name never shows a part of
-// a file, and the copier writes to no file or directory of its source.
+// Walks a tree for `cp`, `clone` and `sync`, and copies many files at a time. It merges into
+// existing directories, follows no symbolic link, and writes to no file or directory of its source.
+// Its memory grows with the depth of the tree and with its hard links, but not with its size.
 class TreeCopier {
  public:
-  // Shares the data of `source` from an offset on with `destination`. Returns how many bytes.
-  using CloneFunction = std::function<Task<Result<uint64_t>>(
-      const TreeFile& source, const TreeFile& destination, uint64_t offset)>;
+  // `fetch_cache` may be null.
+  TreeCopier(CopyContext& context, const FetchCache* fetch_cache);
 
-  // `clone_data` is set if, and only if, both trees are in the cluster.
-  TreeCopier(Random& random, FileTree& source, FileTree& destination, CloneFunction clone_data);
-
-  // A file that cannot be copied, or not with all its metadata, is reported on stderr and counted.
-  // The call fails only after `stop`, or an error that would affect the remaining files too.
-  Task<Status> copy_tree(TreeFile source, Placement placement);
-
-  // Makes copy_tree discard its unfinished files and fail with `error`.
-  void stop(Error error);
-
-  const CopyTotals& get_totals() const { return totals_; }
+  // `bases` are directories of the destination's tree, whose files are reused where they equal
+  // those of the source. A file that cannot be copied is reported on stderr and counted. The call
+  // fails only with the context's status.
+  Task<Status> copy_tree(TreeFile source, Placement placement, std::vector<TreeFile> bases = {});
 
  private:
   struct Directory {
     std::shared_ptr<Directory> parent;  // Null for the existing directory that receives the copy.
-    TreeFile copy;
     TreeFile source;
-    size_t unfinished_count = 0;
-    bool is_new = false;  // This copier created it, so it holds nothing to replace.
+    DirectoryIndex copy;
+    std::vector<std::optional<DirectoryIndex>> bases;
+    std::string relative_path;
+    ListingCursor cursor;  // In `source`.
+    ListingDigest digest;  // Of `source`.
+    size_t unfinished_count = 1;
+    size_t unmatched_count = 0;  // The entries of `copy` that the source has not shown yet.
+    bool is_modified = false;
+    // The source's subtree has not changed after this txid. Zero if that is unknown.
+    Txid last_change_txid = 0;
   };
 
   struct Job {
-    TreeFile source;
     std::shared_ptr<Directory> directory;
+    std::optional<TreeFile> source;  // An entry of `directory`. If unset, its listing continues.
     std::string name;
   };
 
-  struct LinkedFile {
-    Semaphore mutex{1};
-    std::optional<TreeFile> first_copy;
-  };
-
   Task<> run_worker();
-  Task<Status> copy_directory(const Job& job);
-  Task<Result<TreeFile>> find_existing_directory(const Job& job);
-  Task<Status> copy_or_link_file(const Job& job);
-  Task<Result<bool>> check_existing_file(const Job& job);
-  Task<Result<TreeFile>> copy_file(const Job& job, StagedFile& staged, bool replaces);
-  Task<Result<Buffer>> read_initial_data(const TreeFile& source, uint64_t size);
-  Task<Status> clone_contents(const TreeFile& source, const TreeFile& copy);
-  Task<Status> copy_contents(const TreeFile& source, const TreeFile& copy);
-  Task<Status> copy_pieces(const TreeFile& source, const TreeFile& copy, ByteRange& remainder);
-  Task<Status> copy_and_report_metadata(const TreeFile& source, const TreeFile& copy);
-  Task<> finish_entry(std::shared_ptr<Directory> directory);
-  void record_failure(const std::string& path, const Error& error);
+  bool may_start_directory() const;
+  Task<> run_job(Job job);
+  void queue_entry(const std::shared_ptr<Directory>& directory, TreeFile source);
 
-  Random& random_;
-  FileTree& source_;
-  FileTree& destination_;
-  const CloneFunction clone_data_;
+  Task<Result<std::optional<TreeFile>>> find_existing_file(const Job& job);
+  Task<Status> copy_file(const Job& job);
+  Task<Status> remove_replaced_directory(const Job& job, const TreeFile& existing);
+
+  Task<Status> copy_directory(const Job& job);
+  Task<Result<std::shared_ptr<Directory>>> open_copy(const Job& job);
+  Status check_existing_directory(const Job& job, const TreeFile& existing) const;
+  Task<Status> open_bases(const Job& job, Directory& directory);
+  Task<Status> list_next_page(const std::shared_ptr<Directory>& directory);
+  Task<bool> skip_unchanged_listing(const std::shared_ptr<Directory>& directory);
+  Task<> find_last_change(Directory& directory, Txid fetch_txid);
+  bool is_excluded(const Directory& directory, const TreeFile& entry) const;
+
+  Task<> finish_entry(std::shared_ptr<Directory> directory);
+  Task<Status> finish_directory(const Directory& directory);
+  Task<> prune_directories();
+
+  CopyContext& context_;
+  const FetchCache* const fetch_cache_;
+  FileCopier file_copier_;
   TreeFile source_root_;
+  std::vector<TreeFile> base_roots_;
   std::optional<TreeFile> destination_root_;  // The copy of source_root_, if that is a directory.
-  std::vector<Job> jobs_;  // A stack, so that few listings are in memory at a time.
+  std::vector<Job> directory_jobs_;  // A stack, so that few listings are in memory at a time.
+  std::deque<Job> file_jobs_;
+  uint64_t queued_size_ = 0;  // The memory of file_jobs_.
   size_t running_job_count_ = 0;
+  size_t running_directory_count_ = 0;
   Notifier jobs_changed_;
-  Semaphore memory_;
-  std::map<std::pair<uint64_t, InodeId>, LinkedFile> linked_files_;
-  CopyTotals totals_;
-  Status status_;
+  std::vector<DirectoryPair> unpruned_directories_;
 };
 
 }  // namespace quorumfs::cli

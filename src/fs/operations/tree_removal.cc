@@ -53,7 +53,7 @@ OperationResult run_operation(const OperationContext& context,
                               const operation::RemoveTree& removal) {
   Transaction& transaction = context.transaction;
   const Caller& caller = context.caller;
-  if (!transaction.has_semantics(2)) return ErrorCode::version_mismatch;
+  if (!transaction.has_semantics(2)) return ErrorCode::not_supported;
   ResolvedName name = QFS_TRY(resolve_name(transaction, caller, removal.location));
   if (name.is_special()) return ErrorCode::invalid_argument;
   if (!name.child) return ErrorCode::not_found;

@@ -1,0 +1,52 @@
+#include "cli/copy/copy_context.h"
+
+#include "base/text.h"
+#include "cli/copy/metadata_copier.h"
+
+namespace quorumfs::cli {
+
+void CopyContext::record_failure(const std::string& path, const Error& error) {
+  if (!status) return;
+  const Error failure = make_error(error.code, "cannot copy {}: {}", escape_bytes(path), error);
+  ++totals.failure_count;
+  if (affects_all_files(error.code)) {
+    status = failure;
+  } else {
+    fmt::print(stderr, "quorumfs: {}\n", failure);
+  }
+}
+
+void CopyContext::stop_copy(Error error) {
+  if (status) status = std::move(error);
+}
+
+Task<Status> CopyContext::copy_and_report_metadata(const TreeFile& original, const TreeFile& copy,
+                                                   std::vector<Xattr> xattrs) {
+  const MetadataLosses losses =
+      QFS_CO_TRY(co_await copy_metadata(destination, copy, original.attributes, std::move(xattrs)));
+  for (const std::string& description : losses.descriptions) {
+    fmt::print(stderr, "quorumfs: the copy of {} lacks {}\n", escape_bytes(original.path),
+               description);
+  }
+  if (!losses.descriptions.empty()) ++totals.metadata_failure_count;
+  if (losses.has_other_owner) ++totals.other_owner_count;
+  co_return {};
+}
+
+Task<Status> CopyContext::check_source_unchanged(const TreeFile& directory) const {
+  if (source.is_cluster()) co_return {};  // It is pinned.
+  const TreeFile current = QFS_CO_TRY(co_await source.find_file(directory.path));
+  if (current.device == directory.device &&
+      current.attributes.inode == directory.attributes.inode &&
+      current.attributes.modify_time == directory.attributes.modify_time) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::io_error, "the directory changed during the copy");
+}
+
+Error make_refusal(const TreeFile& existing, std::string_view relation) {
+  return make_error(ErrorCode::invalid_argument, "the destination {} is {}",
+                    escape_bytes(existing.path), relation);
+}
+
+}  // namespace quorumfs::cli

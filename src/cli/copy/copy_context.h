@@ -1,0 +1,62 @@
+// What the parts of one copy share.
+#pragma once
+
+#include "cli/copy/exclude_rules.h"
+#include "cli/copy/file_tree.h"
+
+namespace quorumfs::cli {
+
+struct CopyPolicy {
+  // As `sync`, not as `cp`: keeps equal files, and lets a file replace one of another type.
+  bool is_sync = false;
+  bool compares_contents = false;       // Equal sizes and times do not make two files equal.
+  bool compares_base_contents = false;  // The same for a file of a base.
+  bool deletes = false;                 // Removes what the source lacks.
+  bool needs_stable_source = false;     // A directory that changes during the copy is a failure.
+  ExcludeRules excludes;
+};
+
+// The file counts cover all types but directories.
+struct CopyTotals {
+  uint64_t copied_file_count = 0;
+  uint64_t copied_byte_count = 0;
+  uint64_t cloned_file_count = 0;
+  uint64_t cloned_byte_count = 0;
+  uint64_t unchanged_file_count = 0;
+  uint64_t first_base_file_count = 0;  // The source files whose path the first base has too.
+  client::RemovalTotals deleted;
+  uint64_t failure_count = 0;
+  uint64_t metadata_failure_count = 0;  // Files that were copied without some of their metadata.
+  uint64_t other_owner_count = 0;       // See MetadataLosses.
+
+  uint64_t count_all_failures() const {
+    return failure_count + metadata_failure_count + deleted.failure_count;
+  }
+};
+
+struct CopyContext {
+  // Reports and counts the failure of one file, or stops the copy if it affects_all_files.
+  void record_failure(const std::string& path, const Error& error);
+
+  // Makes the copy discard its unfinished files and fail with `error`.
+  void stop_copy(Error error);
+
+  // Gives `copy` the metadata of `original`, and reports and counts what it lacks.
+  Task<Status> copy_and_report_metadata(const TreeFile& original, const TreeFile& copy,
+                                        std::vector<Xattr> xattrs);
+
+  // Fails if a directory of the source has changed since its parent was listed. One that is being
+  // deleted, or whose filesystem was unmounted, would look empty.
+  Task<Status> check_source_unchanged(const TreeFile& directory) const;
+
+  client::Client& client;
+  FileTree& source;
+  FileTree& destination;
+  CopyPolicy policy;
+  CopyTotals totals;
+  Status status;
+};
+
+Error make_refusal(const TreeFile& existing, std::string_view relation);
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,286 @@
+#include "cli/copy/file_copier.h"
+
+#include <sys/stat.h>
+
+#include "base/task_scope.h"
+#include "cli/copy/content_comparison.h"
+#include "cli/copy/metadata_copier.h"
+
+namespace quorumfs::cli {
+namespace {
+
+constexpr size_t kMaxPiecesPerFile = 48;
+constexpr uint64_t kMaxInFlightSize = 64 * kMiB;
+
+bool is_special_file(uint32_t mode) { return !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode); }
+
+std::pair<uint64_t, InodeId> get_file_id(const TreeFile& file) {
+  return {file.device, file.attributes.inode};
+}
+
+bool needs_more_steps(const Result<TreeFile>& installed) {
+  return installed.has_error(ErrorCode::not_supported) ||
+         installed.has_error(ErrorCode::file_too_large) ||
+         installed.has_error(ErrorCode::already_exists);
+}
+
+}  // namespace
+
+FileCopier::FileCopier(CopyContext& context)
+    : context_(context),
+      source_(context.source),
+      destination_(context.destination),
+      totals_(context.totals),
+      memory_(kMaxInFlightSize) {}
+
+Task<Result<bool>> FileCopier::copy_file(const FileJob& job) {
+  if (job.existing) QFS_CO_TRY(co_await check_existing_file(job));
+  const TreeFile copy = QFS_CO_TRY(
+      co_await (job.source.attributes.link_count > 1 ? copy_linked_file(job) : update_file(job)));
+  co_return !job.existing || get_file_id(copy) != get_file_id(*job.existing);
+}
+
+// Fails if the existing file must not be replaced.
+Task<Status> FileCopier::check_existing_file(const FileJob& job) {
+  if (context_.policy.is_sync) co_return {};  // Its trees do not overlap.
+  const TreeFile& existing = *job.existing;
+  const uint32_t mode = existing.attributes.mode;
+  if (is_same_file(existing, job.source)) co_return make_refusal(existing, "the same file");
+  if (is_special_file(mode) && !is_special_file(job.source.attributes.mode)) {
+    co_return make_refusal(existing, "a device, FIFO or socket");
+  }
+  if (S_ISLNK(job.source.attributes.mode) && !S_ISLNK(mode) && existing.is_in_volume) {
+    const auto target = co_await source_.find_target(job.source.path);
+    if (target && is_same_file(existing, *target)) {
+      co_return make_refusal(existing, "the same file as the target of this symbolic link");
+    }
+  }
+  co_return {};
+}
+
+Task<Result<TreeFile>> FileCopier::copy_linked_file(const FileJob& job) {
+  LinkedFile& linked = linked_files_[get_file_id(job.source)];
+  ++linked.started_link_count;
+  Result<TreeFile> copy;
+  {
+    const Semaphore::Permit permit = co_await linked.mutex.acquire();
+    copy = co_await (linked.first_copy ? link_file(job, *linked.first_copy) : update_file(job));
+    if (copy && !linked.first_copy) linked.first_copy = *copy;
+  }
+  if (++linked.visited_link_count >= job.source.attributes.link_count &&
+      linked.visited_link_count == linked.started_link_count) {
+    linked_files_.erase(get_file_id(job.source));
+  }
+  co_return copy;
+}
+
+Task<Result<TreeFile>> FileCopier::link_file(const FileJob& job, const TreeFile& file) {
+  if (job.existing && get_file_id(*job.existing) == get_file_id(file)) {
+    ++totals_.unchanged_file_count;
+    co_return file;
+  }
+  StagedFile staged(destination_, context_.client.get_runtime().get_random(), job.directory,
+                    job.name);
+  auto link = co_await staged.publish(file);
+  co_await staged.discard();
+  if (link) ++totals_.cloned_file_count;
+  co_return link;
+}
+
+// Takes the cheapest way that gives the name the contents and metadata of the source.
+Task<Result<TreeFile>> FileCopier::update_file(const FileJob& job) {
+  if (context_.policy.is_sync && job.existing && QFS_CO_TRY(co_await keep_existing_file(job))) {
+    ++totals_.unchanged_file_count;
+    co_return *job.existing;
+  }
+  const TreeFile* clone_source = QFS_CO_TRY(co_await find_equal_base(job));
+  if (clone_source != nullptr && !destination_.is_cluster()) {
+    if (auto link = co_await link_file(job, *clone_source)) co_return link;
+    clone_source = nullptr;
+  }
+  const bool has_data = S_ISREG(job.source.attributes.mode) && job.source.attributes.size > 0;
+  if (has_data && source_.is_cluster() && destination_.is_cluster()) clone_source = &job.source;
+
+  StagedFile staged(destination_, context_.client.get_runtime().get_random(), job.directory,
+                    job.name);
+  auto copy = co_await create_copy(job, clone_source, staged);
+  co_await staged.discard();
+  if (copy) ++(clone_source != nullptr ? totals_.cloned_file_count : totals_.copied_file_count);
+  co_return copy;
+}
+
+// Returns true if the existing file equals the source, possibly after a change of its attributes.
+Task<Result<bool>> FileCopier::keep_existing_file(const FileJob& job) {
+  const TreeFile& existing = *job.existing;
+  const Attributes& original = job.source.attributes;
+  // Its other links would change with it, or stay links to it although their sources are not.
+  if (existing.attributes.link_count > original.link_count) co_return false;
+  const bool has_attributes = has_attributes_of(existing.attributes, original);
+  if (!has_attributes && (existing.attributes.has_xattrs || original.has_xattrs ||
+                          !may_change_metadata(existing.attributes))) {
+    co_return false;
+  }
+  if (!QFS_CO_TRY(
+          co_await is_equal_file(job.source, existing, context_.policy.compares_contents)) ||
+      !QFS_CO_TRY(co_await have_equal_xattrs(source_, job.source, destination_, existing))) {
+    co_return false;
+  }
+  if (existing.attributes.link_count > 1 && !kept_files_.insert(get_file_id(existing)).second) {
+    co_return false;
+  }
+  if (!has_attributes) {
+    QFS_CO_TRY(co_await context_.copy_and_report_metadata(job.source, existing, {}));
+  }
+  co_return true;
+}
+
+// A local destination can only link to a base, so there the metadata must be equal too.
+Task<Result<const TreeFile*>> FileCopier::find_equal_base(const FileJob& job) {
+  const Attributes& original = job.source.attributes;
+  if (!S_ISREG(original.mode) || original.size == 0) co_return nullptr;
+  if (source_.is_cluster() && destination_.is_cluster()) co_return nullptr;
+  for (const TreeFile& base : job.bases) {
+    if (!destination_.is_cluster() &&
+        (base.attributes.link_count > 1 || !has_attributes_of(base.attributes, original) ||
+         !(co_await have_equal_xattrs(source_, job.source, destination_, base)).value_or(false))) {
+      continue;
+    }
+    const auto is_equal =
+        co_await is_equal_file(job.source, base, context_.policy.compares_base_contents);
+    if (!is_equal && affects_all_files(is_equal.error().code)) co_return is_equal.error();
+    if (is_equal.value_or(false)) co_return &base;
+  }
+  co_return nullptr;
+}
+
+// Compares the type and the contents. `other` is in the destination's tree.
+Task<Result<bool>> FileCopier::is_equal_file(const TreeFile& source, const TreeFile& other,
+                                             bool compares_contents) {
+  const Attributes& original = source.attributes;
+  if ((original.mode & S_IFMT) != (other.attributes.mode & S_IFMT)) co_return false;
+  if (is_special_file(original.mode)) co_return original.device == other.attributes.device;
+  if (original.size != other.attributes.size) co_return false;
+  if (S_ISLNK(original.mode)) {
+    const Buffer target = QFS_CO_TRY(co_await read_initial_data(source, 0));
+    co_return target.view() == QFS_CO_TRY(co_await destination_.read_symlink(other));
+  }
+  if (!compares_contents) co_return original.modify_time == other.attributes.modify_time;
+  const Semaphore::Permit permit = co_await memory_.acquire(std::min(original.size, kMaxChunkSize));
+  QFS_CO_TRY(context_.status);
+  const auto is_equal =
+      co_await (destination_.is_cluster()
+                    ? have_equal_contents(context_.client, other, source_, source)
+                    : have_equal_contents(context_.client, source, destination_, other));
+  // If the source is the unreadable one, its copy fails too.
+  co_return is_equal || affects_all_files(is_equal.error().code) ? is_equal : false;
+}
+
+// A new name whose contents fit in the call that creates it needs no staging.
+Task<Result<TreeFile>> FileCopier::create_copy(const FileJob& job, const TreeFile* clone_source,
+                                               StagedFile& staged) {
+  const Attributes& original = job.source.attributes;
+  const uint64_t size = S_ISREG(original.mode) ? original.size : 0;
+  const bool is_cloned = clone_source != nullptr;
+  const bool fits_in_create =
+      !is_cloned && size <= std::min(kMaxChunkSize, original.allocated_size);
+  const bool may_install =
+      !original.has_xattrs && (fits_in_create || (is_cloned && size <= kMaxChunkSize));
+  bool is_staged = job.existing || !fits_in_create || size > destination_.get_max_atomic_size();
+  Result<TreeFile> copy;
+  {
+    const uint64_t initial_size = fits_in_create ? size : 0;
+    const Semaphore::Permit permit = co_await memory_.acquire(initial_size);
+    QFS_CO_TRY(context_.status);
+    const Buffer data = QFS_CO_TRY(co_await read_initial_data(job.source, initial_size));
+    if (may_install) {
+      copy = co_await install_file(job, {data, clone_source});
+      if (copy) (is_cloned ? totals_.cloned_byte_count : totals_.copied_byte_count) += size;
+      if (!needs_more_steps(copy)) co_return copy;
+    }
+    if (!is_staged) {
+      copy = co_await destination_.create_file(job.directory, job.name, original, data);
+      is_staged = copy.has_error(ErrorCode::already_exists);
+    }
+    if (is_staged) copy = co_await staged.create(original, data);
+    if (!copy) co_return copy;
+    totals_.copied_byte_count += initial_size;
+  }
+  if (!fits_in_create) {
+    QFS_CO_TRY(co_await (is_cloned ? clone_contents(*clone_source, *copy)
+                                   : copy_contents(job.source, *copy)));
+  }
+  std::vector<Xattr> xattrs = QFS_CO_TRY(co_await source_.read_xattrs(job.source));
+  QFS_CO_TRY(co_await context_.copy_and_report_metadata(job.source, *copy, std::move(xattrs)));
+  co_return is_staged ? co_await staged.publish(std::move(*copy)) : copy;
+}
+
+Task<Result<TreeFile>> FileCopier::install_file(const FileJob& job, SmallContents contents) {
+  const Attributes& original = job.source.attributes;
+  const Attributes model = get_retainable_attributes(original);
+  TreeFile copy = QFS_CO_TRY(co_await destination_.install_file(
+      job.directory, job.name, model, std::move(contents), job.existing.has_value()));
+  if (!has_attributes_of(copy.attributes, original)) {
+    QFS_CO_TRY(co_await context_.copy_and_report_metadata(job.source, copy, {}));
+  } else if (copy.attributes.uid != original.uid || copy.attributes.gid != original.gid) {
+    ++totals_.other_owner_count;
+  }
+  co_return copy;
+}
+
+// Returns the argument `data` of FileTree::create_file.
+Task<Result<Buffer>> FileCopier::read_initial_data(const TreeFile& source, uint64_t size) {
+  const bool is_symlink = S_ISLNK(source.attributes.mode);
+  if (!is_symlink && size == 0) co_return Buffer();
+  if (source.contents) co_return *source.contents;
+  if (is_symlink) co_return Buffer::copy_from(QFS_CO_TRY(co_await source_.read_symlink(source)));
+  co_return co_await source_.read_range(source, {0, size});
+}
+
+Task<Status> FileCopier::clone_contents(const TreeFile& source, const TreeFile& copy) {
+  for (uint64_t offset = 0; offset < source.attributes.size;) {
+    QFS_CO_TRY(context_.status);
+    const uint64_t size = QFS_CO_TRY(co_await destination_.clone_data(source, copy, offset));
+    if (size == 0)
+      co_return make_error(ErrorCode::io_error, "the file ends early: offset={}", offset);
+    offset += size;
+    totals_.cloned_byte_count += size;
+  }
+  co_return {};
+}
+
+Task<Status> FileCopier::copy_contents(const TreeFile& source, const TreeFile& copy) {
+  const uint64_t size = source.attributes.size;
+  for (uint64_t offset = 0; offset < size;) {
+    Result<ByteRange> run = ByteRange{offset, size};
+    if (source.attributes.allocated_size < size) run = co_await source_.find_data(source, offset);
+    if (run.has_error(ErrorCode::no_such_offset)) {
+      co_return co_await destination_.set_size(copy, size);
+    }
+    ByteRange remainder = QFS_CO_TRY(run);
+    offset = remainder.end;
+    std::vector<Task<Status>> copiers;
+    while (copiers.size() < kMaxPiecesPerFile &&
+           copiers.size() * kMaxChunkSize < remainder.end - remainder.begin) {
+      copiers.push_back(copy_pieces(source, copy, remainder));
+    }
+    QFS_CO_TRY(co_await run_concurrently(std::move(copiers)));
+  }
+  co_return {};
+}
+
+Task<Status> FileCopier::copy_pieces(const TreeFile& source, const TreeFile& copy,
+                                     ByteRange& remainder) {
+  while (remainder.begin < remainder.end) {
+    const ByteRange range{remainder.begin,
+                          std::min(remainder.begin + kMaxChunkSize, remainder.end)};
+    remainder.begin = range.end;
+    const Semaphore::Permit permit = co_await memory_.acquire(range.end - range.begin);
+    QFS_CO_TRY(context_.status);
+    Buffer piece = QFS_CO_TRY(co_await source_.read_range(source, range));
+    QFS_CO_TRY(co_await destination_.write_data(copy, range.begin, std::move(piece)));
+    totals_.copied_byte_count += range.end - range.begin;
+  }
+  co_return {};
+}
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "base/semaphore.h"
+#include "cli/copy/copy_context.h"
+#include "cli/copy/staged_file.h"
+
+namespace quorumfs::cli {
+
+// A file other than a directory, and the name that its copy is to take.
+struct FileJob {
+  const TreeFile& source;
+  const TreeFile& directory;
+  const std::string& name;
+  std::optional<TreeFile> existing;  // What has the name now. Not a directory.
+  std::vector<TreeFile> bases;       // Files of the destination's tree that may equal `source`.
+};
+
+// Copies single files, and many pieces of a large one at a time. A name never shows a part of a
+// file, and the data of an existing file is never written.
+class FileCopier {
+ public:
+  explicit FileCopier(CopyContext& context);
+
+  // Counts the file in the totals. Returns whether the directory's entry has changed.
+  Task<Result<bool>> copy_file(const FileJob& job);
+
+ private:
+  using FileId = std::pair<uint64_t, InodeId>;
+
+  struct LinkedFile {
+    Semaphore mutex{1};
+    std::optional<TreeFile> first_copy;
+    uint32_t started_link_count = 0;
+    uint32_t visited_link_count = 0;
+  };
+
+  Task<Status> check_existing_file(const FileJob& job);
+  Task<Result<TreeFile>> copy_linked_file(const FileJob& job);
+  Task<Result<TreeFile>> link_file(const FileJob& job, const TreeFile& file);
+  Task<Result<TreeFile>> update_file(const FileJob& job);
+  Task<Result<bool>> keep_existing_file(const FileJob& job);
+  Task<Result<const TreeFile*>> find_equal_base(const FileJob& job);
+  Task<Result<bool>> is_equal_file(const TreeFile& source, const TreeFile& other,
+                                   bool compares_contents);
+
+  // `clone_source` is null if the data is to be transferred.
+  Task<Result<TreeFile>> create_copy(const FileJob& job, const TreeFile* clone_source,
+                                     StagedFile& staged);
+  Task<Result<TreeFile>> install_file(const FileJob& job, SmallContents contents);
+  Task<Result<Buffer>> read_initial_data(const TreeFile& source, uint64_t size);
+  Task<Status> clone_contents(const TreeFile& source, const TreeFile& copy);
+  Task<Status> copy_contents(const TreeFile& source, const TreeFile& copy);
+  Task<Status> copy_pieces(const TreeFile& source, const TreeFile& copy, ByteRange& remainder);
+
+  CopyContext& context_;
+  FileTree& source_;
+  FileTree& destination_;
+  CopyTotals& totals_;
+  Semaphore memory_;
+  std::map<FileId, LinkedFile> linked_files_;  // By source, until all its links were visited.
+  absl::flat_hash_set<FileId> kept_files_;     // Existing files with several links.
+};
+
+}  // namespace quorumfs::cli

@@ -1,0 +1,103 @@
+#include "cli/copy/pruner.h"
+
+#include <sys/stat.h>
+
+#include <span>
+
+#include "base/task_scope.h"
+#include "cli/copy/directory_index.h"
+#include "cli/copy/metadata_copier.h"
+
+namespace quorumfs::cli {
+namespace {
+
+constexpr size_t kMaxTaskCount = 64;  // For the files of one directory.
+
+Task<Status> remove_files(CopyContext& context, const DirectoryPair& pair,
+                          std::span<const TreeFile>& remainder) {
+  while (!remainder.empty()) {
+    const TreeFile& file = remainder.front();
+    remainder = remainder.subspan(1);
+    QFS_CO_TRY(co_await remove_unless_excluded(context, pair.copy, pair.relative_path, file));
+  }
+  co_return {};
+}
+
+Task<Status> remove_extra_entries(CopyContext& context, const DirectoryPair& pair) {
+  DirectoryIndex originals(context.source, pair.source);
+  QFS_CO_TRY(co_await originals.load_entries());
+  for (ListingCursor cursor; !cursor.is_finished;) {
+    std::vector<TreeFile> directories;
+    std::vector<TreeFile> files;
+    for (TreeFile& entry :
+         QFS_CO_TRY(co_await context.destination.read_directory(pair.copy, cursor))) {
+      if (QFS_CO_TRY(co_await originals.find_entry(std::string(entry.get_name())))) continue;
+      (S_ISDIR(entry.attributes.mode) ? directories : files).push_back(std::move(entry));
+    }
+    if (files.empty() && directories.empty()) continue;
+    QFS_CO_TRY(co_await context.check_source_unchanged(pair.source));
+    // The removal of a directory is parallel and paced by itself.
+    std::span<const TreeFile> remaining_directories = directories;
+    std::span<const TreeFile> remaining_files = files;
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(remove_files(context, pair, remaining_directories));
+    while (tasks.size() <= std::min(kMaxTaskCount, files.size())) {
+      tasks.push_back(remove_files(context, pair, remaining_files));
+    }
+    QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+  }
+  co_return {};
+}
+
+// Returns whether no entry is left.
+Task<Result<bool>> remove_included_entries(CopyContext& context, const TreeFile& directory,
+                                           const std::string& path) {
+  const bool is_mode_changed =
+      QFS_CO_TRY(co_await grant_owner_access(context.destination, directory));
+  bool is_empty = true;
+  for (ListingCursor cursor; !cursor.is_finished;) {
+    for (const TreeFile& entry :
+         QFS_CO_TRY(co_await context.destination.read_directory(directory, cursor))) {
+      is_empty &= QFS_CO_TRY(co_await remove_unless_excluded(context, directory, path, entry));
+    }
+  }
+  if (is_mode_changed && !is_empty) {
+    QFS_CO_TRY(co_await context.destination.set_mode_and_times(directory, directory.attributes));
+  }
+  co_return is_empty;
+}
+
+}  // namespace
+
+Task<Status> prune_directory(CopyContext& context, const DirectoryPair& pair) {
+  FileTree& tree = context.destination;
+  const TreeFile before = QFS_CO_TRY(co_await tree.find_child(pair.copy, "."));
+  const bool is_mode_changed = QFS_CO_TRY(co_await grant_owner_access(tree, before));
+  const Status status = co_await remove_extra_entries(context, pair);
+  const TreeFile after = QFS_CO_TRY(co_await tree.find_child(pair.copy, "."));
+  if ((is_mode_changed || after.attributes.modify_time != before.attributes.modify_time) &&
+      may_change_metadata(before.attributes)) {
+    QFS_CO_TRY(co_await tree.set_mode_and_times(pair.copy, before.attributes));
+  }
+  co_return status;
+}
+
+Task<Result<bool>> remove_unless_excluded(CopyContext& context, const TreeFile& directory,
+                                          const std::string& directory_path, const TreeFile& file) {
+  QFS_CO_TRY(context.status);
+  const ExcludeRules& excludes = context.policy.excludes;
+  const bool is_directory = S_ISDIR(file.attributes.mode);
+  if (excludes.excludes_entry(directory_path, file.get_name(), is_directory)) co_return false;
+  // FileTree::remove_tree refuses a mount point.
+  if (is_directory && !excludes.is_empty() && !file.is_mount_root &&
+      !QFS_CO_TRY(co_await remove_included_entries(context, file,
+                                                   join_path(directory_path, file.get_name())))) {
+    co_return false;
+  }
+  client::RemovalTotals& totals = context.totals.deleted;
+  const uint64_t failure_count = totals.failure_count;
+  QFS_CO_TRY(co_await context.destination.remove_tree(directory, file, totals));
+  co_return totals.failure_count == failure_count;
+}
+
+}  // namespace quorumfs::cli
