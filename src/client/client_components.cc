@@ -5,6 +5,7 @@
 #include "chunk/chunk_codec.h"
 #include "client/routing/query_answer.h"
 #include "client/routing/wait_timer.h"
+#include "protocol/plain_name.h"
 #include "protocol/position_lease.h"
 
 namespace quorumfs::client {
@@ -158,6 +159,12 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
     result = co_await owner->submit(request);
   } while (result.has_error(ErrorCode::session_expired) && owner->has_expired());
 
+  if (const auto* create = std::get_if<operation::Create>(&request.operation);
+      create != nullptr && result && result->was_created && result->attributes) {
+    const Location& location = create->location;
+    view.record_new_file(*result->attributes,
+                         is_plain_name(location.path) ? location.base : InodeId{}, result->txid);
+  }
   if (result) {
     view.record_own_change(result->txid);
     if (result->needs_confirmations) {

@@ -65,7 +65,6 @@ struct UpdateSubscriptionRequest {
   std::vector<Watch> added;  // At most kMaxListedInodeCount. Each replaces any watch of its inode.
   // Without changes, the response waits this long for one, or until the next request arrives.
   Duration timeout{};
-  bool awaits_own_change = false;  // The node's feed should not wait to fill a batch.
 };
 
 }  // namespace quorumfs

@@ -279,6 +279,50 @@ TEST_P(ViewTest, AWriterDoesNotWaitForTheFeedAfterEachChange) {
   EXPECT_LE(slow_lookup_count, 3);
 }
 
+TEST_P(ViewTest, OwnChangesNeedNoQuery) {
+  start_reader({.preferred_node = GetParam(), .is_writable = true});
+  const auto handle = open_file(file);
+  client::ListingView view;
+  ASSERT_TRUE(run_task(reader->read_directory({}, {.location = {directory}}, view)));
+  const auto change_and_look_up = [&] {
+    for (int index = 0; index < 20; ++index) {
+      const std::string name = std::to_string(index);
+      ASSERT_FALSE(look_up(name));
+      const uint32_t mode = index % 2 == 0 ? S_IFDIR | 0755 : S_IFREG | 0644;
+      ASSERT_TRUE(run_task(reader->mutate({}, operation::Create{{directory, name}, mode})));
+      const InodeId inode = look_up(name).value().inode;
+      ASSERT_TRUE(run_task(reader->mutate({}, operation::SetAttributes{{inode}, 0700})));
+      ASSERT_TRUE(run_task(
+          reader->mutate({}, operation::Rename{{directory, name}, {directory, name + "b"}})));
+      ASSERT_FALSE(look_up(name));
+      ASSERT_EQ(look_up(name + "b").value().mode & ALLPERMS, 0700);
+    }
+  };
+  EXPECT_EQ(count_queries(change_and_look_up), 0);
+}
+
+TEST_P(ViewTest, CachedAnswersOutlastTheNode) {
+  constexpr int kFileCount = 1000;
+  for (int index = 0; index < kFileCount; ++index) create_file({directory, std::to_string(index)});
+  simulation.run_for(kMaxLag);
+  const auto handle = open_file(file);
+  client::ListingView view;
+  ASSERT_TRUE(run_task(reader->read_directory({}, {.location = {directory}}, view)));
+  get_node(GetParam()).get_machine().crash_process();
+  mutate(operation::Unlink{{directory, "0"}});
+  append_text(run_task(writer->lookup({}, directory, "1")).value().inode, "text");
+  simulation.run_for(5s);
+  get_node(GetParam()).start_process();
+  simulation.run_for(10s);
+
+  const double query_count = sum_metric("queries_total");
+  EXPECT_FALSE(look_up("0"));
+  for (int index = 1; index < kFileCount; ++index) {
+    ASSERT_EQ(look_up(std::to_string(index)).value().size, index == 1 ? 4 : 0);
+  }
+  EXPECT_EQ(sum_metric("queries_total"), query_count);
+}
+
 TEST_P(ViewTest, AnIdleClientGetsNoUpdatesForOtherFiles) {
   const InodeId busy_file = create_file({directory, "busy"});
   simulation.run_for(kMaxLag);

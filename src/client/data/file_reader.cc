@@ -46,7 +46,7 @@ FileReader::FileReader(Router& router, View& view, const ClientOptions& options)
     : router_(router),
       view_(view),
       max_attached_size_(options.chunk_node.empty() ? kMaxAttachedFileSize : chunk::kBlockSize),
-      chunks_(router, options.memory_limit / 2) {}
+      chunks_(router, options.memory_limit / 8 * 3) {}
 
 Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read,
                                              ReadOptions options) {

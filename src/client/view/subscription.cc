@@ -11,13 +11,13 @@ constexpr Duration kMinRequestInterval = 10ms;
 constexpr Duration kPollWait = 2s;
 constexpr Duration kMaxUpdateAge = kPollWait + 500ms;
 constexpr Duration kProbeInterval = 50ms;
-// A change of node costs a query for each cached inode that is used again.
+// A change of node sends the watches again.
 constexpr Duration kMinSubscriptionDuration = 5s;
 constexpr Duration kMaxRetryDelay = 200ms;
 
 }  // namespace
 
-void Subscription::watch_version(const Attributes& attributes, Txid txid) {
+void Subscription::watch_version(const Attributes& attributes, Txid txid, Txid first_txid) {
   const Checksum fingerprint = compute_fingerprint(attributes);
   const auto [entry, is_new] = watches_.try_emplace(attributes.inode);
   if (is_new || entry->second.fingerprint != fingerprint) {
@@ -26,7 +26,7 @@ void Subscription::watch_version(const Attributes& attributes, Txid txid) {
     unsent_inodes_.insert(attributes.inode);
   }
   entry->second.txid = std::max(entry->second.txid, txid);
-  entry->second.first_txid = 0;
+  entry->second.first_txid = first_txid;
 }
 
 void Subscription::remove_watch(InodeId inode) {
@@ -106,8 +106,9 @@ Task<Result<SubscriptionUpdate>> Subscription::receive_update(
 // Fails if there is no node, or if the subscription must end because there is a better one.
 Status Subscription::choose_node(Destination destination) {
   const MonotonicTime now = runtime_.get_time();
-  if (link_ != nullptr && now < start_time_ + kMinSubscriptionDuration &&
-      (destination == Destination::reader || link_->is_master())) {
+  if (link_ != nullptr &&
+      (destination == Destination::master ? link_->is_master()
+                                          : now < start_time_ + kMinSubscriptionDuration)) {
     return {};
   }
   NodeLink* best = select_node(router_, destination, [&](const NodeLink& link) {

@@ -18,8 +18,9 @@ class Subscription {
   Subscription(Router& router, Txid minimum_txid) : router_(router), minimum_txid_(minimum_txid) {}
 
   // Watches the version with `attributes`, in place of any other. It is valid up to `txid`, and
-  // began at or before the minimum txid.
-  void watch_version(const Attributes& attributes, Txid txid);
+  // began at or before the minimum txid. `first_txid` must be that beginning unless the view has
+  // reached it.
+  void watch_version(const Attributes& attributes, Txid txid, Txid first_txid = 0);
   void remove_watch(InodeId inode);
   std::vector<InodeId> list_watched_inodes() const;
 

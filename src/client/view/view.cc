@@ -8,11 +8,6 @@
 namespace quorumfs::client {
 namespace {
 
-// A client whose read node takes longer than this to receive an own change reads from the masters
-// for a while, so that it waits for the feed once, and not after each change.
-constexpr Duration kMaxFeedWait = 5ms;
-constexpr Duration kOwnChangeWindow = 1s;
-constexpr Duration kMasterReadsDuration = 5s;
 constexpr Duration kMaxWatchWait = 25ms;
 // An inode that is neither open nor used is watched for this many more updates with its changes, so
 // an idle client soon gets none. A directory's names take more queries to restore.
@@ -26,10 +21,12 @@ View::View(Router& router, const ClientOptions& options, ReaderTable& readers)
       runtime_(router.get_runtime()),
       readers_(readers),
       sender_(router),
-      cache_(options.memory_limit / 8, [this](InodeId inode) { release_inode(inode); }),
+      cache_(options.memory_limit / 4, [this](InodeId inode) { release_inode(inode); }),
       txid_(options.minimum_txid),
       required_txid_(options.minimum_txid) {
-  if (router.is_lagging() && options.uses_leases) subscription_.emplace(router, txid_);
+  if (!router.is_lagging() || !options.uses_leases) return;
+  subscription_.emplace(router, txid_);
+  lost_watches_.emplace(*subscription_, cache_, readers);
 }
 
 void View::require_txid(Txid txid) {
@@ -42,8 +39,23 @@ void View::require_txid(Txid txid) {
 }
 
 void View::record_own_change(Txid txid) {
-  own_change_time_ = runtime_.get_time();
+  destination_.record_own_change(runtime_.get_time());
   require_txid(txid);
+}
+
+// The transaction may have changed the file again, which the next update tells.
+void View::record_new_file(const Attributes& file, InodeId parent, Txid txid) {
+  if (!is_caching() || subscription_->get_last_valid_txid(file.inode) != 0) return;
+  const CachedInode* cached = cache_.peek_inode(file.inode);
+  if (cached != nullptr && cached->attributes.mode != 0 && cached->attributes != file) return;
+  start_following();
+  subscription_->raise_minimum_txid(txid);
+  subscription_->watch_version(file, txid - 1, /*first_txid=*/txid);
+  cache_.add_watched_version(file);
+  if (!S_ISDIR(file.mode) || parent == InodeId{}) return;
+  const FetchedInode directory{
+      .attributes = file, .parent = parent, .entries = EntryRange{0, kEndOfDirectory}};
+  cache_.add_details({&directory, 1});
 }
 
 // One update validates all cached inodes, which saves a query for each that the call will use.
@@ -71,11 +83,11 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
   start_following();
   request.minimum_txid = std::max({request.minimum_txid, request.view_txid, required_txid_});
   request.is_lagging = router_.is_lagging() && destination == Destination::reader;
-  if (request.is_lagging) destination = get_reader_destination();
+  if (request.is_lagging) destination = destination_.get_destination(runtime_.get_time());
   auto response = co_await sender_.send_query(std::move(request), destination);
   if (!response) co_return response;
   cache_.set_root_allowed(response->is_root_allowed);
-  record_feed_wait(response->feed_wait);
+  destination_.record_feed_wait(runtime_.get_time(), response->feed_wait);
   co_return response;
 }
 
@@ -203,21 +215,6 @@ void View::record_version(const Attributes& attributes, const QueryResponse& res
   cache_.add_watched_version(attributes);
 }
 
-void View::record_feed_wait(Duration feed_wait) {
-  if (feed_wait <= kMaxFeedWait) return;
-  const MonotonicTime now = runtime_.get_time();
-  if (now >= master_reads_end_time_ && now - feed_wait - kOwnChangeWindow < own_change_time_) {
-    master_reads_end_time_ = now + kMasterReadsDuration;
-  }
-}
-
-// Without a quorum there are no own changes, and the masters do not answer.
-Destination View::get_reader_destination() const {
-  const MonotonicTime now = runtime_.get_time();
-  const bool is_writing = now < master_reads_end_time_ && now - kOwnChangeWindow < own_change_time_;
-  return is_writing ? Destination::master : Destination::reader;
-}
-
 Task<Status> View::wait_for_view(absl::FunctionRef<bool()> is_satisfied) {
   start_following();
   WaitTimer timer(runtime_);
@@ -264,20 +261,18 @@ void View::start_following() {
 }
 
 Task<> View::follow_changes() {
-  const auto get_destination = [this] { return get_reader_destination(); };
+  const auto get_destination = [this] { return destination_.get_destination(runtime_.get_time()); };
   while (true) {
     const auto update = co_await subscription_->receive_update(get_destination);
     if (!update) {
-      // Watching all cached inodes again would flood the next node. They keep their names and
-      // extents, which the next answer with the same attributes makes usable.
-      for (const InodeId inode : subscription_->list_watched_inodes()) {
-        if (!readers_.find_file(inode)) subscription_->remove_watch(inode);
-      }
+      lost_watches_->suspend_watches(txid_);
+      if (update.has_error(ErrorCode::overloaded)) lost_watches_->forget_watches();
+      if (update.has_error(ErrorCode::retry)) lost_watches_->restore_some_watches();
       view_changed_.notify_all();
       continue;
     }
     update_deadline_.reset();
-    record_feed_wait(update->feed_wait);
+    destination_.record_feed_wait(runtime_.get_time(), update->feed_wait);
     for (const InodeChange& change : update->changes) record_change(change);
 
     const Txid txid = get_last_valid_txid_of_readers(update->txid);
@@ -288,6 +283,7 @@ Task<> View::follow_changes() {
       if (!changed_files_.empty()) co_await invalidate_changed_files(txid);
       move_to(txid);
     }
+    lost_watches_->restore_some_watches();
     view_changed_.notify_all();
   }
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "client/view/inode_cache.h"
+#include "client/view/lost_watches.h"
 #include "client/view/query_sender.h"
+#include "client/view/read_destination.h"
 #include "client/view/reader_table.h"
 #include "client/view/subscription.h"
 
@@ -31,6 +33,10 @@ class View {
 
   // Like require_txid, for the transaction of an own mutation, which the read nodes may lack.
   void record_own_change(Txid txid);
+
+  // Caches a file that an own change has created in `txid`, so that its first use needs no query.
+  // `parent` is needed only for a directory.
+  void record_new_file(const Attributes& file, InodeId parent, Txid txid);
 
   bool is_current() const { return txid_ == required_txid_ && !is_invalidating_; }
 
@@ -89,8 +95,6 @@ class View {
  private:
   void record_answer(const QueryResponse& response);
   void record_version(const Attributes& attributes, const QueryResponse& response);
-  void record_feed_wait(Duration feed_wait);
-  Destination get_reader_destination() const;
   Task<Status> wait_for_view(absl::FunctionRef<bool()> is_satisfied);
   Task<Status> advance_to(Txid txid, bool may_skip_updates);
   void move_to(Txid txid);
@@ -108,6 +112,7 @@ class View {
   QuerySender sender_;
   InodeCache cache_;
   std::optional<Subscription> subscription_;
+  std::optional<LostWatches> lost_watches_;  // Set together with subscription_.
   DirectoryHandler directory_handler_;
   ChangeHandler change_handler_;
 
@@ -119,8 +124,7 @@ class View {
   // Files that were opened during an update have kept the view from moving, so further opens wait.
   bool is_blocked_ = false;
   bool is_following_ = false;
-  MonotonicTime own_change_time_ = MonotonicTime::min();
-  MonotonicTime master_reads_end_time_;
+  ReadDestination destination_;
   std::optional<MonotonicTime> update_deadline_;  // Of the update that wait_for_watch awaits.
   Notifier view_changed_;
   TaskScope tasks_;
