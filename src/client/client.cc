@@ -177,7 +177,7 @@ Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_
                                   Txid view_txid) {
   LeaseManager* leases = components_->get_leases(view_txid);
   if (leases != nullptr && is_view_current() &&
-      leases->grants_directory_access(caller, inode, access_mask)) {
+      leases->find_permissions(caller, CallerDetail::complete, inode, access_mask)) {
     co_return {};
   }
   QFS_CO_TRY(co_await get_attributes(std::move(caller), inode, access_mask, view_txid));
@@ -196,12 +196,18 @@ std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
   return components_->tree.find_attributes(caller, location.base, access_mask);
 }
 
+std::optional<Attributes> Client::find_cached_permissions(InodeId directory) {
+  LeaseManager* leases = components_->get_leases(0);
+  if (leases == nullptr || !is_view_current()) return std::nullopt;
+  return leases->find_permissions({}, CallerDetail::partial, directory, F_OK);
+}
+
 Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDirectory page_query,
                                                    ListingView& view) {
   if (page_query.after_offset == 0) {
     LeaseManager* leases = components_->get_leases(view.snapshot_txid);
     if (leases != nullptr && page_query.location.path.empty()) {
-      leases->record_listing(page_query.location.base);
+      leases->record_listing(caller, page_query.location.base);
     }
     if (view.snapshot_txid == 0 && page_query.location.path.empty()) {
       if (auto page = QFS_CO_TRY(co_await components_->tree.read_listing(caller, page_query))) {

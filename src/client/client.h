@@ -118,6 +118,11 @@ class Client {
   std::optional<Attributes> find_cached_attributes(const Caller& caller, const Location& location,
                                                    uint32_t access_mask, Txid view_txid);
 
+  // Returns attributes of `directory` of which only `inode`, `mode`, `uid`, `gid` and
+  // `has_access_acl` are certain to be current, if a lease determines those. Unlike the others,
+  // they stay leased while other clients change the directory.
+  std::optional<Attributes> find_cached_permissions(InodeId directory);
+
   // Returns current attributes after checking `access_mask`, with no round trip if they are cached.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,
                                           Txid view_txid = 0);

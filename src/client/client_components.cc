@@ -71,7 +71,8 @@ const std::shared_ptr<Session>& ClientComponents::get_session() {
   session = std::make_shared<Session>(router, options, view, readers, *open_set,
                                       std::bind_front(&ClientComponents::record_session_end, this));
   if (session->get_leases() != nullptr) {
-    leases = std::make_unique<LeaseManager>(router, view, *session, directories);
+    leases = std::make_unique<LeaseManager>(router, view, *session, directories,
+                                            std::bind_front(&CachedTree::record_coverage, &tree));
     if (session->get_file_leases().is_in_use()) leases->start_maintenance();
   }
   heartbeats.spawn(run_session(session));
@@ -167,6 +168,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
   }
   if (result) {
     view.record_own_change(result->txid);
+    if (leases) leases->record_own_change(*result);
     if (result->needs_confirmations) {
       QFS_CO_TRY(co_await wait_for_confirmations(*owner, request.operation, *result));
     }

@@ -26,6 +26,9 @@ Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset,
     if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
     std::optional<Attributes> current = tree.find_leased_file(file.caller_, file.get_inode(), F_OK);
     options.is_leased = current.has_value();
+    if (LeaseManager* leases = current ? nullptr : components_->get_leases(0)) {
+      leases->record_read_miss(file.caller_, file.get_inode());
+    }
     if (!current)
       current = QFS_CO_TRY(co_await tree.wait_for_attributes(file.caller_, file.get_inode(), F_OK));
     if (current) options.known_version = {view.get_txid(), *current};

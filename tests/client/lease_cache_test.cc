@@ -31,10 +31,14 @@ class LeaseCacheTest : public testing::Test {
                run_overlapping);
   }
 
-  bool is_known(std::string_view name) { return cache.lookup({}, kDirectory, name, 0).has_value(); }
+  bool is_known(std::string_view name) {
+    return cache.lookup(reader, kDirectory, name).has_value();
+  }
 
   InodeCache inodes{kMiB, [](InodeId) {}};
   LeaseCache cache{inodes};
+  const Caller caller;
+  const LeaseCache::Reader reader{caller};
   const Location location{kDirectory, "file"};
 };
 
@@ -68,11 +72,12 @@ TEST_F(LeaseCacheTest, ALateAnswerDoesNotRestoreARemovedName) {
   create_directory();
   const uint64_t version = cache.get_version();
   run_change(operation::Unlink{location});
-  cache.record_file(location, kFile, version, 0);
-  EXPECT_FALSE(cache.find_file({}, kFile.inode, 0, 0));
-  cache.record_page({.directory = kDirectory,
-                     .entries = {{.name = "file", .inode = kFile.inode, .attributes = kFile}}},
-                    version, 0);
+  cache.record_attributes(location, &kFile, {version});
+  EXPECT_FALSE(cache.find_file(reader, kFile.inode, 0));
+  const EntryRange entries{0, kEndOfDirectory, {{.name = "file", .inode = kFile.inode}}};
+  const FetchedInode page[] = {{.attributes = {kDirectory, S_IFDIR | 0755}, .entries = entries},
+                               {kFile}};
+  cache.record_inodes(page, {version});
   EXPECT_FALSE(is_known("file"));
 }
 
@@ -85,8 +90,43 @@ TEST_F(LeaseCacheTest, AGrantAfterTheEndOfTheSessionIsIgnored) {
   create_directory();
   create_directory([&] { cache.close(); });
   EXPECT_FALSE(is_known("file"));
-  EXPECT_FALSE(inodes.has_leased_directory(kDirectory));
+  EXPECT_EQ(inodes.find_leased_directory(kDirectory), nullptr);
   EXPECT_EQ(inodes.get_size(), 0);
+}
+
+TEST_F(LeaseCacheTest, ADirectoryKeepsTheAttributesOfItsLastChangeInAnyOrder) {
+  create_directory();
+  const auto make_result = [](Txid txid, Duration time) {
+    const Attributes directory{
+        .inode = kDirectory, .mode = S_IFDIR | 0755, .change_time = WallTime(time)};
+    return MutationResult{
+        .txid = txid, .attributes = kFile, .was_created = true, .leased_directories = {directory}};
+  };
+  run_change(operation::Create{{kDirectory, "first"}}, make_result(5, 1s), [&] {
+    run_change(operation::Create{{kDirectory, "second"}}, make_result(5, 2s));
+    EXPECT_FALSE(cache.find_file(reader, kDirectory, 0));
+    EXPECT_TRUE(cache.find_permissions(reader, kDirectory, 0));
+  });
+  EXPECT_EQ(cache.find_file(reader, kDirectory, 0).value().change_time, WallTime(2s));
+  run_change(operation::Create{location}, make_result(6, 0s));  // The clock has jumped backward.
+  EXPECT_EQ(cache.find_file(reader, kDirectory, 0).value().change_time, WallTime(0s));
+}
+
+TEST_F(LeaseCacheTest, AnAnswerFromBeforeAWiderGrantIsNotStored) {
+  const auto acquire_lease = [&](Txid txid, LeaseScope scope) {
+    run_change(operation::AcquireLease{{kDirectory}},
+               {.txid = txid,
+                .attributes = Attributes{kDirectory, S_IFDIR | 0755},
+                .lease_scope = scope,
+                .binding_entry = Location{.path = "directory"}});
+  };
+  acquire_lease(1, LeaseScope::directory);
+  const uint64_t version = cache.get_version();
+  acquire_lease(3, LeaseScope::files);
+  cache.record_attributes(location, &kFile, {version, 2});
+  EXPECT_FALSE(is_known("file"));
+  cache.record_attributes(location, &kFile, {version, 3});
+  EXPECT_TRUE(is_known("file"));
 }
 
 TEST_F(LeaseCacheTest, LeasedNamesOutlastTheWatchedVersions) {
@@ -98,7 +138,7 @@ TEST_F(LeaseCacheTest, LeasedNamesOutlastTheWatchedVersions) {
   inodes.remove_watched_version(kFile.inode);
   EXPECT_TRUE(is_known("file"));
   EXPECT_TRUE(is_known("absent"));
-  EXPECT_EQ(inodes.find_attributes(kFile.inode, Validator::watch), nullptr);
+  EXPECT_EQ(inodes.find_watched_version(kFile.inode), nullptr);
 }
 
 }  // namespace

@@ -170,7 +170,7 @@ TEST_F(LeaseTest, ALaggingReaderThatOpenedUnderALeaseNeedsNoQuorum) {
   EXPECT_TRUE(run_task(client->read_file(*file, 0, 1)));
 }
 
-TEST_F(LeaseTest, AnOwnChmodInvalidates) {
+TEST_F(LeaseTest, AnOwnChmodTakesEffectAtOnce) {
   acquire_leases();
   ASSERT_TRUE(run_task(client->mutate({}, operation::SetAttributes{.mode = 0})));
   EXPECT_FALSE(is_lookup_local());

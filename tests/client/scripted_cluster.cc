@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "chunk/chunk_codec.h"
+#include "client/view/directory_names.h"
 
 namespace quorumfs::client {
 
@@ -118,6 +119,9 @@ Result<MutationResult> ScriptedCluster::apply_mutation(const MutateRequest& requ
   } else if (const auto* acquire = std::get_if<operation::AcquireLease>(change)) {
     result.attributes = QFS_TRY(resolve_location(acquire->location));
     result.lease_scope = acquire->scope;
+  } else if (const auto* update = std::get_if<operation::SetAttributes>(change)) {
+    permissions = update->mode.value_or(permissions);
+    result.attributes = QFS_TRY(resolve_location(update->location));
   } else if (std::holds_alternative<operation::ReleaseLeases>(*change)) {
     recalled_directories.clear();
   } else if (std::holds_alternative<operation::SetLock>(*change) && has_lock_conflict) {
@@ -149,14 +153,19 @@ Result<QueryAnswer> ScriptedCluster::answer_query(const Query& query) {
   if (std::holds_alternative<query::TestLock>(query)) {
     return FileLock{.type = has_lock_conflict ? LockType::exclusive : LockType::unlocked};
   }
-  if (const auto* list = std::get_if<query::ListDirectory>(&query);
-      list != nullptr && !listed_names.empty()) {
-    DirectoryPage page{.directory = list->location.base, .is_last = true};
+  if (const auto* fetch = std::get_if<query::FetchInodes>(&query)) {
+    std::vector<FetchedInode> inodes;
+    if (fetch->directories.empty()) return inodes;
+    inodes.push_back({.attributes = QFS_TRY(resolve_location({fetch->directories[0].directory})),
+                      .entries = EntryRange{0, kEndOfDirectory}});
     for (const std::string& name : listed_names) {
       const Attributes file = QFS_TRY(resolve_location({.path = name}));
-      page.entries.push_back({.name = name, .inode = file.inode, .attributes = file});
+      inodes[0].entries->entries.push_back(
+          {name, DirectoryNames::get_first_offset(name), file.inode, file.mode & S_IFMT});
+      inodes.push_back({file});
     }
-    return page;
+    std::ranges::sort(inodes[0].entries->entries, {}, &DirectoryEntry::offset);
+    return inodes;
   }
   // Three pages, each with one entry that is named after the txid.
   if (const auto* list = std::get_if<query::ListDirectory>(&query)) {

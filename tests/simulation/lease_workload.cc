@@ -1,5 +1,5 @@
-// Each client changes mostly its own directory, with overlapping and cancelled mutations, and reads
-// any directory under leases. If two queries around a leased answer agree, it must agree with them.
+// Each client changes mostly its own tree, with overlapping and cancelled mutations, and walks any
+// tree under leases. If two queries around a leased answer agree, it must agree with them.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,61 +9,118 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kDirectoryCount = 8;
-constexpr size_t kNameCount = 4;
+constexpr size_t kTreeCount = 8;
+constexpr size_t kMaxDepth = 3;
 constexpr size_t kMaxConcurrentChangeCount = 3;
+constexpr size_t kVisitedDirectoryCount = 32;
+constexpr std::string_view kFileNames[] = {"0", "1", "2"};
+constexpr std::string_view kDirectoryNames[] = {"a", "b"};
+
+using OptionalAttributes = std::optional<Attributes>;
 
 class LeaseWorkload : public Workload {
  public:
   Task<Status> create_files(Actor& actor) override {
-    while (directories_.size() < kDirectoryCount) {
-      const Location location{.path = fmt::format("leased-{}", directories_.size())};
-      directories_.push_back(QFS_CO_TRY(co_await create_directory(actor, location)));
-    }
+    for (InodeId& tree : trees_) tree = QFS_CO_TRY(co_await create_tree(actor));
+    visited_directories_.fill(trees_[0]);
     co_return {};
   }
 
   Task<Status> run_step(Actor& actor) override {
     Random& random = actor.runtime.get_random();
-    const bool is_own = random.draw_bool(0.95);
-    const InodeId directory = directories_[(is_own ? actor.index : random()) % kDirectoryCount];
+    const bool is_own = random.draw_bool(0.75);
+    InodeId& tree = trees_[(is_own ? actor.index : random()) % kTreeCount];
+    // After a recall, a tree is not leased again for much of the run.
+    if (is_own && actor.client.is_writable() && random.draw_bool(0.1)) {
+      tree = QFS_CO_TRY(co_await create_tree(actor));
+    }
+    std::vector<InodeId> path{tree};
+    while (path.size() <= kMaxDepth) {
+      const auto children = QFS_CO_TRY(co_await list_subdirectories(actor, path.back()));
+      if (children.empty()) break;
+      path.push_back(children[random.draw_index(children.size())]);
+    }
+    const InodeId directory = path[std::max(random() % path.size(), random() % path.size())];
+    draw_visited_directory(random) = directory;
+
     TaskScope changes;
-    for (size_t count = random.draw_index(kMaxConcurrentChangeCount + 1); count > 0; --count) {
-      changes.spawn(change_file(actor, directory));
+    for (size_t count = is_own ? random.draw_index(kMaxConcurrentChangeCount + 1) : 0; count > 0;
+         --count) {
+      const InodeId target = random.draw_bool(0.95) ? directory : draw_visited_directory(random);
+      changes.spawn(random.draw_bool(0.7) ? change_file(actor, target)
+                                          : change_directory(actor, target));
     }
     if (random.draw_bool(0.02)) {
       co_await actor.runtime.sleep_for(random.draw_duration(0ms, 1ms));
       co_return {};  // Cancels the changes.
     }
     if (random.draw_bool(0.5)) co_await changes.join_all();
-    const Status status = co_await check_directory(actor, directory);
+    Status status = co_await check_directory(actor, directory);
     co_await changes.join_all();
+    // It may since have moved out of the subtree through which this client has cached it.
+    if (status) status = co_await check_inode(actor, draw_visited_directory(random));
     co_return status;
   }
 
   Task<Status> verify_final_state(Actor& actor) override {
-    for (const InodeId directory : directories_) {
-      QFS_CO_TRY(co_await check_directory(actor, directory));
-    }
+    for (const InodeId tree : trees_) QFS_CO_TRY(co_await check_directory(actor, tree));
     co_return {};
   }
 
  private:
-  // Any outcome is acceptable, because the checks use no model of the directory.
-  static Task<> change_file(Actor& actor, InodeId directory) {
+  template <size_t kCount>
+  static Location draw_name(Random& random, InodeId directory,
+                            const std::string_view (&names)[kCount]) {
+    return {directory, std::string(names[random.draw_index(kCount)])};
+  }
+
+  InodeId& draw_visited_directory(Random& random) {
+    return visited_directories_[random.draw_index(kVisitedDirectoryCount)];
+  }
+
+  Task<Result<InodeId>> create_tree(Actor& actor) {
+    const Location location{.path = fmt::format("leased-{}", tree_number_++)};
+    const InodeId tree = QFS_CO_TRY(co_await create_directory(actor, location));
+    for (const std::string_view name : kDirectoryNames) {
+      QFS_CO_TRY(co_await create_directory(actor, {tree, std::string(name)}));
+    }
+    co_return tree;
+  }
+
+  // A listing and the lookups of two subdirectories make a strict client lease the subtree.
+  static Task<Result<std::vector<InodeId>>> list_subdirectories(Actor& actor, InodeId directory) {
+    if (actor.runtime.get_random().draw_bool(0.3)) {
+      client::ListingView view;
+      std::ignore = co_await actor.client.read_directory({}, {.location = {directory}}, view);
+    }
+    std::vector<InodeId> children;
+    for (const std::string_view name : kDirectoryNames) {
+      const OptionalAttributes child =
+          QFS_CO_TRY(allow_absence(co_await actor.client.lookup({}, directory, std::string(name))));
+      if (child) children.push_back(child->inode);
+    }
+    co_return children;
+  }
+
+  // In both, any outcome is acceptable, because the checks use no model of the tree.
+  Task<> change_file(Actor& actor, InodeId directory) {
     Random& random = actor.runtime.get_random();
-    const Location name{directory, std::to_string(random.draw_index(kNameCount))};
-    const Location other_name{directory, std::to_string(random.draw_index(kNameCount))};
+    const Location name = draw_name(random, directory, kFileNames);
+    const Location other_name = draw_name(
+        random, random.draw_bool(0.9) ? directory : draw_visited_directory(random), kFileNames);
     const auto found = co_await actor.client.lookup({}, directory, name.path);
     const Location file = found && random.draw_bool(0.7) ? Location{found->inode} : name;
+    // A change of the attributes by name ends the trust in all leases.
+    const Location inode = found && random.draw_bool(0.97) ? Location{found->inode} : name;
     const Operation choices[] = {
         operation::Create{name, S_IFREG | 0644, /*is_exclusive=*/false, /*truncates=*/true},
+        operation::InstallFile{.location = name, .mode = S_IFREG | 0644, .replaces = true},
         operation::Write{.location = file, .appends = true},
         operation::Allocate{.location = file, .size = 1},
         operation::CloneRange{.source = other_name, .destination = file, .size = 1},
-        operation::SetAttributes{.location = file, .modify_time = operation::CurrentTime{}},
-        operation::SetXattr{file, "user.name"},
-        operation::RemoveXattr{file, "user.name"},
+        operation::SetAttributes{.location = inode, .modify_time = operation::CurrentTime{}},
+        operation::SetXattr{inode, "user.name"},
+        operation::RemoveXattr{inode, "user.name"},
         operation::Link{file, other_name},
         operation::Unlink{name},
         operation::Rename{name, other_name},
@@ -73,44 +130,79 @@ class LeaseWorkload : public Workload {
     std::ignore = co_await actor.client.mutate({}, change, generate_content(0, data_size));
   }
 
+  Task<> change_directory(Actor& actor, InodeId directory) {
+    Random& random = actor.runtime.get_random();
+    const Location name = draw_name(random, directory, kDirectoryNames);
+    const Location other_name =
+        draw_name(random, random.draw_bool(0.7) ? directory : draw_visited_directory(random),
+                  kDirectoryNames);
+    const Operation choices[] = {
+        operation::Create{name, S_IFDIR | 0755},
+        operation::Create{other_name, S_IFDIR | 0755},
+        operation::SetAttributes{{directory}, random.draw_bool(0.5) ? 0755 : 0775},
+        operation::SetAttributes{.location = {directory}, .modify_time = operation::CurrentTime{}},
+        operation::SetXattr{{directory}, "user.name"},
+        operation::RemoveDirectory{name},
+        operation::Rename{name, other_name},
+        operation::Rename{name, other_name, operation::RenameMode::exchange}};
+    std::ignore = co_await actor.client.mutate({}, choices[random.draw_index(std::size(choices))]);
+  }
+
   static Task<Status> check_directory(Actor& actor, InodeId directory) {
-    for (size_t index = 0; index < kNameCount; ++index) {
-      QFS_CO_TRY(co_await check_name(actor, {directory, std::to_string(index)}));
+    QFS_CO_TRY(co_await check_inode(actor, directory));
+    for (const std::string_view name : kFileNames) {
+      QFS_CO_TRY(co_await check_name(actor, {directory, std::string(name)}));
     }
+    const Location name = draw_name(actor.runtime.get_random(), directory, kDirectoryNames);
+    co_return co_await check_name(actor, name);
+  }
+
+  static Task<Status> check_inode(Actor& actor, InodeId inode) {
+    const OptionalAttributes before = QFS_CO_TRY(co_await query_attributes(actor, {inode}));
+    const auto cached = QFS_CO_TRY(allow_absence(co_await actor.client.get_attributes({}, inode)));
+    if (cached == before) co_return {};
+    actor.violations.expect(QFS_CO_TRY(co_await query_attributes(actor, {inode})) != before,
+                            "P3: stale leased attributes: client={} inode={}", actor.index, inode);
     co_return {};
   }
 
   static Task<Status> check_name(Actor& actor, Location name) {
     client::Client& client = actor.client;
-    const query::GetAttributes stat_directory{{name.base}};
-    const Attributes directory = QFS_CO_TRY(co_await client.query({}, stat_directory));
-    const auto before =
-        QFS_CO_TRY(allow_absence(co_await client.query({}, query::GetAttributes{name})));
-    const auto by_name =
-        QFS_CO_TRY(allow_absence(co_await client.lookup({}, name.base, name.path)));
+    const OptionalAttributes directory = QFS_CO_TRY(co_await query_attributes(actor, {name.base}));
+    const OptionalAttributes before = QFS_CO_TRY(co_await query_attributes(actor, name));
+    auto by_name = QFS_CO_TRY(allow_absence(co_await client.lookup({}, name.base, name.path)));
+    // The lookup of a directory promises only its inode and permissions.
+    if (by_name && before && S_ISDIR(before->mode) && by_name->inode == before->inode &&
+        by_name->get_permissions() == before->get_permissions()) {
+      by_name = before;
+    }
     auto by_inode = before;
     if (before) {
       by_inode = QFS_CO_TRY(allow_absence(co_await client.get_attributes({}, before->inode)));
     }
     if (by_name == before && by_inode == before) co_return {};
 
-    const auto after =
-        QFS_CO_TRY(allow_absence(co_await client.query({}, query::GetAttributes{name})));
-    const bool has_changed =
-        after != before || QFS_CO_TRY(co_await client.query({}, stat_directory)) != directory;
+    const bool has_changed = QFS_CO_TRY(co_await query_attributes(actor, name)) != before ||
+                             QFS_CO_TRY(co_await query_attributes(actor, {name.base})) != directory;
     actor.violations.expect(has_changed, "P3: stale leased answer: client={} directory={} name={}",
                             actor.index, name.base, name.path);
     co_return {};
   }
 
-  static Result<std::optional<Attributes>> allow_absence(const Result<Attributes>& result) {
+  static Task<Result<OptionalAttributes>> query_attributes(Actor& actor, Location location) {
+    co_return allow_absence(co_await actor.client.query({}, query::GetAttributes{location}));
+  }
+
+  static Result<OptionalAttributes> allow_absence(const Result<Attributes>& result) {
     if (result.has_error(ErrorCode::not_found) || result.has_error(ErrorCode::stale_inode)) {
-      return std::optional<Attributes>();
+      return OptionalAttributes();
     }
     return std::optional(QFS_TRY(result));
   }
 
-  std::vector<InodeId> directories_;
+  std::array<InodeId, kTreeCount> trees_{};
+  std::array<InodeId, kVisitedDirectoryCount> visited_directories_{};
+  size_t tree_number_ = 0;
 };
 
 }  // namespace

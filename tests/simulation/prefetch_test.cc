@@ -110,16 +110,21 @@ class PrefetchTest : public ClientFixture, public testing::WithParamInterface<st
     return sum_metric("queries_total") - query_count;
   }
 
+  // A strict client keeps nothing of the answers that precede its first leases.
+  int get_unleased_request_count() const { return reader->is_lagging() ? 0 : 5; }
+
   void expect_few_requests(const std::function<void()>& fetch) {
     const Cost cost = measure_cost(fetch);
     EXPECT_LE(cost.request_count, files.size() / 10);
     EXPECT_LE(cost.byte_count, files.size() * kFileSize * 5 / 4);
-    EXPECT_EQ(count_queries(fetch), 0);
+    EXPECT_LE(count_queries(fetch), get_unleased_request_count());
   }
 
   InodeId build{};
   std::vector<File> files;
 };
+
+using LaggingPrefetchTest = PrefetchTest;
 
 TEST_P(PrefetchTest, CopyOfOneDirectoryTakesFewRequests) {
   publish_build(1, 1000);
@@ -175,7 +180,7 @@ TEST_P(PrefetchTest, AWalkWithoutReadsFetchesNoData) {
           run_task(reader->lookup({}, directory.inode, "absent")).has_error(ErrorCode::not_found));
     }
   });
-  EXPECT_LE(cost.request_count, 30);
+  EXPECT_LE(cost.request_count, 30 + get_unleased_request_count());
   EXPECT_LE(cost.byte_count, files.size() * 256);
 }
 
@@ -193,6 +198,7 @@ TEST_P(PrefetchTest, SmallReadsAtRandomOffsetsNeedFewQueries) {
   const InodeId inode = create_file({.path = "large"}, data);
   simulation.run_for(kMaxLag);
   start_reader({.preferred_node = GetParam()});
+  ASSERT_EQ(look_up(kRootInode, "large"), inode);
   const auto handle = open_file(inode);
   Random random(1);
   const auto read_pieces = [&] {
@@ -202,10 +208,10 @@ TEST_P(PrefetchTest, SmallReadsAtRandomOffsetsNeedFewQueries) {
                 data.substr(offset, 16));
     }
   };
-  EXPECT_LE(count_queries(read_pieces), 5);
+  EXPECT_LE(count_queries(read_pieces), 5 + get_unleased_request_count());
 }
 
-TEST_P(PrefetchTest, AChangingDirectoryKeepsItsNames) {
+TEST_P(LaggingPrefetchTest, AChangingDirectoryKeepsItsNames) {
   publish_build(1, 20);
   const InodeId directory = look_up(build, "0");
   list_directory(directory);
@@ -241,6 +247,7 @@ TEST_P(PrefetchTest, PrefetchedAnswersAreCheckedForEachCaller) {
                            .attributes->inode;
   simulation.run_for(kMaxLag);
   list_directory(directory);
+  EXPECT_EQ(look_up(directory, "link"), link);  // A strict client then leases the directory.
   EXPECT_EQ(count_queries([&] {
               EXPECT_EQ(run_task(reader->query({}, query::ReadSymlink{{link}})).value(), "target");
             }),
@@ -260,7 +267,8 @@ TEST_P(PrefetchTest, PrefetchedAnswersAreCheckedForEachCaller) {
       run_task(reader->read_directory(user, listing, view)).has_error(ErrorCode::access_denied));
 }
 
-INSTANTIATE_TEST_SUITE_P(, PrefetchTest, testing::Values("slave-1", "cache-1"));
+INSTANTIATE_TEST_SUITE_P(, PrefetchTest, testing::Values("master-2", "slave-1", "cache-1"));
+INSTANTIATE_TEST_SUITE_P(, LaggingPrefetchTest, testing::Values("slave-1", "cache-1"));
 
 }  // namespace
 }  // namespace quorumfs

@@ -40,7 +40,8 @@ std::optional<Attributes> CachedTree::find_attributes(const Caller& caller, Inod
 std::optional<Attributes> CachedTree::find_leased_file(const Caller& caller, InodeId inode,
                                                        uint32_t access_mask) {
   LeaseManager* leases = find_usable_leases();
-  return leases != nullptr ? leases->find_file(caller, inode, access_mask) : std::nullopt;
+  return leases != nullptr ? leases->find_file(caller, CallerDetail::complete, inode, access_mask)
+                           : std::nullopt;
 }
 
 Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location location) {
@@ -72,8 +73,7 @@ Task<Result<Attributes>> CachedTree::get_attributes(Caller caller, InodeId inode
   if (const auto file = QFS_CO_TRY(co_await wait_for_attributes(caller, inode, access_mask))) {
     co_return *file;
   }
-  co_return take_answer<Attributes>(co_await view_.send_query(
-      {.caller = std::move(caller), .query = query::GetAttributes{{inode}, access_mask}}));
+  co_return co_await query_attributes(caller, {{inode}, access_mask});
 }
 
 Task<Result<std::optional<Attributes>>> CachedTree::wait_for_attributes(const Caller& caller,
@@ -116,17 +116,39 @@ Task<> CachedTree::prepare_read(const Attributes& file, bool may_wait) {
   prefetcher_.record_read(file);
 }
 
-bool CachedTree::is_tracked(InodeId inode) { return view_.is_watched(inode); }
+bool CachedTree::is_tracked(InodeId inode) {
+  return view_.is_watched(inode) || cache_.find_covered_file(inode) != nullptr ||
+         cache_.find_leased_directory(inode) != nullptr;
+}
 
-bool CachedTree::may_fetch(InodeId /*directory*/) { return view_.is_caching(); }
+bool CachedTree::may_fetch(InodeId directory) {
+  return view_.is_caching() || get_coverage(directory) >= LeaseScope::files;
+}
 
-Task<Result<std::vector<FetchedInode>>> CachedTree::fetch_inodes(query::FetchInodes query,
-                                                                 InodeId /*directory*/) {
+uint64_t CachedTree::get_listing_offset(InodeId directory) {
+  const LeasedDirectory* leased = cache_.find_leased_directory(directory);
+  return leased == nullptr || leased->is_complete() ? 0 : leased->listing_offset;
+}
+
+Task<Result<std::vector<FetchedInode>>> CachedTree::fetch_inodes(query::FetchInodes query) {
+  for (const DirectoryCursor& cursor : query.directories) {
+    query.is_recursive &=
+        view_.is_caching() || get_coverage(cursor.directory) == LeaseScope::subtree;
+  }
+  return query_inodes(std::move(query), /*is_prefetch=*/true);
+}
+
+LeaseScope CachedTree::get_coverage(InodeId directory) {
+  LeaseManager* leases = lease_source_.get_leases(0);
+  return leases != nullptr ? leases->get_cache().get_coverage(directory) : LeaseScope::none;
+}
+
+// A strict client shows only what its leases cover of a prefetch, so that needs no read barrier.
+Task<Result<std::vector<FetchedInode>>> CachedTree::query_inodes(query::FetchInodes query,
+                                                                 bool is_prefetch) {
   query.checks_caller = false;
-  auto inodes = take_answer<query::FetchInodes::Answer>(
-      co_await view_.send_query({.query = std::move(query)}));
-  if (inodes) reader_.add_fetched_data(*inodes);
-  co_return inodes;
+  co_return take_answer<query::FetchInodes::Answer>(co_await send_and_store(
+      {.query = std::move(query), .is_leased = is_prefetch && !view_.is_caching()}));
 }
 
 CachedTree::Access CachedTree::begin_access(const Caller& caller, CallerDetail detail) const {
@@ -141,7 +163,10 @@ LeaseManager* CachedTree::find_usable_leases() {
 
 std::optional<Attributes> CachedTree::find_version(const Access& access, InodeId inode,
                                                    uint32_t access_mask) {
-  if (auto file = find_leased_file(access.caller, inode, access_mask)) return file;
+  if (LeaseManager* leases = find_usable_leases()) {
+    if (auto file = leases->find_file(access.caller, access.detail, inode, access_mask))
+      return file;
+  }
   const Attributes* file = view_.find_version(inode, access.minimum_txid);
   if (file == nullptr ||
       !cache_.is_access_granted(access.caller, *file, access_mask, access.detail)) {
@@ -161,7 +186,8 @@ std::optional<InodeId> CachedTree::find_child(const Access& access, InodeId pare
 std::optional<Result<Attributes>> CachedTree::find_entry(const Access& access, InodeId parent,
                                                          std::string_view name) {
   LeaseManager* leases = find_usable_leases();
-  auto entry = leases != nullptr ? leases->lookup(access.caller, parent, name) : std::nullopt;
+  auto entry =
+      leases != nullptr ? leases->lookup(access.caller, access.detail, parent, name) : std::nullopt;
   if (const auto child = entry ? std::nullopt : find_child(access, parent, name)) {
     if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
     entry = find_version(access, *child, F_OK);
@@ -172,21 +198,43 @@ std::optional<Result<Attributes>> CachedTree::find_entry(const Access& access, I
 
 Task<Result<Attributes>> CachedTree::query_attributes(const Caller& caller,
                                                       query::GetAttributes lookup) {
+  const bool is_lookup = !lookup.location.path.empty();
+  auto response =
+      co_await send_and_store({.caller = caller,
+                               .query = lookup,
+                               .includes_inodes = is_lookup && may_fetch(lookup.location.base)});
+  if (response && is_lookup) prefetcher_.record_lookup_answer(response->inodes);
+  auto answer = take_answer<Attributes>(std::move(response));
+  if (LeaseManager* leases = lease_source_.get_leases(0)) {
+    leases->record_miss(caller, lookup.location, answer);
+  }
+  co_return answer;
+}
+
+// The view stores what it can watch, and the leases what they cover.
+Task<Result<QueryResponse>> CachedTree::send_and_store(QueryRequest request) {
   const std::shared_ptr<Session> session =
       lease_source_.get_leases(0) != nullptr ? lease_source_.get_session() : nullptr;
   const uint64_t version = session ? session->get_leases()->get_version() : 0;
-  auto response = co_await view_.send_query({.caller = caller, .query = lookup});
-  const Txid txid = response ? response->txid : 0;
-  if (response) {
-    reader_.add_fetched_data(response->inodes);
-    prefetcher_.record_lookup_answer(response->inodes);
+  const auto* lookup = std::get_if<query::GetAttributes>(&request.query);
+  const std::optional<Location> location =
+      lookup != nullptr ? std::optional(lookup->location) : std::nullopt;
+  QueryResponse response = QFS_CO_TRY(co_await view_.send_query(std::move(request)));
+
+  const QueryAnswer* answer = response.answer ? &*response.answer : nullptr;
+  const auto* batch = std::get_if<query::FetchInodes::Answer>(answer);
+  const std::vector<FetchedInode>& inodes = batch != nullptr ? *batch : response.inodes;
+  if (session) {
+    LeaseCache& leases = *session->get_leases();
+    leases.record_inodes(inodes, {version, response.txid});
+    const auto* file = std::get_if<Attributes>(answer);
+    if (location && (file != nullptr || response.answer.has_error(ErrorCode::not_found))) {
+      leases.record_attributes(*location, file, {version, response.txid});
+    }
+    if (!view_.is_caching()) cache_.add_details(inodes);
   }
-  auto answer = take_answer<Attributes>(std::move(response));
-  if (session && !session->has_ended()) {
-    lease_source_.get_leases(0)->record_remote_lookup(caller, lookup.location, answer, version,
-                                                      txid);
-  }
-  co_return answer;
+  reader_.add_fetched_data(inodes);
+  co_return response;
 }
 
 }  // namespace quorumfs::client

@@ -49,6 +49,11 @@ class CachedTree final : private Prefetcher::Source {
   // Call it before a read at the start of `file`. If it `may_wait`, it does so for a prefetch.
   Task<> prepare_read(const Attributes& file, bool may_wait);
 
+  // A LeaseManager::CoverageHandler.
+  void record_coverage(InodeId directory, bool is_walked) {
+    prefetcher_.record_coverage(directory, is_walked);
+  }
+
  private:
   // What one call may show.
   struct Access {
@@ -59,8 +64,8 @@ class CachedTree final : private Prefetcher::Source {
 
   bool is_tracked(InodeId inode) override;
   bool may_fetch(InodeId directory) override;
-  Task<Result<std::vector<FetchedInode>>> fetch_inodes(query::FetchInodes query,
-                                                       InodeId directory) override;
+  uint64_t get_listing_offset(InodeId directory) override;
+  Task<Result<std::vector<FetchedInode>>> fetch_inodes(query::FetchInodes query) override;
 
   Access begin_access(const Caller& caller, CallerDetail detail) const;
   LeaseManager* find_usable_leases();
@@ -72,7 +77,10 @@ class CachedTree final : private Prefetcher::Source {
                                             const query::ListDirectory& listing);
   Task<Result<std::optional<DirectoryPage>>> fetch_listing(const Access& access,
                                                            const query::ListDirectory& listing);
+  LeaseScope get_coverage(InodeId directory);
+  Task<Result<std::vector<FetchedInode>>> query_inodes(query::FetchInodes query, bool is_prefetch);
   Task<Result<Attributes>> query_attributes(const Caller& caller, query::GetAttributes lookup);
+  Task<Result<QueryResponse>> send_and_store(QueryRequest request);
 
   View& view_;
   InodeCache& cache_;

@@ -31,7 +31,8 @@ Task<Result<std::optional<DirectoryPage>>> CachedTree::read_listing(
   const InodeId directory = listing.location.base;
   std::optional<DirectoryPage> page = find_listing(access, listing);
   if (!page) {
-    if (!may_fetch(directory)) co_return std::nullopt;
+    if (!view_.is_caching() && get_coverage(directory) < LeaseScope::directory)
+      co_return std::nullopt;
     if (!view_.has_reached(access.minimum_txid)) QFS_CO_TRY(co_await view_.wait_until_current());
     co_await prefetcher_.wait_for_arrival(directory);
     co_await view_.wait_for_watch(directory);
@@ -79,7 +80,8 @@ Task<Result<std::optional<DirectoryPage>>> CachedTree::fetch_listing(
   uint64_t offset = 0;
   size_t page_count = 0;
   for (; offset != kEndOfDirectory; ++page_count) {
-    inodes = QFS_CO_TRY(co_await fetch_inodes({.directories = {{id, offset}}}, id));
+    inodes =
+        QFS_CO_TRY(co_await query_inodes({.directories = {{id, offset}}}, /*is_prefetch=*/false));
     if (inodes.empty() || !inodes.front().entries) co_return std::nullopt;
     FetchedInode& directory = inodes.front();
     if (page_count > 0 && directory.attributes.change_time != page.change_time) {

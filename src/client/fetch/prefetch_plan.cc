@@ -61,6 +61,7 @@ class Planner {
   }
 
   void visit_directory(DirectoryCursor position, bool is_resumed, size_t depth) {
+    if (!context_.may_fetch(position.directory)) return;
     const CachedInode* directory = cache_.peek_inode(position.directory);
     if (directory != nullptr && !is_permitted(directory->attributes, R_OK | X_OK)) return;
     const DirectoryNames* names = directory != nullptr ? directory->names.get() : nullptr;
@@ -117,7 +118,7 @@ class Planner {
   std::optional<uint64_t> find_missing_page(DirectoryCursor position, const DirectoryNames* names) {
     if (names == nullptr || !context_.is_tracked(position.directory)) return 0;
     const uint64_t first_unknown_offset = names->find_unknown_offset(0);
-    if (first_unknown_offset == 0) return 0;
+    if (first_unknown_offset == 0) return context_.get_listing_offset(position.directory);
     const DirectoryNames::ChildMap& children = names->get_children();
     const uint64_t offset = children.size() > limits_.max_inode_count ? position.begin_offset : 0;
     const auto first_child = children.lower_bound(offset);
@@ -137,7 +138,7 @@ class Planner {
     return unknown_offset;
   }
 
-  // The children may have been evicted, or have lost their Validator.
+  // The children may have been evicted, or have lost their watch or lease.
   bool lacks_attributes(DirectoryNames::ChildMap::const_iterator child,
                         DirectoryNames::ChildMap::const_iterator end) {
     size_t missing_count = 0;

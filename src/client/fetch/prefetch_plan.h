@@ -16,6 +16,10 @@ class PlanContext {
 
   // True if a Validator vouches for the cached version, or is about to.
   virtual bool is_tracked(InodeId inode) = 0;
+  // False if nothing that is fetched from `directory` could be kept current.
+  virtual bool may_fetch(InodeId directory) = 0;
+  // Returns up to where a lease has kept the names of earlier versions of `directory`, or zero.
+  virtual uint64_t get_listing_offset(InodeId directory) = 0;
   virtual bool is_in_flight(InodeId inode) const = 0;
   virtual bool needs_data(const Attributes& file) = 0;
 };

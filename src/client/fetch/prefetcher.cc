@@ -94,6 +94,16 @@ void Prefetcher::record_listing(InodeId directory, size_t entry_count, bool is_m
   count_hits(metadata_stream_, {directory}, entry_count + 1);
 }
 
+void Prefetcher::record_coverage(InodeId directory, bool is_walked) {
+  CachedInode* covered = cache_.peek_inode(directory);
+  if (covered == nullptr) return;
+  covered->usage.was_listed |= is_walked;
+  increment_count(covered->usage.miss_count);
+  add_credit(kMinBatchCredit);
+  metadata_stream_.countdown = 0;
+  count_hits(metadata_stream_, {directory}, 0);
+}
+
 void Prefetcher::record_read(const Attributes& file) {
   CachedInode* read = cache_.peek_inode(file.inode);
   if (read == nullptr || read->attributes != file) return;
@@ -212,7 +222,7 @@ void Prefetcher::start_batch(Stream& stream) {
 }
 
 Task<> Prefetcher::run_batch(Stream& stream, query::FetchInodes query, int64_t reserved_credit) {
-  const auto inodes = co_await source_.fetch_inodes(query, stream.position.directory);
+  const auto inodes = co_await source_.fetch_inodes(query);
   --batch_count_;
   for (const InodeId file : query.files) pending_inodes_.erase(file);
   for (const DirectoryCursor& cursor : query.directories) pending_inodes_.erase(cursor.directory);

@@ -19,14 +19,13 @@ class Prefetcher final : private PlanContext {
    public:
     virtual ~Source() = default;
 
-    virtual bool is_tracked(InodeId inode) = 0;  // See PlanContext.
-
-    // False if nothing that is fetched from `directory` could be kept current.
+    // See PlanContext.
+    virtual bool is_tracked(InodeId inode) = 0;
     virtual bool may_fetch(InodeId directory) = 0;
+    virtual uint64_t get_listing_offset(InodeId directory) = 0;
 
-    // Sends `query` on behalf of a caller in `directory`, and caches the answer.
-    virtual Task<Result<std::vector<FetchedInode>>> fetch_inodes(query::FetchInodes query,
-                                                                 InodeId directory) = 0;
+    // Sends `query`, and caches the answer.
+    virtual Task<Result<std::vector<FetchedInode>>> fetch_inodes(query::FetchInodes query) = 0;
   };
 
   Prefetcher(Runtime& runtime, InodeCache& cache, FileReader& reader, Source& source);
@@ -39,6 +38,9 @@ class Prefetcher final : private PlanContext {
   void record_lookup_answer(std::span<const FetchedInode> inodes);
 
   void record_listing(InodeId directory, size_t entry_count, bool is_miss);
+
+  // A lease now covers `directory`, whose earlier misses were not recorded.
+  void record_coverage(InodeId directory, bool is_walked);
 
   // For a read at the start of `file`.
   void record_read(const Attributes& file);
@@ -59,6 +61,10 @@ class Prefetcher final : private PlanContext {
   };
 
   bool is_tracked(InodeId inode) override { return source_.is_tracked(inode); }
+  bool may_fetch(InodeId directory) override { return source_.may_fetch(directory); }
+  uint64_t get_listing_offset(InodeId directory) override {
+    return source_.get_listing_offset(directory);
+  }
   bool is_in_flight(InodeId inode) const override { return pending_inodes_.contains(inode); }
   bool needs_data(const Attributes& file) override { return reader_.needs_data(file); }
 

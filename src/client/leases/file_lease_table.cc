@@ -4,6 +4,7 @@
 
 #include "client/routing/query_answer.h"
 #include "client/routing/wait_timer.h"
+#include "protocol/position_lease.h"
 
 namespace quorumfs::client {
 namespace {
@@ -51,10 +52,9 @@ FileLeaseTable::Lease& FileLeaseTable::get_lease(InodeId file) {
 
 void FileLeaseTable::set_epoch(InodeId file, uint64_t epoch) {
   Lease& lease = get_lease(file);
-  if (const auto entry = std::exchange(lease.covering_entry, std::nullopt)) {
-    // After a lapse, the entry may cover another file.
-    const auto covered = covered_files_.find({entry->base, entry->path});
-    if (covered != covered_files_.end() && covered->second == file) covered_files_.erase(covered);
+  if (std::exchange(lease.is_covered, false)) {
+    --covered_file_count_;
+    unproven_files_.erase(file);
   }
   lease.epoch = epoch;
 }
@@ -68,9 +68,10 @@ void FileLeaseTable::cover_file(const FileVersion& version) {
   const InodeId file = version.attributes.inode;
   if (is_held(file)) return;
   set_epoch(file, directories_->get_epoch());
-  const Location& entry =
-      get_lease(file).covering_entry.emplace(directories_->get_file_entry(file));
-  covered_files_[{entry.base, entry.path}] = file;
+  get_lease(file).is_covered = true;
+  ++covered_file_count_;
+  collect_unproven_files();
+  view_.get_cache().watch_coverage(file);
 }
 
 Task<Result<FileVersion>> FileLeaseTable::acquire_lease(InodeId file, Caller caller,
@@ -172,38 +173,40 @@ void FileLeaseTable::update_deadline() {
   readers_.get_cache()->set_lease_deadline(deadline);
 }
 
-// Another session's change of a covered file first recalls the directory's lease.
-std::vector<InodeId> FileLeaseTable::list_uncovered_files(const Operation& change) const {
-  std::vector<InodeId> files;
-  const auto add_file = [&](const Location& location) {
-    const auto entry = covered_files_.find({location.base, location.path});
-    if (entry != covered_files_.end()) files.push_back(entry->second);
-    if (location.path.empty()) files.push_back(location.base);
-  };
-  if (const auto* release = std::get_if<operation::ReleaseLeases>(&change)) {
-    for (const InodeId directory : release->inodes) {
-      for (auto entry = covered_files_.lower_bound({directory, ""});
-           entry != covered_files_.end() && entry->first.first == directory; ++entry) {
-        files.push_back(entry->second);
-      }
-    }
-  } else if (const auto* rename = std::get_if<operation::Rename>(&change)) {
-    add_file(rename->source);
-    add_file(rename->destination);
-  } else if (const auto* link = std::get_if<operation::Link>(&change)) {
-    add_file(link->source);
-    if (link->replaces) add_file(link->destination);
-  } else if (const auto* unlink = std::get_if<operation::Unlink>(&change)) {
-    add_file(unlink->location);
+void FileLeaseTable::collect_unproven_files() {
+  for (const InodeId file : view_.get_cache().take_uncovered_files()) {
+    const auto lease = leases_.find(file);
+    if (lease != leases_.end() && lease->second.is_covered) unproven_files_.insert(file);
   }
-  return files;
 }
 
+// Another session's change of a covered file first recalls the directory's lease, so only these own
+// mutations end the coverage.
+bool FileLeaseTable::may_end_coverage(const Operation& change) const {
+  if (const auto* release = std::get_if<operation::ReleaseLeases>(&change)) {
+    return std::ranges::any_of(release->inodes, [&](InodeId inode) {
+      return !leases_.contains(inode) && !is_position_id(inode);
+    });
+  }
+  return std::holds_alternative<operation::Rename>(change) ||
+         std::holds_alternative<operation::Link>(change) ||
+         std::holds_alternative<operation::Unlink>(change) ||
+         std::holds_alternative<operation::InstallFile>(change) ||
+         std::holds_alternative<operation::RemoveTree>(change);
+}
+
+// The PendingChange has removed from the InodeCache all coverage that `change` can end.
 Task<Status> FileLeaseTable::prepare_change(const Operation& change) {
+  if (session_.has_ended() || !may_end_coverage(change)) co_return {};
+  collect_unproven_files();
+  InodeCache& inodes = view_.get_cache();
   std::vector<Task<Status>> requests;
-  for (const InodeId file : list_uncovered_files(change)) {
-    const auto entry = leases_.find(file);
-    if (entry == leases_.end() || !entry->second.covering_entry) continue;
+  for (const InodeId file : std::vector(unproven_files_.begin(), unproven_files_.end())) {
+    if (inodes.find_covered_file(file) != nullptr) {
+      unproven_files_.erase(file);
+      inodes.watch_coverage(file);
+      continue;
+    }
     if (auto reader = readers_.find_file(file)) {
       requests.push_back(replace_coverage(std::move(reader)));
     } else {
@@ -377,7 +380,7 @@ void FileLeaseTable::release_unused_leases(TaskScope& tasks) {
     if (readers_.find_file(file)) return true;
     Lease& lease = leases_.at(file);
     if (lease.request_count > 0 || lease.is_confirming || lease.is_releasing) return false;
-    lease.is_releasing = is_held(file) && !lease.covering_entry;
+    lease.is_releasing = is_held(file) && !lease.is_covered;
     set_epoch(file, 0);
     if (!lease.is_releasing) return leases_.erase(file) == 1;
     batch.push_back(file);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
@@ -37,13 +36,13 @@ class FileLeaseTable {
 
   // True if the session must keep renewing its leases.
   bool is_in_use() const { return is_enabled() && (!leases_.empty() || !readers_.is_empty()); }
-  bool has_covered_files() const { return !covered_files_.empty(); }
+  bool has_covered_files() const { return covered_file_count_ > 0; }
   bool is_held(InodeId file) const;
 
   // True if no writer can have been acknowledged for a change that the ExternalCache lacks.
   bool is_cache_valid() const;
 
-  // Holds the lease without a request. A valid lease on the entries of a directory covers the file.
+  // Holds the lease without a request. A valid lease on a directory covers the file.
   void cover_file(const FileVersion& version);
 
   // Checks `access_mask` and requests the lease, which may be refused.
@@ -66,7 +65,8 @@ class FileLeaseTable {
   // Call it when the term or the epoch has changed.
   void update_deadline();
 
-  // Acquires the leases of the covered files that `change` would leave uncovered.
+  // Acquires the leases of the covered files that `change` may leave uncovered. Its PendingChange
+  // must exist.
   Task<Status> prepare_change(const Operation& change);
 
   // Handles the recall of `file` that the session's recalls at `txid` include.
@@ -77,10 +77,9 @@ class FileLeaseTable {
 
  private:
   struct Lease {
-    uint64_t epoch = 0;  // The lease epoch in which it is held, or zero.
-    // The file's entry, if the lease on that directory's entries serves instead of a grant.
-    std::optional<Location> covering_entry;
-    FileVersion version;  // The latest that is known.
+    uint64_t epoch = 0;       // The lease epoch in which it is held, or zero.
+    bool is_covered = false;  // The lease of a directory serves instead of a grant.
+    FileVersion version;      // The latest that is known.
     Txid recall_txid = 0;
     Txid confirmed_txid = 0;
     uint32_t request_count = 0;  // Of the requests for it that are in flight.
@@ -96,7 +95,8 @@ class FileLeaseTable {
   Lease& get_lease(InodeId file);
   void set_epoch(InodeId file, uint64_t epoch);
   void record_version(const FileVersion& version);
-  std::vector<InodeId> list_uncovered_files(const Operation& change) const;
+  void collect_unproven_files();
+  bool may_end_coverage(const Operation& change) const;
   Task<Status> replace_coverage(std::shared_ptr<ReaderTable::File> file);
 
   Task<Result<Txid>> refresh_files(std::vector<InodeId> files);
@@ -117,7 +117,9 @@ class FileLeaseTable {
 
   // A lease is erased only while its file is closed and no task uses it.
   absl::node_hash_map<InodeId, Lease> leases_;
-  absl::btree_map<std::pair<InodeId, std::string>, InodeId> covered_files_;  // By their entry.
+  size_t covered_file_count_ = 0;
+  // Covered files of which the InodeCache no longer knows through which name and lease.
+  absl::btree_set<InodeId> unproven_files_;
   absl::btree_set<InodeId> release_candidates_;  // Includes each lease whose file is closed.
   std::optional<uint64_t> epoch_;                // As of the last update_deadline.
   absl::btree_set<InodeId> lapsed_files_;        // Exposed, and not yet current in `epoch_`.

@@ -1,3 +1,4 @@
+// The functions of LeaseCache that keep the leases and answer from them.
 #include "client/leases/lease_cache.h"
 
 #include <unistd.h>
@@ -9,140 +10,166 @@ namespace quorumfs::client {
 
 void LeaseCache::close() {
   is_closed_ = true;
-  drop_leases();
+  distrust_all_leases();
+  grants_.clear();
 }
 
-std::optional<Result<Attributes>> LeaseCache::lookup(const Caller& caller, InodeId parent,
-                                                     std::string_view name, Txid minimum_txid) {
-  Lease* directory = find_trusted_lease(parent);
-  if (directory == nullptr || directory->txid > minimum_txid || !is_plain_name(name) ||
-      !inodes_.is_access_granted(caller, directory->attributes, X_OK, CallerDetail::partial)) {
+std::optional<Result<Attributes>> LeaseCache::lookup(const Reader& reader, InodeId parent,
+                                                     std::string_view name) {
+  const Attributes* permissions = use_permissions(parent, reader.minimum_txid);
+  if (permissions == nullptr || !is_plain_name(name) ||
+      !inodes_.is_access_granted(reader.caller, *permissions, X_OK, reader.detail) ||
+      get_slot(parent, name).pending_count > 0) {
     return std::nullopt;
   }
-  directory->age = 0;
-  if (Lease* child = find_child(parent, name); child != nullptr && child->txid <= minimum_txid) {
-    child->age = 0;
-    return child->attributes;
+  std::optional<InodeId> child;
+  const LeasedDirectory* directory = inodes_.find_leased_directory(parent);
+  if (directory != nullptr && directory->first_txid <= reader.minimum_txid) {
+    const auto entry = directory->children.find(absl::string_view(name.data(), name.size()));
+    if (entry != directory->children.end()) child = entry->second;
+    if (entry == directory->children.end() && directory->is_complete()) child = InodeId{};
   }
-  if (get_slot(parent, name).pending_count > 0) return std::nullopt;
-  const std::optional<InodeId> child = inodes_.find_leased_name(parent, name);
-  if (!child) return std::nullopt;
-  if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
-  return find_file(caller, *child, F_OK, minimum_txid);
+  if (child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
+  if (!child) {
+    child = find_leased_child(parent, name);
+    if (child == InodeId{} || find_trusted_lease(*child)->txid > reader.minimum_txid) {
+      return std::nullopt;
+    }
+  }
+  if (const auto file = find_file(reader, *child, F_OK)) return file;
+  permissions = use_permissions(*child, reader.minimum_txid);
+  return permissions != nullptr ? std::optional(*permissions) : std::nullopt;
 }
 
-std::optional<Attributes> LeaseCache::find_file(const Caller& caller, InodeId inode,
-                                                uint32_t access_mask, Txid minimum_txid) {
-  const Attributes* file = inodes_.find_attributes(inode, Validator::lease);
-  if (file == nullptr) return std::nullopt;
-  const Location& entry = get_file_entry(inode);
-  Lease* directory = find_trusted_lease(entry.base);
-  if (directory == nullptr || directory->txid > minimum_txid ||
-      !is_unchanged_since(entry, inode, version_) ||
-      !inodes_.is_access_granted(caller, *file, access_mask, CallerDetail::partial)) {
+std::optional<Attributes> LeaseCache::find_file(const Reader& reader, InodeId inode,
+                                                uint32_t access_mask) {
+  const Slot& slot = get_slot(inode);
+  if (slot.pending_count > 0) return std::nullopt;
+  const Attributes* file = inodes_.find_covered_file(inode);
+  Coverage coverage;
+  if (file != nullptr) {
+    const Location& entry = *inodes_.find_covering_entry(inode);
+    if (get_slot(entry.base, entry.path).pending_count > 0) return std::nullopt;
+    coverage = find_coverage(entry.base, reader.minimum_txid);
+  } else if (slot.pending_child_count == 0) {
+    coverage = find_coverage(inode, reader.minimum_txid);
+    if (coverage.directory != nullptr && coverage.directory->has_current_attributes) {
+      file = &coverage.directory->attributes;
+    }
+  }
+  if (file == nullptr || coverage.directory == nullptr ||
+      !inodes_.is_access_granted(reader.caller, *file, access_mask, reader.detail)) {
     return std::nullopt;
   }
-  directory->age = 0;
+  record_use(coverage.root);
   return *file;
 }
 
-bool LeaseCache::grants_directory_access(const Caller& caller, InodeId directory,
-                                         uint32_t access_mask, Txid minimum_txid) {
-  const Lease* lease = find_trusted_lease(directory);
+std::optional<Attributes> LeaseCache::find_permissions(const Reader& reader, InodeId directory,
+                                                       uint32_t access_mask) {
   // An own rmdir ends the trust only in a lease whose name is known.
-  return lease != nullptr && !lease->binding.path.empty() && lease->txid <= minimum_txid &&
-         inodes_.is_access_granted(caller, lease->attributes, access_mask, CallerDetail::partial);
+  if (get_coverage(directory) == LeaseScope::binding && directory != kRootInode &&
+      find_binding(directory) == nullptr) {
+    return std::nullopt;
+  }
+  const Attributes* permissions = use_permissions(directory, reader.minimum_txid);
+  if (permissions == nullptr ||
+      !inodes_.is_access_granted(reader.caller, *permissions, access_mask, reader.detail)) {
+    return std::nullopt;
+  }
+  return *permissions;
 }
 
-void LeaseCache::record_file(const Location& location, const Attributes& file, uint64_t version,
-                             Txid txid) {
-  if (covers_response(location.base, version, txid) &&
-      is_unchanged_since(location, file.inode, version)) {
-    inodes_.set_leased_file(location, file);
+LeaseScope LeaseCache::get_coverage(InodeId directory) {
+  const LeasedDirectory* leased = inodes_.find_leased_directory(directory);
+  if (leased == nullptr) {
+    return trusted_leases_.contains(directory) ? LeaseScope::binding : LeaseScope::none;
   }
+  if (leased->reach > kFilesReach) return LeaseScope::subtree;
+  return leased->reach == kFilesReach ? LeaseScope::files : LeaseScope::directory;
 }
 
-void LeaseCache::record_page(const DirectoryPage& page, uint64_t version, Txid txid) {
-  if (!covers_response(page.directory, version, txid)) return;
-  for (const DirectoryEntry& entry : page.entries) {
-    const Location location{page.directory, entry.name};
-    if (entry.attributes && is_unchanged_since(location, entry.inode, version)) {
-      inodes_.set_leased_file(location, *entry.attributes);
-    } else {
-      inodes_.set_name_unknown(location);
-    }
-  }
-  if (page.is_last) {
-    inodes_.advance_listing(page.directory, std::nullopt);
-  } else if (!page.entries.empty()) {
-    inodes_.advance_listing(page.directory, page.entries.back().offset);
-  }
-}
-
-std::optional<uint64_t> LeaseCache::get_listing_offset(InodeId directory) {
-  return has_entries(directory) ? inodes_.get_listing_offset(directory) : std::nullopt;
+const Location* LeaseCache::find_binding(InodeId directory) {
+  const TrustedLease* lease = find_trusted_lease(directory);
+  return lease != nullptr && !lease->binding.path.empty() ? &lease->binding : nullptr;
 }
 
 void LeaseCache::extend_term(uint64_t epoch, MonotonicTime send_time) {
   if (adopt_epoch(epoch)) term_end_time_ = send_time + kLeaseTerm;
 }
 
-bool LeaseCache::has_binding(InodeId directory) {
-  const Lease* lease = find_trusted_lease(directory);
-  return lease != nullptr && !lease->binding.path.empty();
+LeaseCache::Grant LeaseCache::get_grant(InodeId directory) const {
+  const auto grant = grants_.find(directory);
+  return grant == grants_.end() ? Grant() : grant->second;
 }
 
 std::vector<InodeId> LeaseCache::age_leases(uint32_t max_age, size_t max_count) {
   std::vector<std::pair<uint32_t, InodeId>> unused;
-  for (auto& [directory, lease] : leases_) {
-    if (++lease.age > 1) unused.emplace_back(lease.age, directory);
+  for (auto& [directory, grant] : grants_) {
+    if (++grant.age > 1) unused.emplace_back(grant.age, directory);
   }
   std::priority_queue oldest(std::less<>(), std::move(unused));
   std::vector<InodeId> directories;
   while (!oldest.empty() &&
-         (oldest.top().first > max_age || leases_.size() - directories.size() > max_count)) {
+         (oldest.top().first > max_age || grants_.size() - directories.size() > max_count)) {
     directories.push_back(oldest.top().second);
     oldest.pop();
   }
   return directories;
 }
 
-LeaseCache::Lease* LeaseCache::find_trusted_lease(InodeId directory) {
-  const auto entry = leases_.find(directory);
-  if (entry == leases_.end()) return nullptr;
-  Lease& lease = entry->second;
-  return lease.is_trusted && unresolved_slot_.is_unchanged_since(lease.version) ? &lease : nullptr;
+// The eviction of a directory uncovers all below it, so the walk also marks those above as used.
+LeaseCache::Coverage LeaseCache::find_coverage(InodeId directory, Txid minimum_txid) {
+  Coverage coverage{inodes_.find_leased_directory(directory), directory};
+  if (coverage.directory == nullptr || coverage.directory->first_txid > minimum_txid) return {};
+  for (const LeasedDirectory* each = coverage.directory; each->own_reach < each->reach;) {
+    coverage.root = inodes_.find_covering_entry(coverage.root)->base;
+    each = inodes_.find_leased_directory(coverage.root);
+  }
+  return coverage;
 }
 
-LeaseCache::Lease* LeaseCache::find_child(InodeId parent, std::string_view name) {
-  const auto child = children_.find(std::pair(parent, std::string(name)));
-  return child == children_.end() ? nullptr : find_trusted_lease(child->second);
+const Attributes* LeaseCache::use_permissions(InodeId directory, Txid minimum_txid) {
+  if (get_slot(directory).pending_count > 0) return nullptr;
+  if (const auto [leased, root] = find_coverage(directory, minimum_txid); leased != nullptr) {
+    record_use(root);
+    return &leased->attributes;
+  }
+  const TrustedLease* lease = find_trusted_lease(directory);
+  if (lease == nullptr || lease->txid > minimum_txid) return nullptr;
+  record_use(directory);
+  return &lease->attributes;
 }
 
-// Returns true if the entries of `directory` have been leased ever since both the request at
-// `version` and the transaction that its response shows.
-bool LeaseCache::covers_response(InodeId directory, uint64_t version, Txid txid) {
-  const Lease* lease = find_trusted_lease(directory);
-  return lease != nullptr && lease->txid <= txid && lease->entries_version &&
-         *lease->entries_version <= version && inodes_.has_leased_directory(directory);
+void LeaseCache::record_use(InodeId root) {
+  Grant& grant = grants_.at(root);
+  ++grant.use_count;
+  grant.age = 0;
 }
 
-bool LeaseCache::is_unchanged_since(const Location& location, InodeId inode, uint64_t version) {
-  return get_slot(location.base, location.path).is_unchanged_since(version) &&
-         get_slot(inode).is_unchanged_since(version);
+LeaseCache::TrustedLease* LeaseCache::find_trusted_lease(InodeId directory) {
+  const auto lease = trusted_leases_.find(directory);
+  return lease == trusted_leases_.end() ? nullptr : &lease->second;
 }
 
-void LeaseCache::distrust_lease(Lease& lease) {
-  if (lease.entries_version) inodes_.remove_leased_directory(lease.attributes.inode);
-  const auto child = children_.find(std::pair(lease.binding.base, lease.binding.path));
-  if (child != children_.end() && child->second == lease.attributes.inode) children_.erase(child);
-  lease = {};
+// Returns zero unless `name` is the binding of a trusted lease.
+InodeId LeaseCache::find_leased_child(InodeId parent, std::string_view name) {
+  const auto child = leased_children_.find(std::pair(parent, std::string(name)));
+  return child == leased_children_.end() ? InodeId{} : child->second;
 }
 
-void LeaseCache::drop_leases() {
-  for (auto& [directory, lease] : leases_) distrust_lease(lease);
-  leases_.clear();
-  children_.clear();
+void LeaseCache::distrust_lease(InodeId directory) {
+  const auto lease = trusted_leases_.extract(directory);
+  if (!lease) return;
+  leased_children_.erase(std::pair(lease.mapped().binding.base, lease.mapped().binding.path));
+  inodes_.end_own_lease(directory);
+}
+
+void LeaseCache::distrust_all_leases() {
+  if (trusted_leases_.empty()) return;
+  for (const auto& [directory, lease] : trusted_leases_) inodes_.end_own_lease(directory);
+  trusted_leases_.clear();
+  leased_children_.clear();
 }
 
 // Returns false if `epoch` is obsolete.
@@ -150,7 +177,8 @@ bool LeaseCache::adopt_epoch(uint64_t epoch) {
   if (epoch > epoch_) {
     epoch_ = epoch;
     term_end_time_ = {};
-    drop_leases();
+    distrust_all_leases();
+    grants_.clear();
   }
   return epoch == epoch_;
 }

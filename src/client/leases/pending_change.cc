@@ -1,37 +1,37 @@
 #include "client/leases/pending_change.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <utility>
 
 namespace quorumfs::client {
+namespace {
+
+template <typename T, typename... Candidates>
+constexpr bool kIsOneOf = (std::same_as<T, Candidates> || ...);
+
+// Returns whether `change` has added, removed or replaced the name at its `location`.
+bool has_changed_name(const Operation& change, const Location& location,
+                      const MutationResult& result) {
+  return std::visit(
+      [&]<typename T>(const T& alternative) {
+        if constexpr (std::same_as<T, operation::Create>) {
+          return result.was_created && !alternative.is_unnamed;
+        } else if constexpr (std::same_as<T, operation::Link>) {
+          return &location == &alternative.destination;
+        } else {
+          return !kIsOneOf<T, operation::Write, operation::Allocate, operation::CloneRange>;
+        }
+      },
+      change);
+}
+
+}  // namespace
 
 PendingChange::PendingChange(LeaseCache& cache, const MutateRequest& request)
     : cache_(cache), request_(request), start_version_(cache.version_) {
-  const auto begin_change = [this]<typename T>(const T& change) {
-    if constexpr (std::same_as<T, operation::Link> || std::same_as<T, operation::Rename>) {
-      hold_location(change.source);
-    }
-    if constexpr (std::same_as<T, operation::RemoveTree>) {
-      return hold_slot(cache_.unresolved_slot_);  // Its result does not list the removed names.
-    }
-    if constexpr (requires { change.destination; }) hold_location(change.destination);
-    if constexpr (requires { change.location; } && !std::same_as<T, operation::AcquireLease>) {
-      hold_location(change.location);
-    }
-
-    if constexpr (std::same_as<T, operation::Rename> ||
-                  std::same_as<T, operation::RemoveDirectory>) {
-      for (const Location* location : locations_) change_binding(*location);
-    } else if constexpr (requires { change.location; }) {
-      if (changes_permissions(request_.operation)) change_binding(change.location);
-    } else if constexpr (std::same_as<T, operation::ReleaseLeases>) {
-      for (const InodeId directory : change.inodes) {
-        hold_slot(cache_.get_slot(directory));
-        if (auto lease = cache_.leases_.extract(directory)) cache_.distrust_lease(lease.mapped());
-      }
-    }
-  };
-  std::visit(begin_change, request.operation);
+  std::visit([this](const auto& change) { begin_change(change); }, request.operation);
 }
 
 PendingChange::~PendingChange() {
@@ -42,19 +42,69 @@ PendingChange::~PendingChange() {
     slot->change_version = version;
   }
   for (const Location* location : locations_) {
-    cache_.get_slot(location->base).child_change_version = version;
+    if (location->path.empty()) continue;
+    Slot& parent = cache_.get_slot(location->base);
+    --parent.pending_child_count;
+    parent.child_change_version = version;
   }
   if (is_outcome_known_) return;
   cache_.unknown_sequence_ = std::max(cache_.unknown_sequence_, request_.id.sequence);
-  cache_.unresolved_slot_.change_version = version;  // Distrusts every lease.
+  cache_.unresolved_slot_.change_version = version;
+  cache_.distrust_all_leases();
+}
+
+template <typename T>
+void PendingChange::begin_change(const T& change) {
+  if constexpr (kIsOneOf<T, operation::Create, operation::Write, operation::Allocate>) {
+    hold_location(change.location);
+  } else if constexpr (std::same_as<T, operation::CloneRange>) {
+    hold_location(change.destination);
+  } else if constexpr (kIsOneOf<T, operation::Link, operation::Rename>) {
+    hold_and_uncover(change.source);
+    hold_and_uncover(change.destination);
+  } else if constexpr (kIsOneOf<T, operation::Unlink, operation::RemoveDirectory,
+                                operation::InstallFile>) {
+    hold_and_uncover(change.location);
+  } else if constexpr (kIsOneOf<T, operation::SetAttributes, operation::SetXattr,
+                                operation::RemoveXattr>) {
+    // A name may refer to any directory.
+    change.location.path.empty() ? hold_location(change.location) : hold_everything();
+  } else if constexpr (std::same_as<T, operation::ReleaseLeases>) {
+    for (const InodeId directory : change.inodes) {
+      hold_slot(cache_.get_slot(directory));
+      cache_.distrust_lease(directory);
+      cache_.grants_.erase(directory);
+    }
+  } else if constexpr (requires { change.location; } &&
+                       !kIsOneOf<T, operation::AcquireLease, operation::SetQuota>) {
+    hold_everything();
+  }
 }
 
 void PendingChange::hold_location(const Location& location) {
-  if (!location.path.empty() && !is_plain_name(location.path)) {
-    return hold_slot(cache_.unresolved_slot_);
-  }
+  if (!location.path.empty() && !is_plain_name(location.path)) return hold_everything();
   locations_.push_back(&location);
   hold_slot(cache_.get_slot(location.base, location.path));
+  if (!location.path.empty()) ++cache_.get_slot(location.base).pending_child_count;
+}
+
+// Once the mutation has run, other sessions may change the file, or anything below the directory,
+// without a recall. That can be long before its result arrives.
+void PendingChange::hold_and_uncover(const Location& location) {
+  hold_location(location);
+  if (cache_.is_closed_) return;
+  InodeCache& inodes = cache_.inodes_;
+  if (!location.path.empty()) {
+    cache_.distrust_lease(cache_.find_leased_child(location.base, location.path));
+    inodes.set_name_unknown(location);
+  } else if (const Location* entry = inodes.find_covering_entry(location.base)) {
+    inodes.set_name_unknown(Location(*entry));
+  }
+}
+
+void PendingChange::hold_everything() {
+  hold_slot(cache_.unresolved_slot_);
+  cache_.distrust_all_leases();
 }
 
 void PendingChange::hold_slot(Slot& slot) {
@@ -62,26 +112,21 @@ void PendingChange::hold_slot(Slot& slot) {
   slots_.push_back(&slot);
 }
 
-void PendingChange::change_binding(const Location& location) {
-  auto* lease = location.path.empty() ? cache_.find_trusted_lease(location.base)
-                                      : cache_.find_child(location.base, location.path);
-  if (lease != nullptr) cache_.distrust_lease(*lease);
-  // The name may refer to a directory that was leased by its inode alone.
-  if (changes_permissions(request_.operation) && !location.path.empty()) {
-    hold_slot(cache_.unresolved_slot_);
-  }
-}
-
 void PendingChange::record_result(const Result<MutationResult>& result) {
   is_outcome_known_ = !result.has_error(ErrorCode::timeout);
   if (!result || cache_.is_closed_) return;
-  if (!locations_.empty()) update_entries(*result);
+  if (!locations_.empty()) {
+    update_directories(*result);
+    const bool is_directory_inode =
+        locations_.back()->path.empty() && result->attributes && S_ISDIR(result->attributes->mode);
+    is_directory_inode ? update_directory_inode(*result) : update_names(*result);
+  }
   if (!result->attributes) return;
   if (const auto* create = std::get_if<operation::Create>(&request_.operation)) {
     if (result->was_created && result->attributes->uid == 0) cache_.inodes_.set_root_allowed(true);
     record_grant(create->location, *result);
   } else if (const auto* acquire = std::get_if<operation::AcquireLease>(&request_.operation)) {
-    record_grant(acquire->location, *result);
+    record_grant(result->binding_entry.value_or(acquire->location), *result);
   }
 }
 
@@ -90,45 +135,86 @@ bool PendingChange::is_unaffected_by_others(const Slot& slot) const {
          slot.change_version <= start_version_;
 }
 
-bool PendingChange::may_store_result(const Location& location, Txid txid) {
-  return !location.path.empty() && cache_.covers_response(location.base, start_version_, txid) &&
+// A result shows the middle of its transaction, so only the order of the requests proves that the
+// directory was covered by then.
+bool PendingChange::may_store_name(const Location& location) {
+  const LeasedDirectory* directory =
+      location.path.empty() ? nullptr : cache_.find_coverage(location.base).directory;
+  return directory != nullptr && directory->first_version <= start_version_ &&
          is_unaffected_by_others(cache_.get_slot(location.base, location.path));
 }
 
-// Makes every affected name unknown, and then stores what `result` proves.
-void PendingChange::update_entries(const MutationResult& result) {
-  InodeCache& inodes = cache_.inodes_;
-  Location name;
+// Updates the attributes of the directories whose names have changed.
+void PendingChange::update_directories(const MutationResult& result) {
   for (const Location* location : locations_) {
-    const Location* entry =
-        location->path.empty() ? inodes.find_covering_entry(location->base) : nullptr;
-    name = entry != nullptr ? *entry : *location;
-    if (!name.path.empty()) inodes.set_name_unknown(name);
-  }
-  if (!result.attributes) return;
-
-  const Operation& change = request_.operation;
-  const InodeId inode = result.attributes->inode;
-  // A rename between two links to one file leaves both.
-  if (const auto* rename = std::get_if<operation::Rename>(&change);
-      rename != nullptr && rename->mode != operation::RenameMode::exchange &&
-      result.replaced_inode != inode && may_store_result(rename->source, result.txid)) {
-    inodes.set_name_absent(rename->source);
-  }
-  if (!may_store_result(name, result.txid)) return;
-  if (std::holds_alternative<operation::Unlink>(change) ||
-      std::holds_alternative<operation::RemoveDirectory>(change)) {
-    inodes.set_name_absent(name);
-  } else if (result.attributes->link_count > 0 && is_unaffected_by_others(cache_.get_slot(inode))) {
-    inodes.set_leased_file(name, *result.attributes);
+    LeasedDirectory* directory = cache_.inodes_.find_leased_directory(location->base);
+    if (directory == nullptr || location->path.empty() ||
+        !has_changed_name(request_.operation, *location, result)) {
+      continue;
+    }
+    const auto attributes =
+        std::ranges::find(result.leased_directories, location->base, &Attributes::inode);
+    if (attributes != result.leased_directories.end()) {
+      LeaseCache::merge_attributes(*directory, *attributes, {start_version_, result.txid});
+    } else if (result.txid >= directory->attributes_txid) {
+      directory->has_current_attributes = false;
+      directory->first_version = ++cache_.version_;
+    }
   }
 }
 
+void PendingChange::update_directory_inode(const MutationResult& result) {
+  const InodeId inode = result.attributes->inode;
+  if (LeasedDirectory* directory = cache_.inodes_.find_leased_directory(inode)) {
+    LeaseCache::merge_attributes(*directory, *result.attributes, {start_version_, result.txid});
+  }
+  if (!is_unaffected_by_others(cache_.get_slot(inode))) return cache_.distrust_lease(inode);
+  if (auto* lease = cache_.find_trusted_lease(inode)) lease->attributes = *result.attributes;
+}
+
+// Stores what `result` proves about the affected names, and makes the others unknown.
+void PendingChange::update_names(const MutationResult& result) {
+  InodeCache& inodes = cache_.inodes_;
+  Location name;
+  for (const Location* location : locations_) {
+    if (!name.path.empty()) inodes.set_name_unknown(name);
+    const Location* entry =
+        location->path.empty() ? inodes.find_covering_entry(location->base) : nullptr;
+    name = entry != nullptr ? *entry : *location;
+  }
+  const Operation& change = request_.operation;
+  const InodeId inode = result.attributes ? result.attributes->inode : InodeId{};
+  // A rename between two links to one file leaves both.
+  if (const auto* rename = std::get_if<operation::Rename>(&change);
+      rename != nullptr && rename->mode != operation::RenameMode::exchange &&
+      result.replaced_inode != inode && may_store_name(rename->source)) {
+    inodes.set_name_absent(rename->source);
+  }
+  const bool is_removal = std::holds_alternative<operation::Unlink>(change) ||
+                          std::holds_alternative<operation::RemoveDirectory>(change);
+  if (std::holds_alternative<operation::RemoveDirectory>(change)) {
+    cache_.distrust_lease(inode);
+    cache_.grants_.erase(inode);  // The cluster has released it.
+  }
+  if (name.path.empty()) return;
+  const bool may_store = result.attributes && may_store_name(name);
+  if (may_store && is_removal) {
+    inodes.set_name_absent(name);
+  } else if (may_store && result.attributes->link_count > 0 &&
+             is_unaffected_by_others(cache_.get_slot(inode))) {
+    cache_.store_child(name, *result.attributes, {start_version_, result.txid}, result.was_created);
+  } else {
+    inodes.set_name_unknown(name);
+  }
+}
+
+// `location` has a path if the directory's name is known.
 void PendingChange::record_grant(const Location& location, const MutationResult& result) {
   if (result.lease_scope == LeaseScope::none || !cache_.adopt_epoch(result.lease_epoch)) return;
   if (result.lease_scope == LeaseScope::contents) return;  // It answers no query.
   const InodeId directory = result.attributes->inode;
-  LeaseCache::Lease& lease = cache_.leases_[directory];
+  LeaseCache::Grant& grant = cache_.grants_[directory];
+  grant.scope = std::max(grant.scope, result.lease_scope);
 
   // A mutation of unknown outcome cannot run after a request whose floor is above it.
   const bool is_trusted = request_.id.sequence_floor > cache_.unknown_sequence_ &&
@@ -136,22 +222,21 @@ void PendingChange::record_grant(const Location& location, const MutationResult&
                           is_unaffected_by_others(cache_.get_slot(directory)) &&
                           is_unaffected_by_others(cache_.get_slot(location.base, location.path));
   if (!is_trusted) return;
-  if (!cache_.has_attributes(directory)) {
-    cache_.distrust_lease(lease);
-    lease = {.is_trusted = true, .version = start_version_, .attributes = *result.attributes};
-  }
+  LeaseCache::TrustedLease& lease = cache_.trusted_leases_[directory];
   lease.txid = std::max(lease.txid, result.txid);
-  if (!location.path.empty() && lease.binding.path.empty()) {
+  lease.attributes = *result.attributes;
+  if (!location.path.empty()) {
     lease.binding = location;
-    cache_.children_[{location.base, location.path}] = directory;
+    cache_.leased_children_[{location.base, location.path}] = directory;
   }
-  if (result.lease_scope == LeaseScope::files &&
-      !(lease.entries_version && cache_.inodes_.has_leased_directory(directory))) {
-    const bool is_empty =
-        result.was_created && cache_.get_slot(directory).child_change_version <= start_version_;
-    lease.entries_version = ++cache_.version_;
-    cache_.inodes_.add_leased_directory(directory, /*is_complete=*/is_empty);
+  // Without its name, an own rename or removal of the directory would go unnoticed.
+  if (!lease.binding.path.empty() || directory == kRootInode) {
+    lease.reach = std::max(lease.reach, to_reach(result.lease_scope));
   }
+  cache_.store_directory(*result.attributes, nullptr, {start_version_, result.txid},
+                         result.was_created);
+  if (!result.was_created && lease.reach > 0)
+    cache_.inodes_.add_current_version(*result.attributes);
 }
 
 }  // namespace quorumfs::client

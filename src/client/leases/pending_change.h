@@ -17,12 +17,18 @@ class PendingChange {
  private:
   using Slot = LeaseCache::Slot;
 
+  template <typename T>
+  void begin_change(const T& change);
   void hold_location(const Location& location);
+  void hold_and_uncover(const Location& location);
+  void hold_everything();
   void hold_slot(Slot& slot);
-  void change_binding(const Location& location);
+
   bool is_unaffected_by_others(const Slot& slot) const;
-  bool may_store_result(const Location& location, Txid txid);
-  void update_entries(const MutationResult& result);
+  bool may_store_name(const Location& location);
+  void update_directories(const MutationResult& result);
+  void update_directory_inode(const MutationResult& result);
+  void update_names(const MutationResult& result);
   void record_grant(const Location& location, const MutationResult& result);
 
   LeaseCache& cache_;

@@ -12,17 +12,6 @@ namespace {
 
 constexpr size_t kMaxLeaseCount = 16384;
 constexpr size_t kMaxPendingRequestCount = 64;
-// A lease costs two mutations, so it is requested only for a directory that is used repeatedly.
-constexpr uint32_t kMinLookupCount = 3;
-constexpr Duration kRequestInterval = 250ms;
-constexpr Duration kRecallBackoff = 2s;
-// Entries change far more often than bindings, so only a burst of lookups counts for them.
-constexpr Duration kMaxBurstInterval = 20ms;
-// A recall delays another client's mutation. No entries are requested while more than a burst of
-// recalls has arrived beyond one for each interval.
-constexpr Duration kSustainedRecallInterval = 250ms;
-constexpr int kMaxRecallBurstCount = 32;
-constexpr uint32_t kListingPageSize = 256;
 constexpr Duration kAgingInterval = 1s;
 constexpr uint32_t kMaxLeaseAge = 30;
 constexpr size_t kMaxPolledMasterCount = 5;
@@ -32,64 +21,103 @@ constexpr Duration kPollRetryInterval = 100ms;
 }  // namespace
 
 LeaseManager::LeaseManager(Router& router, View& view, Session& session,
-                           DirectoryWatcher& directories)
+                           DirectoryWatcher& directories, CoverageHandler on_coverage)
     : router_(router),
       runtime_(router.get_runtime()),
       view_(view),
       session_(session),
       directory_watcher_(directories),
+      on_coverage_(std::move(on_coverage)),
       cache_(*session.get_leases()) {}
 
-std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, InodeId parent,
-                                                       std::string_view name) {
-  auto answer = cache_.lookup(caller, parent, name, get_minimum_txid());
+std::optional<Result<Attributes>> LeaseManager::lookup(const Caller& caller, CallerDetail detail,
+                                                       InodeId parent, std::string_view name) {
+  auto answer = cache_.lookup(make_reader(caller, detail), parent, name);
   return answer && confirm_lease_use() ? std::move(answer) : std::nullopt;
 }
 
-std::optional<Attributes> LeaseManager::find_file(const Caller& caller, InodeId inode,
-                                                  uint32_t access_mask) {
-  const auto file = cache_.find_file(caller, inode, access_mask, get_minimum_txid());
+std::optional<Attributes> LeaseManager::find_file(const Caller& caller, CallerDetail detail,
+                                                  InodeId inode, uint32_t access_mask) {
+  const auto file = cache_.find_file(make_reader(caller, detail), inode, access_mask);
   return file && confirm_lease_use() ? file : std::nullopt;
 }
 
-bool LeaseManager::grants_directory_access(const Caller& caller, InodeId directory,
-                                           uint32_t access_mask) {
-  return cache_.grants_directory_access(caller, directory, access_mask, get_minimum_txid()) &&
-         confirm_lease_use();
+std::optional<Attributes> LeaseManager::find_permissions(const Caller& caller, CallerDetail detail,
+                                                         InodeId directory, uint32_t access_mask) {
+  const auto file = cache_.find_permissions(make_reader(caller, detail), directory, access_mask);
+  return file && confirm_lease_use() ? file : std::nullopt;
 }
 
-void LeaseManager::record_remote_lookup(const Caller& caller, const Location& location,
-                                        const Result<Attributes>& answer, uint64_t version,
-                                        Txid txid) {
-  if (!is_plain_name(location.path)) return;
-  const InodeId parent = location.base;
-  if (answer && S_ISDIR(answer->mode)) {
-    if (!cache_.has_binding(answer->inode)) request_binding(caller, location, answer->inode);
-    // The search permission comes from the parent's mode.
-    if (!cache_.has_attributes(parent)) request_binding(caller, {.base = parent}, parent);
-  } else if (answer || answer.has_error(ErrorCode::not_found)) {
-    if (answer) cache_.record_file(location, *answer, version, txid);
-    cache_.has_entries(parent) ? start_listing(caller, parent) : request_entries(caller, parent);
+void LeaseManager::record_miss(const Caller& caller, const Location& location,
+                               const Result<Attributes>& answer) {
+  if (is_plain_name(location.path)) {
+    record_lookup(caller, location, answer);
+  } else if (location.path.empty() && answer && S_ISDIR(answer->mode)) {
+    request_lease(caller, location, location.base,
+                  policy_.record_attribute_miss(*answer, runtime_.get_time()));
   }
 }
 
-void LeaseManager::record_listing(InodeId directory) {
-  Demand& demand = get_candidate(directory).entries;
-  demand.lookup_count = kMinLookupCount;
-  demand.last_lookup_time = runtime_.get_time();
+void LeaseManager::record_lookup(const Caller& caller, const Location& location,
+                                 const Result<Attributes>& answer) {
+  const InodeId parent = location.base;
+  const MonotonicTime now = runtime_.get_time();
+  if (answer) policy_.record_parent(answer->inode, parent);
+  if (answer && S_ISDIR(answer->mode)) {
+    const InodeId child = answer->inode;
+    request_lease(caller, location, child, policy_.record_binding_miss(child, now));
+    // The search permission comes from the parent's mode.
+    request_lease(caller, {parent}, parent, policy_.record_binding_miss(parent, now));
+    record_child_use(caller, child, LeasePolicy::ChildUse::lookup);
+  } else if (answer || answer.has_error(ErrorCode::not_found)) {
+    record_file_miss(caller, parent);
+  }
+}
+
+void LeaseManager::record_read_miss(const Caller& caller, InodeId file) {
+  const InodeId parent = policy_.find_parent(file);
+  if (parent != InodeId{}) record_file_miss(caller, parent);
+}
+
+void LeaseManager::record_file_miss(const Caller& caller, InodeId directory) {
+  if (cache_.get_coverage(directory) >= LeaseScope::files) return;
+  request_lease(caller, {directory}, directory,
+                policy_.record_file_miss(directory, runtime_.get_time()));
+  record_child_use(caller, directory, LeasePolicy::ChildUse::file_miss);
+}
+
+void LeaseManager::record_child_use(const Caller& caller, InodeId child,
+                                    LeasePolicy::ChildUse use) {
+  const Location* binding = cache_.find_binding(child);
+  const InodeId parent = binding != nullptr ? binding->base : policy_.find_parent(child);
+  if (const std::optional<Txid> quiet_txid = policy_.record_child_use(
+          parent, child, use, view_.get_required_txid(), runtime_.get_time())) {
+    request_lease(caller, {parent}, parent, LeaseScope::subtree, *quiet_txid);
+  }
+}
+
+void LeaseManager::record_listing(const Caller& caller, InodeId directory) {
+  request_lease(caller, {directory}, directory,
+                policy_.record_listing(directory, runtime_.get_time()));
+}
+
+void LeaseManager::record_own_change(const MutationResult& result) {
+  if (result.attributes) policy_.record_own_change(result.txid, result.attributes->change_time);
 }
 
 LeaseScope LeaseManager::prepare_new_directory(const Location& location) {
-  if (!is_plain_name(location.path) || !may_request_lease(LeaseScope::files)) {
+  if (!is_plain_name(location.path) || !may_request_leases() ||
+      !policy_.is_within_recall_budget(runtime_.get_time()) ||
+      cache_.get_coverage(location.base) == LeaseScope::subtree) {
     return LeaseScope::none;
   }
   start_maintenance();
-  return LeaseScope::files;
+  return LeaseScope::subtree;
 }
 
 // A lease that is newer than a lagging view would show the future, and the next read the past.
-Txid LeaseManager::get_minimum_txid() const {
-  return router_.is_lagging() ? view_.get_required_txid() : UINT64_MAX;
+LeaseCache::Reader LeaseManager::make_reader(const Caller& caller, CallerDetail detail) const {
+  return {caller, detail, router_.is_lagging() ? view_.get_required_txid() : UINT64_MAX};
 }
 
 // Keeps the renewals frequent, and returns whether the leases are valid now.
@@ -99,90 +127,53 @@ bool LeaseManager::confirm_lease_use() {
   return cache_.is_term_valid(now);
 }
 
-LeaseManager::Candidate& LeaseManager::get_candidate(InodeId directory) {
-  Candidate& candidate =
-      candidates_[Random(to_underlying(directory)).draw_index(candidates_.size())];
-  if (candidate.directory != directory) candidate = {.directory = directory};
-  return candidate;
+bool LeaseManager::may_request_leases() const {
+  return session_.is_confirmed() && cache_.get_lease_count() < kMaxLeaseCount;
 }
 
-bool LeaseManager::may_request_lease(LeaseScope scope) const {
-  const bool is_within_recall_budget =
-      recall_budget_time_ <= runtime_.get_time() + kMaxRecallBurstCount * kSustainedRecallInterval;
-  return session_.is_confirmed() && cache_.get_lease_count() < kMaxLeaseCount &&
-         pending_request_count_ < kMaxPendingRequestCount &&
-         (scope == LeaseScope::binding || is_within_recall_budget);
-}
-
-void LeaseManager::request_binding(const Caller& caller, const Location& location,
-                                   InodeId directory) {
-  request_lease(caller, {location, LeaseScope::binding}, get_candidate(directory).binding);
-}
-
-void LeaseManager::request_entries(const Caller& caller, InodeId directory) {
-  Demand& demand = get_candidate(directory).entries;
-  const MonotonicTime now = runtime_.get_time();
-  if (now - std::exchange(demand.last_lookup_time, now) > kMaxBurstInterval) {
-    demand.lookup_count = 0;
+// A lagging client leases only what it creates, since its reads must not delay writers.
+void LeaseManager::request_lease(const Caller& caller, const Location& location, InodeId directory,
+                                 LeaseScope scope, Txid quiet_txid) {
+  if (scope == LeaseScope::none || router_.is_lagging() || !may_request_leases() ||
+      requested_directories_.size() >= kMaxPendingRequestCount) {
+    return;
   }
-  request_lease(caller, {{.base = directory}, LeaseScope::files}, demand);
-}
-
-void LeaseManager::request_lease(const Caller& caller, operation::AcquireLease acquire,
-                                 Demand& demand) {
-  // A lagging client leases only what it creates, since its reads must not delay writers.
-  if (router_.is_lagging() || ++demand.lookup_count < kMinLookupCount) return;
-  const MonotonicTime now = runtime_.get_time();
-  if (now < demand.earliest_request_time || !may_request_lease(acquire.scope)) return;
-  demand = {.earliest_request_time = now + kRequestInterval};
-  ++pending_request_count_;
-  tasks_.spawn(acquire_lease(caller, std::move(acquire)));
-  start_maintenance();
-}
-
-Task<> LeaseManager::acquire_lease(Caller caller, operation::AcquireLease acquire) {
-  // The session passes the grant to the cache. After a failure, lookups keep going to a node.
-  std::ignore = co_await session_.submit({.caller = caller, .operation = acquire});
-  --pending_request_count_;
-  if (acquire.scope == LeaseScope::files) start_listing(caller, acquire.location.base);
-}
-
-// Each miss fetches at most one page, so the cost of a large directory follows its use.
-void LeaseManager::start_listing(const Caller& caller, InodeId directory) {
-  const std::optional<uint64_t> offset = cache_.get_listing_offset(directory);
-  if (offset && listed_directories_.size() < kMaxPendingRequestCount &&
-      listed_directories_.insert(directory).second) {
-    tasks_.spawn(list_page(caller, directory, *offset, cache_.get_version()));
+  // Under semantics version 1, only a request by name tells the client the name.
+  const bool lacks_name = !location.path.empty() && cache_.find_binding(directory) == nullptr &&
+                          cache_.get_coverage(location.base) < LeaseScope::subtree;
+  if ((cache_.get_coverage(directory) < scope || lacks_name) &&
+      requested_directories_.insert(directory).second) {
+    start_maintenance();
+    tasks_.spawn(acquire_lease(caller, {location, scope}, directory, quiet_txid));
   }
 }
 
-Task<> LeaseManager::list_page(Caller caller, InodeId directory, uint64_t offset,
-                               uint64_t version) {
-  auto response =
-      co_await view_.send_query({.caller = std::move(caller),
-                                 .query = query::ListDirectory{.location = {.base = directory},
-                                                               .after_offset = offset,
-                                                               .max_entry_count = kListingPageSize,
-                                                               .includes_attributes = true,
-                                                               .is_open = true}});
-  listed_directories_.erase(directory);
-  const Txid txid = response ? response->txid : 0;
-  if (const auto page = take_answer<DirectoryPage>(std::move(response))) {
-    cache_.record_page(*page, version, txid);
+Task<> LeaseManager::acquire_lease(Caller caller, operation::AcquireLease acquire,
+                                   InodeId directory, Txid quiet_txid) {
+  const bool is_subtree = acquire.scope == LeaseScope::subtree;
+  if (!is_subtree || co_await is_subtree_quiet(caller, directory, quiet_txid)) {
+    // The session passes the grant to the cache. After a failure, calls keep going to a node.
+    const auto result = co_await session_.submit({.caller = caller, .operation = acquire});
+    if (result) view_.require_txid(result->txid);  // No older answer could be stored.
   }
+  requested_directories_.erase(directory);
+  const LeaseScope scope = cache_.get_coverage(directory);
+  // The refusal of a subtree says nothing of the directory itself.
+  policy_.record_grant(directory, acquire.scope,
+                       is_subtree ? std::max(scope, LeaseScope::files) : scope,
+                       runtime_.get_time());
+  if (acquire.scope < LeaseScope::files || scope < acquire.scope) co_return;
+  on_coverage_(directory, is_subtree || policy_.is_listed(directory));
+  record_child_use(caller, directory, LeasePolicy::ChildUse::lease);
 }
 
-void LeaseManager::record_recall(InodeId directory) {
-  const MonotonicTime now = runtime_.get_time();
-  Candidate& candidate = get_candidate(directory);
-  candidate.entries.earliest_request_time = now + kRecallBackoff;
-  if (cache_.has_entries(directory)) {
-    // Contention for the entries leaves a lease on the binding worthwhile.
-    const MonotonicTime limit = now + kMaxRecallBurstCount * kSustainedRecallInterval;
-    recall_budget_time_ = std::clamp(recall_budget_time_, now, limit) + kSustainedRecallInterval;
-  } else {
-    candidate.binding.earliest_request_time = now + kRecallBackoff;
-  }
+// The recall of a subtree delays every writer below it, which one query mostly avoids.
+Task<bool> LeaseManager::is_subtree_quiet(const Caller& caller, InodeId directory,
+                                          Txid quiet_txid) {
+  const auto totals = take_answer<DirectoryTotals>(co_await view_.send_query(
+      {.caller = caller, .query = query::GetDirectoryTotals{{directory}}}));
+  co_return totals &&
+      (totals->last_change_txid <= quiet_txid || policy_.is_own_txid(totals->last_change_txid));
 }
 
 void LeaseManager::start_maintenance() {
@@ -209,7 +200,7 @@ Task<> LeaseManager::maintain_leases() {
     co_await runtime_.sleep_for(kAgingInterval);
     // Open files need frequent renewals even if no call uses their leases.
     if (session_.get_file_leases().is_in_use()) start_maintenance();
-    co_await release_leases(cache_.age_leases(kMaxLeaseAge, kMaxLeaseCount * 7 / 8));
+    start_releases(cache_.age_leases(kMaxLeaseAge, kMaxLeaseCount * 7 / 8));
   }
   is_maintaining_ = false;
 }
@@ -241,18 +232,31 @@ Task<> LeaseManager::poll_recalls() {
         tasks_.spawn(session_.get_file_leases().answer_recall(file, recall_txid_));
       }
     }
-    for (const InodeId directory : recalls->directories) record_recall(directory);
-    tasks_.spawn(release_leases(std::move(recalls->directories)));
+    for (const InodeId directory : recalls->directories) {
+      if (released_directories_.contains(directory)) continue;
+      const LeaseCache::Grant grant = cache_.get_grant(directory);
+      policy_.record_recall(directory, grant.scope, grant.use_count, runtime_.get_time());
+    }
+    start_releases(std::move(recalls->directories));
   }
+}
+
+// Each poll reports a recall again until its release has run.
+void LeaseManager::start_releases(std::vector<InodeId> directories) {
+  std::erase_if(directories,
+                [&](InodeId directory) { return !released_directories_.insert(directory).second; });
+  if (!directories.empty()) tasks_.spawn(release_leases(std::move(directories)));
 }
 
 Task<> LeaseManager::release_leases(std::vector<InodeId> directories) {
   while (!directories.empty()) {
     const auto begin = directories.end() - std::min(directories.size(), kMaxReleaseCount);
-    const MutateRequest release{.operation = operation::ReleaseLeases{{begin, directories.end()}}};
+    const std::vector<InodeId> batch(begin, directories.end());
     directories.erase(begin, directories.end());
     // The session ends the use of the leases at once. After a failure the cluster revokes them.
-    std::ignore = co_await session_.submit(release, /*has_timeout=*/false);
+    std::ignore = co_await session_.submit({.operation = operation::ReleaseLeases{batch}},
+                                           /*has_timeout=*/false);
+    for (const InodeId directory : batch) released_directories_.erase(directory);
   }
 }
 

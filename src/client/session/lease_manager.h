@@ -2,34 +2,42 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/leases/lease_policy.h"
 #include "client/session/directory_watcher.h"
 #include "client/session/session.h"
 
 namespace quorumfs::client {
 
-// Decides which leases a session holds. In the background it acquires them for directories that are
-// looked up repeatedly, lists those directories, and releases those that are recalled or unused.
+// Answers from the directory leases of a session. In the background it acquires those that its
+// LeasePolicy selects, and releases those that are recalled or unused.
 class LeaseManager {
  public:
-  LeaseManager(Router& router, View& view, Session& session, DirectoryWatcher& directories);
+  // Runs when a lease has come to cover the files of an existing directory. The second argument
+  // tells whether the callers seem to walk it.
+  using CoverageHandler = std::function<void(InodeId, bool)>;
 
-  // Returns the answer if valid leases determine it.
-  std::optional<Result<Attributes>> lookup(const Caller& caller, InodeId parent,
-                                           std::string_view name);
+  LeaseManager(Router& router, View& view, Session& session, DirectoryWatcher& directories,
+               CoverageHandler on_coverage);
 
-  // Records a node's answer to a lookup that was sent at the cache's `version`.
-  void record_remote_lookup(const Caller& caller, const Location& location,
-                            const Result<Attributes>& answer, uint64_t version, Txid txid);
+  // Each returns the answer of the same function of LeaseCache, if the leases are valid.
+  std::optional<Result<Attributes>> lookup(const Caller& caller, CallerDetail detail,
+                                           InodeId parent, std::string_view name);
+  std::optional<Attributes> find_file(const Caller& caller, CallerDetail detail, InodeId inode,
+                                      uint32_t access_mask);
+  std::optional<Attributes> find_permissions(const Caller& caller, CallerDetail detail,
+                                             InodeId directory, uint32_t access_mask);
 
-  // Returns the current attributes of a file if valid leases determine them and grant
-  // `access_mask`.
-  std::optional<Attributes> find_file(const Caller& caller, InodeId inode, uint32_t access_mask);
+  // Records that a node had to answer a GetAttributes of `location`.
+  void record_miss(const Caller& caller, const Location& location,
+                   const Result<Attributes>& answer);
 
-  // Returns true if valid leases prove that `access_mask` is granted.
-  bool grants_directory_access(const Caller& caller, InodeId directory, uint32_t access_mask);
+  // The same for a read of `file`.
+  void record_read_miss(const Caller& caller, InodeId file);
 
-  // Records that `directory` was listed, which makes lookups of its entries likely.
-  void record_listing(InodeId directory);
+  LeaseCache& get_cache() { return cache_; }
+
+  void record_listing(const Caller& caller, InodeId directory);
+  void record_own_change(const MutationResult& result);
 
   // Returns the lease to request with a new directory at `location`.
   LeaseScope prepare_new_directory(const Location& location);
@@ -38,33 +46,22 @@ class LeaseManager {
   void start_maintenance();
 
  private:
-  // The demand for one scope of one directory.
-  struct Demand {
-    uint32_t lookup_count = 0;
-    MonotonicTime last_lookup_time;
-    MonotonicTime earliest_request_time;
-  };
-
-  struct Candidate {
-    InodeId directory{};
-    Demand binding;
-    Demand entries;
-  };
-
-  Txid get_minimum_txid() const;
+  LeaseCache::Reader make_reader(const Caller& caller, CallerDetail detail) const;
   bool confirm_lease_use();
-  Candidate& get_candidate(InodeId directory);
-  bool may_request_lease(LeaseScope scope) const;
-  void request_binding(const Caller& caller, const Location& location, InodeId directory);
-  void request_entries(const Caller& caller, InodeId directory);
-  void request_lease(const Caller& caller, operation::AcquireLease acquire, Demand& demand);
-  Task<> acquire_lease(Caller caller, operation::AcquireLease acquire);
-  void start_listing(const Caller& caller, InodeId directory);
-  Task<> list_page(Caller caller, InodeId directory, uint64_t offset, uint64_t version);
-  void record_recall(InodeId directory);
+  bool may_request_leases() const;
+  void record_lookup(const Caller& caller, const Location& location,
+                     const Result<Attributes>& answer);
+  void record_file_miss(const Caller& caller, InodeId directory);
+  void record_child_use(const Caller& caller, InodeId child, LeasePolicy::ChildUse use);
+  void request_lease(const Caller& caller, const Location& location, InodeId directory,
+                     LeaseScope scope, Txid quiet_txid = 0);
+  Task<> acquire_lease(Caller caller, operation::AcquireLease acquire, InodeId directory,
+                       Txid quiet_txid);
+  Task<bool> is_subtree_quiet(const Caller& caller, InodeId directory, Txid quiet_txid);
   Task<> maintain_leases();
   Task<> poll_recalls();
   Task<Result<LeaseRecalls>> poll_next_master();
+  void start_releases(std::vector<InodeId> directories);
   Task<> release_leases(std::vector<InodeId> directories);
 
   Router& router_;
@@ -72,13 +69,14 @@ class LeaseManager {
   View& view_;
   Session& session_;
   DirectoryWatcher& directory_watcher_;
+  const CoverageHandler on_coverage_;
   LeaseCache& cache_;
-  std::array<Candidate, 4096> candidates_;  // Indexed by a hash; a collision evicts.
-  size_t pending_request_count_ = 0;
-  absl::flat_hash_set<InodeId> listed_directories_;  // Those with a page in flight.
+  LeasePolicy policy_;
+  // The directories with such a request in flight.
+  absl::flat_hash_set<InodeId> requested_directories_;
+  absl::flat_hash_set<InodeId> released_directories_;
   bool is_maintaining_ = false;
   MonotonicTime last_request_time_;
-  MonotonicTime recall_budget_time_;  // Each recall of entries moves it into the future.
   absl::flat_hash_set<const NodeLink*> polled_masters_;
   Txid recall_txid_ = 0;  // All recalls up to here are being handled.
   TaskScope tasks_;

@@ -44,14 +44,9 @@ CachedInode* InodeCache::peek_inode(InodeId inode) {
   return entry == entries_.end() ? nullptr : &entry->second;
 }
 
-const Attributes* InodeCache::find_attributes(InodeId inode, Validator validator) {
+const Attributes* InodeCache::find_watched_version(InodeId inode) {
   const Entry* entry = find_entry(inode);
-  if (entry == nullptr) return nullptr;
-  if (validator == Validator::watch) return entry->is_watched ? &entry->attributes : nullptr;
-  // The file's coverage would end with the eviction of its directory, so that counts as used too.
-  const bool is_covered =
-      entry->covering_entry && has_leased_directory(entry->covering_entry->base);
-  return is_covered ? &entry->attributes : nullptr;
+  return entry != nullptr && entry->is_watched ? &entry->attributes : nullptr;
 }
 
 bool InodeCache::is_access_granted(const Caller& caller, const Attributes& file,
@@ -71,7 +66,7 @@ void InodeCache::add_watched_version(const Attributes& attributes) {
 void InodeCache::remove_watched_version(InodeId inode) {
   Entry* entry = find_entry(inode);
   if (entry == nullptr) return;
-  if (!entry->covering_entry && !entry->leased_names) return remove_entry(*entry);
+  if (!entry->is_leased()) return remove_entry(*entry);
   entry->is_watched = false;
 }
 
@@ -200,14 +195,14 @@ InodeCache::Entry& InodeCache::add_entry(InodeId inode) {
   return entry;
 }
 
-// Neither Validator vouches for a version that it was not given.
+// Neither a watch nor a lease vouches for a version that it was not given.
 InodeCache::Entry& InodeCache::add_version(const Attributes& attributes) {
   Entry& entry = add_entry(attributes.inode);
   if (std::exchange(entry.attributes, attributes) != attributes) {
     clear_details(entry);
     take_directory_names(entry);
     entry.is_watched = false;
-    entry.covering_entry.reset();
+    if (!entry.leased_directory) reset_covering_entry(entry);
   }
   return entry;
 }
@@ -216,7 +211,7 @@ void InodeCache::remove_entry(Entry& entry) {
   const InodeId inode = entry.attributes.inode;
   clear_details(entry);
   take_directory_names(entry);
-  remove_names(entry);
+  remove_coverage(entry);
   size_ -= kInodeOverhead;
   entries_.erase(inode);
 }

@@ -9,16 +9,11 @@
 #include "base/notifier.h"
 #include "client/view/directory_names.h"
 #include "client/view/inode_usage.h"
+#include "client/view/leased_directory.h"
 #include "protocol/acl.h"
 #include "protocol/subscription_messages.h"
 
 namespace quorumfs::client {
-
-// What keeps a cached fact current.
-enum class Validator : uint8_t {
-  watch,  // The View's Subscription, which watches one version of an inode.
-  lease,  // The LeaseCache's lease on the entries of a directory, which also covers its files.
-};
 
 // Whether a Caller lists all its groups and capabilities, as one that is sent to a node must.
 enum class CallerDetail : uint8_t { partial, complete };
@@ -35,11 +30,9 @@ struct CachedInode {
 // recently used inodes.
 //
 // It holds one version of each inode: the attributes, the ACL, and some extents or entries. These
-// facts never become wrong, since the attributes identify the version. The cache records which
-// Validator was given a version or a name, and only that one can tell whether it is still current.
-//
-// A leased directory also has a table of names that outlasts its versions, because the holder
-// applies its own changes to it.
+// facts never become wrong, since the attributes identify the version. The cache records whether
+// the View watches a version and whether a lease covers it, and only those can tell if it is still
+// current.
 class InodeCache {
  public:
   static constexpr size_t kMaxInodeCount = 1 << 18;
@@ -58,11 +51,8 @@ class InodeCache {
   // modified.
   CachedInode* peek_inode(InodeId inode);
 
-  // The pointer is valid until the cache is next modified.
-  const Attributes* find_attributes(InodeId inode, Validator validator);
-
-  // Returns zero if `name` is absent, and nullopt if it is unknown.
-  std::optional<InodeId> find_leased_name(InodeId directory, std::string_view name);
+  // Each pointer is valid until the cache is next modified.
+  const Attributes* find_watched_version(InodeId inode);
 
   // False may also mean that a node has to decide.
   bool is_access_granted(const Caller& caller, const Attributes& file, uint32_t access_mask,
@@ -77,26 +67,30 @@ class InodeCache {
   // Keeps what a lease covers.
   void remove_watched_version(InodeId inode);
 
-  // Starts an empty table of leased names. The names that it lacks are absent if `is_complete`.
-  void add_leased_directory(InodeId directory, bool is_complete);
-  void remove_leased_directory(InodeId directory);
-  // Returns false also after an eviction.
-  bool has_leased_directory(InodeId directory);
+  // What leases cover. A file or a subdirectory is covered through its name in a leased directory,
+  // its covering entry. When that name changes or is evicted, all below it loses that coverage.
+  LeasedDirectory* find_leased_directory(InodeId directory);
+  const Location* find_covering_entry(InodeId inode);
+  const Attributes* find_covered_file(InodeId file);  // Not a directory.
 
-  // These do nothing unless has_leased_directory(location.base). set_leased_file replaces any other
-  // version of the file, or makes the name unknown if no lease covers a file with such
-  // `attributes`.
+  // Both require that the reach of a `covering_entry` includes subdirectories.
+  void add_leased_directory(LeasedDirectory directory, const Location* covering_entry);
+  void link_leased_directory(InodeId directory, const Location& covering_entry);
+  // Keeps what a lease above `directory` covers.
+  void end_own_lease(InodeId directory);
+
+  // These do nothing unless `location.base` is leased. set_leased_file replaces any other version
+  // of the file, or makes the name unknown if the lease does not cover such a file.
   void set_leased_file(const Location& location, const Attributes& attributes);
   void set_name_absent(const Location& location);
   void set_name_unknown(const Location& location);
 
-  // Returns the leased name of `file`, or null. It is valid until the cache is next modified.
-  const Location* find_covering_entry(InodeId file);
+  // Holds that version of a leased directory, so that details can be added to it.
+  void add_current_version(const Attributes& attributes);
 
-  // Returns where the listing of a leased directory continues, or nullopt if no page is needed.
-  std::optional<uint64_t> get_listing_offset(InodeId directory);
-  // Records that all names up to `offset` were set. With nullopt, all other names are absent.
-  void advance_listing(InodeId directory, std::optional<uint64_t> offset);
+  // Makes take_uncovered_files return the covered `file` once that coverage has ended.
+  void watch_coverage(InodeId file);
+  std::vector<InodeId> take_uncovered_files() { return std::exchange(uncovered_files_, {}); }
 
   // The remaining functions do nothing unless the cache holds exactly the given version.
 
@@ -143,18 +137,14 @@ class InodeCache {
     absl::btree_map<uint64_t, ExtentRange> ranges;  // Disjoint, by their end.
   };
 
-  struct NameTable {
-    absl::flat_hash_map<std::string, std::optional<InodeId>> children;  // See find_leased_name.
-    std::optional<uint64_t> listing_offset;
-    bool is_complete = false;
-    uint64_t size = 0;  // In bytes.
-  };
-
   struct Entry : AutoUnlinkHook, CachedInode {
+    bool is_leased() const { return covering_entry || leased_directory; }
+
+    bool is_coverage_watched = false;
     std::unique_ptr<Details> details;
     uint64_t details_size = 0;
     std::unique_ptr<Location> covering_entry;  // A leased name that refers to this inode.
-    std::unique_ptr<NameTable> leased_names;
+    std::unique_ptr<LeasedDirectory> leased_directory;
   };
 
   Entry* find_entry(InodeId inode);
@@ -169,18 +159,22 @@ class InodeCache {
   std::unique_ptr<DirectoryNames> take_directory_names(Entry& directory);
   void evict_entries();
 
-  static uint64_t get_name_size(std::string_view name);
-  NameTable* find_names(InodeId directory);
-  NameTable& add_names(Entry& directory);
-  void remove_names(Entry& directory);
-  void set_name(Entry& directory, std::string_view name, std::optional<InodeId> child);
-  bool set_leased_name(const Location& location, std::optional<InodeId> child);
-  void end_coverage(InodeId file);
+  // `uncovered` receives the inodes that must then be passed to update_coverage.
+  LeasedDirectory* set_leased_name(const Location& location, std::optional<InodeId> child);
+  void set_covering_entry(InodeId inode, const Location& location);
+  void unlink_child(InodeId child, std::vector<InodeId>& uncovered);
+  void reset_covering_entry(Entry& entry);
+  void clear_leased_names(LeasedDirectory& directory, std::vector<InodeId>& uncovered);
+  void remove_leased_directory(Entry& entry, std::vector<InodeId>& uncovered);
+  void remove_coverage(Entry& entry);
+  void lower_reach(Entry& entry, std::vector<InodeId>& uncovered);
+  void update_coverage(std::vector<InodeId> uncovered);
 
   const uint64_t capacity_;
   const std::function<void(InodeId)> on_eviction_;
   absl::node_hash_map<InodeId, Entry> entries_;
   AutoUnlinkList<Entry> eviction_order_;
+  std::vector<InodeId> uncovered_files_;
   uint64_t size_ = 0;
   bool is_root_allowed_ = false;
 };

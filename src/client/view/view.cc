@@ -93,7 +93,7 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
 
 const Attributes* View::find_version(InodeId inode, Txid minimum_txid) {
   if (!is_caching() || !has_reached(minimum_txid)) return nullptr;
-  const Attributes* attributes = cache_.find_attributes(inode, Validator::watch);
+  const Attributes* attributes = cache_.find_watched_version(inode);
   if (attributes == nullptr) return nullptr;
   cache_.peek_inode(inode)->usage.unused_change_count = 0;
   if (subscription_->is_valid_at(inode, txid_)) {
@@ -131,7 +131,7 @@ Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion
   start_following();
   if (file.attributes.inode != inode) {
     file.attributes = version.attributes;
-    const Attributes* cached = cache_.find_attributes(inode, Validator::watch);
+    const Attributes* cached = cache_.find_watched_version(inode);
     if (cached != nullptr && *cached != file.attributes) cache_.remove_watched_version(inode);
   }
   if (file.attributes == version.attributes) {
@@ -152,7 +152,7 @@ Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion
 void View::watch_directory(ReaderTable::File& directory, const FileVersion& version) {
   if (directory.is_exposed()) return;  // Its holder must still learn of each change.
   directory.attributes = version.attributes;
-  const Attributes* cached = cache_.find_attributes(directory.get_inode(), Validator::watch);
+  const Attributes* cached = cache_.find_watched_version(directory.get_inode());
   if (cached != nullptr && *cached != version.attributes)
     cache_.remove_watched_version(cached->inode);
   subscription_->raise_minimum_txid(version.txid);
@@ -167,7 +167,7 @@ std::shared_ptr<ReaderTable::File> View::hold_version(const Attributes& attribut
   std::shared_ptr<ReaderTable::File> file = readers_.find_file(inode);
   const Attributes* watched = file && file->attributes.inode == inode
                                   ? &file->attributes
-                                  : cache_.find_attributes(inode, Validator::watch);
+                                  : cache_.find_watched_version(inode);
   if (watched != nullptr ? *watched != attributes : !is_leased) return nullptr;
   // A new watch would cost a move that somebody awaits a second update.
   const bool is_held = file && file->is_exposed();
@@ -187,8 +187,7 @@ std::shared_ptr<ReaderTable::File> View::hold_version(const Attributes& attribut
 void View::release_inode(InodeId inode) {
   if (!is_caching() || readers_.find_file(inode)) return;
   changed_files_.erase(inode);
-  if (cache_.find_attributes(inode, Validator::watch) == nullptr)
-    subscription_->remove_watch(inode);
+  if (cache_.find_watched_version(inode) == nullptr) subscription_->remove_watch(inode);
   if (readers_.is_empty()) view_changed_.notify_all();
 }
 
