@@ -75,7 +75,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   SharedRestartState restart_state(*resources.state);
   const bool has_old_readers = !restart_state.list_grants().empty();
   FuseKernel kernel(loop, resources.device.get(), resources.state->device_number,
-                    restart_state.get_generation());
+                    restart_state.get_generation(), options.mount_point);
   CacheOwner cache(client, kernel, fence, restart_state);
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,
                     options.mount_point);

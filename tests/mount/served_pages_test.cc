@@ -37,16 +37,6 @@ TEST(ServedPagesTest, PadsAShortReadAndKeepsWhatAShortWriteOmits) {
   EXPECT_THAT(write_back(pages, 0, "abcde\0X\0"sv), ElementsAre(Pair(6, "X")));
 }
 
-TEST(ServedPagesTest, IgnoresTheZerosOfATruncationUntilThePageIsServedAgain) {
-  ServedPages pages(kPageSize);
-  pages.record_read(kNodeId, {0, 8}, "abcde");
-  EXPECT_FALSE(pages.ignore_zeros(kNodeId, 5));
-  EXPECT_TRUE(pages.ignore_zeros(kNodeId, 2));
-  EXPECT_THAT(write_back(pages, 0, "Xb\0Y"sv), ElementsAre(Pair(0, "X"), Pair(3, "Y")));
-  pages.record_read(kNodeId, {0, 4}, "abcd");
-  EXPECT_THAT(write_back(pages, 0, "ab\0d"sv), ElementsAre(Pair(2, "\0"sv)));
-}
-
 TEST(ServedPagesTest, UnknownPageIsWhollyChanged) {
   ServedPages pages(kPageSize);
   pages.record_read(kNodeId + 1, {0, 4}, "abcd");

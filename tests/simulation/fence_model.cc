@@ -7,35 +7,29 @@ constexpr Duration kEventDelay = 50us;
 
 class CallModel final : public mount::BlockedCall {
  public:
-  CallModel(uint64_t node_id, pid_t thread_id, FenceModel::SizeRefresher refresher,
-            Future<Status> verdict)
-      : node_id_(node_id),
-        thread_id_(thread_id),
-        refresher_(std::move(refresher)),
-        verdict_(std::move(verdict)) {}
+  CallModel(uint64_t node_id, pid_t thread_id, Future<Status> verdict)
+      : node_id_(node_id), thread_id_(thread_id), verdict_(std::move(verdict)) {}
   ~CallModel() override { verdict_.set_value(ErrorCode::not_permitted); }
 
   uint64_t get_node_id() const override { return node_id_; }
   pid_t get_thread_id() const override { return thread_id_; }
-  Task<Result<uint64_t>> refresh_size() override { return refresher_(); }
   void allow_call() override { verdict_.set_value({}); }
 
  private:
   const uint64_t node_id_;
   const pid_t thread_id_;
-  const FenceModel::SizeRefresher refresher_;
   const Future<Status> verdict_;
 };
 
 }  // namespace
 
-Task<Status> FenceModel::pass_fence(uint64_t node_id, pid_t thread_id, SizeRefresher refresh_size) {
+Task<Status> FenceModel::pass_fence(uint64_t node_id, pid_t thread_id) {
   if (!is_raised()) co_return {};
   const Future<Status> verdict;
   ++queued_call_count_;
   daemon_.post_event(kEventDelay, [=, this] {
     --queued_call_count_;
-    handler_(std::make_unique<CallModel>(node_id, thread_id, refresh_size, verdict));
+    handler_(std::make_unique<CallModel>(node_id, thread_id, verdict));
   });
   co_return co_await verdict;
 }

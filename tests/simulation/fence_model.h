@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "mount/kernel/fence.h"
 #include "support/simulated_machine.h"
 
@@ -10,13 +8,13 @@ namespace quorumfs {
 // A Fence whose supervisor never pauses. Its handler runs on the machine of the daemon.
 class FenceModel final : public mount::Fence {
  public:
-  using SizeRefresher = std::function<Task<Result<uint64_t>>()>;
-
   FenceModel(SimulatedMachine& daemon, bool is_available)
       : daemon_(daemon), is_available_(is_available) {}
 
   // Returns at once unless the fence is raised. Fails with not_permitted if the call is denied.
-  Task<Status> pass_fence(uint64_t node_id, pid_t thread_id, SizeRefresher refresh_size);
+  Task<Status> pass_fence(uint64_t node_id, pid_t thread_id);
+
+  MonotonicTime get_deadline() const { return deadline_; }
 
   bool is_available() const override { return is_available_; }
   void set_deadline(MonotonicTime deadline) override;

@@ -5,6 +5,10 @@ namespace {
 
 constexpr double kStarvationProbability = 0.1;
 constexpr Duration kMaxStarvationTime = 60ms;
+constexpr double kLongStarvationProbability = 0.002;
+constexpr Duration kMaxLongStarvationTime = 4s;
+constexpr Duration kStarvationStep = 10ms;
+constexpr Duration kBlockedThreadTime = 3ms;  // After it, the daemon takes a thread for blocked.
 constexpr Duration kMaxWakeUpTime = 200us;
 
 }  // namespace
@@ -21,19 +25,80 @@ pid_t KernelModel::start_thread(mount::ReadCall call) {
   return last_thread_id_;
 }
 
-TimedAwaiter KernelModel::wait_for_core() {
+void KernelModel::set_waiting(pid_t thread_id, bool is_waiting) {
+  if (is_waiting) {
+    waiting_threads_.insert(thread_id);
+  } else {
+    waiting_threads_.erase(thread_id);
+  }
+}
+
+Task<> KernelModel::wait_for_core() {
   if (const auto delay = std::exchange(next_wake_up_delay_, std::nullopt)) {
-    return runtime_.sleep_for(*delay);
+    co_await runtime_.sleep_for(*delay);
+    co_return;
   }
   Random& random = runtime_.get_random();
+  if (starves_threads_ && random.draw_bool(kLongStarvationProbability)) {
+    const MonotonicTime end =
+        runtime_.get_time() + random.draw_duration(0us, kMaxLongStarvationTime);
+    while (runtime_.get_time() < end && requests_.may_starve_caller()) {
+      co_await runtime_.sleep_for(kStarvationStep);
+    }
+    co_return;
+  }
   const bool is_starved = starves_threads_ && random.draw_bool(kStarvationProbability);
-  return runtime_.sleep_for(
+  co_await runtime_.sleep_for(
       random.draw_duration(0us, is_starved ? kMaxStarvationTime : kMaxWakeUpTime));
 }
 
-Task<> KernelModel::apply_size(Inode& inode, uint64_t size) {
+Task<> KernelModel::wait_before_truncation() {
+  if (next_truncation_delay_) next_wake_up_delay_ = std::exchange(next_truncation_delay_, {});
+  return wait_for_core();
+}
+
+void KernelModel::set_size(Inode& inode, uint64_t size) {
   inode.attribute_version = ++attribute_version_;
-  if (std::exchange(inode.size, size) != size) co_await drop_pages(inode, mount::kWholeFile);
+  inode.has_attributes = true;
+  inode.size = size;
+}
+
+Task<> KernelModel::apply_fetched_size(Inode& inode, uint64_t size, uint64_t sampled_version) {
+  if (inode.attribute_version > sampled_version || inode.is_truncating) co_return;
+  const uint64_t old_size = inode.has_attributes ? inode.size : size;
+  set_size(inode, size);
+  if (size == old_size) co_return;
+  co_await wait_before_truncation();
+  co_await clear_pages(inode, {size, UINT64_MAX});
+}
+
+Task<> KernelModel::apply_assigned_size(Inode& inode, uint64_t size) {
+  const uint64_t old_size = inode.size;
+  set_size(inode, size);
+  if (size == old_size) co_return;
+  co_await wait_before_truncation();
+  co_await clear_pages(inode, {std::min(size, old_size), UINT64_MAX});
+  co_await drop_pages(inode, mount::kWholeFile);
+}
+
+Task<> KernelModel::clear_pages(Inode& inode, mount::ByteRange range) {
+  for (uint64_t offset = range.begin - range.begin % kPageSize;;) {
+    const auto entry = inode.pages.lower_bound(offset);
+    if (entry == inode.pages.end()) co_return;
+    offset = entry->first;
+    std::string& data = entry->second.data;
+    if (entry->second.is_locked) {
+      co_await inode.state_changed.wait();
+      co_await wait_for_core();
+      continue;
+    }
+    if (offset >= range.begin) {
+      inode.pages.erase(entry);
+    } else if (!data.empty()) {
+      std::fill(data.begin() + static_cast<ptrdiff_t>(range.begin - offset), data.end(), '\0');
+    }
+    offset += kPageSize;
+  }
 }
 
 void KernelModel::extend_size(Inode& inode, uint64_t size) {
@@ -79,8 +144,10 @@ Task<> KernelModel::visit_pages(Inode& inode, mount::ByteRange range, bool remov
   }
 }
 
-void KernelModel::discard_replies(uint64_t node_id) {
-  get_inode(node_id).attribute_version = ++attribute_version_;
+bool KernelModel::discard_replies(uint64_t node_id) {
+  Inode& inode = get_inode(node_id);
+  if (inode.has_attributes) inode.attribute_version = ++attribute_version_;
+  return inode.has_attributes;
 }
 
 void KernelModel::start_page_drop(uint64_t node_id, mount::ByteRange range, Callback on_finished) {
@@ -103,13 +170,24 @@ Task<> KernelModel::raise_size(uint64_t node_id, uint64_t size) {
 
 void KernelModel::raise_size_without_readers(uint64_t node_id, uint64_t size) {
   Inode& inode = get_inode(node_id);
-  if (size > inode.size) extend_size(inode, size);
+  if (inode.has_attributes && size > inode.size) extend_size(inode, size);
 }
 
-Task<Result<uint64_t>> KernelModel::refresh_size(uint64_t node_id, mount::FileUser user) {
-  if (!options_.is_privileged && user.thread_id == mount::kAnonymousThreadId) {
-    co_return ErrorCode::not_supported;
+Task<> KernelModel::drop_all_pages(std::vector<uint64_t> node_ids) {
+  for (const uint64_t node_id : node_ids) {
+    discard_replies(node_id);
+    tasks_.spawn(drop_pages(get_inode(node_id), mount::kWholeFile));
   }
+  co_await daemon_.sleep_for(kBlockedThreadTime);
+}
+
+Task<> KernelModel::raise_all_sizes(std::vector<uint64_t> node_ids, uint64_t size) {
+  co_await daemon_.sleep_for(kMaxWakeUpTime);
+  for (const uint64_t node_id : node_ids) raise_size_without_readers(node_id, size);
+  co_await daemon_.sleep_for(kMaxWakeUpTime);
+}
+
+Task<Result<uint64_t>> KernelModel::refresh_size(uint64_t node_id, mount::FileUser /*user*/) {
   const Future<Status> outcome;
   tasks_.spawn(run_refresh(get_inode(node_id), outcome));
   QFS_CO_TRY(co_await outcome);
@@ -119,9 +197,16 @@ Task<Result<uint64_t>> KernelModel::refresh_size(uint64_t node_id, mount::FileUs
   co_return size;
 }
 
+// The outcome does not wait for the pages.
 Task<> KernelModel::run_refresh(Inode& inode, Future<Status> outcome) {
-  const Status status = co_await requests_.fetch_attributes(inode, /*seeks_end=*/false);
-  daemon_.post_event(kMaxWakeUpTime, [outcome, status] { outcome.set_value(status); });
+  const pid_t thread_id = ++last_thread_id_;
+  own_threads_[thread_id] = mount::ThreadRole::refresher;
+  const uint64_t sampled_version = attribute_version_;
+  const Result<uint64_t> size = co_await requests_.get_size(inode, thread_id, /*seeks_end=*/false);
+  daemon_.post_event(kMaxWakeUpTime,
+                     [outcome, size] { outcome.set_value(size ? Status() : size.error()); });
+  if (size) co_await apply_fetched_size(inode, *size, sampled_version);
+  own_threads_.erase(thread_id);
 }
 
 void KernelModel::start_seek(uint64_t node_id, mount::FileUser /*user*/, Callback on_finished) {
@@ -129,15 +214,28 @@ void KernelModel::start_seek(uint64_t node_id, mount::FileUser /*user*/, Callbac
 }
 
 Task<> KernelModel::run_seek(Inode& inode, Callback on_finished) {
-  const Semaphore::Permit permit = co_await inode.lock.acquire();
-  std::ignore = co_await requests_.fetch_attributes(inode, /*seeks_end=*/true);
+  if (inode.has_attributes) {
+    const Semaphore::Permit permit = co_await inode.lock.acquire(kExclusive);
+    const pid_t thread_id = ++last_thread_id_;
+    own_threads_[thread_id] = mount::ThreadRole::seeker;
+    const uint64_t sampled_version = attribute_version_;
+    const Result<uint64_t> size = co_await requests_.get_size(inode, thread_id, /*seeks_end=*/true);
+    if (size) co_await apply_fetched_size(inode, *size, sampled_version);
+    own_threads_.erase(thread_id);
+  }
   daemon_.post_event(kMaxWakeUpTime, std::move(on_finished));
+}
+
+mount::ThreadRole KernelModel::get_thread_role(pid_t thread_id) const {
+  const auto thread = own_threads_.find(thread_id);
+  return thread == own_threads_.end() ? mount::ThreadRole::caller : thread->second;
 }
 
 mount::ReplyState KernelModel::check_reply(mount::SentReply& reply) {
   if (reply.thread_id == mount::kAnonymousThreadId) return mount::ReplyState::unobservable;
-  return threads_.contains(reply.thread_id) ? mount::ReplyState::pending
-                                            : mount::ReplyState::applied;
+  const bool is_idle =
+      !threads_.contains(reply.thread_id) || waiting_threads_.contains(reply.thread_id);
+  return is_idle && *reply.is_written ? mount::ReplyState::applied : mount::ReplyState::pending;
 }
 
 Task<mount::ReadCall> KernelModel::classify_call(pid_t thread_id) {

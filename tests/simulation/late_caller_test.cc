@@ -1,19 +1,27 @@
-// Callers that run long after the daemon has sent their reply.
+// Callers that run long after the daemon has sent their reply, on each kind of mount.
+#include "fs/schema/command.h"
 #include "simulation/client_fixture.h"
 #include "simulation/mount_model.h"
 
 namespace quorumfs {
 namespace {
 
+using namespace std::string_view_literals;
 using Descriptor = MountModel::Descriptor;
 
 constexpr Duration kSettleTime = 100ms;
+// Longer than the cluster waits for a session that reports no progress with a recall.
+constexpr Duration kStarvationTime = 6s;
 
-class LateCallerTest : public ClientFixture {
+class LateCallerTest : public ClientFixture,
+                       public testing::WithParamInterface<std::tuple<bool, bool>> {
  protected:
-  void start_mount(client::ClientOptions client_options, KernelModel::Options kernel_options) {
-    reader = cluster.create_client(reader_machine, std::move(client_options));
-    mount.emplace(kernel_machine, reader_machine, *reader, kernel_options);
+  void start_mount(std::string node_name = "master-2") {
+    reader = cluster.create_client(reader_machine,
+                                   {.preferred_node = std::move(node_name), .is_writable = true});
+    const auto [is_privileged, shows_callers] = GetParam();
+    mount.emplace(kernel_machine, reader_machine, *reader,
+                  KernelModel::Options{is_privileged, shows_callers});
     mount->get_kernel().disable_starvation();
   }
 
@@ -22,8 +30,19 @@ class LateCallerTest : public ClientFixture {
     const InodeId inode = create_file({.path = std::move(path)}, "old");
     simulation.run_for(kSettleTime);
     const Descriptor file = run_task(mount->open_file(inode)).value();
-    EXPECT_EQ(run_task(mount->splice_page(file, 0)).value(), "old");
+    EXPECT_EQ(splice_text(file), "old");
     return file;
+  }
+
+  // Returns the first page, or the name of the error.
+  std::string splice_text(Descriptor file, uint64_t offset = 0) {
+    const Result<std::string> text = run_task(mount->splice_page(file, offset));
+    return text ? *text : std::string(to_string(text.error().code));
+  }
+
+  std::string read_stored_text(Descriptor file) {
+    const auto bytes = run_task(writer->read_file({}, {InodeId{file.node_id}}, 0, kKiB));
+    return std::string(flatten_chain(bytes.value()).view());
   }
 
   template <typename T>
@@ -43,12 +62,28 @@ class LateCallerTest : public ClientFixture {
     return run_task([](Future<T> future) -> Task<T> { co_return co_await future; }(result));
   }
 
+  Future<Result<MutationResult>> start_remote_append(Descriptor file) {
+    const operation::Write append{.location = {InodeId{file.node_id}}, .appends = true};
+    return start_call(writer->mutate({}, append, Buffer::copy_from("new")));
+  }
+
   // Returns after the reply, which the caller applies `delay` later.
   Future<Result<uint64_t>> start_late_seek(Descriptor file, Duration delay) {
     mount->get_kernel().delay_next_wake_up(delay);
     const auto size = start_call(mount->seek_end(file));
     simulation.run_for(10ms);
     return size;
+  }
+
+  // Likewise for ftruncate, or fchmod if `size` is nullopt.
+  Future<Status> start_late_change(Descriptor file, std::optional<uint64_t> size, Duration delay) {
+    const Future<Status> reply;
+    const auto outcome = start_call(mount->set_attributes(file, size, [=, this](const auto&) {
+      mount->get_kernel().delay_next_wake_up(delay);
+      reply.set_value({});
+    }));
+    std::ignore = wait_for_result(reply);
+    return outcome;
   }
 
   // Appends "new" to each of `files` in order, so that one advance of the view has all appends.
@@ -63,65 +98,213 @@ class LateCallerTest : public ClientFixture {
 
   // An lseek of the second file that shows its append implies the earlier one to the first file.
   void check_seek_during_advance(bool seeks_both_files) {
-    start_mount({.preferred_node = "slave-1"}, {});
+    start_mount("slave-1");
     const Descriptor unrelated_file = open_cached_file("unrelated");
     const Descriptor first_file = open_cached_file("first");
     const Descriptor second_file = open_cached_file("second");
-    mount->get_kernel().get_inode(first_file.node_id).drop_delay = 1s;
-    if (seeks_both_files) std::ignore = start_late_seek(first_file, 900ms);
-    const auto late_size = start_late_seek(second_file, 600ms);
+    mount->get_kernel().get_inode(first_file.node_id).drop_delay = kStarvationTime;
+    if (seeks_both_files) std::ignore = start_late_seek(first_file, 4s);
+    const auto late_size = start_late_seek(second_file, 3s);
     append_in_one_advance(unrelated_file, {first_file, second_file});
 
     const uint64_t size = wait_for_result(late_size).value();
-    const std::string contents = run_task(mount->splice_page(first_file, 0)).value();
+    const std::string contents = splice_text(first_file);
     EXPECT_TRUE(size == 3 || contents == "oldnew") << "size=" << size << " contents=" << contents;
     EXPECT_EQ(run_task(mount->seek_end(second_file)).value(), 6);
-    EXPECT_EQ(run_task(mount->splice_page(first_file, 0)).value(), "oldnew");
+    EXPECT_EQ(splice_text(first_file), "oldnew");
   }
 
-  // Runs `grow_file` between the reply to an open with O_TRUNC and the kernel's truncation. The
-  // opener's close, which would prove that truncation, arrives only after the check.
-  void check_copy_after_late_truncation(const std::function<void(Descriptor)>& grow_file) {
-    start_mount({.preferred_node = "master-2", .is_writable = true}, {.shows_callers = false});
+  // Returns a file that was cut to "o" and then extended by another host, while the thread that
+  // has lowered the kernel's size has yet to zero the rest of the page.
+  Descriptor truncate_and_extend(bool is_own_truncation) {
+    start_mount();
     const Descriptor file = open_cached_file("file");
-    const Future<Status> reply;
-    mount->get_kernel().delay_next_wake_up(60ms);
-    std::ignore = start_call(mount->truncate_by_open(
-        InodeId{file.node_id}, [reply](const auto&) { reply.set_value({}); }, 1s));
-    ASSERT_TRUE(wait_for_result(reply));
-    grow_file(file);
+    mount->get_kernel().delay_next_truncation(kStarvationTime / 2);
+    if (is_own_truncation) {
+      std::ignore = start_call(mount->set_attributes(file, 1, nullptr));
+    } else {
+      mutate(operation::SetAttributes{.location = {InodeId{file.node_id}}, .size = 1});
+    }
     simulation.run_for(kSettleTime);
-    EXPECT_FALSE(run_task(mount->is_copy_at_end(file, 2)).value());
-    simulation.run_for(2s);
+    std::ignore = start_remote_append(file);
+    simulation.run_for(kSettleTime);
+    return file;
+  }
+
+  // Checks the calls at the old size, in each instant from the end of the append to that of `call`.
+  void check_append_stays_visible(Descriptor file, uint64_t old_size, const Future<Status>& call) {
+    ASSERT_TRUE(wait_for_result(start_remote_append(file)));
+    const KernelModel::Inode& inode = mount->get_kernel().get_inode(file.node_id);
+    ASSERT_GT(inode.size, old_size);
+    ASSERT_TRUE(wait_for_result(call));
+    EXPECT_GT(inode.size, old_size);
+    EXPECT_FALSE(run_task(mount->is_copy_at_end(file, old_size)).value());
+    EXPECT_EQ(splice_text(file, old_size), "new");
   }
 
   SimulatedMachine& kernel_machine = simulation.add_machine();
   std::optional<MountModel> mount;
 };
 
-TEST_F(LateCallerTest, SeekIsNotAheadOfAnotherFile) {
+TEST_P(LateCallerTest, StoreOfZeroAfterATruncationAndExtensionIsKept) {
+  const Descriptor file = truncate_and_extend(/*is_own_truncation=*/false);
+  while (!run_task(mount->store_byte(file, 2, '\0'))) simulation.run_for(kSettleTime);
+  simulation.run_for(kStarvationTime);
+  ASSERT_TRUE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "on\0w"sv);
+}
+
+TEST_P(LateCallerTest, WriteBackAfterARemoteTruncationKeepsTheExtension) {
+  const Descriptor file = truncate_and_extend(/*is_own_truncation=*/false);
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  simulation.run_for(kStarvationTime);
+  ASSERT_TRUE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "Xnew");
+}
+
+TEST_P(LateCallerTest, WriteBackAfterAnOwnTruncationKeepsTheExtension) {
+  const Descriptor file = truncate_and_extend(/*is_own_truncation=*/true);
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  simulation.run_for(kStarvationTime);
+  ASSERT_TRUE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "Xnew");
+}
+
+TEST_P(LateCallerTest, LateStatZeroesNoMappedPage) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  // The stat overtakes the daemon's own refresh.
+  mount->get_kernel().get_inode(file.node_id).drop_delay = kSettleTime;
+  const operation::SetAttributes truncation{.location = {InodeId{file.node_id}}, .size = 1};
+  const auto result = start_call(writer->mutate({}, truncation));
+  simulation.run_for(kSettleTime / 2);
+  mount->get_kernel().delay_next_truncation(1s);
+  std::ignore = start_call(mount->stat_file(file));
+  ASSERT_TRUE(wait_for_result(result));
+  ASSERT_TRUE(wait_for_result(start_remote_append(file)));
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  simulation.run_for(2s);
+  ASSERT_TRUE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "Xnew");
+}
+
+TEST_P(LateCallerTest, HeldVersionIncludesOwnStores) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  const auto call = start_late_change(file, std::nullopt, 1s);
+  std::ignore = start_remote_append(file);
+  simulation.run_for(kSettleTime);
+  KernelModel& kernel = mount->get_kernel();
+  run_task(kernel.drop_pages(kernel.get_inode(file.node_id), mount::kWholeFile));
+  EXPECT_EQ(splice_text(file), "Xld");
+  ASSERT_TRUE(wait_for_result(call));
+  simulation.run_for(kSettleTime);
+  EXPECT_EQ(splice_text(file), "Xldnew");
+}
+
+TEST_P(LateCallerTest, SeekIsNotAheadOfAnotherFile) {
   check_seek_during_advance(/*seeks_both_files=*/false);
 }
 
-TEST_F(LateCallerTest, SeekIsNotAheadOfAnotherFileWithALateSeek) {
+TEST_P(LateCallerTest, SeekIsNotAheadOfAnotherFileWithALateSeek) {
   check_seek_during_advance(/*seeks_both_files=*/true);
 }
 
-TEST_F(LateCallerTest, AnonymousCopySeesARemoteAppendAfterATruncatingOpen) {
-  check_copy_after_late_truncation(
-      [&](Descriptor file) { append_text(InodeId{file.node_id}, "new"); });
+TEST_P(LateCallerTest, ModeChangeUndoesNoAcknowledgedAppend) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  check_append_stays_visible(file, 3, start_late_change(file, std::nullopt, kStarvationTime));
 }
 
-TEST_F(LateCallerTest, AnonymousCopySeesAnOwnWriteAfterATruncatingOpen) {
-  check_copy_after_late_truncation([&](Descriptor file) {
-    ASSERT_TRUE(run_task(mount->write_file(file, 0, "new", [](const auto&) {})));
-  });
+TEST_P(LateCallerTest, TruncatingOpenUndoesNoAcknowledgedAppend) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  const Future<Status> reply;
+  const auto call = start_call(mount->truncate_by_open(InodeId{file.node_id}, [&](const auto&) {
+    mount->get_kernel().delay_next_wake_up(kStarvationTime);
+    reply.set_value({});
+  }));
+  ASSERT_TRUE(wait_for_result(reply));
+  check_append_stays_visible(file, 0, call);
 }
 
-TEST_F(LateCallerTest, AnonymousCopySeesAnOwnExtensionAfterATruncatingOpen) {
-  check_copy_after_late_truncation(
-      [&](Descriptor file) { ASSERT_TRUE(run_task(mount->set_attributes(file, 3, nullptr))); });
+TEST_P(LateCallerTest, CreateUndoesNoAcknowledgedAppend) {
+  start_mount();
+  mount->get_kernel().delay_next_wake_up(kStarvationTime);
+  const auto call = start_call(mount->create_file({.path = "file"}));
+  simulation.run_for(kSettleTime);
+  const InodeId inode = run_task(writer->lookup({}, kRootInode, "file")).value().inode;
+  append_text(inode, "new");
+  EXPECT_FALSE(run_task(mount->is_copy_at_end(wait_for_result(call).value(), 0)).value());
 }
+
+TEST_P(LateCallerTest, WriterFailsIfACallerOutlastsItsTimeout) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  const auto call = start_late_change(file, std::nullopt, 2 * writer->get_timeout());
+  EXPECT_TRUE(wait_for_result(start_remote_append(file)).has_error(ErrorCode::timeout));
+  ASSERT_TRUE(wait_for_result(call));
+  simulation.run_for(kSettleTime);
+  EXPECT_EQ(splice_text(file), "oldnew");
+}
+
+TEST_P(LateCallerTest, WriteDuringATruncationOfADirtyFileIsVisibleOnceAcknowledged) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  const auto call = start_late_change(file, 3, 1s);
+  const operation::Write write{.location = {InodeId{file.node_id}}, .offset = 1};
+  mutate(write, "NE");
+  EXPECT_EQ(splice_text(file), "XNE");
+  EXPECT_TRUE(wait_for_result(call));
+}
+
+TEST_P(LateCallerTest, LaggingTruncationOfADirtyFileShowsAllEarlierChanges) {
+  start_mount("slave-1");
+  const Descriptor other_file = open_cached_file("other");
+  const Descriptor file = open_cached_file("file");
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  mount->get_kernel().get_inode(file.node_id).drop_delay = kSettleTime;
+  mutate(operation::Write{.location = {InodeId{file.node_id}}, .offset = 1}, "NE");
+  simulation.run_for(kSettleTime / 2);
+  append_text(InodeId{other_file.node_id}, "new");
+  ASSERT_TRUE(run_task(mount->set_attributes(file, 3, nullptr)));
+  EXPECT_EQ(splice_text(other_file), "oldnew");
+  EXPECT_EQ(splice_text(file), "XNE");
+}
+
+TEST_P(LateCallerTest, AppendThatBeginsInAnOutageHasTheRightOffset) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  for (SimulatedNode* node : cluster.get_nodes()) node->get_machine().set_paused(true);
+  simulation.run_for(2s);
+  const auto offset = start_call(mount->write_file(file, {}, "new", [](const auto&) {}));
+  simulation.run_for(1s);
+  for (SimulatedNode* node : cluster.get_nodes()) node->get_machine().set_paused(false);
+  EXPECT_EQ(wait_for_result(offset).value(), 6);
+  EXPECT_EQ(read_stored_text(file), "oldnew");
+}
+
+TEST_P(LateCallerTest, CallsAtTheEndOfAFileThatWasDeletedWithTheSessionFail) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  reader_machine.set_paused(true);
+  append_text(InodeId{file.node_id}, "new");
+  mutate(operation::Unlink{{.path = "file"}});
+  simulation.run_for(4 * fs::kSessionTimeout);
+  reader_machine.set_paused(false);
+  simulation.run_for(2s);
+  EXPECT_EQ(splice_text(file, 3), "stale_inode");
+  EXPECT_FALSE(run_task(mount->is_copy_at_end(file, 3)).value());
+}
+
+INSTANTIATE_TEST_SUITE_P(Mounts, LateCallerTest, testing::Combine(testing::Bool(), testing::Bool()),
+                         [](const auto& info) {
+                           return fmt::format("{}_{}",
+                                              std::get<0>(info.param) ? "Fence" : "NoFence",
+                                              std::get<1>(info.param) ? "Visible" : "Anonymous");
+                         });
 
 }  // namespace
 }  // namespace quorumfs

@@ -12,6 +12,7 @@ using mount::Upcall;
 constexpr uint64_t kPageSize = KernelModel::kPageSize;
 constexpr uint64_t kMaxReadaheadSize = 3 * kPageSize;
 constexpr Duration kTransferDelay = 20us;
+constexpr Duration kSuspensionLeadTime = 250ms;
 constexpr size_t kMaxServedSize = 4 * kKiB;  // Small enough to cause evictions.
 
 Task<Result<MutationResult>> observe_mutation(Task<Result<MutationResult>> mutation,
@@ -29,13 +30,15 @@ MountModel::MountModel(Runtime& kernel_runtime, SimulatedMachine& daemon, client
       access_mask_(client.is_writable() ? R_OK | W_OK : R_OK),
       kernel_(kernel_runtime, kernel_tasks_, daemon, options,
               {std::bind_front(&MountModel::write_page, this),
-               std::bind_front(&MountModel::fetch_attributes, this)}),
+               std::bind_front(&MountModel::get_size, this),
+               std::bind_front(&MountModel::may_starve_caller, this)}),
       fence_(daemon, options.is_privileged),
       cache_(client, kernel_, fence_, grants_, kMaxServedSize) {}
 
 template <typename T>
 Task<Result<T>> MountModel::send_request(uint64_t node_id, pid_t thread_id, Handler<T> handler) {
   const Future<Result<T>> reply;
+  kernel_.set_waiting(thread_id, true);
   daemon_.post_event(kTransferDelay, [=, this] {
     daemon_tasks_.spawn(answer_request<T>({node_id, thread_id}, handler, reply));
   });
@@ -47,6 +50,7 @@ Task<Result<T>> MountModel::send_request(uint64_t node_id, pid_t thread_id, Hand
 template <typename T>
 Task<> MountModel::answer_request(Upcall upcall, Handler<T> handler, Future<Result<T>> reply) {
   reply.set_value(co_await handler(upcall));
+  kernel_.set_waiting(upcall.thread_id, false);
   if (upcall.is_reply_written) *upcall.is_reply_written = true;
 }
 
@@ -56,52 +60,30 @@ MountModel::Descriptor MountModel::add_file(uint64_t node_id,
   return {node_id, last_handle_};
 }
 
-Task<Result<MountModel::Descriptor>> MountModel::answer_open(Upcall& upcall, InodeId file,
-                                                             ReplyObserver on_truncation) {
+Task<Result<MountModel::Descriptor>> MountModel::answer_open(Upcall& upcall, InodeId file) {
   auto handle = QFS_CO_TRY(co_await client_.open_file({}, {file}, access_mask_));
   client::FileHandle& opened = *handle;
-  QFS_CO_TRY(cache_.add_opened_handle(upcall.node_id, opened, access_mask_));
+  QFS_CO_TRY(cache_.add_opened_handle(upcall, opened, access_mask_));
   const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
   co_await cache_.finish_open(upcall.node_id);
-  if (!on_truncation) co_return descriptor;
-  const operation::SetAttributes truncation{.location = {file}, .size = 0, .is_open = true};
-  Result<MutationResult> result = co_await client_.mutate_file(opened, truncation);
-  Status status = result ? Status() : result.error();
-  if (result) status = co_await cache_.finish_truncating_open(upcall, *result, descriptor.handle);
-  on_truncation(status ? result : status.error());
-  if (status) co_return descriptor;
-  cache_.remove_handle(upcall.node_id, descriptor.handle, access_mask_);
-  files_.erase(descriptor.handle);
-  co_return status.error();
+  co_return descriptor;
 }
 
 Task<Result<MountModel::Descriptor>> MountModel::open_file(InodeId file) {
   KernelModel::Inode& inode = kernel_.get_inode(to_underlying(file));
-  QFS_CO_TRY(co_await fetch_attributes(inode, /*seeks_end=*/false));  // In place of the LOOKUP.
   const Thread thread(kernel_);
+  QFS_CO_TRY(co_await fetch_attributes(inode, thread, /*seeks_end=*/false));  // For the LOOKUP.
   const Descriptor descriptor = QFS_CO_TRY(co_await send_request<Descriptor>(
-      inode.node_id, thread.get_id(),
-      [&](Upcall& upcall) { return answer_open(upcall, file, nullptr); }));
+      inode.node_id, thread.get_id(), [&](Upcall& upcall) { return answer_open(upcall, file); }));
   co_await kernel_.drop_pages(inode, mount::kWholeFile);
   co_return descriptor;
 }
 
-Task<Status> MountModel::truncate_by_open(InodeId file, ReplyObserver on_reply,
-                                          Duration open_time) {
-  KernelModel::Inode& inode = kernel_.get_inode(to_underlying(file));
-  Descriptor descriptor;
-  {
-    const Thread thread(kernel_);
-    descriptor = QFS_CO_TRY(co_await send_request<Descriptor>(
-        inode.node_id, thread.get_id(),
-        [&](Upcall& upcall) { return answer_open(upcall, file, on_reply); }));
-    inode.size = 0;
-    co_await kernel_.apply_size(inode, 0);
-    co_await kernel_.drop_pages(inode, mount::kWholeFile);
-  }
-  if (open_time > Duration()) co_await daemon_.sleep_for(open_time);
+Task<Status> MountModel::truncate_by_open(InodeId file, ReplyObserver on_reply) {
+  const Descriptor descriptor = QFS_CO_TRY(co_await open_file(file));
+  const Status status = co_await set_attributes(descriptor, 0, std::move(on_reply));
   co_await close_file(descriptor);
-  co_return {};
+  co_return status;
 }
 
 Task<Result<MountModel::Descriptor>> MountModel::create_file(Location location) {
@@ -114,11 +96,12 @@ Task<Result<MountModel::Descriptor>> MountModel::create_file(Location location) 
     upcall.node_id = to_underlying(file.get_inode());
     const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
     QFS_CO_TRY(co_await cache_.add_created_handle(upcall, file, access_mask_, descriptor.handle));
+    cache_.record_size_reply(upcall, upcall.node_id, 0, /*returns_entry=*/true);
     co_return descriptor;
   };
   const Descriptor descriptor =
       QFS_CO_TRY(co_await send_request<Descriptor>(0, thread.get_id(), answer_create));
-  co_await kernel_.apply_size(kernel_.get_inode(descriptor.node_id), 0);
+  kernel_.set_size(kernel_.get_inode(descriptor.node_id), 0);
   co_return descriptor;
 }
 
@@ -132,53 +115,47 @@ Task<> MountModel::close_file(Descriptor file) {
   });
 }
 
-Task<Status> MountModel::fetch_attributes(KernelModel::Inode& inode, bool seeks_end) {
-  const uint64_t sampled_version = kernel_.get_attribute_version();
-  const Thread thread(kernel_);
-  const uint64_t size = QFS_CO_TRY(co_await send_request<uint64_t>(
-      inode.node_id, thread.get_id(), [&](Upcall& upcall) -> Task<Result<uint64_t>> {
+// Without a fence, a caller that gets no CPU as the lease lapses counts as a daemon that gets none.
+bool MountModel::may_starve_caller() const {
+  return fence_.is_available() || daemon_.get_time() + kSuspensionLeadTime < fence_.get_deadline();
+}
+
+Task<Result<uint64_t>> MountModel::get_size(KernelModel::Inode& inode, pid_t thread_id,
+                                            bool seeks_end) {
+  co_return co_await send_request<uint64_t>(
+      inode.node_id, thread_id, [&](Upcall& upcall) -> Task<Result<uint64_t>> {
+        if (cache_.get_thread_role(thread_id) != mount::ThreadRole::caller) {
+          co_return QFS_CO_TRY(co_await cache_.answer_own_thread(upcall, seeks_end)).size;
+        }
         const InodeId file{inode.node_id};
+        if (seeks_end) cache_.record_lock_holder(inode.node_id);
         co_await cache_.flush_writes(file);
         const Attributes attributes =
             QFS_CO_TRY(co_await cache_.get_attributes(upcall, file, seeks_end));
-        cache_.record_size_reply(inode.node_id, attributes.size, upcall.thread_id,
-                                 /*returns_entry=*/false);
-        co_return attributes.size;
-      }));
-  if (inode.attribute_version > sampled_version || inode.is_truncating) co_return {};
-  // The caller does not wait for the drop, which stands for a refresh that reports it as blocked.
-  const bool has_changed = inode.size != size;
-  inode.size = size;
-  kernel_.discard_replies(inode.node_id);
-  if (has_changed) kernel_tasks_.spawn(kernel_.drop_pages(inode, mount::kWholeFile));
+        co_return cache_.record_size_reply(upcall, inode.node_id, attributes.size,
+                                           /*returns_entry=*/!seeks_end);
+      });
+}
+
+Task<Status> MountModel::fetch_attributes(KernelModel::Inode& inode, const Thread& thread,
+                                          bool seeks_end) {
+  const uint64_t sampled_version = kernel_.get_attribute_version();
+  const uint64_t size = QFS_CO_TRY(co_await get_size(inode, thread.get_id(), seeks_end));
+  co_await kernel_.apply_fetched_size(inode, size, sampled_version);
   co_return {};
 }
 
 Task<Status> MountModel::stat_file(Descriptor file) {
-  return fetch_attributes(kernel_.get_inode(file.node_id), /*seeks_end=*/false);
+  const Thread thread(kernel_);
+  co_return co_await fetch_attributes(kernel_.get_inode(file.node_id), thread, /*seeks_end=*/false);
 }
 
 Task<Result<uint64_t>> MountModel::seek_end(Descriptor file) {
   KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
-  const Semaphore::Permit permit = co_await inode.lock.acquire();
-  QFS_CO_TRY(co_await fetch_attributes(inode, /*seeks_end=*/true));
+  const Semaphore::Permit permit = co_await inode.lock.acquire(KernelModel::kExclusive);
+  const Thread thread(kernel_);
+  QFS_CO_TRY(co_await fetch_attributes(inode, thread, /*seeks_end=*/true));
   co_return inode.size;
-}
-
-Task<Status> MountModel::pass_fence(Descriptor file, const Thread& thread) {
-  return fence_.pass_fence(file.node_id, thread.get_id(),
-                           [this, file] { return refresh_for_fence(file); });
-}
-
-Task<Result<uint64_t>> MountModel::refresh_for_fence(Descriptor file) {
-  const Future<Result<uint64_t>> outcome;
-  kernel_tasks_.spawn(forward_size(file, outcome));
-  co_return co_await outcome;
-}
-
-Task<> MountModel::forward_size(Descriptor file, Future<Result<uint64_t>> outcome) {
-  const Result<uint64_t> size = co_await seek_end(file);
-  daemon_.post_event(kTransferDelay, [outcome, size] { outcome.set_value(size); });
 }
 
 Task<Status> MountModel::read_pages(Descriptor file, ByteRange range) {
@@ -230,7 +207,7 @@ Task<Status> MountModel::load_page(Descriptor file, uint64_t offset) {
 
 Task<Result<std::string>> MountModel::splice_page(Descriptor file, uint64_t offset) {
   const Thread thread(kernel_, mount::ReadCall::cached);
-  QFS_CO_TRY(co_await pass_fence(file, thread));
+  QFS_CO_TRY(co_await fence_.pass_fence(file.node_id, thread.get_id()));
   KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
   const uint64_t page_offset = offset - offset % kPageSize;
   if (offset < inode.size) QFS_CO_TRY(co_await load_page(file, page_offset));
@@ -241,17 +218,24 @@ Task<Result<std::string>> MountModel::splice_page(Descriptor file, uint64_t offs
 Task<Result<bool>> MountModel::is_copy_at_end(Descriptor file, uint64_t offset) {
   const Thread thread(kernel_, mount::ReadCall::copy);
   const bool is_at_end = offset >= kernel_.get_inode(file.node_id).size;
-  QFS_CO_TRY(co_await pass_fence(file, thread));
+  QFS_CO_TRY(co_await fence_.pass_fence(file.node_id, thread.get_id()));
   co_return is_at_end;
 }
 
-Task<Status> MountModel::write_file(Descriptor file, std::optional<uint64_t> offset,
-                                    std::string data, ReplyObserver on_reply) {
+Task<Result<uint64_t>> MountModel::write_file(Descriptor file, std::optional<uint64_t> offset,
+                                              std::string data, ReplyObserver on_reply) {
   KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
-  const Semaphore::Permit permit = co_await inode.lock.acquire();
+  const auto is_overwrite = [&] { return offset && *offset + data.size() <= inode.size; };
+  std::optional<Semaphore::Permit> permit;
+  if (is_overwrite()) permit.emplace(co_await inode.lock.acquire());
+  if (!permit || !is_overwrite()) {
+    permit.reset();
+    permit.emplace(co_await inode.lock.acquire(KernelModel::kExclusive));
+  }
   const Thread thread(kernel_);
   const uint64_t begin = offset.value_or(inode.size);
-  co_await kernel_.drop_pages(inode, {begin, begin + data.size()});
+  const uint64_t end = begin + data.size();
+  co_await kernel_.drop_pages(inode, {begin, end});
   const auto answer_write = [&](Upcall& upcall) -> Task<Status> {
     cache_.record_handle_use(file.node_id, file.handle);
     const Status status = co_await cache_.write_file(upcall, files_.at(file.handle), begin,
@@ -260,15 +244,21 @@ Task<Status> MountModel::write_file(Descriptor file, std::optional<uint64_t> off
     co_return status;
   };
   const Status status = co_await send_request<void>(file.node_id, thread.get_id(), answer_write);
-  kernel_.extend_size(inode, status ? begin + data.size() : 0);
-  co_return status;
+  if (status) co_await kernel_.drop_pages(inode, {begin, end});
+  kernel_.extend_size(inode, status ? end : 0);
+  permit.reset();
+  if (status.has_error(ErrorCode::interrupted)) {
+    co_return co_await write_file(file, offset, data, on_reply);
+  }
+  QFS_CO_TRY(status);
+  co_return end;
 }
 
 Task<Status> MountModel::set_attributes(Descriptor file, std::optional<uint64_t> size,
                                         ReplyObserver on_reply) {
   KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
-  const Semaphore::Permit permit = co_await inode.lock.acquire();
-  std::optional<Thread> thread(kernel_);
+  const Semaphore::Permit permit = co_await inode.lock.acquire(KernelModel::kExclusive);
+  const Thread thread(kernel_);
   operation::SetAttributes update{.location = {InodeId{file.node_id}}, .size = size};
   if (!size) update.mode = 0644;
   inode.is_truncating = size.has_value();
@@ -281,11 +271,10 @@ Task<Status> MountModel::set_attributes(Descriptor file, std::optional<uint64_t>
     co_return attributes;
   };
   const auto attributes =
-      co_await send_request<Attributes>(file.node_id, thread->get_id(), answer_update);
-  thread.reset();  // It cannot sleep before it has set the size.
+      co_await send_request<Attributes>(file.node_id, thread.get_id(), answer_update);
   inode.is_truncating = false;
   inode.state_changed.notify_all();
-  co_await kernel_.apply_size(inode, QFS_CO_TRY(attributes).size);
+  co_await kernel_.apply_assigned_size(inode, QFS_CO_TRY(attributes).size);
   co_return {};
 }
 
@@ -316,8 +305,11 @@ Task<> MountModel::write_page(KernelModel::Inode& inode, uint64_t offset, std::s
 }
 
 Task<Status> MountModel::sync_mapping(Descriptor file) {
-  co_await kernel_.write_back_pages(kernel_.get_inode(file.node_id), mount::kWholeFile);
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  const Semaphore::Permit permit = co_await inode.lock.acquire(KernelModel::kExclusive);
+  co_await kernel_.write_back_pages(inode, mount::kWholeFile);
   co_return co_await send_request<void>(file.node_id, 0, [&](Upcall&) -> Task<Status> {
+    cache_.record_lock_holder(file.node_id);
     co_await cache_.flush_writes(InodeId{file.node_id});
     QFS_CO_TRY(cache_.take_write_status(file.node_id));
     co_return co_await client_.wait_for_view();

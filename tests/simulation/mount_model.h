@@ -26,8 +26,8 @@ class MountModel {
   Task<Result<Descriptor>> create_file(Location location);
   Task<> close_file(Descriptor file);
 
-  // open(O_TRUNC), and a close after `open_time`.
-  Task<Status> truncate_by_open(InodeId file, ReplyObserver on_reply, Duration open_time = {});
+  // open(O_TRUNC) and close.
+  Task<Status> truncate_by_open(InodeId file, ReplyObserver on_reply);
 
   Task<Status> stat_file(Descriptor file);
   Task<Result<uint64_t>> seek_end(Descriptor file);
@@ -38,9 +38,10 @@ class MountModel {
   // Returns true if copy_file_range at `offset` returns zero without asking the daemon.
   Task<Result<bool>> is_copy_at_end(Descriptor file, uint64_t offset);
 
-  // An `offset` of nullopt appends.
-  Task<Status> write_file(Descriptor file, std::optional<uint64_t> offset, std::string data,
-                          ReplyObserver on_reply);
+  // An `offset` of nullopt appends. Returns the descriptor's new offset, and repeats the call after
+  // EINTR.
+  Task<Result<uint64_t>> write_file(Descriptor file, std::optional<uint64_t> offset,
+                                    std::string data, ReplyObserver on_reply);
 
   // ftruncate, or fchmod if `size` is nullopt.
   Task<Status> set_attributes(Descriptor file, std::optional<uint64_t> size,
@@ -91,14 +92,12 @@ class MountModel {
   template <typename T>
   Task<> answer_request(mount::Upcall upcall, Handler<T> handler, Future<Result<T>> reply);
 
-  Task<Result<Descriptor>> answer_open(mount::Upcall& upcall, InodeId file,
-                                       ReplyObserver on_truncation);
+  Task<Result<Descriptor>> answer_open(mount::Upcall& upcall, InodeId file);
   Descriptor add_file(uint64_t node_id, std::unique_ptr<client::FileHandle> handle);
-  Task<Status> fetch_attributes(KernelModel::Inode& inode, bool seeks_end);
+  Task<Result<uint64_t>> get_size(KernelModel::Inode& inode, pid_t thread_id, bool seeks_end);
+  Task<Status> fetch_attributes(KernelModel::Inode& inode, const Thread& thread, bool seeks_end);
+  bool may_starve_caller() const;
   Task<> write_page(KernelModel::Inode& inode, uint64_t offset, std::string data);
-  Task<Status> pass_fence(Descriptor file, const Thread& thread);
-  Task<Result<uint64_t>> refresh_for_fence(Descriptor file);
-  Task<> forward_size(Descriptor file, Future<Result<uint64_t>> outcome);
   Task<Status> load_page(Descriptor file, uint64_t offset);
   Task<Status> read_pages(Descriptor file, mount::ByteRange range);
 

@@ -20,7 +20,7 @@ constexpr size_t kMaxWriteSize = 40;
 constexpr size_t kMaxChangeCount = 100;  // Each writes a byte value of its own.
 constexpr size_t kCallCount = 4;         // Of one process.
 constexpr Duration kMaxChangeTime = 1s;  // After it, the file is replaced.
-constexpr Duration kMaxFinalCallTime = 10s;
+constexpr Duration kMaxFinalCallTime = 20s;
 
 struct File {
   InodeId inode{};
@@ -87,9 +87,8 @@ class OpenFileWorkload : public Workload {
   void prepare_client(Actor& actor) override {
     if (!actor.is_mount) return;
     if (kernel_ == nullptr) kernel_ = &actor.runtime.get_simulation().add_machine();
-    // With neither privilege nor /proc, nothing proves what the kernel has done with a reply.
-    const size_t kind = get_random().draw_index(5);
-    const KernelModel::Options options{.is_privileged = kind != 0, .shows_callers = kind != 1};
+    const KernelModel::Options options{.is_privileged = get_random().draw_bool(0.6),
+                                       .shows_callers = get_random().draw_bool(0.6)};
     hosts_.try_emplace(actor.index, *kernel_, actor, options);
   }
 
@@ -273,24 +272,28 @@ class OpenFileWorkload : public Workload {
     const size_t kind = random.draw_index(10);
     if (kind < 3) {
       file.contents += data;
-      co_return co_await mount.write_file(descriptor, std::nullopt, data, on_reply);
+      const uint64_t end = QFS_CO_TRY(co_await mount.write_file(descriptor, {}, data, on_reply));
+      host.actor.violations.expect(end < mount::kInflatedSize, "an append has a wrong offset: {}",
+                                   host.describe_host());
+      co_return {};
     }
     if (kind < 6) {
       file.contents.replace(offset, data.size(), data);
-      co_return co_await mount.write_file(descriptor, offset, data, on_reply);
+      QFS_CO_TRY(co_await mount.write_file(descriptor, offset, data, on_reply));
+      co_return {};
     }
-    if (kind < 7 && offset < file.contents.size() && !host.actor.client.is_lagging() &&
-        file.changing_call_count == 1) {
-      file.contents[offset] = data.front();
-      QFS_CO_TRY(co_await mount.store_byte(descriptor, offset, data.front()));
+    if (kind < 7 && offset < file.contents.size() && !host.actor.client.is_lagging()) {
+      file.contents[offset] = random.draw_bool(0.5) ? data.front() : '\0';
+      QFS_CO_TRY(co_await mount.store_byte(descriptor, offset, file.contents[offset]));
       QFS_CO_TRY(co_await mount.sync_mapping(descriptor));
       on_reply(MutationResult{host.actor.client.get_observed_txid()});
       co_return {};
     }
-    file.contents.resize(kind < 9 ? offset : 0);
+    const uint64_t size = kind < 9 ? offset + (random.draw_bool(0.2) ? data.size() : 0) : 0;
+    file.contents.resize(size);
     ++file.truncating_call_count;
     const absl::Cleanup finish_truncation = [&] { --file.truncating_call_count; };
-    if (kind < 9) co_return co_await mount.set_attributes(descriptor, offset, on_reply);
+    if (kind < 9) co_return co_await mount.set_attributes(descriptor, size, on_reply);
     co_return co_await mount.truncate_by_open(file.inode, on_reply);
   }
 

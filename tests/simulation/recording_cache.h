@@ -38,6 +38,7 @@ class RecordingCache final : public client::ExternalCache {
 
   void record_view(Txid txid) override { view_txid = txid; }
   void set_lease_deadline(MonotonicTime deadline) override { deadline_ = deadline; }
+  void set_lease_lost(InodeId /*file*/, bool /*is_lost*/) override {}
 
   Duration delay{};  // Of the invalidation of each file.
   size_t call_count = 0;

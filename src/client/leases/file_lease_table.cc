@@ -278,9 +278,27 @@ Task<Status> FileLeaseTable::invalidate_file(std::shared_ptr<ReaderTable::File> 
   const Semaphore::Permit permit = co_await lease.invalidation_mutex.acquire();
   const FileVersion version = lease.version;
   if (file->attributes == version.attributes) co_return {};
+  TaskScope scope;
+  scope.spawn(report_progress(file->get_inode()));
   co_await readers_.invalidate_files({version});
   file->attributes = version.attributes;
   co_return {};
+}
+
+// The ExternalCache may have to wait for a thread that gets no CPU. Confirming the old txid again
+// keeps the cluster from revoking the lease meanwhile, so the writer waits or fails instead.
+Task<> FileLeaseTable::report_progress(InodeId file) {
+  while (true) {
+    co_await runtime_.sleep_for(kLeaseTerm);
+    const operation::ConfirmContents confirmation{file, get_lease(file).confirmed_txid};
+    std::ignore = co_await session_.submit({.operation = confirmation}, /*has_timeout=*/false);
+  }
+}
+
+void FileLeaseTable::set_lease_lost(ReaderTable::File& file, bool is_lost) {
+  if (std::exchange(file.is_lease_lost, is_lost) != is_lost && is_enabled()) {
+    readers_.get_cache()->set_lease_lost(file.get_inode(), is_lost);
+  }
 }
 
 // No change of `file` will be recalled, so the ExternalCache must drop it even if it is unchanged.
@@ -288,7 +306,7 @@ Task<Status> FileLeaseTable::abandon_file(InodeId file) {
   const std::shared_ptr<ReaderTable::File> reader = readers_.find_file(file);
   if (!reader || !reader->is_exposed()) co_return {};
   set_epoch(file, 0);
-  reader->is_lease_lost = true;
+  set_lease_lost(*reader, true);
   const Semaphore::Permit permit = co_await get_lease(file).invalidation_mutex.acquire();
   const FileVersion version{.attributes = reader->attributes};
   co_await readers_.invalidate_files({version});
@@ -336,7 +354,7 @@ Task<Status> FileLeaseTable::restore_batch(std::vector<InodeId> files) {
   const uint64_t epoch = directories_->get_epoch();
   QFS_CO_TRY(co_await acquire_batch(files));
   for (const auto& reader : readers) {
-    if (is_held(reader->get_inode())) reader->is_lease_lost = false;
+    if (is_held(reader->get_inode())) set_lease_lost(*reader, false);
   }
   QFS_CO_TRY(co_await refresh_files(files));
   update_deadline();

@@ -101,6 +101,8 @@ class FileLeaseTable {
 
   Task<Result<Txid>> refresh_files(std::vector<InodeId> files);
   Task<Status> invalidate_file(std::shared_ptr<ReaderTable::File> file);
+  Task<> report_progress(InodeId file);
+  void set_lease_lost(ReaderTable::File& file, bool is_lost);
   Task<Status> abandon_file(InodeId file);
   Task<> restore_leases();
   Task<Status> restore_batch(std::vector<InodeId> files);

@@ -34,6 +34,10 @@ class ExternalCache {
   // file that changed meanwhile, or while the writer still waits for that. The deadline moves into
   // the past if a lease is lost, and is MonotonicTime::max() while no file is open for reading.
   virtual void set_lease_deadline(MonotonicTime deadline) = 0;
+
+  // Reports that no change of `file` will be recalled, or that they are again. An invalidation
+  // follows the former, after which the cache must not answer for the file.
+  virtual void set_lease_lost(InodeId file, bool is_lost) = 0;
 };
 
 }  // namespace quorumfs::client

@@ -1,27 +1,20 @@
 // The handles, sizes and reads of a CacheOwner.
 #include "mount/coherence/cache_owner.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 namespace quorumfs::mount {
 namespace {
 
 constexpr uint64_t kSnapshotCacheSeconds = 3600;
-constexpr size_t kClosedNodeCount = 8191;
 constexpr size_t kMaxConcurrentUpdateCount = 16;
-constexpr Duration kSeekCheckInterval = 1ms;
-constexpr Duration kMaxSeekWaitTime = 1s;
 
 Task<Status> visit_remaining(size_t& next_index, size_t count,
                              const std::function<Task<>(size_t)>& function) {
   while (next_index < count) co_await function(next_index++);
   co_return {};
-}
-
-Task<> update_for_invalidation(CachedInode& inode) {
-  co_await inode.update_or_fence();
-  co_await inode.update_after_replies();
-  inode.record_acknowledgement();
 }
 
 }  // namespace
@@ -32,8 +25,7 @@ CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
       write_buffers_(client.get_runtime(), client,
                      std::bind_front(&CacheOwner::finish_buffered_write, this)),
       context_{client.get_runtime(), client, kernel,         fence,
-               write_buffers_,       tasks_, max_served_size},
-      closed_nodes_(kClosedNodeCount) {
+               write_buffers_,       tasks_, max_served_size} {
   for (const RestartState::Grant& grant : restart_state_.list_grants()) {
     old_nodes_[grant.node_id] = false;
   }
@@ -78,8 +70,22 @@ CacheOwner::Inodes CacheOwner::list_inodes(InodeId file) const {
   return inodes;
 }
 
-CacheOwner::ClosedNode& CacheOwner::get_closed_node(uint64_t node_id) {
-  return closed_nodes_[node_id % closed_nodes_.size()];
+CachedInode& CacheOwner::open_node(uint64_t node_id, const client::FileVersion& version) {
+  OpenNode& node = open_nodes_[node_id];
+  if (!node.inode) {
+    node.inode =
+        std::make_shared<CachedInode>(context_, node_id, version, closed_files_.take_file(node_id));
+    node_ids_.emplace(version.attributes.inode, node_id);
+  }
+  return *node.inode;
+}
+
+void CacheOwner::close_unused_node(uint64_t node_id) {
+  const auto inode = find_inode(node_id);
+  if (inode->is_open()) return;
+  closed_files_.add_file(node_id, inode->make_closed_file());
+  node_ids_.erase({inode->get_version().attributes.inode, node_id});
+  open_nodes_.erase(node_id);
 }
 
 Result<CachedInode*> CacheOwner::add_handle(uint64_t node_id, const client::FileHandle& file,
@@ -94,24 +100,15 @@ Result<CachedInode*> CacheOwner::add_handle(uint64_t node_id, const client::File
       (access_mask & R_OK) != 0 && (!inode || !inode->is_readable())) {
     grant_index = QFS_TRY(restart_state_.add_grant(node_id));
   }
-  OpenNode& node = open_nodes_[node_id];
-  if (grant_index) node.grant_index = grant_index;
-  if (!node.inode) {
-    ClosedNode& closed = get_closed_node(node_id);
-    const bool is_known = closed.node_id == node_id;
-    node.inode = std::make_shared<CachedInode>(context_, node_id, file.get_version(),
-                                               is_known ? closed.max_size : UINT64_MAX);
-    if (is_known && closed.binding_reply) {
-      node.inode->record_binding_reply(*std::exchange(closed.binding_reply, std::nullopt));
-    }
-    node_ids_.emplace(file.get_inode(), node_id);
-  }
-  return node.inode.get();
+  CachedInode& inode = open_node(node_id, file.get_version());
+  if (grant_index) open_nodes_.at(node_id).grant_index = grant_index;
+  return &inode;
 }
 
-Status CacheOwner::add_opened_handle(uint64_t node_id, const client::FileHandle& file,
+Status CacheOwner::add_opened_handle(const Upcall& upcall, const client::FileHandle& file,
                                      uint32_t access_mask) {
-  CachedInode& inode = *QFS_TRY(add_handle(node_id, file, access_mask));
+  context_.replies.record_request(upcall.thread_id);
+  CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
   if (!inode.is_readable()) {
     inode.record_version(file.get_version());
     inode.initialize_size();
@@ -124,6 +121,7 @@ Status CacheOwner::add_opened_handle(uint64_t node_id, const client::FileHandle&
 Task<> CacheOwner::finish_open(uint64_t node_id) {
   const auto inode = find_inode(node_id);
   co_await inode->update_kernel();
+  co_await inode->wait_for_refresh();
 }
 
 Task<Status> CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
@@ -136,8 +134,13 @@ Task<Status> CacheOwner::add_created_handle(Upcall& upcall, const client::FileHa
   inode.add_handle(access_mask);
   inode.expect_size(size);
   inode.record_version(file.get_version());
-  record_binding_reply(upcall, {.kind = BindingReply::Kind::open, .size = size, .handle = handle},
-                       /*truncates=*/file.was_created());
+  const bool has_kernel_inode = !file.was_created() && discard_replies(upcall.node_id);
+  record_late_reply(upcall,
+                    {.kind = LateReply::Kind::create,
+                     .size = size,
+                     .handle = handle,
+                     .entry_count = has_kernel_inode ? 1U : 0U},
+                    /*truncates=*/file.was_created());
   // The file may have existed, and have other kernel inodes that its truncation has made stale.
   for (const auto& other : list_inodes(file.get_inode())) {
     if (other.get() != &inode) other->record_version(file.get_version(), kWholeFile);
@@ -154,10 +157,7 @@ void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t acces
   if (!inode.is_readable() && node->second.grant_index) {
     restart_state_.remove_grant(*std::exchange(node->second.grant_index, std::nullopt));
   }
-  if (inode.is_open()) return;
-  get_closed_node(node_id) = {node_id, inode.get_max_size()};
-  node_ids_.erase({inode.get_version().attributes.inode, node_id});
-  open_nodes_.erase(node);
+  close_unused_node(node_id);
 }
 
 void CacheOwner::record_appender(const Upcall& upcall) {
@@ -172,12 +172,19 @@ void CacheOwner::record_handle_use(uint64_t node_id, uint64_t handle) {
   if (const auto inode = find_inode(node_id)) inode->record_handle_use(handle);
 }
 
-void CacheOwner::record_nested_request(Upcall& upcall) {
+// A seeker also asks for the attributes to check its permission, and may then wait for the lock.
+Task<Result<Attributes>> CacheOwner::answer_own_thread(const Upcall& upcall, bool seeks_end) {
   const auto inode = find_inode(upcall.node_id);
-  if (inode) upcall.is_reply_written = inode->prolong_open(upcall.thread_id);
+  if (inode && seeks_end) inode->record_lock_holder();
+  if (inode && (seeks_end || get_thread_role(upcall.thread_id) == ThreadRole::refresher)) {
+    co_return co_await inode->answer_refresh(upcall.thread_id);
+  }
+  discard_replies(upcall.node_id);
+  const uint32_t type = InodeId{upcall.node_id} == kRootInode ? S_IFDIR : S_IFREG;
+  co_return Attributes{.mode = type};
 }
 
-uint64_t CacheOwner::record_size_reply(uint64_t node_id, uint64_t size, pid_t thread_id,
+uint64_t CacheOwner::record_size_reply(Upcall& upcall, uint64_t node_id, uint64_t size,
                                        bool returns_entry) {
   // A predecessor's inode must keep its inflated size, which no notification can restore once a
   // lookup has replaced it. An invalid size makes the kernel send no more requests about it.
@@ -187,31 +194,50 @@ uint64_t CacheOwner::record_size_reply(uint64_t node_id, uint64_t size, pid_t th
     if (!old->second) return UINT64_MAX;
   }
   if (const auto inode = find_inode(node_id)) {
-    inode->record_size_reply(size, thread_id);
-    return size;
+    return inode->record_size_reply(size, track_reply(upcall), returns_entry);
   }
-  ClosedNode& closed = get_closed_node(node_id);
-  if (closed.node_id != node_id) closed = {node_id};
-  closed.max_size = std::max(closed.max_size, size);
+  closed_files_.record_reply(node_id, {LateReply::Kind::status, size, track_reply(upcall)});
   return size;
 }
 
-void CacheOwner::record_binding_reply(Upcall& upcall, BindingReply reply, bool truncates) {
-  upcall.is_reply_written = std::make_shared<WriteFlag>();
-  reply.progress = {upcall.thread_id, upcall.is_reply_written};
-  reply.send_time = context_.runtime.get_time();
-  if (const auto inode = find_inode(upcall.node_id)) {
-    return inode->record_binding_reply(std::move(reply), truncates);
+SentReply CacheOwner::track_reply(Upcall& upcall) {
+  if (!upcall.is_reply_written) {
+    upcall.is_reply_written = std::make_shared<WriteFlag>();
+    context_.replies.record_request(upcall.thread_id, upcall.is_reply_written);
   }
-  get_closed_node(upcall.node_id) = {upcall.node_id, reply.size, reply};
+  return {upcall.thread_id, upcall.is_reply_written};
+}
+
+void CacheOwner::record_late_reply(Upcall& upcall, LateReply reply, bool truncates) {
+  reply.progress = track_reply(upcall);
+  if (const auto inode = find_inode(upcall.node_id)) {
+    return inode->record_late_reply(std::move(reply), truncates);
+  }
+  closed_files_.record_reply(upcall.node_id, std::move(reply));
+}
+
+// The caller's own reply will be discarded, and the kernel checks permissions by its mode.
+Task<> CacheOwner::refresh_for_anonymous_caller(uint64_t node_id, const Attributes& attributes) {
+  auto inode = find_inode(node_id);
+  if (!S_ISREG(attributes.mode) || old_nodes_.contains(node_id) ||
+      (inode ? inode->has_exact_size(attributes.size)
+             : closed_files_.has_exact_size(node_id, attributes.size))) {
+    co_return;
+  }
+  inode = open_node(node_id, {.attributes = attributes}).shared_from_this();
+  inode->add_handle(F_OK);
+  const absl::Cleanup close_node = [&] { remove_handle(node_id, kFenceHandle, F_OK); };
+  co_await inode->refresh_attributes();
 }
 
 Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file, bool seeks_end) {
+  const bool is_anonymous = upcall.thread_id == kAnonymousThreadId;
   const auto inode = find_inode(upcall.node_id);
   if (!inode || !(seeks_end || inode->is_readable())) {
-    co_return co_await context_.client.get_attributes({}, file);
+    const Attributes attributes = QFS_CO_TRY(co_await context_.client.get_attributes({}, file));
+    if (is_anonymous) co_await refresh_for_anonymous_caller(upcall.node_id, attributes);
+    co_return attributes;
   }
-  if (seeks_end) inode->record_lock_holder();
   const MonotonicTime deadline = context_.get_call_deadline();
   while (context_.runtime.get_time() < deadline) {
     if (seeks_end && context_.is_suspended) {
@@ -224,23 +250,28 @@ Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file
     if (inode->get_version().attributes.change_time == change_time)
       inode->request_size(attributes.size);
     if (inode->may_have_smaller_size(attributes.size)) co_await inode->update_kernel();
-    if (!seeks_end) co_return attributes;
+    if (!seeks_end) {
+      if (is_anonymous) {
+        co_await inode->wait_for_refresh();
+        co_await refresh_for_anonymous_caller(upcall.node_id, attributes);
+      }
+      co_return attributes;
+    }
     if (context_.is_suspended) continue;
+    if (inode->is_lease_lost()) {
+      co_return make_error(ErrorCode::session_expired, "the file has no lease: inode={}", file);
+    }
 
     // lseek uses the kernel's size, and the kernel may discard the reply.
-    const Status status = co_await inode->reduce_size(attributes.size, upcall.thread_id);
-    if (!status.has_error(ErrorCode::not_supported)) {
-      QFS_CO_TRY(status);
-      if (inode->get_max_size() > attributes.size) continue;
-    }
-    if (!context_.client.is_lagging()) co_return attributes;
-    // The advance has already chosen the order of its files.
-    if (inode->get_pending_size() > attributes.size && !context_.client.is_view_current()) {
+    QFS_CO_TRY(co_await inode->reduce_size(attributes.size, upcall.thread_id));
+    if (inode->get_max_size() > attributes.size || context_.is_suspended) continue;
+    if (!inode->is_readable()) co_return attributes;
+    // An advance that has begun since may raise this size before it has updated the other files.
+    if (context_.client.is_lagging() && inode->get_version().attributes.size != attributes.size) {
       QFS_CO_TRY(co_await context_.client.wait_for_view());
       continue;
     }
-    upcall.is_reply_written = std::make_shared<WriteFlag>();
-    inode->record_seek_reply({upcall.thread_id, upcall.is_reply_written});
+    record_late_reply(upcall, {LateReply::Kind::seek, attributes.size});
     co_return attributes;
   }
   co_return make_error(ErrorCode::timeout, "cannot update the kernel's file size: inode={}", file);
@@ -266,52 +297,21 @@ Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::F
 }
 
 // A lagging client reads nothing until all files are updated, so the kernel shows the old version
-// or nothing. The exception is an lseek that was answered earlier, whose file therefore goes last.
+// or nothing.
 Task<Status> CacheOwner::invalidate_files(std::span<const client::FileVersion> files) {
-  std::vector<Invalidation> invalidations;
+  Inodes inodes;
   for (const client::FileVersion& version : files) {
     for (auto& inode : list_inodes(version.attributes.inode)) {
-      invalidations.push_back({std::move(inode), version});
+      inode->record_invalidation(version);
+      inodes.push_back(std::move(inode));
     }
   }
-  if (context_.client.is_lagging() && invalidations.size() > 1) {
-    for (const auto& [inode, version] : invalidations)
-      inode->set_pending_size(version.attributes.size);
-    co_await wait_for_seeks(invalidations);
-    const auto last =
-        std::ranges::partition(invalidations, std::not_fn(&Invalidation::is_visible_to_seek));
-    co_await invalidate_inodes({invalidations.begin(), last.begin()});
-    co_await invalidate_inodes(last);
-    for (const auto& [inode, version] : invalidations) inode->set_pending_size(0);
-  } else {
-    co_await invalidate_inodes(invalidations);
-  }
-  for (const auto& [inode, version] : invalidations) inode->start_reduction();
+  co_await visit_concurrently(inodes.size(),
+                              [&](size_t index) { return inodes[index]->update_or_fence(); });
+  for (const auto& inode : inodes) inode->start_reduction();
   if (context_.client.is_lagging()) co_return {};
-  for (const auto& [inode, version] : invalidations) co_await inode->wait_for_reduction();
+  for (const auto& inode : inodes) co_await inode->wait_for_reduction();
   co_return {};
-}
-
-// No page of any of the inodes is filled from the first record until its own round has finished.
-Task<> CacheOwner::invalidate_inodes(std::span<const Invalidation> invalidations) {
-  for (const auto& [inode, version] : invalidations) inode->record_invalidation(version);
-  co_await visit_concurrently(invalidations.size(), [&](size_t index) {
-    return update_for_invalidation(*invalidations[index].inode);
-  });
-}
-
-// Only one file can go last, so this waits until the lseek calls on all others have returned.
-Task<> CacheOwner::wait_for_seeks(std::span<const Invalidation> invalidations) {
-  const auto has_several_seeks = [&] {
-    return std::ranges::count_if(invalidations, &Invalidation::is_visible_to_seek) > 1;
-  };
-  const MonotonicTime deadline = context_.runtime.get_time() + kMaxSeekWaitTime;
-  while (has_several_seeks() && context_.runtime.get_time() < deadline) {
-    for (const Invalidation& invalidation : invalidations) {
-      if (invalidation.is_visible_to_seek()) invalidation.inode->check_seek_reply();
-    }
-    if (has_several_seeks()) co_await context_.runtime.sleep_for(kSeekCheckInterval);
-  }
 }
 
 Task<> CacheOwner::visit_concurrently(size_t count, std::function<Task<>(size_t)> function) {

@@ -51,7 +51,8 @@ class CacheOwner final : public client::ExternalCache {
 
   // Registers a handle with `access_mask`, in the instant in which the client has opened it. After
   // add_opened_handle, finish_open must follow. A created handle's reply must follow at once.
-  Status add_opened_handle(uint64_t node_id, const client::FileHandle& file, uint32_t access_mask);
+  Status add_opened_handle(const Upcall& upcall, const client::FileHandle& file,
+                           uint32_t access_mask);
   Task<> finish_open(uint64_t node_id);
   Task<Status> add_created_handle(Upcall& upcall, const client::FileHandle& file,
                                   uint32_t access_mask, uint64_t handle);
@@ -60,16 +61,26 @@ class CacheOwner final : public client::ExternalCache {
   // Call it for a request that has opened the file with O_APPEND.
   void record_appender(const Upcall& upcall);
 
-  // Call these when a request arrives that holds the lock of the inode, that uses `handle`, or that
-  // may be a part of a truncating open.
+  // Call these when a request arrives that holds the lock of the inode exclusively, or that uses
+  // `handle`, before it waits for anything.
   void record_lock_holder(uint64_t node_id);
   void record_handle_use(uint64_t node_id, uint64_t handle);
-  void record_nested_request(Upcall& upcall);
+
+  // Returns the answer to a GETATTR from one of the Kernel's threads, which `seeks_end` or not. The
+  // view and the own writes may be waiting for that thread, so it is answered without them.
+  ThreadRole get_thread_role(pid_t thread_id) const {
+    return context_.kernel.get_thread_role(thread_id);
+  }
+  Task<Result<Attributes>> answer_own_thread(const Upcall& upcall, bool seeks_end);
+
+  // Makes the kernel ignore the attributes or the ACL in any other reply to such a thread. Returns
+  // false if it has no inode with `node_id`.
+  bool discard_replies(uint64_t node_id) { return context_.kernel.discard_replies(node_id); }
 
   // Call it for the attributes of a regular file in the reply to a GETATTR, or to a request that
   // `returns_entry`.
   // Returns the size to send.
-  uint64_t record_size_reply(uint64_t node_id, uint64_t size, pid_t thread_id, bool returns_entry);
+  uint64_t record_size_reply(Upcall& upcall, uint64_t node_id, uint64_t size, bool returns_entry);
 
   // Returns the current attributes of `file`, once the kernel's size is no smaller. If it
   // `seeks_end`, the size is no larger either.
@@ -106,16 +117,23 @@ class CacheOwner final : public client::ExternalCache {
   Task<Result<Attributes>> change_attributes(Upcall& upcall, InodeId file, bool truncates,
                                              Task<Result<MutationResult>> mutation);
 
-  // Each completes an own mutation. After the first, the kernel raises its size to `end_offset`.
-  // The second is for an OPEN with O_TRUNC that returns `handle`.
+  // Completes an own mutation, after whose reply the kernel raises its size to `end_offset`. For a
+  // hole punch or a clone, it also `clears_pages` in `changed_range`.
   Task<Status> finish_write(Upcall& upcall, const MutationResult& result, ByteRange changed_range,
-                            uint64_t end_offset);
-  Task<Status> finish_truncating_open(Upcall& upcall, const MutationResult& result,
-                                      uint64_t handle);
+                            uint64_t end_offset, bool clears_pages = false);
+
+  // The same for a FALLOCATE.
+  Task<Status> finish_allocation(Upcall& upcall, const MutationResult& result,
+                                 ByteRange punched_range, uint64_t end_offset);
+
+  // After a clone, the kernel discards each page that `range` touches, with any unsaved stores.
+  // Returns true if that can lose a store outside `range`.
+  bool may_clone_lose_stores(uint64_t node_id, ByteRange range) const;
 
   Task<Status> invalidate_files(std::span<const client::FileVersion> files) override;
   void record_view(Txid txid) override { restart_state_.record_view(txid); }
   void set_lease_deadline(MonotonicTime deadline) override;
+  void set_lease_lost(InodeId file, bool is_lost) override;
 
  private:
   using Inodes = std::vector<std::shared_ptr<CachedInode>>;
@@ -125,44 +143,33 @@ class CacheOwner final : public client::ExternalCache {
     std::optional<size_t> grant_index;  // While it is open for reading.
   };
 
-  struct Invalidation {
-    // True if an lseek that was answered earlier could return the new size.
-    bool is_visible_to_seek() const {
-      return inode->has_seek_reply() &&
-             version.attributes.size > inode->get_version().attributes.size;
-    }
-
-    std::shared_ptr<CachedInode> inode;
-    client::FileVersion version;
-  };
-
-  // What the replies have left in the kernel for a file that is not open.
-  struct ClosedNode {
-    uint64_t node_id = 0;
-    uint64_t max_size = 0;
-    std::optional<BindingReply> binding_reply;
-  };
-
   std::shared_ptr<CachedInode> find_inode(uint64_t node_id) const;
   Inodes list_inodes(InodeId file) const;
-  ClosedNode& get_closed_node(uint64_t node_id);
+  CachedInode& open_node(uint64_t node_id, const client::FileVersion& version);
+  void close_unused_node(uint64_t node_id);
+  Task<> refresh_for_anonymous_caller(uint64_t node_id, const Attributes& attributes);
+  SentReply track_reply(Upcall& upcall);
   Result<CachedInode*> add_handle(uint64_t node_id, const client::FileHandle& file,
                                   uint32_t access_mask);
-  void record_binding_reply(Upcall& upcall, BindingReply reply, bool truncates);
-
-  Task<> invalidate_inodes(std::span<const Invalidation> invalidations);
-  Task<> wait_for_seeks(std::span<const Invalidation> invalidations);
+  void record_late_reply(Upcall& upcall, LateReply reply, bool truncates = false);
 
   // cache_owner_writes.cc
   Inodes record_change(uint64_t node_id, const MutationResult& result, ByteRange changed_range,
                        bool changes_contents);
-  Task<Status> wait_for_change(Upcall& upcall, Inodes inodes);
+  static Task<> update_inodes(Inodes inodes);
   Task<Status> finish_buffered_write(MutationResult result);
+  Task<Status> refuse_inflated_offset(const Upcall& upcall, InodeId file);
+  Task<Result<MutationResult>> commit_attributes(uint64_t node_id, InodeId file, bool truncates,
+                                                 Task<Result<MutationResult>> mutation);
+  Task<Status> pass_blocked_view(Upcall& upcall, CachedInode& truncated_inode, uint64_t size);
+  Task<Status> hide_other_files(const CachedInode& truncated_inode);
+  Task<> recover_from_truncation(InodeId file);
   Task<> evict_served_pages();
 
   // cache_owner_fence.cc
   Task<> answer_blocked_call(std::unique_ptr<BlockedCall> call, MonotonicTime arrival_time);
   Task<bool> prepare_blocked_call(BlockedCall& call, MonotonicTime arrival_time);
+  Task<> suspend_files();
   Task<> suspend_during_lapses();
   Task<> end_old_grants();
   Task<> end_old_grant(RestartState::Grant grant);
@@ -175,7 +182,7 @@ class CacheOwner final : public client::ExternalCache {
   CacheContext context_;
   absl::flat_hash_map<uint64_t, OpenNode> open_nodes_;
   absl::btree_set<std::pair<InodeId, uint64_t>> node_ids_;  // Of `open_nodes_`, by file.
-  std::vector<ClosedNode> closed_nodes_;                    // By a hash; a collision evicts.
+  ClosedFiles closed_files_{context_.kernel, context_.replies};
   // The ended grants whose file was not opened since. True once a lookup may have given the node ID
   // to a new kernel inode.
   absl::flat_hash_map<uint64_t, bool> old_nodes_;

@@ -6,6 +6,7 @@ namespace {
 
 // Without a fence, each file that is open for reading must be suspended within this time.
 constexpr Duration kSuspensionLeadTime = 250ms;
+constexpr Duration kSuspensionTimePerFile = 2us;  // Adds up to as much again.
 
 }  // namespace
 
@@ -19,6 +20,13 @@ void CacheOwner::set_lease_deadline(MonotonicTime deadline) {
   context_.fence.set_deadline(deadline);
   context_.lower_unneeded_fence();
   context_.state_changed.notify_all();
+}
+
+void CacheOwner::set_lease_lost(InodeId file, bool is_lost) {
+  for (const auto& inode : list_inodes(file)) {
+    inode->set_lease_lost(is_lost && inode->is_readable());
+    if (!is_lost) inode->start_reduction();
+  }
 }
 
 Task<> CacheOwner::answer_blocked_call(std::unique_ptr<BlockedCall> call,
@@ -38,11 +46,7 @@ Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, MonotonicTime arr
   if (!inode || !inode->is_readable()) co_return true;
 
   const MonotonicTime deadline = context_.get_call_deadline();
-  if (inode->has_conflicting_reply()) {
-    // Its lseek proves that those replies were applied whose callers hold the inode's lock.
-    if (!co_await call.refresh_size()) co_return false;
-    if (inode->has_conflicting_reply()) inode->distrust_size();
-  }
+  if (!co_await inode->wait_for_late_writes(deadline)) co_return false;
   do {
     while (!context_.is_lease_valid()) {
       if (!co_await context_.runtime.wait_until(context_.state_changed, deadline)) co_return false;
@@ -52,10 +56,29 @@ Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, MonotonicTime arr
   co_return !inode->must_deny_call(kind, arrival_time);
 }
 
-// The sizes of files without an appender stay inflated afterwards, until a reply reduces them.
+// A thread for each file would take seconds, so only those that are busy get their own update.
+Task<> CacheOwner::suspend_files() {
+  Inodes inodes;
+  for (const auto& [file, node_id] : node_ids_) inodes.push_back(find_inode(node_id));
+  const auto list_idle_nodes = [&](bool needs_pages) {
+    std::erase_if(inodes, [](const auto& inode) { return !inode->prepare_suspension(); });
+    std::vector<uint64_t> node_ids;
+    for (const auto& inode : inodes) {
+      if (!needs_pages || inode->has_pages()) node_ids.push_back(inode->get_node_id());
+    }
+    return node_ids;
+  };
+  co_await context_.kernel.drop_all_pages(list_idle_nodes(/*needs_pages=*/true));
+  co_await context_.kernel.raise_all_sizes(list_idle_nodes(/*needs_pages=*/false), kInflatedSize);
+  for (const auto& inode : inodes) inode->finish_suspension();
+}
+
+// The sizes of files without an appender stay inflated afterwards, until a call needs them.
 Task<> CacheOwner::suspend_during_lapses() {
   const auto get_suspension_time = [this] {
-    return std::max(context_.lease_deadline, MonotonicTime()) - kSuspensionLeadTime;
+    const Duration file_time = kSuspensionTimePerFile * static_cast<int64_t>(open_nodes_.size());
+    return std::max(context_.lease_deadline, MonotonicTime()) - kSuspensionLeadTime -
+           std::min(file_time, kSuspensionLeadTime);
   };
   while (true) {
     while (context_.runtime.get_time() < get_suspension_time()) {
@@ -64,19 +87,14 @@ Task<> CacheOwner::suspend_during_lapses() {
           std::min(get_suspension_time(), context_.runtime.get_time() + 1h));
     }
     context_.is_suspended = true;
-    Inodes inodes;
-    for (const auto& [file, node_id] : node_ids_) inodes.push_back(find_inode(node_id));
-    for (const auto& inode : inodes) inode->record_version(inode->get_version());
-    TaskScope scope;
-    scope.spawn(visit_concurrently(inodes.size(),
-                                   [&](size_t index) { return inodes[index]->update_kernel(); }));
+    co_await suspend_files();
     while (context_.runtime.get_time() >= get_suspension_time()) {
       co_await context_.state_changed.wait();
     }
     context_.is_suspended = false;
     for (const auto& [file, node_id] : node_ids_) {
       const auto inode = find_inode(node_id);
-      inode->restore_append_offset(inode->get_appender());
+      if (const auto appender = inode->get_appender()) inode->start_reduction(*appender);
     }
     context_.state_changed.notify_all();
   }

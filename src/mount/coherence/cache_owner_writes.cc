@@ -2,13 +2,16 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
+#include "client/routing/query_answer.h"
 #include "mount/coherence/cache_owner.h"
+#include "mount/coherence/run_until.h"
 
 namespace quorumfs::mount {
 namespace {
 
 // In Linux 6.12, a page can be dropped while a copy of it is still on its way to the daemon.
 constexpr Duration kEvictionDelay = 100ms;
+constexpr Duration kBlockedDropTimeout = 8s;
 
 client::FileVersion get_result_version(const MutationResult& result) {
   return {result.txid, result.attributes.value_or(Attributes())};
@@ -35,13 +38,8 @@ CacheOwner::Inodes CacheOwner::record_change(uint64_t node_id, const MutationRes
   return inodes;
 }
 
-Task<Status> CacheOwner::wait_for_change(Upcall& upcall, Inodes inodes) {
-  for (const auto& inode : inodes) {
-    co_await inode->update_or_fence();
-    if (inode->has_conflicting_open()) co_await inode->update_after_replies();
-    inode->record_acknowledgement();
-  }
-  co_return co_await wait_for_view(upcall);
+Task<> CacheOwner::update_inodes(Inodes inodes) {
+  for (const auto& inode : inodes) co_await inode->update_or_fence();
 }
 
 Task<Status> CacheOwner::wait_for_view(Upcall& upcall) {
@@ -50,17 +48,30 @@ Task<Status> CacheOwner::wait_for_view(Upcall& upcall) {
 }
 
 Task<Status> CacheOwner::finish_buffered_write(MutationResult result) {
+  co_await update_inodes(record_change(0, result, {}, true));
   Upcall upcall;
-  co_return co_await wait_for_change(upcall, record_change(0, result, {}, true));
+  co_return co_await wait_for_view(upcall);
+}
+
+// An append begins at the kernel's size, and leaves its descriptor's offset there. No reply can
+// change that, so the caller must repeat the write once the size is restored.
+Task<Status> CacheOwner::refuse_inflated_offset(const Upcall& upcall, InodeId file) {
+  Upcall seek{upcall.node_id, upcall.thread_id};
+  const Result<Attributes> attributes = co_await get_attributes(seek, file, /*seeks_end=*/true);
+  record_lock_holder(upcall.node_id);  // No lseek follows.
+  if (attributes.has_error(ErrorCode::timeout)) {
+    co_return make_error(ErrorCode::no_quorum, "the write was not sent: {}", attributes.error());
+  }
+  co_return QFS_CO_TRY(attributes).size >= kInflatedSize ? Status() : ErrorCode::interrupted;
 }
 
 Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data,
                                     bool appends, bool may_buffer) {
   const auto inode = find_inode(upcall.node_id);
-  inode->record_lock_holder();
-  if (!appends && offset >= kInflatedSize && offset <= inode->get_max_size() &&
-      inode->get_version().attributes.size < kInflatedSize && !context_.fence.is_available()) {
-    co_return make_error(ErrorCode::no_quorum, "RWF_APPEND began while the lease had lapsed");
+  context_.replies.record_request(upcall.thread_id);
+  inode->record_lock_holder(/*is_exclusive=*/appends);
+  if (inode->take_inflated_offset(offset, appends)) {
+    QFS_CO_TRY(co_await refuse_inflated_offset(upcall, file.handle->get_inode()));
   }
   if (PageWriter* writer = inode->get_page_writer()) co_await writer->wait_for_commits();
   co_await inode->wait_for_refresh();
@@ -69,6 +80,7 @@ Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t off
     co_await write_buffers_.flush_buffer(file.handle->get_inode());
   } else if (co_await write_buffers_.buffer_write(
                  file, appends ? std::nullopt : std::optional(offset), data.view())) {
+    co_await inode->wait_for_fetches(end_offset);
     inode->expect_size(end_offset);
     co_return {};
   }
@@ -81,69 +93,154 @@ Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t off
                                .is_open = true};
   const MutationResult result =
       QFS_CO_TRY(co_await context_.client.mutate_file(*file.handle, write, std::move(data)));
-  const Status status = co_await finish_write(
+  co_return co_await finish_write(
       upcall, result, result.offset == offset ? ByteRange{offset, end_offset} : kWholeFile,
       end_offset);
-  if (appends && offset >= kInflatedSize && !context_.is_suspended) {
-    inode->restore_append_offset(upcall.thread_id);
-  }
-  co_return status;
 }
 
 Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& result,
-                                      ByteRange changed_range, uint64_t end_offset) {
+                                      ByteRange changed_range, uint64_t end_offset,
+                                      bool clears_pages) {
   const auto inode = find_inode(upcall.node_id);
+  co_await inode->wait_for_fetches(end_offset);
   inode->expect_size(end_offset);
-  QFS_CO_TRY(
-      co_await wait_for_change(upcall, record_change(upcall.node_id, result, changed_range, true)));
+  co_await update_inodes(record_change(upcall.node_id, result, changed_range, true));
+  QFS_CO_TRY(co_await wait_for_view(upcall));
   // The file may have been truncated since, or an append may have begun at too large a size.
   while (inode->is_readable() && inode->may_expose_padding(end_offset)) {
     inode->record_stale_pages(kWholeFile);
     co_await inode->update_kernel();
   }
   inode->expect_size(end_offset);  // Again, because a refresh may have reset the bounds.
-  if (inode->is_readable()) {
-    record_binding_reply(upcall, {BindingReply::Kind::write, end_offset}, /*truncates=*/false);
+  record_late_reply(upcall, {LateReply::Kind::write, end_offset});
+  if (clears_pages && inode->is_mappable()) {
+    record_late_reply(upcall, {LateReply::Kind::pages, inode->get_version().attributes.size});
   }
   co_return {};
 }
 
+// A caller that raises the size itself goes on to remove the pages between the two sizes.
+Task<Status> CacheOwner::finish_allocation(Upcall& upcall, const MutationResult& result,
+                                           ByteRange punched_range, uint64_t end_offset) {
+  const auto inode = find_inode(upcall.node_id);
+  if (inode->is_mappable() && inode->may_have_smaller_size(end_offset)) {
+    co_await inode->wait_for_fetches(end_offset);
+    co_await update_inodes(record_change(upcall.node_id, result, punched_range, true));
+    QFS_CO_TRY(co_await wait_for_view(upcall));
+  }
+  co_return co_await finish_write(upcall, result, punched_range, end_offset,
+                                  /*clears_pages=*/!punched_range.is_empty());
+}
+
+bool CacheOwner::may_clone_lose_stores(uint64_t node_id, ByteRange range) const {
+  const auto inode = find_inode(node_id);
+  if (!inode || !inode->is_mappable()) return false;
+  const uint64_t page_size = context_.kernel.get_page_size();
+  return range.begin % page_size != 0 ||
+         (range.end % page_size != 0 && range.end < inode->get_version().attributes.size);
+}
+
 // The request does not wait for its own kernel inode, whose pages the kernel drops by itself.
+Task<Result<MutationResult>> CacheOwner::commit_attributes(uint64_t node_id, InodeId file,
+                                                           bool truncates,
+                                                           Task<Result<MutationResult>> mutation) {
+  if (has_early_writes(file)) co_await flush_writes(file);
+  const MutationResult result = QFS_CO_TRY(co_await mutation);
+  Inodes inodes = record_change(node_id, result, {}, truncates);
+  std::erase(inodes, find_inode(node_id));
+  for (const auto& inode : inodes) inode->start_reduction();
+  co_await update_inodes(std::move(inodes));
+  co_return result;
+}
+
+// Until the reply to a truncation, the kernel writes no page of its file back, and so drops no
+// dirty one. Without a fence, whatever needs that drop must wait for the reply.
 Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId file, bool truncates,
                                                        Task<Result<MutationResult>> mutation) {
+  context_.replies.record_request(upcall.thread_id);
   record_lock_holder(upcall.node_id);
   const auto truncated_inode = truncates ? find_inode(upcall.node_id) : nullptr;
   if (truncated_inode) truncated_inode->set_truncating(true);
   const absl::Cleanup finish_truncation = [&] {
     if (truncated_inode) truncated_inode->set_truncating(false);
   };
-  if (has_early_writes(file)) co_await flush_writes(file);
-  const MutationResult result = QFS_CO_TRY(co_await mutation);
-  Inodes inodes = record_change(upcall.node_id, result, {}, truncates);
-  std::erase(inodes, find_inode(upcall.node_id));
-  for (const auto& inode : inodes) inode->start_reduction();
-  QFS_CO_TRY(co_await wait_for_change(upcall, std::move(inodes)));
+  const bool may_block_drop = truncated_inode && !context_.fence.is_available();
+  auto commit = commit_attributes(upcall.node_id, file, truncates, std::move(mutation));
+  std::optional<Result<MutationResult>> outcome;
+  if (may_block_drop && !context_.client.is_lagging()) {
+    // Two hosts can wait for each other. The first to give up releases the other.
+    const Duration timeout =
+        context_.runtime.get_random().draw_duration(kBlockedDropTimeout / 2, kBlockedDropTimeout);
+    outcome =
+        co_await run_until(std::move(commit), truncated_inode->wait_for_blocked_drop(timeout));
+  } else {
+    outcome = co_await commit;
+  }
+  if (!outcome) {
+    tasks_.spawn(recover_from_truncation(file));
+    co_return make_error(ErrorCode::timeout,
+                         "the truncation may have run, but held back an update: inode={}", file);
+  }
+  const MutationResult result = QFS_CO_TRY(std::move(*outcome));
   Attributes attributes = QFS_CO_TRY(client::get_result_attributes(result));
+  if (may_block_drop && !context_.client.is_view_current()) {
+    QFS_CO_TRY(co_await pass_blocked_view(upcall, *truncated_inode, attributes.size));
+  }
+  QFS_CO_TRY(co_await wait_for_view(upcall));
   if (!S_ISREG(attributes.mode)) co_return attributes;
   if (const auto inode = find_inode(upcall.node_id)) {
     inode->record_version(get_result_version(result));  // It may have been opened since.
-    // The reply to that open would undo this one.
-    if (truncates && inode->has_conflicting_open()) co_await inode->wait_briefly_for_replies();
-    attributes.size = inode->get_reply_size();
+    attributes.size = QFS_CO_TRY(co_await inode->prepare_attribute_reply());
   }
   if (old_nodes_.contains(upcall.node_id)) attributes.size = kInflatedSize;
-  record_binding_reply(upcall, {BindingReply::Kind::attributes, attributes.size}, truncates);
+  record_late_reply(upcall, {LateReply::Kind::attributes, attributes.size}, truncates);
   co_return attributes;
 }
 
-Task<Status> CacheOwner::finish_truncating_open(Upcall& upcall, const MutationResult& result,
-                                                uint64_t handle) {
-  Inodes inodes = record_change(upcall.node_id, result, {}, true);
-  std::erase(inodes, find_inode(upcall.node_id));
-  QFS_CO_TRY(co_await wait_for_change(upcall, std::move(inodes)));
-  record_binding_reply(upcall, {.kind = BindingReply::Kind::open, .handle = handle},
-                       /*truncates=*/true);
+// Waits for the view, unless that waits for this truncation. Then no other file may show anything
+// until the view is current, and the caller must drop this file's pages before it returns.
+Task<Status> CacheOwner::pass_blocked_view(Upcall& upcall, CachedInode& truncated_inode,
+                                           uint64_t size) {
+  std::optional<Status> status =
+      co_await run_until(wait_for_view(upcall), truncated_inode.wait_for_blocked_drop({}));
+  if (status) co_return *status;
+  status = co_await run_until(hide_other_files(truncated_inode),
+                              truncated_inode.wait_for_blocked_drop(kBlockedDropTimeout));
+  if (!status) {
+    co_return make_error(ErrorCode::timeout, "the truncation ran, but held back the view");
+  }
+  // It does so if the reply changes the size.
+  co_await truncated_inode.raise_size(
+      std::max(size, truncated_inode.get_version().attributes.size) + 1);
   co_return {};
+}
+
+Task<Status> CacheOwner::hide_other_files(const CachedInode& truncated_inode) {
+  Inodes inodes;
+  for (const auto& [file, node_id] : node_ids_) {
+    if (node_id != truncated_inode.get_node_id()) inodes.push_back(find_inode(node_id));
+  }
+  const absl::Cleanup restore_sizes = [&] {
+    for (const auto& inode : inodes) inode->start_reduction();
+  };
+  co_await visit_concurrently(inodes.size(), [&](size_t index) -> Task<> {
+    CachedInode& inode = *inodes[index];
+    while (inode.is_readable() && inode.may_have_smaller_size(kInflatedSize)) {
+      inode.request_size(kInflatedSize);
+      co_await inode.update_kernel();
+    }
+  });
+  co_return {};
+}
+
+// No recall reports an own change.
+Task<> CacheOwner::recover_from_truncation(InodeId file) {
+  auto response = co_await context_.client.send_query({.query = query::GetAttributes{{file}}});
+  const Txid txid = response ? response->txid : 0;
+  if (const auto attributes = client::take_answer<Attributes>(std::move(response))) {
+    const client::FileVersion version{txid, *attributes};
+    std::ignore = co_await invalidate_files({&version, 1});
+  }
 }
 
 Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint64_t offset,
@@ -163,7 +260,7 @@ Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint6
                                        writer.add_change(file, change_offset, bytes);
                                      });
   context_.pages_served.notify_all();
-  co_await writer.wait_unless_dropping();
+  co_await writer.wait_before_reply();
 }
 
 Status CacheOwner::take_write_status(uint64_t node_id) {

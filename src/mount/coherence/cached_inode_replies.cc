@@ -1,4 +1,4 @@
-// How a CachedInode learns that the kernel has applied its binding replies.
+// How a CachedInode learns that the callers of its late replies have finished.
 #include <absl/algorithm/container.h>
 
 #include "mount/coherence/cached_inode.h"
@@ -6,177 +6,203 @@
 namespace quorumfs::mount {
 namespace {
 
-constexpr Duration kMinCheckInterval = 1ms;
+using Kind = LateReply::Kind;
+
+constexpr Duration kMinCheckInterval = 250us;
 constexpr Duration kMaxCheckInterval = 16ms;
-constexpr Duration kMaxFencedCheckInterval = 1s;
-// A reply cannot be awaited for ever: /proc may not show its caller, and that may
-// itself wait for a READ that waits for the reply.
-constexpr Duration kMaxApplyTime = 1s;
-constexpr Duration kBriefWaitTime = 100ms;
+// Beyond it, the replies to writes are no longer told apart by their threads.
+constexpr size_t kMaxReplyCount = 32;
 
 }  // namespace
 
-void CachedInode::record_binding_reply(BindingReply reply, bool truncates) {
+void CachedInode::record_late_reply(LateReply reply, bool truncates) {
   if (truncates) {
     // The kernel drops the pages itself, and discards the replies to earlier requests.
     min_size_ = max_size_ = reply.size;
     requested_size_ = 0;
     shown_version_ = version_;
   }
-  if (reply.kind != BindingReply::Kind::write) widen_bounds(reply.size);
-  const bool is_outdated = reply.kind == BindingReply::Kind::open && is_conflicting(reply);
-  binding_replies_.push_back(std::move(reply));
-  start_watching_replies();
-  if (is_outdated) record_acknowledgement();
-}
-
-bool CachedInode::is_conflicting(const BindingReply& reply) const {
-  if (!is_readable()) return false;
-  const uint64_t size = get_target_size();
-  return reply.kind == BindingReply::Kind::write ? reply.size > size : reply.size != size;
-}
-
-bool CachedInode::has_conflicting_reply() const {
-  return absl::c_any_of(binding_replies_, [this](auto& reply) { return is_conflicting(reply); });
-}
-
-bool CachedInode::has_conflicting_open() const {
-  return absl::c_any_of(binding_replies_, [this](const BindingReply& reply) {
-    return reply.kind == BindingReply::Kind::open && is_conflicting(reply);
+  if (reply.kind != Kind::write && reply.kind != Kind::seek) widen_bounds(reply.size);
+  // A reply that conflicts is left to the check below, which may adopt another version.
+  const bool has_many_replies = late_replies_.size() >= kMaxReplyCount;
+  retire_replies([&](LateReply& other) {
+    return !is_conflicting(other) &&
+           (context_.replies.is_superseded(other) ||
+            (has_many_replies && other.is_fetch() && context_.replies.has_finished(other)));
   });
-}
-
-void CachedInode::record_seek_reply(SentReply reply) {
-  seek_reply_ = std::move(reply);
-  seek_reply_time_ = context_.runtime.get_time();
-}
-
-// The reply has the kernel's own size, so its caller waits for no page before it returns.
-void CachedInode::check_seek_reply() {
-  if (!seek_reply_) return;
-  const ReplyState state = context_.kernel.check_reply(*seek_reply_);
-  if (state == ReplyState::pending) return;
-  if (!*seek_reply_->is_written) seek_reply_time_ = context_.runtime.get_time();
-  if (state != ReplyState::unobservable ||
-      context_.runtime.get_time() >= seek_reply_time_ + kBriefWaitTime) {
-    seek_reply_.reset();
+  pid_t& thread_id = reply.progress.thread_id;
+  has_anonymous_callers_ |= thread_id == kAnonymousThreadId;
+  if (reply.kind == Kind::write && late_replies_.size() >= kMaxReplyCount) {
+    thread_id = kAnonymousThreadId;
   }
+  const auto same = absl::c_find_if(late_replies_, [&](const LateReply& other) {
+    return reply.kind == Kind::write && other.kind == Kind::write &&
+           thread_id == kAnonymousThreadId && other.progress.thread_id == thread_id;
+  });
+  if (same == late_replies_.end()) {
+    late_replies_.push_back(std::move(reply));
+  } else {
+    same->size = std::max(same->size, reply.size);
+  }
+  check_conflicting_replies();
 }
 
-void CachedInode::record_lock_holder() {
-  seek_reply_.reset();
+void CachedInode::record_lock_holder(bool is_exclusive) {
   has_unapplied_extension_ = false;
-  retire_replies([](const BindingReply& reply) { return reply.kind != BindingReply::Kind::open; });
+  retire_replies([&](const LateReply& reply) {
+    if (reply.kind == Kind::create) return reply.entry_count == 1;
+    return reply.kind == Kind::write ? is_exclusive : !reply.is_fetch();
+  });
 }
 
 void CachedInode::record_handle_use(uint64_t handle) {
-  retire_replies([handle](const BindingReply& reply) { return reply.handle == handle; });
+  retire_replies([handle](const LateReply& reply) { return reply.handle == handle; });
 }
 
-std::shared_ptr<WriteFlag> CachedInode::prolong_open(pid_t thread_id) {
-  for (BindingReply& reply : binding_replies_) {
-    if (reply.kind != BindingReply::Kind::open || reply.progress.thread_id != thread_id) continue;
-    return reply.progress.is_written = std::make_shared<WriteFlag>();
-  }
-  return nullptr;
+bool CachedInode::has_hold() const {
+  return absl::c_any_of(late_replies_, [](auto& reply) { return reply.kind != Kind::write; });
 }
 
-// A conflicting reply may have undone an update.
-void CachedInode::retire_replies(absl::FunctionRef<bool(BindingReply&)> is_applied) {
-  bool has_conflict = false;
-  const auto retire_reply = [&](BindingReply& reply) {
-    if (!is_applied(reply)) return false;
-    if (!is_conflicting(reply)) return true;
-    has_conflict = true;
-    widen_bounds(reply.size);
-    if (reply.size > get_target_size()) record_stale_pages(kWholeFile);
-    return true;
-  };
-  binding_replies_.erase(
-      std::remove_if(binding_replies_.begin(), binding_replies_.end(), retire_reply),
-      binding_replies_.end());
-  if (!has_conflict) return;
-  start_update();
-  state_changed_.notify_all();
+bool CachedInode::is_held_against(const client::FileVersion& version) const {
+  return is_readable() && absl::c_any_of(late_replies_, [&](const LateReply& reply) {
+           return reply.kind == Kind::pages ||
+                  (reply.kind != Kind::write && reply.size != version.attributes.size);
+         });
 }
 
-void CachedInode::check_conflicting_replies() {
-  retire_replies([this](BindingReply& reply) {
-    if (!is_conflicting(reply)) return false;
-    const ReplyState state = context_.kernel.check_reply(reply.progress);
-    // Only these callers set the size before they can sleep.
-    if (state == ReplyState::blocked) return reply.kind == BindingReply::Kind::attributes;
-    if (state != ReplyState::unobservable) return state == ReplyState::applied;
-    if (context_.fence.is_available() && reply.kind != BindingReply::Kind::open) {
-      start_seek(kAnonymousThreadId);
-    }
-    return !context_.fence.is_available() &&
-           context_.runtime.get_time() >= reply.send_time + kMaxApplyTime;
+bool CachedInode::is_conflicting(const LateReply& reply) const {
+  if (!is_readable()) return false;
+  if (reply.kind == Kind::write) return reply.size > get_target_size();
+  return deferred_version_ || reply.size != std::max(get_target_size(), requested_size_);
+}
+
+bool CachedInode::is_awaiting_callers() const {
+  return absl::c_any_of(late_replies_, [this](const LateReply& reply) {
+    return reply.kind != Kind::write && is_conflicting(reply);
   });
 }
 
-void CachedInode::start_watching_replies() {
+bool CachedInode::has_late_write() const {
+  return absl::c_any_of(late_replies_, [this](const LateReply& reply) {
+    return reply.kind == Kind::write && is_conflicting(reply);
+  });
+}
+
+Task<> CachedInode::wait_for_callers() {
+  const uint64_t release_count = release_count_;
   check_conflicting_replies();
-  if (!has_conflicting_reply()) return;
-  reply_deadline_ = binding_replies_.back().send_time + kMaxApplyTime;
-  if (std::exchange(is_watching_replies_, true)) return;
-  context_.add_fence_holder();
-  context_.tasks.spawn(watch_replies(shared_from_this()));
+  while (release_count_ == release_count && is_awaiting_callers()) co_await state_changed_.wait();
 }
 
-bool CachedInode::is_awaiting_replies() const {
-  return is_watching_replies_ && context_.runtime.get_time() < reply_deadline_;
+Task<> CachedInode::wait_until_awaiting_callers() {
+  while (!is_awaiting_callers()) co_await conflicts_changed_.wait();
 }
 
-Task<> CachedInode::wait_for_unfenced_replies() {
-  while (is_awaiting_replies() && !context_.fence.is_available()) {
-    co_await context_.runtime.wait_until(state_changed_, reply_deadline_);
+Task<bool> CachedInode::wait_for_late_writes(MonotonicTime deadline) {
+  while (has_late_write()) {
+    if (!co_await context_.runtime.wait_until(state_changed_, deadline)) co_return false;
+  }
+  co_return true;
+}
+
+Task<> CachedInode::wait_for_fetches(uint64_t size) {
+  const auto is_in_conflict = [&](const LateReply& reply) {
+    return is_readable() && reply.is_fetch() && reply.size < size;
+  };
+  while (true) {
+    retire_replies([&](LateReply& reply) {
+      return is_in_conflict(reply) && context_.replies.has_finished(reply);
+    });
+    if (absl::c_none_of(late_replies_, is_in_conflict)) co_return;
+    co_await context_.runtime.sleep_for(kMinCheckInterval);
   }
 }
 
-Task<> CachedInode::wait_briefly_for_replies() {
-  const MonotonicTime deadline =
-      std::min(reply_deadline_, context_.runtime.get_time() + kBriefWaitTime);
-  while (is_watching_replies_ && context_.runtime.get_time() < deadline) {
-    co_await context_.runtime.wait_until(state_changed_, deadline);
-  }
-}
-
-// The fence cannot do that repair in time for a copy_file_range that it does not recognize.
-Task<> CachedInode::update_after_replies() {
-  if (!is_awaiting_replies()) co_return;
-  co_await wait_briefly_for_replies();
-  if (!has_conflicting_reply()) co_return;
-  distrust_size();
-  co_await update_or_fence();
-}
-
-void CachedInode::record_acknowledgement() {
-  if (is_watching_replies_) undersized_time_ = MonotonicTime::max();
-}
-
-Task<> CachedInode::watch_replies(std::shared_ptr<CachedInode> /*self*/) {
-  const Duration max_interval =
-      context_.fence.is_available() ? kMaxFencedCheckInterval : kMaxCheckInterval;
-  Duration interval = kMinCheckInterval;
-  // The round that repairs the effect of the last retired reply.
-  for (uint64_t round_count = 0;;) {
-    if (has_conflicting_reply()) {
-      co_await context_.runtime.wait_for(state_changed_, interval);
-      interval = std::min(2 * interval, max_interval);
-      check_conflicting_replies();
-      round_count = 0;
-      continue;
+void CachedInode::retire_replies(absl::FunctionRef<bool(LateReply&)> has_finished) {
+  if (late_replies_.empty() && !deferred_version_) return;
+  bool has_changed = false;
+  const auto retire_reply = [&](LateReply& reply) {
+    if (!has_finished(reply)) return false;
+    // A reply that was not sent for this version may have undone an update.
+    if (reply.kind == Kind::attributes || reply.kind == Kind::create) widen_bounds(reply.size);
+    if (!is_conflicting(reply)) return true;
+    has_changed = true;
+    if (reply.kind == Kind::write) raise_max_size(reply.size);
+    if (reply.size > get_target_size()) record_stale_pages(kWholeFile);
+    return true;
+  };
+  late_replies_.erase(std::remove_if(late_replies_.begin(), late_replies_.end(), retire_reply),
+                      late_replies_.end());
+  if (!is_awaiting_callers()) {
+    ++release_count_;
+    if (deferred_version_) {
+      has_changed = true;
+      adopt_version(*std::exchange(deferred_version_, nullptr));
+      record_stale_pages(kWholeFile);
     }
-    if (round_count == 0) round_count = started_round_count_ + 1;
-    start_update();
-    if (!is_updating_ || finished_round_count_ >= round_count) break;
-    co_await state_changed_.wait();
+  }
+  if (!has_changed) return;
+  read_deadline_.reset();
+  start_update();
+  update_page_writer();
+  conflicts_changed_.notify_all();
+  check_conflicting_replies();
+}
+
+void CachedInode::check_conflicting_replies() {
+  retire_replies([this](LateReply& reply) {
+    return is_conflicting(reply) && context_.replies.has_finished(reply);
+  });
+  if (has_late_write() && !std::exchange(is_fencing_writes_, true)) {
+    context_.add_fence_holder();
+    context_.tasks.spawn(fence_late_writes(shared_from_this()));
+  }
+  if (is_awaiting_callers()) {
+    update_page_writer();
+    conflicts_changed_.notify_all();
+    if (!page_reads_.empty()) context_.state_changed.notify_all();
+  }
+  if ((is_awaiting_callers() || has_late_write()) && !std::exchange(is_watching_replies_, true)) {
+    context_.tasks.spawn(watch_replies(shared_from_this()));
+  }
+}
+
+void CachedInode::start_seek(pid_t thread_id) {
+  if (std::exchange(is_seeking_, true)) return;
+  const FileUser user{thread_id, to_underlying(version_.attributes.inode)};
+  context_.kernel.start_seek(node_id_, user, [self = weak_from_this()] {
+    if (const auto inode = self.lock()) inode->is_seeking_ = false;
+  });
+}
+
+// /proc cannot tell whether a running thread has finished, and does not show every thread. The
+// GETATTR of an lseek holds the inode's lock, and so is a proof for all that hold it too.
+Task<> CachedInode::watch_replies(std::shared_ptr<CachedInode> /*self*/) {
+  for (Duration interval = kMinCheckInterval; is_awaiting_callers() || has_late_write();
+       interval = std::min(2 * interval, kMaxCheckInterval)) {
+    const auto reply = absl::c_find_if(late_replies_, [this](const LateReply& each) {
+      return !each.is_fetch() && is_conflicting(each);
+    });
+    if (reply != late_replies_.end()) start_seek(reply->progress.thread_id);
+    // The caller may have undone the inflation, and then wait for a READ until the outage ends.
+    if (context_.is_suspended && is_awaiting_callers()) {
+      min_size_ = 0;
+      start_update();
+    }
+    co_await context_.runtime.wait_for(conflicts_changed_, interval);
+    check_conflicting_replies();
   }
   is_watching_replies_ = false;
-  if (undersized_time_ == MonotonicTime::max()) undersized_time_ = context_.runtime.get_time();
+  update_page_writer();
+}
+
+Task<> CachedInode::fence_late_writes(std::shared_ptr<CachedInode> /*self*/) {
+  do {
+    while (has_late_write()) co_await state_changed_.wait();
+    co_await finish_round();
+  } while (has_late_write());
+  is_fencing_writes_ = false;
   context_.remove_fence_holder();
-  state_changed_.notify_all();
   start_reduction();
 }
 

@@ -17,10 +17,14 @@ std::optional<Node> EntryTable::find_any_node(InodeId inode) const {
   return assignment->first;
 }
 
-std::optional<Node> EntryTable::find_node(const Entry& entry, InodeId inode) const {
+std::optional<Node> EntryTable::find_node(const Entry& entry) const {
   const auto node = nodes_.find(entry);
-  if (node == nodes_.end() || node->second.inode != inode) return std::nullopt;
-  return node->second;
+  return node == nodes_.end() ? std::nullopt : std::optional(node->second);
+}
+
+std::optional<Node> EntryTable::find_node(const Entry& entry, InodeId inode) const {
+  const std::optional<Node> node = find_node(entry);
+  return node && node->inode == inode ? node : std::nullopt;
 }
 
 std::vector<EntryTable::Entry> EntryTable::list_other_entries(const Node& node,

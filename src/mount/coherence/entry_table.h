@@ -25,7 +25,8 @@ class EntryTable {
   // Returns one of the nodes that the table holds for `inode`.
   std::optional<Node> find_any_node(InodeId inode) const;
 
-  // Returns the node that was last assigned to `entry`, if it is one of `inode`.
+  // Return the node that was last assigned to `entry`, the second only if it is one of `inode`.
+  std::optional<Node> find_node(const Entry& entry) const;
   std::optional<Node> find_node(const Entry& entry, InodeId inode) const;
 
   // Returns all entries but `entry` under which a rename in progress may have found `node`.

@@ -33,6 +33,13 @@ std::vector<ByteRange> PageWriter::Block::list_runs() const {
   return runs;
 }
 
+void PageWriter::Block::apply_changes(uint64_t bytes_offset, std::span<char> bytes) const {
+  const uint64_t end = std::min(offset + data.size(), bytes_offset + bytes.size());
+  for (uint64_t position = std::max(offset, bytes_offset); position < end; ++position) {
+    if (is_changed[position - offset]) bytes[position - bytes_offset] = data[position - offset];
+  }
+}
+
 // A change lies within one page, and so within one block.
 void PageWriter::add_change(client::FileHandle& file, uint64_t offset, std::string_view bytes) {
   Block& block = blocks_[offset / kMaxChunkSize];
@@ -42,9 +49,20 @@ void PageWriter::add_change(client::FileHandle& file, uint64_t offset, std::stri
   state_changed_.notify_all();
 }
 
-void PageWriter::set_dropping(bool is_dropping) {
-  is_dropping_ = is_dropping;
-  state_changed_.notify_all();
+void PageWriter::set_mode(Mode mode) {
+  if (std::exchange(mode_, mode) != mode) state_changed_.notify_all();
+}
+
+void PageWriter::apply_changes(uint64_t offset, std::span<char> bytes) const {
+  for (const Block& block : committed_blocks_) block.apply_changes(offset, bytes);
+  for (const auto& [index, block] : batch_) block.apply_changes(offset, bytes);
+  for (const auto& [index, block] : blocks_) block.apply_changes(offset, bytes);
+}
+
+void PageWriter::set_base_version(const client::FileVersion& version) {
+  base_version_ = version;
+  std::erase_if(committed_blocks_,
+                [&](const Block& block) { return !is_newer(block.version, version); });
 }
 
 Task<> PageWriter::wait_for_commits() {
@@ -52,21 +70,24 @@ Task<> PageWriter::wait_for_commits() {
   while (finished_batch_count_ < batch_count) co_await state_changed_.wait();
 }
 
-Task<> PageWriter::wait_unless_dropping() {
+Task<> PageWriter::wait_before_reply() {
   const uint64_t batch_count = started_batch_count_ + (blocks_.empty() ? 0 : 1);
-  while (finished_batch_count_ < batch_count && !is_dropping_) co_await state_changed_.wait();
+  while (finished_batch_count_ < batch_count && mode_ == Mode::commit)
+    co_await state_changed_.wait();
 }
 
 // The last block goes first, because programs tend to publish their changes in a header.
 Task<> PageWriter::commit_batches() {
   while (!blocks_.empty()) {
-    while (is_dropping_ && blocks_.size() < kMaxCollectedBlockCount) {
+    while (mode_ == Mode::collect && blocks_.size() < kMaxCollectedBlockCount) {
       co_await state_changed_.wait();
     }
     ++started_batch_count_;
-    for (auto batch = std::exchange(blocks_, {}); !batch.empty(); batch.erase(batch.begin())) {
-      const Status status = co_await commit_block(batch.begin()->second);
+    for (batch_ = std::exchange(blocks_, {}); !batch_.empty(); batch_.erase(batch_.begin())) {
+      Block& block = batch_.begin()->second;
+      const Status status = co_await commit_block(block);
       if (status_) status_ = status;
+      if (is_newer(block.version, base_version_)) committed_blocks_.push_back(std::move(block));
     }
     ++finished_batch_count_;
     state_changed_.notify_all();
@@ -104,14 +125,18 @@ Task<Status> PageWriter::commit_merged_block(Block& block) {
   co_return co_await commit_run(block, {0, block.data.size()}, current.version.txid);
 }
 
-Task<Status> PageWriter::commit_run(const Block& block, ByteRange run, Txid unchanged_since_txid) {
+Task<Status> PageWriter::commit_run(Block& block, ByteRange run, Txid unchanged_since_txid) {
   const operation::Write write{.location = block.file->get_location(),
                                .offset = block.offset + run.begin,
                                .is_open = true,
                                .unchanged_since_txid = unchanged_since_txid};
   Buffer bytes =
       Buffer::copy_from(std::string_view(block.data).substr(run.begin, run.end - run.begin));
-  on_commit_(QFS_CO_TRY(co_await client_.mutate_file(*block.file, write, std::move(bytes))));
+  const MutationResult result =
+      QFS_CO_TRY(co_await client_.mutate_file(*block.file, write, std::move(bytes)));
+  const client::FileVersion version{result.txid, result.attributes.value_or(Attributes())};
+  if (is_newer(version, block.version)) block.version = version;
+  on_commit_(result);
   co_return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,11 +12,27 @@
 
 namespace quorumfs::mount {
 
+// A file can change several times in one transaction.
+inline bool is_newer(const client::FileVersion& version, const client::FileVersion& other) {
+  return std::tie(version.txid, version.attributes.change_time) >
+         std::tie(other.txid, other.attributes.change_time);
+}
+
 // Commits the bytes that were stored through the shared mappings of one kernel inode, and no
 // others. See journal/mapped-pages.md.
 class PageWriter {
  public:
   using ResultHandler = absl::AnyInvocable<void(const MutationResult&)>;
+
+  enum class Mode : uint8_t {
+    commit,
+    // A write-back is answered before its commit, which may wait for another host's update, which
+    // may wait for this host's.
+    answer_early,
+    // The same during a drop, which writes back one page at a time. The changes are also collected,
+    // so that other hosts see those within kMaxChunkSize bytes at once.
+    collect,
+  };
 
   PageWriter(client::Client& client, WriteBuffers& write_buffers, ResultHandler on_commit)
       : client_(client), write_buffers_(write_buffers), on_commit_(std::move(on_commit)) {}
@@ -24,16 +41,17 @@ class PageWriter {
   // later wait_for_commits returns.
   void add_change(client::FileHandle& file, uint64_t offset, std::string_view bytes);
 
-  // A drop writes back one page at a time. While one is in progress, changes are collected, so that
-  // other hosts see those within kMaxChunkSize bytes at once.
-  void set_dropping(bool is_dropping);
+  void set_mode(Mode mode);
+
+  // Applies the changes that the base version may lack to `bytes`, which it has at `offset`.
+  void apply_changes(uint64_t offset, std::span<char> bytes) const;
+  void set_base_version(const client::FileVersion& version);
 
   // Returns once the changes so far have committed or failed.
   Task<> wait_for_commits();
 
-  // The same, but only until a drop is in progress, because a commit may wait for another host's
-  // drop, which may wait for this one's.
-  Task<> wait_unless_dropping();
+  // The same, but only while the mode is `commit`.
+  Task<> wait_before_reply();
 
   bool is_idle() const { return !is_running_; }
 
@@ -45,23 +63,28 @@ class PageWriter {
   struct Block {
     void add_change(uint64_t change_offset, std::string_view bytes);
     std::vector<ByteRange> list_runs() const;  // Relative to `offset`.
+    void apply_changes(uint64_t bytes_offset, std::span<char> bytes) const;
 
     client::FileHandle* file = nullptr;
     uint64_t offset = 0;  // Of the first changed byte.
     std::string data;
     std::vector<bool> is_changed;
+    client::FileVersion version;  // After its last commit.
   };
 
   Task<> commit_batches();
   Task<Status> commit_block(Block& block);
   Task<Status> commit_merged_block(Block& block);
-  Task<Status> commit_run(const Block& block, ByteRange run, Txid unchanged_since_txid = 0);
+  Task<Status> commit_run(Block& block, ByteRange run, Txid unchanged_since_txid = 0);
 
   client::Client& client_;
   WriteBuffers& write_buffers_;
   ResultHandler on_commit_;
   std::map<uint64_t, Block, std::greater<>> blocks_;  // The next batch, by block index.
-  bool is_dropping_ = false;
+  std::map<uint64_t, Block, std::greater<>> batch_;
+  std::vector<Block> committed_blocks_;  // Those that are newer than `base_version_`.
+  client::FileVersion base_version_;
+  Mode mode_ = Mode::commit;
   uint64_t started_batch_count_ = 0;
   uint64_t finished_batch_count_ = 0;
   bool is_running_ = false;

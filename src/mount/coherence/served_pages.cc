@@ -4,7 +4,7 @@ namespace quorumfs::mount {
 
 void ServedPages::record_read(uint64_t node_id, ByteRange range, std::string_view bytes) {
   for (uint64_t offset = range.begin; offset < range.end; offset += page_size_) {
-    store_page({node_id, offset}, bytes.substr(0, page_size_)).ignored_zero_index = SIZE_MAX;
+    store_page({node_id, offset}, bytes.substr(0, page_size_));
     bytes.remove_prefix(std::min(bytes.size(), page_size_));
   }
 }
@@ -21,9 +21,6 @@ void ServedPages::record_write(uint64_t node_id, uint64_t offset, std::string_vi
     }
     std::string served = page->second.contents;
     served.resize(page_size_);
-    for (size_t index = page->second.ignored_zero_index; index < written.size(); ++index) {
-      if (written[index] == '\0') served[index] = '\0';
-    }
     for (size_t begin = 0; begin < written.size(); ++begin) {
       size_t end = begin;
       while (end < written.size() && written[end] != served[end]) ++end;
@@ -32,14 +29,6 @@ void ServedPages::record_write(uint64_t node_id, uint64_t offset, std::string_vi
     }
     store_page(id, served.replace(0, written.size(), written));
   }
-}
-
-bool ServedPages::ignore_zeros(uint64_t node_id, uint64_t offset) {
-  const size_t index = offset % page_size_;
-  const auto page = pages_.find({node_id, offset - index});
-  if (page == pages_.end() || page->second.contents.size() <= index) return false;
-  page->second.ignored_zero_index = std::min(page->second.ignored_zero_index, index);
-  return true;
 }
 
 std::vector<ServedPages::Span> ServedPages::list_oldest_spans(size_t memory_size) const {
@@ -73,7 +62,7 @@ void ServedPages::remove_span(const Span& span) {
   }
 }
 
-ServedPages::Page& ServedPages::store_page(PageId id, std::string_view contents) {
+void ServedPages::store_page(PageId id, std::string_view contents) {
   const auto [entry, is_new] = pages_.try_emplace(id);
   Page& page = entry->second;
   if (!is_new) memory_size_ -= page.get_memory_size();
@@ -84,7 +73,6 @@ ServedPages::Page& ServedPages::store_page(PageId id, std::string_view contents)
   memory_size_ += page.get_memory_size();
   page.unlink();
   pages_by_age_.push_back(page);
-  return page;
 }
 
 }  // namespace quorumfs::mount

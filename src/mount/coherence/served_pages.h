@@ -39,10 +39,6 @@ class ServedPages {
   void record_write(uint64_t node_id, uint64_t offset, std::string_view bytes,
                     ChangeVisitor visit_change);
 
-  // Until the page of `offset` is served again, a zero from there on counts as no change. Returns
-  // false if the page has only zeros there anyway.
-  bool ignore_zeros(uint64_t node_id, uint64_t offset);
-
   // Returns the least recently served pages that occupy `memory_size` bytes.
   std::vector<Span> list_oldest_spans(size_t memory_size) const;
 
@@ -59,11 +55,10 @@ class ServedPages {
 
     PageId id;
     uint64_t sequence = 0;
-    size_t ignored_zero_index = SIZE_MAX;
     std::string contents;  // Without trailing zeros.
   };
 
-  Page& store_page(PageId id, std::string_view contents);
+  void store_page(PageId id, std::string_view contents);
 
   const uint64_t page_size_;
   AutoUnlinkList<Page> pages_by_age_;

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/own_thread_operations.h"
 #include "mount/operations/walk_operations.h"
 
 namespace quorumfs::mount {
@@ -30,9 +31,16 @@ FuseSession& get_session(fuse_req_t handle) {
   return *static_cast<FuseSession*>(fuse_req_userdata(handle));
 }
 
-bool is_daemon_thread(pid_t thread_id) {
-  static const pid_t process_id = getpid();
-  return thread_id != kAnonymousThreadId && tgkill(process_id, thread_id, 0) == 0;
+// The operations of the other requests that hold the lock report it themselves.
+bool holds_inode_lock(const Request& request) {
+  const uint32_t opcode = request.get_header().opcode;
+  if (opcode == FUSE_GETATTR) {  // Only lseek(SEEK_END) passes a handle.
+    fuse_getattr_in input{};
+    std::memcpy(&input, request.message.data() + sizeof(fuse_in_header), sizeof(input));
+    return (input.getattr_flags & FUSE_GETATTR_FH) != 0;
+  }
+  return opcode == FUSE_FSYNC || opcode == FUSE_FALLOCATE || opcode == FUSE_LSEEK ||
+         opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR;
 }
 
 // libfuse passes structures that live on its stack, so an operation gets copies of them. Strings
@@ -79,10 +87,13 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
     auto answer = answer_walk_request(*request);
     return session.runner_.start_request(std::move(request), kKind, std::move(answer));
   }
-  // A truncating open asks for the file's capabilities before it sets the size for the last time.
-  if (request->get_header().opcode == FUSE_GETXATTR) {
-    session.state_.cache.record_nested_request(request->upcall);
+  CacheOwner& cache = session.state_.cache;
+  if (cache.get_thread_role(request->context.pid) != ThreadRole::caller) {
+    auto answer = answer_own_request(*request);
+    return session.runner_.start_request(std::move(request), OperationKind::own_thread,
+                                         std::move(answer));
   }
+  if (holds_inode_lock(*request)) cache.record_lock_holder(node_id);
   auto operation = kOperation(*request, retain_argument(arguments)...);
   session.runner_.start_request(std::move(request), kKind, std::move(operation));
 }
@@ -92,7 +103,8 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
   std::memcpy(&header, current_message_.data(), sizeof(header));
   const pid_t thread_id = fuse_req_ctx(handle)->pid;
   if (header.opcode == FUSE_OPEN &&
-      (fence_.claim_open(thread_id, header.nodeid) || is_daemon_thread(thread_id))) {
+      (fence_.claim_open(thread_id, header.nodeid) ||
+       state_.cache.get_thread_role(thread_id) != ThreadRole::caller)) {
     fuse_reply_buf(handle, reinterpret_cast<const char*>(&kFenceOpenReply),
                    sizeof(kFenceOpenReply));
     return true;
@@ -191,10 +203,12 @@ Status FuseSession::start_serving() {
 }
 
 void FuseSession::configure_connection(void* session, fuse_conn_info* connection) {
+  // Without FUSE_CAP_ATOMIC_O_TRUNC, a truncating open sends a SETATTR, whose caller holds the
+  // inode's lock and takes the size from the reply.
   connection->want =
       connection->capable &
-      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
-       FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK);
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_EXPLICIT_INVAL_DATA |
+       FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK);
   // This implies default_permissions. Without it, the kernel passes ACLs on and caches none.
   if (static_cast<FuseSession*>(session)->state_.kernel_checks_permissions) {
     connection->want |= FUSE_CAP_POSIX_ACL;

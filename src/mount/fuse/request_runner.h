@@ -11,6 +11,7 @@ enum class OperationKind : uint8_t {
   mutation,  // Its reply, an error included, follows CacheOwner::wait_for_view.
   // A write or a close. The view may be waiting for it, so only the operation decides on that wait.
   handle_update,
+  own_thread,  // See answer_own_request.
 };
 
 // Runs operations concurrently and answers each request exactly once: with the operation's result,
@@ -34,7 +35,8 @@ class RequestRunner {
   Task<> answer_request(Request& request, OperationKind kind, Task<Result<T>> operation) {
     CacheOwner& cache = request.mount.cache;
     if (!cache.is_ready()) co_await cache.wait_until_ready();
-    if (must_flush_writes(request)) co_await cache.flush_writes(request.node.inode);
+    if (kind != OperationKind::own_thread && must_flush_writes(request))
+      co_await cache.flush_writes(request.node.inode);
     Result<T> result = co_await operation;
     if (kind == OperationKind::mutation && (result || !is_cluster_failure(result.error()))) {
       const Status status = co_await cache.wait_for_view(request.upcall);

@@ -23,10 +23,6 @@ class BlockedCall {
   virtual uint64_t get_node_id() const = 0;  // Of the file, as in a FUSE request.
   virtual pid_t get_thread_id() const = 0;   // Zero outside the daemon's PID namespace.
 
-  // Makes the kernel request the file's attributes with kFenceHandle, while it holds the inode's
-  // lock. Returns the size that it has afterwards.
-  virtual Task<Result<uint64_t>> refresh_size() = 0;
-
   virtual void allow_call() = 0;
 };
 

@@ -7,11 +7,14 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstring>
 #include <filesystem>
 #include <thread>
 
+#include "base/task_scope.h"
 #include "mount/kernel/calling_thread.h"
+#include "mount/kernel/fuse_mount.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/own_filesystem.h"
 #include "mount/kernel/proc_files.h"
@@ -21,6 +24,7 @@ namespace {
 
 // Each unanswered READ can block a thread, and its answer may depend on the job of another.
 constexpr size_t kMaxThreadCount = 1024;
+constexpr size_t kBatchThreadCount = 4;
 constexpr Duration kCheckInterval = 1ms;
 // A thread also sleeps uninterruptibly for short locks, so one observation does not suffice.
 constexpr size_t kMinBlockedCheckCount = 3;
@@ -30,16 +34,17 @@ constexpr int kFuseHandleType = 0x81;  // The kernel's FILEID_INO64_GEN.
 
 // The notification is followed by `missing_size` bytes that cannot be read. Errors are expected.
 template <typename Body>
-void write_notification(int device, fuse_notify_code code, Body body, size_t missing_size = 0) {
+bool write_notification(int device, fuse_notify_code code, Body body, size_t missing_size = 0) {
   fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + sizeof(body) + missing_size),
                          .error = code};
   const iovec pieces[] = {
       {&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, missing_size}};
-  std::ignore = writev(device, pieces, std::size(pieces));
+  return writev(device, pieces, std::size(pieces)) >= 0;
 }
 
-void invalidate_attributes(int device, uint64_t node_id) {
-  write_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
+bool invalidate_attributes(int device, uint64_t node_id) {
+  return write_notification(device, FUSE_NOTIFY_INVAL_INODE,
+                            fuse_notify_inval_inode_out{node_id, -1, 0});
 }
 
 void invalidate_pages(int device, uint64_t node_id, ByteRange range) {
@@ -55,6 +60,12 @@ void invalidate_pages(int device, uint64_t node_id, ByteRange range) {
 void store_missing_byte(int device, uint64_t node_id, uint64_t offset) {
   write_notification(device, FUSE_NOTIFY_STORE,
                      fuse_notify_store_out{.nodeid = node_id, .offset = offset, .size = 1}, 1);
+}
+
+// The store leaves an empty page, which readahead would skip.
+void raise_kernel_size(int device, uint64_t node_id, uint64_t size) {
+  store_missing_byte(device, node_id, size - 1);
+  invalidate_pages(device, node_id, {size - 1, size});
 }
 
 // Opens the kernel's inode through a detached mount of the connection's superblock.
@@ -97,6 +108,28 @@ Result<std::vector<FileDescriptor>> borrow_descriptors(FileUser user, dev_t devi
   return files;
 }
 
+// Returns zero until the kernel has applied a reply to the inode, which it creates before that.
+uint64_t read_inode_number(const FileDescriptor& file) {
+  struct statx attributes{};
+  statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &attributes);
+  return attributes.stx_ino;
+}
+
+// Looks up the node ID in the root, as a name that is too long for any file.
+Result<std::vector<FileDescriptor>> open_by_name(const FileDescriptor& root, uint64_t node_id,
+                                                 int flags) {
+  const std::string name = fmt::format("{:0{}}", node_id, NAME_MAX + 1);
+  std::vector<FileDescriptor> files;
+  if (read_inode_number(root) != FUSE_ROOT_ID ||
+      !files.emplace_back(openat(root.get(), name.c_str(), flags | O_CLOEXEC)).is_open()) {
+    return make_error(ErrorCode::io_error,
+                      "cannot update the kernel's file size without CAP_SYS_ADMIN, the caller's "
+                      "descriptor in /proc or the mount point: node_id={}",
+                      node_id);
+  }
+  return files;
+}
+
 Result<uint64_t> read_size(const FileDescriptor& file, int flags) {
   struct statx attributes{};
   if (statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_SIZE, &attributes) != 0) {
@@ -107,17 +140,40 @@ Result<uint64_t> read_size(const FileDescriptor& file, int flags) {
 
 }  // namespace
 
-FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation)
+class FuseKernel::RoleScope {
+ public:
+  RoleScope(FuseKernel& kernel, ThreadRole role) : kernel_(kernel) {
+    const std::scoped_lock lock(kernel_.roles_mutex_);
+    kernel_.roles_[gettid()] = role;
+    ++kernel_.role_count_;
+  }
+  RoleScope(RoleScope&&) = delete;
+
+  ~RoleScope() {
+    const std::scoped_lock lock(kernel_.roles_mutex_);
+    kernel_.roles_.erase(gettid());
+    --kernel_.role_count_;
+  }
+
+ private:
+  FuseKernel& kernel_;
+};
+
+FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation,
+                       std::string mount_point)
     : loop_(loop),
       device_(device),
       device_number_(device_number),
       generation_(generation),
+      mount_point_(std::move(mount_point)),
       can_observe_callers_(has_own_proc_filesystem()),
       threads_("fuse-notify", kMaxThreadCount) {}
 
 uint64_t FuseKernel::get_page_size() const { return getpagesize(); }
 
-void FuseKernel::discard_replies(uint64_t node_id) { invalidate_attributes(device_, node_id); }
+bool FuseKernel::discard_replies(uint64_t node_id) {
+  return invalidate_attributes(device_, node_id);
+}
 
 void FuseKernel::start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) {
   start_job([node_id, range](int device) { invalidate_pages(device, node_id, range); },
@@ -125,10 +181,9 @@ void FuseKernel::start_page_drop(uint64_t node_id, ByteRange range, Callback on_
 }
 
 Task<> FuseKernel::raise_size(uint64_t node_id, uint64_t size) {
-  std::ignore = co_await run_until_blocked([node_id, size](int device) {
-    store_missing_byte(device, node_id, size - 1);
-    // The store leaves an empty page, which readahead would skip.
-    invalidate_pages(device, node_id, {size - 1, size});
+  std::ignore = co_await run_until_blocked([node_id, size](int device, auto start_watching) {
+    start_watching();
+    raise_kernel_size(device, node_id, size);
     return size;
   });
 }
@@ -138,32 +193,65 @@ void FuseKernel::raise_size_without_readers(uint64_t node_id, uint64_t size) {
   if (size > 0) store_missing_byte(device_, node_id, size - 1);
 }
 
-Task<Result<uint64_t>> FuseKernel::refresh_size(uint64_t node_id, FileUser user) {
-  const auto is_final = [](const Result<uint64_t>& size) {
-    return size || size.has_error(ErrorCode::io_error);
-  };
-  if (is_privileged_) {
-    const auto size =
-        co_await refresh_through(node_id, [node_id, generation = generation_](int device) {
-          return open_inode(device, node_id, generation, O_PATH);
-        });
-    if (is_final(size)) co_return size;
-    if (size.has_error(ErrorCode::not_permitted)) is_privileged_ = false;
-  }
-  if (can_observe_callers_ && user.thread_id != kAnonymousThreadId) {
-    const auto size = co_await refresh_through(node_id, [user, number = device_number_](int) {
-      return borrow_descriptors(user, number, O_PATH);
-    });
-    if (is_final(size)) co_return size;
-  }
-  co_return ErrorCode::not_supported;
+Task<> FuseKernel::drop_all_pages(std::vector<uint64_t> node_ids) {
+  return visit_nodes(std::move(node_ids), [](int device, uint64_t node_id) {
+    invalidate_pages(device, node_id, kWholeFile);
+  });
 }
 
-Task<Result<uint64_t>> FuseKernel::refresh_through(uint64_t node_id, FileOpener open_files) {
+Task<> FuseKernel::raise_all_sizes(std::vector<uint64_t> node_ids, uint64_t size) {
+  return visit_nodes(std::move(node_ids), [size](int device, uint64_t node_id) {
+    raise_kernel_size(device, node_id, size);
+  });
+}
+
+// A job that waits for a page takes no further node, and another replaces it.
+Task<> FuseKernel::visit_nodes(std::vector<uint64_t> node_ids,
+                               std::function<void(int device, uint64_t node_id)> action) {
+  const auto ids = std::make_shared<const std::vector<uint64_t>>(std::move(node_ids));
+  const auto next_index = std::make_shared<std::atomic<size_t>>(0);
+  const auto run_jobs = [&]() -> Task<Status> {
+    while (*next_index < ids->size()) {
+      const auto is_replaced = std::make_shared<std::atomic<bool>>(false);
+      std::ignore = co_await run_until_blocked([=](int device, auto start_watching) {
+        start_watching();
+        for (size_t index = 0; !*is_replaced && (index = (*next_index)++) < ids->size();) {
+          action(device, (*ids)[index]);
+        }
+        return uint64_t{0};
+      });
+      *is_replaced = true;
+    }
+    co_return {};
+  };
+  std::vector<Task<Status>> workers;
+  while (workers.size() < std::min(ids->size(), kBatchThreadCount)) workers.push_back(run_jobs());
+  std::ignore = co_await run_concurrently(std::move(workers));
+}
+
+Result<std::vector<FileDescriptor>> FuseKernel::open_files(int device, uint64_t node_id,
+                                                           FileUser user, int flags) {
+  if (is_privileged_) {
+    auto files = open_inode(device, node_id, generation_, flags);
+    if (files) return files;
+    if (files.has_error(ErrorCode::not_permitted)) is_privileged_ = false;
+  }
+  if (can_observe_callers_ && user.thread_id != kAnonymousThreadId) {
+    auto files = borrow_descriptors(user, device_number_, flags);
+    if (files) return files;
+  }
+  Result<FileDescriptor> root = open_detached_root(device);
+  if (!root) root = open_mount_root(mount_point_, device_number_);
+  return open_by_name(*root, node_id, flags);
+}
+
+Task<Result<uint64_t>> FuseKernel::refresh_size(uint64_t node_id, FileUser user) {
   const auto make_job = [&](bool requests_attributes) {
-    return [=](int device) -> Result<uint64_t> {
+    return [=, this](int device, absl::FunctionRef<void()> start_watching) -> Result<uint64_t> {
+      const RoleScope role(*this, ThreadRole::refresher);
       uint64_t size = 0;
-      const std::vector<FileDescriptor> files = QFS_TRY(open_files(device));
+      const std::vector<FileDescriptor> files = QFS_TRY(open_files(device, node_id, user, O_PATH));
+      start_watching();
       for (const FileDescriptor& file : files) {
         if (requests_attributes) QFS_TRY(read_size(file, AT_STATX_FORCE_SYNC));
         invalidate_attributes(device, node_id);
@@ -178,15 +266,25 @@ Task<Result<uint64_t>> FuseKernel::refresh_through(uint64_t node_id, FileOpener 
   co_return size;
 }
 
-// FuseSession answers the open of a daemon's thread at once, and keeps the pages.
+// FuseSession answers the open at once, and keeps the pages.
 void FuseKernel::start_seek(uint64_t node_id, FileUser user, Callback on_finished) {
   const auto seek_end = [this, node_id, user](int device) {
-    auto files = open_inode(device, node_id, generation_, O_RDONLY);
-    if (!files && can_observe_callers_) files = borrow_descriptors(user, device_number_, O_RDONLY);
+    const RoleScope role(*this, ThreadRole::seeker);
+    const auto files = open_files(device, node_id, user, O_RDONLY);
     if (!files) return;
-    for (const FileDescriptor& file : *files) lseek(file.get(), 0, SEEK_END);
+    invalidate_attributes(device, node_id);
+    for (const FileDescriptor& file : *files) {
+      if (read_inode_number(file) != 0) lseek(file.get(), 0, SEEK_END);
+    }
   };
   start_job(seek_end, std::move(on_finished));
+}
+
+ThreadRole FuseKernel::get_thread_role(pid_t thread_id) const {
+  if (role_count_ == 0) return ThreadRole::caller;
+  const std::scoped_lock lock(roles_mutex_);
+  const auto entry = roles_.find(thread_id);
+  return entry == roles_.end() ? ThreadRole::caller : entry->second;
 }
 
 // Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
@@ -229,9 +327,7 @@ Task<Result<uint64_t>> FuseKernel::run_until_blocked(Job job) {
         std::thread([&] {
           progress->stat_file =
               FileDescriptor(open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
-          const int own_device = isolate_descriptors(device);
-          progress->has_started = true;
-          result = job(own_device);
+          result = job(isolate_descriptors(device), [&] { progress->has_started = true; });
         }).join();
         return result;
       });

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
+#include <mutex>
 
 #include "io/event_loop.h"
 #include "mount/kernel/kernel.h"
@@ -14,26 +17,38 @@ class FuseKernel final : public Kernel {
  public:
   // `device_number` is the filesystem's st_dev.
   // `generation` is that of the daemon's regular files, as in fuse_entry_out.
-  FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation);
+  // Only an unprivileged daemon uses `mount_point`.
+  FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation,
+             std::string mount_point);
 
   uint64_t get_page_size() const override;
-  void discard_replies(uint64_t node_id) override;
+  bool discard_replies(uint64_t node_id) override;
   void start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) override;
   Task<> raise_size(uint64_t node_id, uint64_t size) override;
   void raise_size_without_readers(uint64_t node_id, uint64_t size) override;
+  Task<> drop_all_pages(std::vector<uint64_t> node_ids) override;
+  Task<> raise_all_sizes(std::vector<uint64_t> node_ids, uint64_t size) override;
   Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) override;
   void start_seek(uint64_t node_id, FileUser user, Callback on_finished) override;
   ReplyState check_reply(SentReply& reply) override;
+  ThreadRole get_thread_role(pid_t thread_id) const override;
   Task<ReadCall> classify_call(pid_t thread_id) override;
 
  private:
-  // Receives its thread's descriptor of /dev/fuse.
-  using Job = absl::AnyInvocable<Result<uint64_t>(int device)>;
-  using FileOpener = std::function<Result<std::vector<FileDescriptor>>(int device)>;
+  // Receives its thread's descriptor of /dev/fuse. It calls `start_watching` before the first step
+  // that can wait for a page.
+  using Job =
+      absl::AnyInvocable<Result<uint64_t>(int device, absl::FunctionRef<void()> start_watching)>;
 
-  // `open_files` returns descriptors of the kernel's inode, and runs on the job's thread.
-  Task<Result<uint64_t>> refresh_through(uint64_t node_id, FileOpener open_files);
+  // Gives the calling thread a role for as long as it exists.
+  class RoleScope;
 
+  // Returns descriptors of the kernel's inode, and perhaps of its aliases. It runs in a job.
+  Result<std::vector<FileDescriptor>> open_files(int device, uint64_t node_id, FileUser user,
+                                                 int flags);
+
+  Task<> visit_nodes(std::vector<uint64_t> node_ids,
+                     std::function<void(int device, uint64_t node_id)> action);
   void start_job(absl::AnyInvocable<void(int device)> job, Callback on_finished);
 
   // Fails with would_block once `job` waits for a page. It then continues in the background.
@@ -43,8 +58,12 @@ class FuseKernel final : public Kernel {
   const int device_;
   const dev_t device_number_;
   const uint32_t generation_;
+  const std::string mount_point_;
   const bool can_observe_callers_;
-  bool is_privileged_ = true;  // Until a refresh shows otherwise.
+  std::atomic<bool> is_privileged_ = true;  // Until an open shows otherwise.
+  mutable std::mutex roles_mutex_;
+  absl::flat_hash_map<pid_t, ThreadRole> roles_;
+  std::atomic<size_t> role_count_ = 0;  // Spares most requests the mutex.
   WorkerPool threads_;
 };
 

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
@@ -56,6 +57,12 @@ enum class ReplyState : uint8_t {
   unobservable,
 };
 
+enum class ThreadRole : uint8_t {
+  caller,     // Any thread but these two:
+  refresher,  // Of Kernel::refresh_size, which may have returned before it.
+  seeker,     // Of Kernel::start_seek.
+};
+
 enum class ReadCall : uint8_t {
   direct,  // It reaches the daemon whatever the kernel has cached, as read(2) does.
   cached,  // It consults the cached size and pages after the fence, as sendfile does.
@@ -75,7 +82,8 @@ class Kernel {
   virtual uint64_t get_page_size() const = 0;
 
   // Makes the kernel ignore the size in the reply to each LOOKUP, GETATTR and READ that has begun.
-  virtual void discard_replies(uint64_t node_id) = 0;
+  // Returns false if it has no such inode.
+  virtual bool discard_replies(uint64_t node_id) = 0;
 
   // Discards replies and removes the pages of `range` in ascending order. At each page it waits for
   // the answer to an unanswered READ, and for the WRITE of any changes. `on_finished` runs on the
@@ -88,15 +96,23 @@ class Kernel {
   // The same for a file of which no READ can be in progress.
   virtual void raise_size_without_readers(uint64_t node_id, uint64_t size) = 0;
 
+  // start_page_drop and raise_size for many files, without a thread for each. The first returns
+  // once each drop has finished or waits for a page.
+  virtual Task<> drop_all_pages(std::vector<uint64_t> node_ids) = 0;
+  virtual Task<> raise_all_sizes(std::vector<uint64_t> node_ids, uint64_t size) = 0;
+
   // Makes the kernel send a GETATTR, then discards replies, and returns the size that the kernel
   // has after that. It waits for no READ. An unprivileged daemon borrows the descriptor of `user`,
-  // and fails with not_supported if /proc does not show it.
+  // or else opens the file through the mount point. Fails with io_error if it can do neither.
   virtual Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) = 0;
 
-  // Starts an lseek(SEEK_END), whose GETATTR holds the inode's lock, if refresh_size is supported.
+  // Starts an lseek(SEEK_END), whose GETATTR holds the inode's lock. It does nothing if it gets no
+  // descriptor as refresh_size does, or if the kernel has applied no reply to the inode yet.
   virtual void start_seek(uint64_t node_id, FileUser user, Callback on_finished) = 0;
 
   virtual ReplyState check_reply(SentReply& reply) = 0;
+
+  virtual ThreadRole get_thread_role(pid_t thread_id) const = 0;
 
   // Classifies the call in which `thread_id` waits at the fence.
   virtual Task<ReadCall> classify_call(pid_t thread_id) = 0;

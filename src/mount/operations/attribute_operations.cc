@@ -36,8 +36,8 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
     QFS_CO_TRY(co_await detect_working_directory(request));
   }
   if (node.is_live() && S_ISREG(result->mode)) {
-    result->size = cache.record_size_reply(request.upcall.node_id, result->size,
-                                           request.upcall.thread_id, /*returns_entry=*/false);
+    result->size = cache.record_size_reply(request.upcall, request.upcall.node_id, result->size,
+                                           /*returns_entry=*/false);
   }
   co_return make_attribute_reply(
       node, node.is_snapshot_list() ? make_snapshot_list_attributes(*result) : *result);

@@ -47,7 +47,6 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
   if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) {
     co_return ErrorCode::not_supported;
   }
-  request.mount.cache.record_lock_holder(request.upcall.node_id);
   const operation::Allocate allocate{.location = request.node.get_location(),
                                      .offset = offset,
                                      .size = size,
@@ -56,7 +55,7 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
                                      .is_open = true};
   const MutationResult result = QFS_CO_TRY(
       co_await request.mount.client.mutate_file(request.get_file_handle(info), allocate));
-  co_return co_await request.mount.cache.finish_write(
+  co_return co_await request.mount.cache.finish_allocation(
       request.upcall, result,
       allocate.punches_hole ? ByteRange{offset, offset + size} : ByteRange(),
       allocate.keeps_size ? 0 : offset + size);
@@ -72,6 +71,11 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
   Upcall source = request.upcall;
   request.upcall.node_id = destination_id;
   cache.record_lock_holder(destination_id);
+  // The kernel then copies the bytes itself.
+  if (cache.may_clone_lose_stores(destination_id,
+                                  {destination_offset, destination_offset + size})) {
+    co_return ErrorCode::cross_device;
+  }
   co_await cache.flush_writes(destination.get_inode());
   const operation::CloneRange clone{.source = request.node.get_location(),
                                     .source_snapshot = request.node.view_txid,
@@ -87,7 +91,7 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
   }
   const uint64_t end_offset = result.size > 0 ? destination_offset + result.size : 0;
   QFS_CO_TRY(co_await cache.finish_write(request.upcall, result, {destination_offset, end_offset},
-                                         end_offset));
+                                         end_offset, /*clears_pages=*/true));
   co_return fuse_write_out{static_cast<uint32_t>(result.size)};
 }
 

@@ -47,22 +47,15 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   const uint32_t access_mask = to_access_mask(info.flags);
   auto handle = QFS_CO_TRY(co_await open_handle(request, access_mask));
-  // The client's open has waited for the view, so only a truncation has to.
-  request.upcall.has_waited_for_view = (info.flags & O_TRUNC) == 0;
+  request.upcall.has_waited_for_view = true;  // In the client's open.
   if (!node.is_live()) co_return register_file(mount, node, std::move(handle), access_mask);
 
   client::FileHandle& file = *handle;
-  QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall.node_id, file, access_mask));
+  QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall, file, access_mask));
   const fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
   absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };
   if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
   co_await mount.cache.finish_open(request.upcall.node_id);
-  if ((info.flags & O_TRUNC) != 0) {
-    const operation::SetAttributes truncation{
-        .location = file.get_location(), .size = 0, .is_open = true};
-    const MutationResult result = QFS_CO_TRY(co_await mount.client.mutate_file(file, truncation));
-    QFS_CO_TRY(co_await mount.cache.finish_truncating_open(request.upcall, result, reply.fh));
-  }
   std::move(undo_open).Cancel();
   co_return reply;
 }

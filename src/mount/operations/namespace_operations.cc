@@ -11,8 +11,21 @@ EntryTask add_entry(Request& request, Operation change) {
   co_return make_entry_reply(request, {attributes.inode}, attributes);
 }
 
+// The kernel holds the lock of the file that it has under `name`. The view may be waiting for that
+// proof, which /proc gives for all callers whose entries are not assigned.
+void record_locked_entry(Request& request, const Node& parent, std::string_view name) {
+  MountState& mount = request.mount;
+  const std::optional<Node> node =
+      mount.assigned_entries.find_node({parent.inode, std::string(name)});
+  if (!node) return;
+  const uint64_t node_id = mount.nodes.acquire_id(*node);
+  mount.cache.record_lock_holder(node_id);
+  mount.nodes.release_id(node_id, 1);
+}
+
 Task<Status> remove_entry(Request& request, std::string_view name, Operation change) {
   if (name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
+  record_locked_entry(request, request.node, name);
   QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(std::move(change))));
   request.mount.assigned_entries.record_removal(request.node, name);
   co_return {};
@@ -58,12 +71,11 @@ EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id) 
   const operation::Link link{.source = source.get_location(),
                              .destination = {request.node.inode, name},
                              .is_protected = request.mount.protected_hardlinks.read_value() != 0};
-  // The reply is about the file's own kernel inode, even if the source is an alias.
-  request.upcall.node_id = to_underlying(source.inode);
+  request.upcall.node_id = source_id;
   const Attributes attributes =
       QFS_CO_TRY(convert_stale_directory(co_await request.mount.cache.change_attributes(
           request.upcall, source.inode, /*truncates=*/false, request.run_mutation(link))));
-  co_return make_entry_reply(request, {attributes.inode}, attributes);
+  co_return make_entry_reply(request, source, attributes);
 }
 
 Task<Status> remove_file(Request& request, const char* name) {
@@ -79,6 +91,8 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   const operation::RenameMode mode = QFS_CO_TRY(to_rename_mode(flags));
   const Node new_parent = request.mount.nodes.get_node(new_parent_id);
   if (!new_parent.is_live() || name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
+  record_locked_entry(request, request.node, name);
+  record_locked_entry(request, new_parent, new_name);
   // Clearing the history avoids a needless alias.
   const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};

@@ -62,11 +62,11 @@ fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attri
   const uint64_t node_id = request.mount.nodes.acquire_id(child);
   const bool is_live_file = S_ISREG(attributes.mode) && child.is_live();
   CacheOwner& cache = request.mount.cache;
+  fuse_attr_out reply = make_attribute_reply(child, attributes);
   if (is_live_file) {
-    cache.record_size_reply(node_id, attributes.size, request.upcall.thread_id,
-                            /*returns_entry=*/true);
+    reply.attr.size =
+        cache.record_size_reply(request.upcall, node_id, attributes.size, /*returns_entry=*/true);
   }
-  const fuse_attr_out reply = make_attribute_reply(child, attributes);
   return {.nodeid = node_id,
           .generation = is_live_file ? cache.get_generation() : 0,
           .entry_valid = CacheOwner::get_entry_seconds(request.node),

@@ -13,12 +13,6 @@ namespace {
 // How long before the deadline the timers expire. A process has this long to be scheduled.
 constexpr Duration kRaiseMargin = 150ms;
 
-Result<uint64_t> refresh_kernel_size(int descriptor) {
-  const off_t size = lseek(descriptor, 0, SEEK_END);
-  if (size < 0) return make_system_error(errno, "lseek failed on the file of a fence event");
-  return size;
-}
-
 }  // namespace
 
 class FanotifyFence::Call final : public BlockedCall {
@@ -39,12 +33,6 @@ class FanotifyFence::Call final : public BlockedCall {
 
   uint64_t get_node_id() const override { return node_id_; }
   pid_t get_thread_id() const override { return thread_id_; }
-
-  Task<Result<uint64_t>> refresh_size() override {
-    co_return co_await fence_.loop_.offload_to(fence_.refresh_threads_, [file = file_]() mutable {
-      return refresh_kernel_size(std::exchange(file, {})->get());
-    });
-  }
 
   void allow_call() override { answer_event(/*is_allowed=*/true); }
 

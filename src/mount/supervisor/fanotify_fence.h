@@ -60,7 +60,6 @@ class FanotifyFence final : public Fence {
 
   Semaphore descriptor_slots_{256};
   WorkerPool event_thread_{"fence-event", 1};
-  WorkerPool refresh_threads_{"fence-refresh", 16};
   TaskScope tasks_;
 };
 

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "mount/kernel/kernel.h"
+
+namespace quorumfs::mount {
+
+// A reply that its caller applies whenever it next runs, and whose effect no notification can
+// prevent. Each kind but `write` holds the file's version: see CachedInode.
+struct LateReply {
+  enum class Kind : uint8_t {
+    write,       // It raises the size to `size`. Its caller may share the inode's lock.
+    attributes,  // Of SETATTR or LINK. It sets the size, and zeroes or removes the pages beyond.
+    pages,       // Of a hole punch or a clone. It zeroes or removes the pages of its range.
+    seek,        // lseek returns the size that the kernel has by then.
+    // The callers of the remaining kinds hold no lock of the inode.
+    create,   // It sets the size.
+    status,   // Of a LOOKUP or GETATTR that may change the size, and then acts like `attributes`.
+    refresh,  // The same for a thread of the Kernel.
+  };
+
+  bool is_fetch() const { return kind == Kind::status || kind == Kind::refresh; }
+
+  Kind kind = Kind::attributes;
+  uint64_t size = 0;
+  SentReply progress;
+  uint64_t handle = 0;  // That a `create` returns.
+  // For a `create`: the number of replies with an entry while the kernel lacked the inode, its own
+  // included. After a second, a use of the inode does not prove that the creator has run.
+  uint32_t entry_count = 0;
+};
+
+using LateReplies = absl::InlinedVector<LateReply, 1>;
+
+}  // namespace quorumfs::mount

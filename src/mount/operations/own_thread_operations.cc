@@ -1,0 +1,45 @@
+#include "mount/operations/own_thread_operations.h"
+
+#include <absl/strings/numbers.h>
+
+#include "mount/operations/replies.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// The name is the node ID: see FuseKernel.
+Result<std::string> look_up_node(Request& request, const char* name) {
+  MountState& mount = request.mount;
+  uint64_t node_id = 0;
+  if (!absl::SimpleAtoi(name, &node_id) || !mount.cache.discard_replies(node_id)) {
+    return ErrorCode::not_found;
+  }
+  const Node node = mount.nodes.get_node(node_id);
+  mount.assigned_entries.add_reference(node);
+  const fuse_entry_out entry{.nodeid = mount.nodes.acquire_id(node),
+                             .generation = mount.cache.get_generation(),
+                             .attr = {.mode = S_IFREG}};
+  return std::string(get_reply_bytes(entry));
+}
+
+}  // namespace
+
+Task<Result<std::string>> answer_own_request(Request& request) {
+  const uint32_t opcode = request.get_header().opcode;
+  const char* const arguments = request.message.data() + sizeof(fuse_in_header);
+  CacheOwner& cache = request.mount.cache;
+  if (opcode == FUSE_LOOKUP) co_return look_up_node(request, arguments);
+  if (opcode == FUSE_ACCESS) co_return std::string();
+  if (opcode != FUSE_GETATTR) {
+    // It asks for an ACL, and is then judged by the mode alone.
+    cache.discard_replies(request.upcall.node_id);
+    co_return ErrorCode::no_attribute;
+  }
+  fuse_getattr_in input{};
+  std::memcpy(&input, arguments, sizeof(input));
+  const Attributes attributes =
+      QFS_CO_TRY(co_await cache.answer_own_thread(request.upcall, /*seeks_end=*/input.fh != 0));
+  co_return std::string(get_reply_bytes(make_attribute_reply(request.node, attributes)));
+}
+
+}  // namespace quorumfs::mount
