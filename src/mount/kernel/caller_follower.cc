@@ -11,8 +11,10 @@ namespace {
 // More than the upcalls of one system call, so that a thread of a busy pool is not followed.
 constexpr int kMinDominantScore = 64;
 constexpr int kMaxScore = 2 * kMinDominantScore;
-// For each reply that the writing thread was not there to take.
-constexpr int kMissPenalty = 16;
+// A miss delays the reply by about as much as two handovers save.
+constexpr int kMissPenalty = 4;
+constexpr int kMaxMissScore = 8 * kMissPenalty;
+constexpr Duration kRestartDelay = 4ms;
 // The thread can run as soon as the caller has begun to wait.
 constexpr Duration kMaxHandoverTime = 30us;
 constexpr Duration kCheckInterval = 2ms;
@@ -62,7 +64,7 @@ void CallerFollower::write_reply(Reply reply) {
   const MonotonicTime deadline = loop_.get_time() + kMaxHandoverTime;
   const bool has_finished_write = wait_while_in_state(State::writing, deadline);
   if (state_ != State::polling) {
-    if (!has_finished_write) caller_score_ -= kMissPenalty;
+    if (!has_finished_write) record_miss();
     return ReplyMessage(std::move(reply)).write_to(device_);
   }
   message_.emplace(std::move(reply));
@@ -70,10 +72,19 @@ void CallerFollower::write_reply(Reply reply) {
   if (wait_while_in_state(State::offered, deadline) ||
       !change_state(State::offered, State::polling)) {
     ++handover_count_;
+    miss_score_ = std::max(miss_score_ - 1, 0);
     return;
   }
-  caller_score_ -= kMissPenalty;
   message_->write_to(device_);
+  record_miss();
+}
+
+void CallerFollower::record_miss() {
+  miss_score_ += kMissPenalty;
+  if (miss_score_ < kMaxMissScore) return;
+  miss_score_ = 0;
+  earliest_start_time_ = loop_.get_time() + kRestartDelay;
+  stop_following();
 }
 
 bool CallerFollower::change_state(State old_state, State new_state) {
@@ -96,9 +107,8 @@ void CallerFollower::write_offered_replies() {
   }
 }
 
-// A failure lowers the score, so that the next attempt comes some replies later.
 bool CallerFollower::start_following() {
-  if (!is_enabled_ || !loop_.is_polling()) return false;
+  if (!is_enabled_ || !loop_.is_polling() || loop_.get_time() < earliest_start_time_) return false;
   if (!thread_.joinable()) {
     thread_ = std::thread([this] { write_offered_replies(); });
     pthread_setname_np(thread_.native_handle(), "fuse-follow");
@@ -106,7 +116,7 @@ bool CallerFollower::start_following() {
     is_enabled_ = pthread_setschedparam(thread_.native_handle(), SCHED_IDLE, &parameters) == 0;
   }
   if (!is_enabled_ || !move_to_caller()) {
-    caller_score_ = 0;
+    earliest_start_time_ = loop_.get_time() + kRestartDelay;
     return false;
   }
   is_following_ = true;

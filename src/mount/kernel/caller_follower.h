@@ -45,6 +45,7 @@ class CallerFollower {
 
   bool start_following();
   bool wait_while_in_state(State state, MonotonicTime deadline) const;
+  void record_miss();
   bool move_to_caller();
   Task<> supervise_thread();
   void stop_following();
@@ -57,6 +58,8 @@ class CallerFollower {
   pid_t caller_id_ = kAnonymousThreadId;
   int caller_score_ = 0;  // Its replies less those of other threads, within limits.
   bool is_following_ = false;
+  MonotonicTime earliest_start_time_;
+  int miss_score_ = 0;  // Rises with each reply that the thread was not there to take.
   uint64_t handover_count_ = 0;
   std::optional<uint64_t> core_;  // To which `thread_` is bound.
   Notifier following_started_;
