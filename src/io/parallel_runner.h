@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <span>
 
 #include "io/runtime.h"
 #include "io/stage_thread.h"
@@ -23,7 +24,12 @@ class ParallelRunner {
   void run_jobs(size_t job_count, absl::FunctionRef<void(size_t)> run_job);
 
  private:
+  struct Batch;
+  using Threads = std::span<const std::unique_ptr<StageThread>>;
+
+  Runtime& runtime_;
   std::array<std::unique_ptr<StageThread>, 3> threads_;
+  Duration job_duration_ = 10us;  // A moving average, which decides how many threads are woken.
 };
 
 }  // namespace quorumfs
