@@ -21,14 +21,21 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
         connection_(std::in_place, owner_loop, std::move(stream),
                     [this] { publish_queued_size(); }) {}
 
-  void detach_loop() { connection_->detach_loop(); }
+  void detach_loop() {
+    relay_frames();
+    relay_.reset();
+    connection_->detach_loop();
+  }
 
   void attach_loop(EventLoop& loop) {
-    is_offloaded_ = &loop != &owner_loop_;
+    if (&loop != &owner_loop_) relay_.emplace(loop, [this] { relay_frames(); });
     connection_->attach_loop(loop);
   }
 
-  void close_socket() { connection_.reset(); }
+  void close_socket() {
+    relay_.reset();
+    connection_.reset();
+  }
 
   // Sends `frames`, and acts on the current values of the flags below.
   void apply_requests(std::vector<BufferChain>& frames);
@@ -52,12 +59,14 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
 
   template <typename Function>
   void call_owner(Function function);
-  void relay_frame(Buffer frame);
+  void receive_frame(Buffer frame);
+  void relay_frames();
   void relay_close(Error reason);
 
   EventLoop& owner_loop_;
   std::optional<TlsConnection> connection_;
-  bool is_offloaded_ = false;
+  std::optional<DeferredCall> relay_;  // Exists while the I/O thread is the holder.
+  std::vector<Buffer> received_frames_;
   bool has_handlers_ = false;
   size_t published_size_ = 0;  // The part of queued_size that stands for connection_'s queue.
 };
@@ -100,8 +109,12 @@ class MovableConnection final : public Connection {
   size_t get_queued_size() const override { return unflushed_size_ + endpoint_->queued_size; }
   const PeerIdentity& get_peer() const override { return peer_; }
 
-  void deliver_frame(Buffer frame, size_t counted_size) {
-    handlers_.on_frame(std::move(frame));
+  void deliver_frames(std::span<Buffer> frames) {
+    size_t counted_size = 0;
+    for (Buffer& frame : frames) {
+      counted_size += frame.size() + kFrameOverhead;
+      handlers_.on_frame(std::move(frame));
+    }
     if (endpoint_->undelivered_size.fetch_sub(counted_size) >= kMaxUndeliveredSize) {
       flush_.schedule();
     }
@@ -162,7 +175,7 @@ class MovableConnection final : public Connection {
 void Endpoint::apply_requests(std::vector<BufferChain>& frames) {
   update_pause();
   if (is_receiving && !std::exchange(has_handlers_, true)) {
-    connection_->start_receiving({[this](Buffer frame) { relay_frame(std::move(frame)); },
+    connection_->start_receiving({[this](Buffer frame) { receive_frame(std::move(frame)); },
                                   [this](Error reason) { relay_close(std::move(reason)); }});
   }
   for (BufferChain& frame : frames) {
@@ -175,21 +188,30 @@ void Endpoint::apply_requests(std::vector<BufferChain>& frames) {
 
 template <typename Function>
 void Endpoint::call_owner(Function function) {
-  if (!is_offloaded_) return function(*owner);
+  if (!relay_) return function(*owner);
   owner_loop_.post([self = shared_from_this(), function = std::move(function)]() mutable {
     if (self->owner != nullptr) function(*self->owner);
   });
 }
 
-void Endpoint::relay_frame(Buffer frame) {
+void Endpoint::receive_frame(Buffer frame) {
   const size_t size = frame.size() + kFrameOverhead;
   if (undelivered_size.fetch_add(size) + size >= kMaxUndeliveredSize) update_pause();
-  call_owner([size, frame = std::move(frame)](MovableConnection& connection) mutable {
-    connection.deliver_frame(std::move(frame), size);
+  if (!relay_) return owner->deliver_frames({&frame, 1});
+  received_frames_.push_back(std::move(frame));
+  relay_->schedule();
+}
+
+// The frames of one iteration of the I/O thread cross to the owner's loop together.
+void Endpoint::relay_frames() {
+  if (received_frames_.empty()) return;
+  call_owner([frames = std::exchange(received_frames_, {})](MovableConnection& connection) mutable {
+    connection.deliver_frames(frames);
   });
 }
 
 void Endpoint::relay_close(Error reason) {
+  relay_frames();
   publish_queued_size();
   call_owner([reason = std::move(reason)](MovableConnection& connection) mutable {
     connection.deliver_close(std::move(reason));
