@@ -20,11 +20,6 @@ class HeadPath : public TreePath {
   // Returns false after a miss.
   [[nodiscard]] bool descend_to_leaf(PageLoader& loader, std::string_view key);
 
-  // Reads only the pointer to that page.
-  PageNumber get_last_page_number() {
-    return get_pointer(get_depth(), get_step(get_depth()).index_in_parent).page_number;
-  }
-
   // Makes the pages down to `last_depth` dirty and exclusive to the head, by copying if necessary.
   void make_writable(size_t last_depth);
 

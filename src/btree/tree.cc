@@ -11,23 +11,29 @@ namespace {
 
 constexpr size_t kPrefetchGroupSize = 32;
 
-// Descends once to each leaf that holds a changed key. Unless there is a miss, returns the leaf of
-// each change.
+// Unless there is a miss, returns the leaf of each change. It reads only the leaves' parents, since
+// prefetch_changes can overlap the CPU cache misses of the leaves.
 std::vector<PageNumber> request_leaves(TreeState& state, PageLoader& loader,
                                        std::span<const RecordChange> changes) {
-  std::vector<PageNumber> leaves(changes.size());
-  HeadPath path(state);
+  const PagePointer& root = state.history.get_head().pointer;
+  std::vector<PageNumber> leaves(changes.size(), root.page_number);
+  TreePath path;
   KeyBuffer key_buffer;
   for (size_t index = 0; index < changes.size();) {
-    if (!path.descend_to_leaf(loader, changes[index].key)) {
+    if (!path.descend_to_key(loader, root, changes[index].key, /*level=*/1)) {
       ++index;
       continue;
     }
-    const PageNumber leaf = path.get_last_page_number();
+    const Page parent = path.get_last_page();
+    if (parent.is_leaf()) break;
     const std::string_view end_key = path.read_end_key(key_buffer);
     do {
-      leaves[index++] = leaf;
-    } while (index < changes.size() && is_before_end(changes[index].key, end_key));
+      const size_t child_index = parent.find_child_index(changes[index].key);
+      leaves[index] = parent.get_child_number(child_index);
+      if (state.cache.find_frame(leaves[index]) == nullptr) {
+        loader.find_frame(parent.get_child(child_index));
+      }
+    } while (++index < changes.size() && is_before_end(changes[index].key, end_key));
   }
   return leaves;
 }

@@ -96,7 +96,10 @@ void prefetch_directories(PathCache& path_cache, const DecodedRecords& records,
     if (mutation != nullptr) std::visit(add_cursor, mutation->operation);
   }
   prefetch_paths(path_cache, cursors);
-  for (const PathCursor& cursor : cursors) records.directories.prefetch_value(cursor.directory);
+  for (const PathCursor& cursor : cursors) {
+    records.directories.prefetch_value(cursor.directory);
+    records.lease_summaries.prefetch_value(cursor.directory);
+  }
   for (const PathCursor& cursor : cursors) {  // prefetch_value loads only the first cache line.
     const auto* bytes =
         reinterpret_cast<const char*>(records.directories.find_value(cursor.directory));

@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxColdCommandCount = 256;
 constexpr size_t kSamplingInterval = 32;
+// After this many commands without a miss, the tree is probably in memory.
+constexpr size_t kWarmCommandCount = 16'384;
+constexpr size_t kWarmSamplingInterval = 256;
 
 // One stall of apply takes about as long as this many inspections.
 constexpr size_t kInspectionsPerMiss = 256;
@@ -52,6 +55,7 @@ bool Prefetcher::prefetch_entry(const consensus::LogEntry& entry) {
     read_records(*source, path_cache_, *mutation);
     if (!source->has_misses()) continue;
 
+    command_count_ = 0;
     inspection_budget_ = std::min(inspection_budget_ + kInspectionsPerMiss, kMaxInspectionBudget);
     ColdCommand& cold = cold_commands_.emplace_back(entry.position.txid, std::move(source));
     cold.tasks.spawn(load_records(*cold.source, std::move(*mutation)));
@@ -60,7 +64,10 @@ bool Prefetcher::prefetch_entry(const consensus::LogEntry& entry) {
 }
 
 bool Prefetcher::is_inspection_due() {
-  if (inspection_budget_ == 0) return command_count_++ % kSamplingInterval == 0;
+  if (inspection_budget_ == 0) {
+    const bool is_warm = command_count_ >= kWarmCommandCount;
+    return command_count_++ % (is_warm ? kWarmSamplingInterval : kSamplingInterval) == 0;
+  }
   --inspection_budget_;
   return true;
 }

@@ -37,7 +37,7 @@ class Prefetcher {
   const SourceOpener open_source_;
   PathCache& path_cache_;
   size_t inspection_budget_ = 0;  // This many further commands are all inspected.
-  size_t command_count_ = 0;
+  size_t command_count_ = 0;      // Since the last miss.
   std::deque<ColdCommand> cold_commands_;
 };
 
