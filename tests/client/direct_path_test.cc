@@ -74,8 +74,14 @@ int count_direct_mutations(CommitPathPolicy& policy, Duration ordinary_latency,
 TEST(CommitPathPolicyTest, FollowsTheFasterPathWhenLatenciesChange) {
   CommitPathPolicy policy;
   EXPECT_GT(count_direct_mutations(policy, 7ms, 4ms), 950);
-  EXPECT_LT(count_direct_mutations(policy, 7ms, 12ms), 50);
+  EXPECT_LT(count_direct_mutations(policy, 7ms, 12ms), 300);
   EXPECT_GT(count_direct_mutations(policy, 7ms, 4ms), 600);
+}
+
+TEST(CommitPathPolicyTest, KeepsItsPathThroughAChangeThatAffectsBoth) {
+  CommitPathPolicy policy;
+  count_direct_mutations(policy, 7ms, 4ms);
+  EXPECT_GT(count_direct_mutations(policy, 70ms, 40ms), 990);
 }
 
 TEST(CommitPathPolicyTest, PrefersTheOrdinaryPathAtEqualLatency) {

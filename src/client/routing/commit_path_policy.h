@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <cstdint>
 
 #include "base/units.h"
 
@@ -11,20 +11,25 @@ enum class CommitPath : uint8_t {
   direct,    // The sequencer takes it, and the client counts the acknowledgements.
 };
 
-// Chooses the path that has recently been faster, and keeps measuring the other one.
+// Chooses the faster path. Now and then a mutation tries the other one, and is compared with the
+// mutation before it. Only the winner counts, so neither a stall nor a change of the load misleads.
 class CommitPathPolicy {
  public:
   // Call it for each mutation that could take the direct path.
   CommitPath select_path();
 
-  // False until the direct path has been measured.
-  bool is_direct_path_faster() const;
+  CommitPath get_preferred_path() const {
+    return score_ > 0 ? CommitPath::direct : CommitPath::ordinary;
+  }
 
+  // Call it for a mutation that took the `path` that select_path returned.
   void record_latency(CommitPath path, Duration latency);
 
  private:
-  uint64_t selection_count_ = 0;
-  std::array<Duration, 2> latencies_{};  // Moving averages, by CommitPath. Zero if unknown.
+  int score_ = 0;  // The direct path's recent wins less its losses.
+  // The direct path needs a connection to every master, which a short-lived client would not repay.
+  int calls_until_trial_ = 16;
+  Duration preferred_latency_{};  // Of the last mutation on the preferred path, or zero.
 };
 
 }  // namespace quorumfs::client

@@ -30,11 +30,12 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
   const MonotonicTime start_time = runtime_.get_time();
   const bool is_bulk = route.request_class == RequestClass::bulk_write;
   NodeLink* sequencer = find_sequencer(start_time);
-  CommitPath path = CommitPath::ordinary;
-  if (sequencer != nullptr &&
-      (is_bulk ? policy_.is_direct_path_faster() : policy_.select_path() == CommitPath::direct)) {
-    subscribe_to_masters(start_time);
-    if (sequencer->is_connected()) path = CommitPath::direct;
+  bool is_measured = sequencer != nullptr && !is_bulk;
+  CommitPath path = is_measured ? policy_.select_path() : policy_.get_preferred_path();
+  if (path == CommitPath::direct && sequencer != nullptr) subscribe_to_masters(start_time);
+  if (path == CommitPath::direct && (sequencer == nullptr || !sequencer->is_connected())) {
+    path = CommitPath::ordinary;
+    is_measured = false;
   }
 
   Result<MutationResult> result;
@@ -52,7 +53,7 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
   if (result) {
     sequencer_ = result->sequencer;
     reply_time_ = runtime_.get_time();
-    if (!is_bulk) policy_.record_latency(path, reply_time_ - start_time);
+    if (is_measured) policy_.record_latency(path, reply_time_ - start_time);
   }
   co_return result;
 }
