@@ -100,4 +100,9 @@ std::string get_peer_host(const FileDescriptor& socket) {
   return host.data();
 }
 
+void delay_acknowledgements(const FileDescriptor& socket) {
+  const int is_quick = 0;
+  std::ignore = setsockopt(socket.get(), IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof(is_quick));
+}
+
 }  // namespace quorumfs

@@ -33,4 +33,9 @@ Status get_socket_status(const FileDescriptor& socket);
 // Returns the numeric address of the other end, or an empty string if the socket is disconnected.
 std::string get_peer_host(const FileDescriptor& socket);
 
+// On a connection that carries data one way, Linux answers each message with a packet of its own,
+// inside recv. This halves those packets. The kernel reverts it after an idle period, so call it
+// after each recv.
+void delay_acknowledgements(const FileDescriptor& socket);
+
 }  // namespace quorumfs

@@ -188,6 +188,7 @@ Status TlsStream::receive_records() {
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (size == 0) return make_error(ErrorCode::disconnected, "the peer closed the connection");
   if (size < 0 && errno != EAGAIN) return make_system_error(errno, "recv failed");
+  if (traffic_class_ == TrafficClass::control) delay_acknowledgements(socket_);
   input_ = std::string_view(buffer.data(), std::max<ssize_t>(size, 0));
   return {};
 }
