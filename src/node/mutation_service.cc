@@ -18,8 +18,8 @@ constexpr Duration kRequestTimeout = 5s;
 
 // Between these utilizations of the sequencer, the share of the replies that invite a client to it
 // falls from all to none. A threshold would make all clients come and leave together.
-constexpr double kSpareUtilizationPercent = 55;
-constexpr double kFullUtilizationPercent = 75;
+constexpr double kSpareUtilizationPercent = 70;
+constexpr double kFullUtilizationPercent = 85;
 
 // A busy client must keep its session, and other clients wait for its leases.
 bool is_urgent(const Operation& operation) {
