@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <functional>
+#include <span>
 
 #include "base/notifier.h"
 #include "client/view/directory_names.h"
