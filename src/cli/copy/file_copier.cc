@@ -67,7 +67,8 @@ Task<Result<TreeFile>> FileCopier::copy_linked_file(const FileJob& job) {
     copy = co_await (linked.first_copy ? link_file(job, *linked.first_copy) : update_file(job));
     if (copy && !linked.first_copy) linked.first_copy = *copy;
   }
-  if (++linked.visited_link_count >= job.source.attributes.link_count &&
+  ++linked.visited_link_count;
+  if (linked.visited_link_count >= job.source.attributes.link_count &&
       linked.visited_link_count == linked.started_link_count) {
     linked_files_.erase(get_file_id(job.source));
   }
