@@ -27,6 +27,12 @@ InodeHolder::Hold InodeHolder::hold_version(const Attributes& attributes, bool i
   return view_.hold_version(attributes, /*is_leased=*/true);
 }
 
+std::optional<InodeId> InodeHolder::find_child(const Attributes& directory,
+                                               std::string_view name) const {
+  const DirectoryNames* names = view_.get_cache().find_directory_names(directory);
+  return names != nullptr ? names->find_child(name) : std::nullopt;
+}
+
 bool InodeHolder::is_root_allowed() const { return view_.get_cache().is_root_allowed(); }
 
 }  // namespace quorumfs::client

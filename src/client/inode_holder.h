@@ -21,6 +21,10 @@ class InodeHolder {
   // See View::hold_version. `is_first` says that the cache has no other hold.
   Hold hold_version(const Attributes& attributes, bool is_first);
 
+  // Returns the inode that has `name` in that version of `directory`, zero if there is none, and
+  // nullopt if that is not cached.
+  std::optional<InodeId> find_child(const Attributes& directory, std::string_view name) const;
+
   // False if the cluster treats this client's root as nobody, or has not said yet.
   bool is_root_allowed() const;
 

@@ -8,6 +8,7 @@
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
 #include "mount/kernel/fuse_kernel.h"
+#include "mount/kernel/fuse_metadata_kernel.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/kernel/kernel_version.h"
 #include "mount/operations/snapshot_list.h"
@@ -65,8 +66,8 @@ Task<> finish_on_stop(EventLoop& loop, int stop_event, Future<Status> outcome) {
 
 // `attach` runs on another thread while requests are answered, and `on_ready` after it.
 Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOptions& options,
-                        MountResources& resources, absl::AnyInvocable<Status()> attach,
-                        absl::AnyInvocable<void()> on_ready) {
+                        uint64_t memory_limit, MountResources& resources,
+                        absl::AnyInvocable<Status()> attach, absl::AnyInvocable<void()> on_ready) {
   TerminationSignal signal(loop);
   SupervisorLink supervisor(loop, resources, options.logs_to_stderr);
   std::optional<RequestRejecter> rejecter;  // Outlives every thread that uses the mount.
@@ -77,17 +78,26 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   FuseKernel kernel(loop, resources.device.get(), resources.state->device_number,
                     restart_state.get_generation(), options.mount_point);
   CacheOwner cache(client, kernel, fence, restart_state);
+  FuseMetadataKernel metadata_kernel(loop, resources.device.get(),
+                                     resources.state->init_request.bytes);
+  std::optional<MetadataGrants> grants;
+  if (client::InodeHolder::is_supported(client) && resources.state->root.is_live()) {
+    grants.emplace(client, metadata_kernel, resources.state->metadata_grants,
+                   MetadataGrants::get_max_count(memory_limit));
+  }
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,
                     options.mount_point);
   MountState state{loop,
                    client,
                    cache,
+                   grants ? &*grants : nullptr,
                    walker,
                    restart_state,
                    NodeTable(resources.state->root, &resources.state->node_slots),
-                   options.flags.has_parameter("default_permissions") ||
+                   options.flags.has_parameter("default_permissions") || grants ||
                        !can_identify_all_callers() || !keeps_entry_after_error(),
                    options.buffers_writes};
+  if (grants) grants->set_follower(&state.working_directories);
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
 
@@ -119,7 +129,8 @@ void unmount_if_ended(const MountResources& resources, const MountOptions& optio
 }
 
 Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptions options,
-                             MountResources& resources, absl::AnyInvocable<void(Txid)> on_ready) {
+                             uint64_t memory_limit, MountResources& resources,
+                             absl::AnyInvocable<void(Txid)> on_ready) {
   options.mount_point = QFS_CO_TRY(resolve_mount_point(options.mount_point));
   const Node root = QFS_CO_TRY(co_await wait_for_root(client, options));
   const Txid root_txid = client.get_observed_txid();
@@ -147,7 +158,8 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
     if (options.is_hard) client.disable_timeout();
     on_ready(root_txid);
   };
-  const Status status = co_await run_daemon(loop, client, options, resources, attach, finish_start);
+  const Status status =
+      co_await run_daemon(loop, client, options, memory_limit, resources, attach, finish_start);
   unmount_if_ended(resources, options);
   co_return status;
 }
@@ -157,10 +169,11 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
 Task<Status> serve_mount(EventLoop& loop, Network& network, client::ClientOptions client_options,
                          MountOptions options, absl::AnyInvocable<void(Txid)> on_ready) {
   MountResources resources = QFS_CO_TRY(MountResources::create(options.restart_command));
+  const uint64_t memory_limit = client_options.memory_limit;
   const auto client =
       QFS_CO_TRY(create_client(loop, network, std::move(client_options), *resources.state));
-  const Status status =
-      co_await mount_and_serve(loop, *client, std::move(options), resources, std::move(on_ready));
+  const Status status = co_await mount_and_serve(loop, *client, std::move(options), memory_limit,
+                                                 resources, std::move(on_ready));
   co_await client->close_session();
   co_return status;
 }
@@ -169,12 +182,13 @@ Task<Status> resume_mount(EventLoop& loop, Network& network, client::ClientOptio
                           MountOptions options) {
   MountResources resources = QFS_CO_TRY(MountResources::inherit());
   options.mount_point = resources.state->mount_point.data();
+  const uint64_t memory_limit = client_options.memory_limit;
   const auto client =
       QFS_CO_TRY(create_client(loop, network, std::move(client_options), *resources.state));
   ++resources.state->generation;
   if (options.is_hard) client->disable_timeout();
-  const Status status =
-      co_await run_daemon(loop, *client, options, resources, [] { return Status(); }, [] {});
+  const Status status = co_await run_daemon(
+      loop, *client, options, memory_limit, resources, [] { return Status(); }, [] {});
   unmount_if_ended(resources, options);
   co_await client->close_session();
   co_return status;

@@ -1,4 +1,5 @@
-// The open file workload by itself. Without faults, a call that fails has met a deadlock.
+// The workloads of the kernel's caches, each by itself. Without faults, a call that fails has met a
+// deadlock.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -11,26 +12,24 @@
 namespace quorumfs {
 namespace {
 
-constexpr int kStepCount = 100;
-
-Task<> run_steps(Workload& workload, Actor& actor) {
-  for (int count = 0; count < kStepCount; ++count) {
+Task<> run_steps(Workload& workload, Actor& actor, int step_count, Duration max_pause) {
+  for (int count = 0; count < step_count; ++count) {
     const Status status = co_await workload.run_step(actor);
     actor.violations.expect(status.has_value(), "a call failed: client={}: {}", actor.index,
                             status ? Error() : status.error());
+    co_await actor.runtime.sleep_for(actor.runtime.get_random().draw_duration(0ms, max_pause));
   }
 }
 
-class KernelCacheTest : public testing::TestWithParam<uint64_t> {};
-
-TEST_P(KernelCacheTest, ContendedCallsAreExactAndSucceed) {
-  Simulation simulation(GetParam());
+void check_workload(uint64_t seed, absl::FunctionRef<std::unique_ptr<Workload>()> create_workload,
+                    int step_count, Duration max_pause) {
+  Simulation simulation(seed);
   SimulatedCluster cluster(simulation, {.master_count = 3});
   ASSERT_TRUE(cluster.wait_for_convergence());
   ViolationLog violations;
   std::vector<std::unique_ptr<client::Client>> clients;
   std::deque<Actor> actors;
-  const std::unique_ptr<Workload> workload = create_open_file_workload();
+  const std::unique_ptr<Workload> workload = create_workload();
   for (const SimulatedNode* node : cluster.get_nodes()) {
     SimulatedMachine& machine = cluster.add_client_machine();
     clients.push_back(cluster.create_client(
@@ -42,10 +41,21 @@ TEST_P(KernelCacheTest, ContendedCallsAreExactAndSucceed) {
   ASSERT_TRUE(cluster.wait_for_convergence());
 
   TaskScope tasks;
-  for (Actor& actor : actors) tasks.spawn(run_steps(*workload, actor));
+  for (Actor& actor : actors) tasks.spawn(run_steps(*workload, actor, step_count, max_pause));
   simulation.run_task(tasks.join_all());
   EXPECT_TRUE(simulation.run_task(workload->verify_final_state(actors.front())));
   EXPECT_THAT(violations.get_violations(), testing::IsEmpty());
+}
+
+class KernelCacheTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(KernelCacheTest, ContendedCallsAreExactAndSucceed) {
+  check_workload(GetParam(), create_open_file_workload, 100, 0ms);
+}
+
+TEST_P(KernelCacheTest, CachedPathsFollowTheViewAndNoCallFails) {
+  const auto create_workload = [] { return create_path_workload(/*has_faults=*/false); };
+  check_workload(GetParam(), create_workload, 200, 400ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KernelCacheTest, testing::ValuesIn(list_seeds(1, 8)));

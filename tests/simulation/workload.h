@@ -62,6 +62,9 @@ std::unique_ptr<Workload> create_overwrite_workload();
 std::unique_ptr<Workload> create_lease_workload();
 // The calls that the kernel answers from the sizes and pages of open files: P3 and P4.
 std::unique_ptr<Workload> create_open_file_workload();
+// The entries and attributes that the kernel of a lagging mount caches: P4. Unless the run
+// `has_faults`, no call may fail.
+std::unique_ptr<Workload> create_path_workload(bool has_faults = true);
 // The view of lagging clients, in their own caches and in an ExternalCache: P4.
 std::unique_ptr<Workload> create_view_workload();
 // Listings, names and data that are cached and fetched ahead during a walk: P3 and P4.

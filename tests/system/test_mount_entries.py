@@ -1,4 +1,4 @@
-"""The kernel uses no entry of the live tree without asking the daemon."""
+"""Names that are in use while they change."""
 
 import contextlib
 import errno
@@ -17,6 +17,8 @@ from mount_support import expect_errno, open_descriptor, switch_user
 # O_PATH sends no request after the last lookup.
 OPEN_PATH = "os.close(os.open(sys.argv[1], os.O_PATH))"
 OPEN_REPEATEDLY = f"while True:\n with contextlib.suppress(OSError): {OPEN_PATH}"
+# Each listing reaches the daemon, and gives the entry a new timeout.
+LIST_REPEATEDLY = f"{OPEN_REPEATEDLY}\n os.listdir(os.path.dirname(sys.argv[1]))"
 
 
 def use_repeatedly(mount: Mount, path: str) -> None:
@@ -66,7 +68,7 @@ def test_view_after_a_rename_lacks_the_old_name(cluster: Cluster, pauses_daemon:
         for name in map(str, range(4)):
             (writer / name).mkdir()
             use_repeatedly(reader, name)
-            with run_scripts(OPEN_REPEATEDLY, reader.path / name):
+            with run_scripts(LIST_REPEATEDLY, reader.path / name):
                 with pause_before_next_reply(reader) if pauses_daemon else contextlib.nullcontext():
                     (writer / name).rename(writer / f"moved-{name}")
                 os.write(marker, b"x")  # The view includes this write, and so the rename.

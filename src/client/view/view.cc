@@ -175,7 +175,7 @@ std::shared_ptr<ReaderTable::File> View::hold_version(const Attributes& attribut
     return nullptr;
   }
   if (watched == nullptr) subscription_->watch_version(attributes, txid_);
-  if (subscription_->get_last_valid_txid(inode) < txid_) return nullptr;
+  if (!subscription_->is_valid_at(inode, txid_)) return nullptr;
   if (is_held) return file;
   start_following();
   file = readers_.add_reader(inode);

@@ -8,18 +8,10 @@
 #include "client/view/external_cache.h"
 #include "mount/coherence/cached_inode.h"
 #include "mount/coherence/node_table.h"
+#include "mount/coherence/upcall.h"
 #include "mount/kernel/restart_state.h"
 
 namespace quorumfs::mount {
-
-// A request from the kernel about a live file.
-struct Upcall {
-  uint64_t node_id = 0;
-  pid_t thread_id = kAnonymousThreadId;
-  // Set by the CacheOwner once the reply must be sent without any further suspension.
-  std::shared_ptr<WriteFlag> is_reply_written;
-  bool has_waited_for_view = false;  // See CacheOwner::wait_for_view.
-};
 
 // Decides all that the kernel caches, and keeps it within the promises. Of the live tree, that is
 // only the size and the pages of each open file: see CachedInode. Entries and attributes have no

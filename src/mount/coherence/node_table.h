@@ -12,6 +12,7 @@ namespace quorumfs::mount {
 // What a kernel node ID stands for: a live file, a file in a snapshot, or a .snapshots directory.
 struct Node {
   bool is_live() const { return view_txid == 0 && anchor == InodeId{}; }
+  bool has_own_id() const { return is_live() && alias_number == 0; }  // That is its inode number.
   bool is_in_snapshot() const { return view_txid != 0; }
   bool is_snapshot_list() const { return view_txid == 0 && anchor != InodeId{}; }
 

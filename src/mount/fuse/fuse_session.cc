@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/log.h"
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/own_thread_operations.h"
 #include "mount/operations/walk_operations.h"
@@ -82,6 +83,7 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
   auto request = std::make_unique<Request>(
       session.state_, session.state_.nodes.get_node(node_id), *fuse_req_ctx(handle),
       std::move(session.current_message_), handle, Upcall{node_id, fuse_req_ctx(handle)->pid});
+  if (session.state_.grants != nullptr) record_request(*request);
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
   if (session.state_.walker.is_walking_thread(request->context.pid)) {
     auto answer = answer_walk_request(*request);
@@ -132,6 +134,9 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
             MountState& state = get_session(handle).state_;
             state.assigned_entries.remove_references(state.nodes.get_node(node_id),
                                                      reference_count);
+            if (state.grants != nullptr && state.nodes.get_node(node_id).has_own_id()) {
+              state.grants->remove_references(InodeId{node_id}, reference_count);
+            }
             state.nodes.release_id(node_id, reference_count);
             state.cached_directories.remove_references(InodeId{node_id}, reference_count);
             fuse_reply_none(handle);
@@ -172,6 +177,7 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
       .setlk = dispatch_request<set_range_lock, mutation>,
       .flock = dispatch_request<set_file_lock, mutation>,
       .fallocate = dispatch_request<allocate_range, mutation>,
+      .readdirplus = dispatch_request<read_directory, query>,
       .copy_file_range = dispatch_request<clone_range, mutation>,
       .lseek = dispatch_request<seek_extent, query>,
   };
@@ -212,6 +218,9 @@ void FuseSession::configure_connection(void* session, fuse_conn_info* connection
   // This implies default_permissions. Without it, the kernel passes ACLs on and caches none.
   if (static_cast<FuseSession*>(session)->state_.kernel_checks_permissions) {
     connection->want |= FUSE_CAP_POSIX_ACL;
+  }
+  if (static_cast<FuseSession*>(session)->state_.grants != nullptr) {
+    connection->want |= connection->capable & FUSE_CAP_READDIRPLUS;
   }
   connection->max_write = kMaxChunkSize;
   connection->max_background = kMaxBackgroundRequestCount;

@@ -35,6 +35,8 @@ class RequestRunner {
   Task<> answer_request(Request& request, OperationKind kind, Task<Result<T>> operation) {
     CacheOwner& cache = request.mount.cache;
     if (!cache.is_ready()) co_await cache.wait_until_ready();
+    MetadataGrants* grants = request.mount.grants;
+    if (grants != nullptr && !grants->is_ready()) co_await grants->wait_until_ready();
     if (kind != OperationKind::own_thread && must_flush_writes(request))
       co_await cache.flush_writes(request.node.inode);
     Result<T> result = co_await operation;

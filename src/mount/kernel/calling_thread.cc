@@ -51,6 +51,9 @@ constexpr uint64_t kChangeDirectoryCalls[] = {
     12, 133,  // Their 32-bit numbers, which are otherwise those of brk and of the obsolete mknod.
 #endif
 };
+// No 32-bit call with one of these numbers resolves a path. utimensat may be one of them too.
+constexpr uint64_t kDescriptorChangeCalls[] = {SYS_fchmod, SYS_fchown, SYS_fsetxattr,
+                                               SYS_fremovexattr};
 // No 32-bit call with one of these numbers is a splice, a copy or an asynchronous read.
 constexpr uint64_t kDirectReadCalls[] = {SYS_read,    SYS_pread64, SYS_readv,   SYS_preadv,
                                          SYS_preadv2, SYS_execve,  SYS_execveat};
@@ -114,6 +117,13 @@ std::optional<uint32_t> get_required_access(const SystemCall& call) {
   }
 }
 
+bool is_creating_open(const SystemCall& call) {
+#if defined(__x86_64__)
+  if (call[0] == SYS_creat || (call[0] == SYS_open && (call[2] & O_CREAT) != 0)) return true;
+#endif
+  return call[0] == SYS_openat && (call[3] & O_CREAT) != 0;
+}
+
 Task<bool> is_in_system_call(Runtime& runtime, pid_t thread_id, std::span<const uint64_t> numbers) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   co_return !call.empty() && absl::c_linear_search(numbers, call[0]);
@@ -139,7 +149,8 @@ std::optional<ThreadState> read_thread_state(const FileDescriptor& stat_file) {
   const size_t name_end = text.view().rfind(") ");
   if (name_end == std::string_view::npos) return std::nullopt;
   const char letter = text.view().at(name_end + 2);
-  ThreadState state{.user_ticks = parse_stat_field(text, StatField::user_ticks).value_or(0)};
+  ThreadState state{.user_ticks = parse_stat_field(text, StatField::user_ticks).value_or(0),
+                    .system_ticks = parse_stat_field(text, StatField::system_ticks).value_or(0)};
   if (letter == 'R') state.activity = ThreadActivity::runnable;
   if (letter == 'D') state.activity = ThreadActivity::blocked;
   return state;
@@ -180,6 +191,19 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return false;
   co_return is_metadata_change(call[0]) || (get_required_access(call).value_or(0) & W_OK) != 0;
+}
+
+Task<DirectoryCall> find_directory_call(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty() || call[0] == SYS_bind) co_return DirectoryCall::unknown;
+  if (absl::c_linear_search(kDescriptorChangeCalls, call[0]) ||
+      (call[0] == SYS_utimensat && call[2] == 0)) {
+    co_return DirectoryCall::descriptor;
+  }
+  if (is_metadata_change(call[0]) || is_creating_open(call)) co_return DirectoryCall::change;
+  const bool is_query = get_required_access(call) || call[0] == SYS_fstat ||
+                        call[0] == SYS_fchdir || call[0] == SYS_execve;
+  co_return is_query ? DirectoryCall::query : DirectoryCall::unknown;
 }
 
 Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id) {

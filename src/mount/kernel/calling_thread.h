@@ -24,6 +24,7 @@ enum class ThreadActivity : uint8_t {
 struct ThreadState {
   ThreadActivity activity = ThreadActivity::idle;
   uint64_t user_ticks = 0;  // CPU time in user mode.
+  uint64_t system_ticks = 0;
 };
 
 // Returns nullopt if the thread exists, but its state cannot be read.
@@ -55,6 +56,16 @@ Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_i
 
 // Returns true if the thread is blocked in a call that changes a path or opens it for writing.
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);
+
+// A call that waits for the GETATTR of a directory.
+enum class DirectoryCall : uint8_t {
+  unknown,
+  query,       // It holds no directory's lock.
+  change,      // It may hold the lock, and the kernel repeats it once after ESTALE.
+  descriptor,  // It may hold the lock, and resolves no path.
+};
+
+Task<DirectoryCall> find_directory_call(Runtime& runtime, pid_t thread_id);
 
 // Classifies the call in which the thread waits at the fence.
 Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id);

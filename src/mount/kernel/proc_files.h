@@ -47,7 +47,7 @@ class ProcFileCache {
 std::vector<uint64_t> parse_numbers(std::string_view text, int base);
 
 // The numbers of proc_pid_stat(5).
-enum class StatField : uint8_t { flags = 9, user_ticks = 14, last_core = 39 };
+enum class StatField : uint8_t { flags = 9, user_ticks = 14, system_ticks = 15, last_core = 39 };
 
 std::optional<uint64_t> parse_stat_field(const Buffer& stat, StatField field);
 

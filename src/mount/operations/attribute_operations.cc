@@ -27,6 +27,10 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   CacheOwner& cache = request.mount.cache;
+  MetadataGrants* grants = info.fh == 0 ? request.find_grants() : nullptr;
+  if (grants != nullptr && !grants->get_barriers().allows_attributes(node.inode)) {
+    QFS_CO_TRY(co_await grants->get_barriers().pass_barrier(request.activity, node.inode));
+  }
   auto query = node.is_live()
                    ? cache.get_attributes(request.upcall, node.inode, /*seeks_end=*/info.fh != 0)
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
@@ -39,8 +43,12 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
     result->size = cache.record_size_reply(request.upcall, request.upcall.node_id, result->size,
                                            /*returns_entry=*/false);
   }
-  co_return make_attribute_reply(
-      node, node.is_snapshot_list() ? make_snapshot_list_attributes(*result) : *result);
+  fuse_attr_out reply = make_attribute_reply(
+      request, node.is_snapshot_list() ? make_snapshot_list_attributes(*result) : *result);
+  if (grants != nullptr && grants->grant_attributes(request.upcall, *result)) {
+    reply.attr_valid = kGrantSeconds;
+  }
+  co_return reply;
 }
 
 Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values, int field_mask,
@@ -52,7 +60,7 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                       : request.run_mutation(update);
   const Attributes attributes = QFS_CO_TRY(co_await request.mount.cache.change_attributes(
       request.upcall, request.node.inode, update.size.has_value(), std::move(mutation)));
-  co_return make_attribute_reply(request.node, attributes);
+  co_return make_attribute_reply(request, attributes);
 }
 
 Task<Status> check_access(Request& request, int access_mask) {

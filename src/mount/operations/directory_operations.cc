@@ -17,22 +17,50 @@ bool has_page_for(const OpenDirectory& directory, uint64_t offset) {
   return page.is_last || (!page.entries.empty() && offset < page.entries.back().offset);
 }
 
-Task<Result<DirectoryPage>> fetch_page(Request& request, OpenDirectory& directory,
-                                       uint64_t offset) {
+// Only a caller that may search the directory gets attributes.
+Task<Result<DirectoryPage>> fetch_page(Request& request, OpenDirectory& directory, uint64_t offset,
+                                       bool includes_attributes) {
   if (request.node.is_snapshot_list()) return list_snapshots(request);
-  return request.mount.client.read_directory(request.get_minimal_caller(),
-                                             {.location = request.node.get_location(),
-                                              .after_offset = offset > kDotDotOffset ? offset : 0,
-                                              .is_open = true},
-                                             directory.view);
+  const bool needs_groups = includes_attributes && !request.is_access_certain(X_OK);
+  return request.mount.client.read_directory(
+      needs_groups ? request.get_caller() : request.get_minimal_caller(),
+      {.location = request.node.get_location(),
+       .after_offset = offset > kDotDotOffset ? offset : 0,
+       .includes_attributes = includes_attributes,
+       .is_open = true},
+      directory.view);
+}
+
+// Returns what a lookup of `entry` would, if the kernel may cache that, and else a node ID of zero.
+// A name that needs an alias or moves a directory is left to a lookup.
+fuse_entry_out describe_entry(Request& request, const DirectoryEntry& entry) {
+  if (!entry.attributes) return {};
+  const Node child = make_node(request.node, *entry.attributes);
+  if (request.node.has_cacheable_entries)
+    return make_entry_reply(request, child, *entry.attributes);
+  MountState& mount = request.mount;
+  if (request.find_grants() == nullptr || mount.assigned_entries.find_any_node(entry.inode) ||
+      (S_ISDIR(entry.file_type) &&
+       (mount.cached_directories.has_move(entry.inode) ||
+        mount.cached_directories.has_other_parent(entry.inode, request.node)))) {
+    return {};
+  }
+  const MetadataGrants::Grant grant = mount.grants->grant_listed_entry(
+      request.upcall, request.node.inode, entry.name, *entry.attributes);
+  if (!grant.has_entry) return {};
+  fuse_entry_out reply = make_counted_entry_reply(request, child, *entry.attributes);
+  if (reply.attr.size == entry.attributes->size) apply_grant(grant, reply);
+  return reply;
 }
 
 // Returns false if the entry does not fit in `max_size`.
-bool append_entry(std::string& output, size_t max_size, const Node& directory,
-                  const DirectoryEntry& entry) {
-  const size_t end = output.size() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
+bool append_entry(std::string& output, size_t max_size, Request& request,
+                  const DirectoryEntry& entry, bool is_plus) {
+  const size_t end = output.size() + (is_plus ? sizeof(fuse_entry_out) : 0) +
+                     FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
   if (end > max_size) return false;
-  const fuse_dirent header{.ino = directory.with_inode(entry.inode).get_inode_number(),
+  if (is_plus) output.append(get_reply_bytes(describe_entry(request, entry)));
+  const fuse_dirent header{.ino = request.node.with_inode(entry.inode).get_inode_number(),
                            .off = entry.offset,
                            .namelen = static_cast<uint32_t>(entry.name.size()),
                            .type = IFTODT(entry.file_type)};
@@ -51,13 +79,14 @@ Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*in
   co_return fuse_open_out{request.mount.directories.add_object(std::move(directory)), flags};
 }
 
-// The kernel sends one READDIR at a time for each open directory.
+// Also answers READDIRPLUS. The kernel sends one such request at a time for each open directory.
 Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t offset,
                                          fuse_file_info info) {
   OpenDirectory& directory = request.mount.directories.get_object(info.fh);
+  const bool is_plus = request.get_header().opcode == FUSE_READDIRPLUS;
   if (!has_page_for(directory, offset)) {
-    DirectoryPage page =
-        QFS_CO_TRY(convert_stale_directory(co_await fetch_page(request, directory, offset)));
+    DirectoryPage page = QFS_CO_TRY(
+        convert_stale_directory(co_await fetch_page(request, directory, offset, is_plus)));
     page.entries.insert(page.entries.begin(), {{".", kDotOffset, page.directory, S_IFDIR},
                                                {"..", kDotDotOffset, page.parent, S_IFDIR}});
     directory.page = std::move(page);
@@ -66,7 +95,7 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
   const std::vector<DirectoryEntry>& entries = directory.page->entries;
   std::string output;
   auto entry = std::ranges::upper_bound(entries, offset, {}, &DirectoryEntry::offset);
-  while (entry != entries.end() && append_entry(output, size, request.node, *entry)) ++entry;
+  while (entry != entries.end() && append_entry(output, size, request, *entry, is_plus)) ++entry;
   co_return output;
 }
 

@@ -26,7 +26,10 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   client::Client& client = request.mount.client;
   const Node& parent = request.node;
   if (parent.is_live()) {
-    auto answer = client.find_cached_entry(request.get_minimal_caller(), parent.inode, name);
+    const Caller caller = request.get_minimal_caller();
+    MetadataGrants* grants = request.mount.grants;
+    auto answer = grants != nullptr ? grants->find_cached_entry(caller, parent.inode, name)
+                                    : client.find_cached_entry(caller, parent.inode, name);
     if (answer) co_return std::move(*answer);
   }
   // An answer from before an own rename would look like a move back to the old parent.
@@ -47,16 +50,24 @@ EntryTask look_up_file(Request& request, const char* name) {
     co_return co_await convert_lookup_error(request, name, result.error());
   }
   const bool is_second_name = co_await is_second_rename_name(request, name, result);
-  const uint64_t entry_seconds = CacheOwner::get_entry_seconds(request.node);
-  if (result.has_error(ErrorCode::not_found) && entry_seconds > 0) {
-    co_return fuse_entry_out{.nodeid = 0, .entry_valid = entry_seconds};
+  MetadataGrants* grants = request.find_grants();
+  if (!result) {
+    const bool is_granted = grants != nullptr && grants->grant_absence(request.get_minimal_caller(),
+                                                                       request.node.inode, name);
+    const uint64_t entry_seconds =
+        is_granted ? kGrantSeconds : CacheOwner::get_entry_seconds(request.node);
+    if (entry_seconds > 0) co_return fuse_entry_out{.nodeid = 0, .entry_valid = entry_seconds};
   }
   const Attributes attributes = QFS_CO_TRY(std::move(result));
   if (is_special_file(attributes.mode) && !request.mount.kernel_checks_permissions) {
     QFS_CO_TRY(co_await check_special_file_access(request, attributes));
   }
   const Node node = co_await choose_node(request, name, attributes, is_second_name);
-  co_return make_entry_reply(request, node, attributes);
+  fuse_entry_out reply = make_entry_reply(request, node, attributes);
+  if (grants != nullptr && node.has_own_id()) {
+    apply_grant(grants->grant_entry(request.upcall, request.node.inode, name, attributes), reply);
+  }
+  co_return reply;
 }
 
 }  // namespace

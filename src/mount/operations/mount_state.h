@@ -14,6 +14,7 @@
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/restart_state.h"
+#include "mount/metadata/metadata_grants.h"
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/working_directories.h"
 
@@ -53,6 +54,7 @@ struct MountState {
   Runtime& runtime;
   client::Client& client;
   CacheOwner& cache;
+  MetadataGrants* grants;  // Null unless the mount is lagging.
   PathWalker& walker;
   RestartState& restart_state;
   NodeTable nodes;

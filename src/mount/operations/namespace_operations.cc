@@ -44,6 +44,18 @@ Result<operation::RenameMode> to_rename_mode(unsigned flags) {
   }
 }
 
+// Returns the inode that the kernel has found at `location` for a rename, or zero.
+InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups& lookups,
+                           const Location& location) {
+  for (const LookupHistory::Lookup* lookup : {&lookups.current, &lookups.previous}) {
+    if (lookup->entry.parent == location.base && lookup->entry.name == location.path) {
+      return lookup->inode;
+    }
+  }
+  const MetadataGrants* grants = request.mount.grants;
+  return grants != nullptr ? grants->find_cached_inode(location.base, location.path) : InodeId{};
+}
+
 }  // namespace
 
 EntryTask create_special_file(Request& request, const char* name, mode_t mode, dev_t device) {
@@ -96,16 +108,22 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   // Clearing the history avoids a needless alias.
   const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
-  QFS_CO_TRY(convert_stale_directory(
-      co_await request.mount.working_directories.run_rename(request.run_mutation(rename))));
+  const bool exchanges = mode == operation::RenameMode::exchange;
+  const std::array moved_inodes{
+      find_renamed_inode(request, lookups, rename.source),
+      exchanges ? find_renamed_inode(request, lookups, rename.destination) : InodeId{}};
+  MetadataGrants* grants = request.mount.grants;
+  if (grants != nullptr) QFS_CO_TRY(grants->admit_rename(request.context.pid, rename));
+  auto mutation = request.mount.working_directories.run_rename(request.run_mutation(rename));
+  auto change = grants != nullptr ? grants->run_rename(rename, moved_inodes, std::move(mutation))
+                                  : std::move(mutation);
+  QFS_CO_TRY(convert_stale_directory(co_await change));
+  request.upcall.has_waited_for_view = grants != nullptr;
   // The kernel moves the entries that it looked up, even if the names have changed since.
-  request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name,
-                                               mode == operation::RenameMode::exchange);
+  request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name, exchanges);
   DirectoryTable& directories = request.mount.cached_directories;
-  directories.record_rename(lookups.previous.inode, new_parent);
-  if (mode == operation::RenameMode::exchange) {
-    directories.record_rename(lookups.current.inode, request.node);
-  }
+  directories.record_rename(moved_inodes[0], new_parent);
+  directories.record_rename(moved_inodes[1], request.node);
   co_return {};
 }
 

@@ -92,9 +92,17 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
 Task<bool> is_second_rename_name(Request& request, std::string_view name,
                                  const Result<Attributes>& file) {
   const pid_t thread_id = request.context.pid;
-  if (thread_id == kAnonymousThreadId) co_return false;  // See assign_node.
   LookupHistory& history = request.mount.lookups;
   const InodeId inode = file ? file->inode : InodeId{};
+  // The first name needs no lookup if it was granted. A rename's lock keeps it from expiring.
+  const SavedEntry* revoked =
+      file && request.mount.grants != nullptr
+          ? request.mount.grants->get_barriers().find_other_entry(inode, request.node.inode, name)
+          : nullptr;
+  if (thread_id == kAnonymousThreadId) co_return revoked != nullptr;  // See assign_node.
+  if (revoked != nullptr) {
+    history.record_lookup(thread_id, revoked->get_parent(), revoked->get_name(), inode);
+  }
   const LookupHistory::Lookup& previous =
       history.record_lookup(thread_id, request.node.inode, name, inode);
   if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;

@@ -16,6 +16,7 @@ Result<std::string> look_up_node(Request& request, const char* name) {
   }
   const Node node = mount.nodes.get_node(node_id);
   mount.assigned_entries.add_reference(node);
+  if (mount.grants != nullptr && node.has_own_id()) mount.grants->add_reference({node.inode});
   const fuse_entry_out entry{.nodeid = mount.nodes.acquire_id(node),
                              .generation = mount.cache.get_generation(),
                              .attr = {.mode = S_IFREG}};
@@ -39,7 +40,7 @@ Task<Result<std::string>> answer_own_request(Request& request) {
   std::memcpy(&input, arguments, sizeof(input));
   const Attributes attributes =
       QFS_CO_TRY(co_await cache.answer_own_thread(request.upcall, /*seeks_end=*/input.fh != 0));
-  co_return std::string(get_reply_bytes(make_attribute_reply(request.node, attributes)));
+  co_return std::string(get_reply_bytes(make_attribute_reply(request, attributes)));
 }
 
 }  // namespace quorumfs::mount

@@ -35,7 +35,8 @@ Task<Error> convert_attribute_error(const Request& request, Error error) {
 }
 
 // A kernel that drops entries checks search permission itself, with a GETATTR before the lookup. So
-// the lookup fails only if the cluster is lost between the two, or for a squashed root.
+// the lookup fails only if the cluster is lost between the two, or for a squashed root. A repeated
+// call must send that GETATTR, or it would never get the real error.
 Task<Error> convert_lookup_error(const Request& request, std::string_view name, Error error) {
   if (keeps_entry_after_error()) co_return co_await convert_path_timeout(request, std::move(error));
   const bool is_transient = to_errno(error.code) == EIO;
@@ -43,6 +44,8 @@ Task<Error> convert_lookup_error(const Request& request, std::string_view name, 
   if (!is_transient && !(is_denied && co_await is_cached_directory(request, name))) co_return error;
   QFS_LOG(warning, "lookup failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
           error);
+  MetadataGrants* grants = request.find_grants();
+  if (is_transient && grants != nullptr) grants->end_attribute_grant(request.node.inode);
   co_return Error{is_transient ? ErrorCode::interrupted : ErrorCode::no_memory};
 }
 

@@ -49,12 +49,21 @@ Node make_node(const Node& relative, const Attributes& attributes) {
   return node;
 }
 
-fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attributes) {
-  return {.attr_valid = CacheOwner::get_attribute_seconds(node),
-          .attr = convert_attributes(node, attributes)};
+fuse_attr_out make_attribute_reply(Request& request, const Attributes& attributes) {
+  if (MetadataGrants* grants = request.find_grants()) grants->record_attributes(attributes);
+  return {.attr_valid = CacheOwner::get_attribute_seconds(request.node),
+          .attr = convert_attributes(request.node, attributes)};
 }
 
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes) {
+  if (request.mount.grants != nullptr && child.has_own_id()) {
+    request.mount.grants->add_reference(attributes);
+  }
+  return make_counted_entry_reply(request, child, attributes);
+}
+
+fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
+                                        const Attributes& attributes) {
   if (S_ISDIR(attributes.mode) && child.is_live() && child.alias_number == 0) {
     request.mount.cached_directories.add_reference(child.inode, request.node);
   }
@@ -62,16 +71,24 @@ fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attri
   const uint64_t node_id = request.mount.nodes.acquire_id(child);
   const bool is_live_file = S_ISREG(attributes.mode) && child.is_live();
   CacheOwner& cache = request.mount.cache;
-  fuse_attr_out reply = make_attribute_reply(child, attributes);
+  Attributes sent = attributes;
   if (is_live_file) {
-    reply.attr.size =
+    sent.size =
         cache.record_size_reply(request.upcall, node_id, attributes.size, /*returns_entry=*/true);
+  }
+  if (sent.size != attributes.size && request.mount.grants != nullptr && child.has_own_id()) {
+    request.mount.grants->record_attributes(sent);
   }
   return {.nodeid = node_id,
           .generation = is_live_file ? cache.get_generation() : 0,
           .entry_valid = CacheOwner::get_entry_seconds(request.node),
-          .attr_valid = reply.attr_valid,
-          .attr = reply.attr};
+          .attr_valid = CacheOwner::get_attribute_seconds(child),
+          .attr = convert_attributes(child, sent)};
+}
+
+void apply_grant(MetadataGrants::Grant grant, fuse_entry_out& reply) {
+  if (grant.has_entry) reply.entry_valid = kGrantSeconds;
+  if (grant.has_attributes) reply.attr_valid = kGrantSeconds;
 }
 
 }  // namespace quorumfs::mount

@@ -9,10 +9,18 @@ namespace quorumfs::mount {
 // Returns the node of the file with `attributes` in the view of `relative`.
 Node make_node(const Node& relative, const Attributes& attributes);
 
-fuse_attr_out make_attribute_reply(const Node& node, const Attributes& attributes);
+// Describes the request's node.
+fuse_attr_out make_attribute_reply(Request& request, const Attributes& attributes);
 
 // Describes `child`, an entry of the request's directory, and counts the kernel's reference to it.
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes);
+
+// The same for a `child` whose reference the MetadataGrants have counted, or need not count.
+fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
+                                        const Attributes& attributes);
+
+// Gives `reply` the timeouts that `grant` allows.
+void apply_grant(MetadataGrants::Grant grant, fuse_entry_out& reply);
 
 // Returns the bytes of a reply structure.
 template <typename T>

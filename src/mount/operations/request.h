@@ -51,6 +51,9 @@ struct Request {
     co_return co_await mount.client.mutate(get_caller(), std::move(operation));
   }
 
+  // Returns null unless the kernel may cache the attributes of `node` and the entries in it.
+  MetadataGrants* find_grants() const { return node.has_own_id() ? mount.grants : nullptr; }
+
   client::FileHandle& get_file_handle(const fuse_file_info& info) const {
     return *mount.files.get_object(info.fh).handle;
   }
@@ -58,6 +61,7 @@ struct Request {
   // From now on any signal interrupts the request at once.
   void start_lock_wait() {
     waits_for_lock = true;
+    activity.is_deferred = true;
     state_changed.notify_all();
   }
 
@@ -70,6 +74,7 @@ struct Request {
   bool is_interrupted = false;
   bool waits_for_lock = false;
   Notifier state_changed;
+  ActiveRequest activity;
 };
 
 }  // namespace quorumfs::mount

@@ -3,6 +3,11 @@
 #include "mount/operations/replies.h"
 
 namespace quorumfs::mount {
+namespace {
+
+constexpr Duration kMaxBarrierWait = 1ms;
+
+}  // namespace
 
 // access(2) sends the same ACCESS as chdir, and only /proc can rule it out. Where the kernel checks
 // permissions, each path component sends the same GETATTR, so only a known chdir counts there.
@@ -33,10 +38,17 @@ Task<Result<std::string>> answer_walk_request(Request& request) {
     co_return std::string(
         get_reply_bytes(make_entry_reply(request, entry->node, entry->attributes)));
   }
+  // The walk must not use a revoked entry, and the view may be waiting for it.
+  if (MetadataGrants* grants = request.find_grants()) {
+    request.activity.is_deferred = true;
+    if (!co_await grants->get_barriers().wait_for_barrier(request.node.inode, kMaxBarrierWait)) {
+      co_return ErrorCode::interrupted;
+    }
+  }
   const std::optional<Attributes> attributes = directories.find_attributes(request.node.inode);
   if (!attributes) co_return ErrorCode::interrupted;
   if (opcode == FUSE_GETATTR) {
-    co_return std::string(get_reply_bytes(make_attribute_reply(request.node, *attributes)));
+    co_return std::string(get_reply_bytes(make_attribute_reply(request, *attributes)));
   }
   // The kernel would cache the absence of an ACL for all callers. After EACCES it caches nothing,
   // and goes on to the daemon's capabilities.

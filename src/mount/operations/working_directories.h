@@ -9,13 +9,14 @@
 #include "mount/coherence/directory_table.h"
 #include "mount/coherence/entry_table.h"
 #include "mount/kernel/path_walker.h"
+#include "mount/metadata/directory_follower.h"
 
 namespace quorumfs::mount {
 
 // Keeps the kernel's entries of the working directories and their ancestors under their current
 // parents and names. The kernel answers ".." and getcwd from those entries without a request, so
 // they are moved before another client's rename returns. See journal/working-directories.md.
-class WorkingDirectories final : public client::PositionCache {
+class WorkingDirectories final : public client::PositionCache, public DirectoryFollower {
  public:
   struct Entry {
     Node node;
@@ -28,13 +29,13 @@ class WorkingDirectories final : public client::PositionCache {
   ~WorkingDirectories() override { watcher_.stop_watching(); }
 
   // Call it before the reply that lets a chdir succeed. It waits only if `directory` is new.
-  Task<Status> add_directory(InodeId directory);
+  Task<Status> add_directory(InodeId directory) override;
 
   // Returns true if add_directory would not wait, and then has the same effect.
   bool refresh_directory(InodeId directory);
 
   // Reports that a process may have entered a directory unnoticed.
-  void request_scan();
+  void request_scan() override;
 
   // Runs the `mutation` of a rename through this mount, which the kernel applies by itself.
   Task<Result<MutationResult>> run_rename(Task<Result<MutationResult>> mutation);

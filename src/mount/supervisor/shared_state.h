@@ -8,6 +8,7 @@
 #include "mount/coherence/node_table.h"
 #include "mount/kernel/fuse_device.h"
 #include "mount/kernel/restart_state.h"
+#include "mount/metadata/saved_grants.h"
 
 namespace quorumfs::mount {
 
@@ -42,6 +43,7 @@ struct SharedState {
   PendingRequests pending_requests;
   PendingEvents pending_events;
   SavedNodeSlots node_slots;
+  SavedGrants metadata_grants;
 
   std::atomic<uint32_t> generation;
   std::atomic<Txid> view_txid;

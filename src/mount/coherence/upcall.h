@@ -1,0 +1,16 @@
+#pragma once
+
+#include "mount/kernel/kernel.h"
+
+namespace quorumfs::mount {
+
+// A request from the kernel about a live file.
+struct Upcall {
+  uint64_t node_id = 0;
+  pid_t thread_id = kAnonymousThreadId;
+  // Set once the reply must be sent without any further suspension.
+  std::shared_ptr<WriteFlag> is_reply_written;
+  bool has_waited_for_view = false;  // See CacheOwner::wait_for_view.
+};
+
+}  // namespace quorumfs::mount

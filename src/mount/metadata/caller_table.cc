@@ -1,0 +1,102 @@
+#include "mount/metadata/caller_table.h"
+
+#include "base/assert.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// Of CPU time. One tick could be a rounding step.
+constexpr uint64_t kMinProgressTicks = 2;
+
+}  // namespace
+
+CallerTable::CallerTable(MetadataKernel& kernel, SavedGrants& saved,
+                         std::function<void(const Reply&)> on_applied)
+    : kernel_(kernel),
+      saved_(saved),
+      on_applied_(std::move(on_applied)),
+      callers_(kCallerSlotCount) {
+  for (size_t index = 0; index < callers_.size(); ++index) {
+    const pid_t thread_id = saved.granted_threads[index];
+    if (thread_id == kAnonymousThreadId) continue;
+    callers_[index] = {.thread_id = thread_id,
+                       .is_reply_written = std::make_shared<WriteFlag>(true)};
+    replies_.emplace(InodeId{}, ReplyKind::lookup, index);
+  }
+}
+
+void CallerTable::record_request(pid_t thread_id) {
+  if (thread_id == kAnonymousThreadId) return;
+  const size_t index = get_index(thread_id);
+  Caller& caller = callers_[index];
+  if (caller.thread_id != thread_id) {
+    if (caller.is_reply_written && check_reply(index) != ReplyProgress::applied) return;
+    caller = {.thread_id = thread_id};
+  } else if (caller.is_reply_written) {
+    remove_reply(index);
+  }
+  caller.previous_arrival_number = std::exchange(caller.arrival_number, take_sequence_number());
+}
+
+bool CallerTable::can_track_thread(pid_t thread_id) {
+  if (!has_thread(thread_id)) return false;
+  std::optional<bool>& is_observable = callers_[get_index(thread_id)].is_observable;
+  if (!is_observable) is_observable = kernel_.read_caller_state(thread_id).has_value();
+  return *is_observable;
+}
+
+void CallerTable::add_reply(Upcall& upcall, InodeId inode, ReplyKind kind) {
+  const pid_t thread_id = upcall.thread_id;
+  QFS_ASSERT(has_thread(thread_id), "thread_id={}", thread_id);
+  const size_t index = get_index(thread_id);
+  Caller& caller = callers_[index];
+  if (caller.is_reply_written) return;
+  caller.reply = {inode, kind, caller.previous_arrival_number};
+  caller.first_state.reset();
+  replies_.emplace(inode, kind, index);
+  saved_.granted_threads[index] = thread_id;
+  if (!upcall.is_reply_written) upcall.is_reply_written = std::make_shared<WriteFlag>();
+  caller.is_reply_written = upcall.is_reply_written;
+}
+
+ReplyProgress CallerTable::check_replies(InodeId inode, ReplyKind kind) {
+  ReplyProgress progress = ReplyProgress::applied;
+  for (size_t next_index = 0;;) {
+    const auto reply = replies_.lower_bound({inode, kind, next_index});
+    if (reply == replies_.end() || *reply >= std::tuple(inode, kind, SIZE_MAX)) return progress;
+    const size_t index = std::get<size_t>(*reply);
+    progress = std::min(progress, check_reply(index));
+    next_index = index + 1;
+  }
+}
+
+bool CallerTable::has_thread(pid_t thread_id) const {
+  return thread_id != kAnonymousThreadId && callers_[get_index(thread_id)].thread_id == thread_id;
+}
+
+// Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
+// interruptibly nor runs in user mode. It becomes unobservable only by a call of its own.
+ReplyProgress CallerTable::check_reply(size_t index) {
+  Caller& caller = callers_[index];
+  if (!*caller.is_reply_written) return ReplyProgress::pending;
+  const ThreadState state = kernel_.read_caller_state(caller.thread_id).value_or(ThreadState());
+  if (!caller.first_state) caller.first_state = state;
+  if (state.activity == ThreadActivity::idle ||
+      state.user_ticks >= caller.first_state->user_ticks + kMinProgressTicks) {
+    remove_reply(index);
+    return ReplyProgress::applied;
+  }
+  const bool has_run = state.activity == ThreadActivity::blocked ||
+                       state.system_ticks >= caller.first_state->system_ticks + kMinProgressTicks;
+  return has_run ? ReplyProgress::resumed : ReplyProgress::pending;
+}
+
+void CallerTable::remove_reply(size_t index) {
+  Caller& caller = callers_[index];
+  caller.is_reply_written = nullptr;
+  replies_.erase({caller.reply.inode, caller.reply.kind, index});
+  saved_.granted_threads[index] = kAnonymousThreadId;
+  on_applied_(caller.reply);
+}
+
+}  // namespace quorumfs::mount

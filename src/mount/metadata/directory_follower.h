@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/task.h"
+
+namespace quorumfs::mount {
+
+// Keeps the working directories right, although a chdir into a granted directory sends no request.
+class DirectoryFollower {
+ public:
+  virtual ~DirectoryFollower() = default;
+
+  // Returns once the kernel has `directory`, which was moved, under its new name.
+  virtual Task<Status> add_directory(InodeId directory) = 0;
+
+  // Reports that a process may have entered a directory unnoticed.
+  virtual void request_scan() = 0;
+};
+
+}  // namespace quorumfs::mount

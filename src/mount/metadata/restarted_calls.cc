@@ -1,0 +1,62 @@
+#include "mount/metadata/restarted_calls.h"
+
+#include <algorithm>
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr Duration kCheckInterval = 20ms;
+// A thread also sleeps while its request is on its way to the daemon.
+constexpr size_t kMinIdleCheckCount = 3;
+// A runnable thread may still be in the call, and waiting for a core.
+constexpr size_t kMinRunnableCheckCount = 100;
+
+}  // namespace
+
+bool RestartedCalls::is_closed(InodeId directory) const {
+  return std::ranges::any_of(
+      calls_, [&](const auto& call) { return call.second.directories.contains(directory); });
+}
+
+void RestartedCalls::add_call(pid_t thread_id) {
+  if (thread_id == kAnonymousThreadId) return;
+  calls_[thread_id] = {};
+  if (!std::exchange(is_checking_, true)) tasks_.spawn(remove_ended_calls());
+}
+
+bool RestartedCalls::enter_directory(pid_t thread_id, InodeId directory) {
+  const auto call = calls_.find(thread_id);
+  return call != calls_.end() && call->second.directories.insert(directory).second;
+}
+
+void RestartedCalls::record_request(pid_t thread_id, bool is_mutation) {
+  const auto call = calls_.find(thread_id);
+  if (call == calls_.end()) return;
+  call->second.idle_check_count = call->second.runnable_check_count = 0;
+  if (std::exchange(call->second.has_sent_mutation, is_mutation)) calls_.erase(call);
+}
+
+// A call can also end without a request, as with EEXIST.
+Task<> RestartedCalls::remove_ended_calls() {
+  while (!calls_.empty()) {
+    co_await runtime_.sleep_for(kCheckInterval);
+    for (auto call = calls_.begin(); call != calls_.end();) {
+      call = has_ended(call->first, call->second) ? calls_.erase(call) : std::next(call);
+    }
+  }
+  is_checking_ = false;
+}
+
+bool RestartedCalls::has_ended(pid_t thread_id, Call& call) const {
+  const bool has_request = std::ranges::any_of(
+      requests_, [&](const ActiveRequest& request) { return request.thread_id == thread_id; });
+  if (has_request || call.has_sent_mutation) return !has_request;
+  const std::optional<ThreadState> state = kernel_.read_caller_state(thread_id);
+  if (state && state->activity == ThreadActivity::blocked) return false;
+  if (state && state->activity == ThreadActivity::idle) {
+    return ++call.idle_check_count >= kMinIdleCheckCount;
+  }
+  return ++call.runnable_check_count >= kMinRunnableCheckCount;
+}
+
+}  // namespace quorumfs::mount

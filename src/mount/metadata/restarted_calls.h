@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "base/task_scope.h"
+#include "io/runtime.h"
+#include "mount/kernel/metadata_kernel.h"
+
+namespace quorumfs::mount {
+
+// An unanswered request, whose caller may hold a lock of the kernel unless it `is_deferred`.
+struct ActiveRequest : AutoUnlinkHook {
+  pid_t thread_id = kAnonymousThreadId;
+  uint64_t node_id = 0;
+  MonotonicTime arrival_time;
+  bool is_deferred = false;
+};
+
+// The calls that got ESTALE, and may still be running. The kernel repeats a call only once, so none
+// may meet a barrier again while it holds a lock. Each therefore closes the directories that it
+// enters: they have no granted entry until it ends.
+class RestartedCalls {
+ public:
+  RestartedCalls(Runtime& runtime, MetadataKernel& kernel,
+                 const AutoUnlinkList<ActiveRequest>& requests)
+      : runtime_(runtime), kernel_(kernel), requests_(requests) {}
+
+  bool is_empty() const { return calls_.empty(); }
+  bool is_closed(InodeId directory) const;
+
+  void add_call(pid_t thread_id);
+
+  // Returns true if the thread's call was restarted, and enters `directory` for the first time.
+  bool enter_directory(pid_t thread_id, InodeId directory);
+
+  // Call it for each request that its thread waits for. A call sends one mutation at most.
+  void record_request(pid_t thread_id, bool is_mutation);
+
+ private:
+  struct Call {
+    absl::btree_set<InodeId> directories;
+    bool has_sent_mutation = false;
+    // The checks since its last request that found it asleep, and that found it runnable.
+    size_t idle_check_count = 0;
+    size_t runnable_check_count = 0;
+  };
+
+  Task<> remove_ended_calls();
+  bool has_ended(pid_t thread_id, Call& call) const;
+
+  Runtime& runtime_;
+  MetadataKernel& kernel_;
+  const AutoUnlinkList<ActiveRequest>& requests_;
+  absl::btree_map<pid_t, Call> calls_;
+  bool is_checking_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::mount

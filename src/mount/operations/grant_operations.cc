@@ -1,0 +1,43 @@
+#include "mount/operations/grant_operations.h"
+
+namespace quorumfs::mount {
+namespace {
+
+MetadataGrants::RequestKind classify_request(uint32_t opcode) {
+  switch (opcode) {
+    // The kernel can queue these behind the thread's later requests. A page fault or a security
+    // module can also send them in the middle of a READDIRPLUS or LOOKUP.
+    case FUSE_READ:
+    case FUSE_WRITE:
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+    case FUSE_GETXATTR:
+      return MetadataGrants::RequestKind::background;
+    case FUSE_CREATE:
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+    case FUSE_LINK:
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+    case FUSE_SETATTR:
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+      return MetadataGrants::RequestKind::mutation;
+    default:
+      return MetadataGrants::RequestKind::ordinary;
+  }
+}
+
+}  // namespace
+
+void record_request(Request& request) {
+  request.activity.thread_id = request.context.pid;
+  request.activity.node_id = request.upcall.node_id;
+  request.mount.grants->record_request(request.activity,
+                                       classify_request(request.get_header().opcode));
+}
+
+}  // namespace quorumfs::mount
