@@ -41,6 +41,10 @@ removed, or was unmounted, looks empty and gives no error, so its inode and modi
 No two runs share a directory that can be published, and a run whose tree was renamed fails at its own rename. The price is
 that the later of two concurrent runs always wins, and that resuming clones each finished file.
 
+The first version published only what it had copied, so `sync --atomic out quorumfs:/builds`, with the build's number forgotten, would have deleted every build
+without `--delete`. Now a second pass copies the entries that a sync in place would have left. Staging a clone of the old tree and syncing into it is simpler, but a local disk has no
+clones, and correcting the mode of a hard link would change the old tree early.
+
 ## Skipping subtrees
 
 A txid stored with the local copy says nothing about local changes, and an xattr or a file there would make the copy differ.

@@ -198,7 +198,7 @@ def test_view_never_goes_backward_for_starved_readers(
                         (directory / f"{kind}-{step - 1}").rename(directory / f"{kind}-{step}")
                     (directory / f"new-{step}").touch()
                     os.truncate(directory / "log", step)
-                    wait_until(lambda: seen_steps[index] == step, "a reader has seen the step")
+                    wait_until(lambda: int(seen_steps[index]) == step, "a reader saw the step")
         finally:
             current_round.value = round_count
 

@@ -66,22 +66,54 @@ def change_local_tree(generator: random.Random, root: Path, change_count: int) -
             assert error.errno == errno.ENOSPC  # ext4 refuses a large xattr.
 
 
-@pytest.mark.parametrize("option", ["--delete", "--atomic"])
+@pytest.mark.parametrize("options", [["--delete"], ["--delete", "--atomic"]], ids=" ".join)
 def test_random_changes_arrive_in_every_direction(
-    cluster: Cluster, source: Path, option: str
+    cluster: Cluster, source: Path, options: list[str]
 ) -> None:
-    generator = random.Random(option)
+    generator = random.Random(options[-1])
     root, output_directory = cluster.mount_node().path, source.with_name("output")
     operands = [source, "quorumfs:/builds/in", "quorumfs:/builds/clone", output_directory]
     for _ in range(8):
         change_local_tree(generator, source, 40)
         for origin, destination in zip(operands, operands[1:]):
-            run_sync(cluster, "--checksum", option, str(origin), str(destination))
+            run_sync(cluster, "--checksum", *options, str(origin), str(destination))
         expected_tree = describe_with_links(source)
         assert describe_with_links(root / "builds/in") == expected_tree
         assert describe_with_links(output_directory) == expected_tree
         change_local_tree(generator, output_directory, 5)
     assert sorted(os.listdir(root / "builds")) == ["clone", "in"]
+
+
+@pytest.mark.parametrize("deletes", [False, True])
+@pytest.mark.parametrize("is_in_cluster", [False, True])
+def test_atomic_sync_keeps_what_a_sync_in_place_keeps(
+    cluster: Cluster, source: Path, deletes: bool, is_in_cluster: bool
+) -> None:
+    root = cluster.mount_node().path if is_in_cluster else source.parent
+    for version, paths in [
+        ("old", ["both", "extra", "a/b/extra", "a/b/kept.o", "gone/extra", "gone/c/kept.o"]),
+        ("new", ["both", "added", "a/b/added", "a/skipped.o"]),
+    ]:
+        for path in paths:
+            (source / version / path).parent.mkdir(parents=True, exist_ok=True)
+            (source / version / path).write_text(f"{version} {path}")
+    run_sync(cluster, source, "quorumfs:/source")
+    modes: dict[str, list[str]] = {"in-place": [], "atomic": ["--atomic"]}
+    for name, mode in modes.items():
+        destination = f"quorumfs:/{name}" if is_in_cluster else str(root / name)
+        run_sync(cluster, "quorumfs:/source/old", destination)
+        options = [*mode, "--checksum", "--exclude=*.o", *["--delete"] * deletes]
+        totals = run_sync(cluster, *options, "quorumfs:/source/new", destination)
+        assert totals["deleted_files"] == 3 * deletes
+        files = [path for path in (root / name).rglob("*") if path.is_file()]
+        expected_texts = {"new both", "new added", "new a/b/added"}
+        expected_texts |= {"old a/b/kept.o", "old gone/c/kept.o"}
+        if not deletes:
+            expected_texts |= {"old extra", "old a/b/extra", "old gone/extra"}
+        assert {path.read_text() for path in files} == expected_texts
+        assert all(path.read_text()[4:] == str(path.relative_to(root / name)) for path in files)
+        copy, original = (root / name / "a/b").stat(), (source / "new/a/b").stat()
+        assert (copy.st_mode, copy.st_mtime_ns) == (original.st_mode, original.st_mtime_ns)
 
 
 def test_small_file_takes_one_commit_and_an_unchanged_one_none(
@@ -208,8 +240,10 @@ def test_directory_too_large_to_index(cluster: Cluster, source: Path) -> None:
     assert counts == [1, 1, 16_999]
 
 
-@pytest.mark.parametrize("option", ["--delete", "--atomic"])
-def test_user_updates_read_only_directories(cluster: Cluster, source: Path, option: str) -> None:
+@pytest.mark.parametrize("options", [["--delete"], ["--delete", "--atomic"]], ids=" ".join)
+def test_user_updates_read_only_directories(
+    cluster: Cluster, source: Path, options: list[str]
+) -> None:
     home = source.with_name("home")
     for version in ["1", "2"]:
         tree = source / version
@@ -217,7 +251,7 @@ def test_user_updates_read_only_directories(cluster: Cluster, source: Path, opti
             directory.mkdir(parents=True)
             (directory / version).write_text(version)
             directory.chmod(0o555)
-        run_as_user(cluster, home, "sync", option, tree, "quorumfs:/t")
-        run_as_user(cluster, home, "sync", option, "quorumfs:/t", "copy")
+        run_as_user(cluster, home, "sync", *options, tree, "quorumfs:/t")
+        run_as_user(cluster, home, "sync", *options, "quorumfs:/t", "copy")
         assert describe_tree(home / "copy") == describe_tree(tree)
     assert not list(home.glob(".quorumfs-*"))

@@ -157,7 +157,7 @@ def test_interrupted_atomic_sync_keeps_the_old_tree_and_resumes(
     source = create_tree(scratch_directory / "t", "new")
     for index in range(LARGE_SIZE // MIB):
         (source / str(index)).write_bytes(b"n" * MIB)
-    arguments = ["sync", "--atomic", str(source), "quorumfs:/t"]
+    arguments = ["sync", "--atomic", "--delete", str(source), "quorumfs:/t"]
     with pause_command(cluster, "rchar", *arguments, min_count=80 * MIB) as process:
         process.send_signal(signal_number)
     assert describe_tree(root / "t") == old_tree

@@ -5,6 +5,7 @@
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/copy_session.h"
+#include "cli/copy/extra_entries.h"
 #include "cli/copy/staged_tree.h"
 #include "cli/copy/tree_copier.h"
 #include "client/path_access.h"
@@ -142,6 +143,15 @@ class SyncCommand {
     co_return make_refusal(directory, "a directory with a quota, which --atomic would drop");
   }
 
+  Task<Status> keep_old_entries(const TreeFile& old_tree, const Placement& staged) {
+    if (context_.totals.count_all_failures() > 0) co_return {};
+    const TreeFile staged_tree =
+        QFS_CO_TRY(co_await tree_.find_child(staged.directory, staged.name));
+    kept_file_count_ =
+        QFS_CO_TRY(co_await keep_extra_entries(context_, old_tree, staged_tree, options_.deletes));
+    co_return {};
+  }
+
   Task<Status> sync_atomically(const DirectoryPath& destination) {
     std::vector<TreeFile> bases;
     if (existing_) {
@@ -156,7 +166,9 @@ class SyncCommand {
     bases = QFS_CO_TRY(co_await pin_bases(std::move(bases)));
 
     TreeCopier copier(context_, /*fetch_cache=*/nullptr);
-    Status status = co_await copier.copy_tree(source_, staged.get_placement(), std::move(bases));
+    Status status = co_await copier.copy_tree(source_, staged.get_placement(), bases);
+    if (status && existing_)
+      status = co_await keep_old_entries(bases.front(), staged.get_placement());
     CopyTotals& totals = context_.totals;
     if (status && totals.count_all_failures() > 0) {
       status = make_error(ErrorCode::io_error, "nothing was published: failure_count={}",
@@ -172,7 +184,8 @@ class SyncCommand {
                            old_file_count.error());
     }
     totals.deleted.file_count =
-        *old_file_count - std::min(*old_file_count, totals.first_base_file_count);
+        *old_file_count -
+        std::min(*old_file_count, totals.first_base_file_count + kept_file_count_);
     co_return {};
   }
 
@@ -183,6 +196,7 @@ class SyncCommand {
   TreeFile source_;
   std::optional<TreeFile> existing_;  // The destination.
   std::unique_ptr<client::TreePin> base_pin_;
+  uint64_t kept_file_count_ = 0;
 };
 
 Task<Status> sync_operands(const SyncOptions& options, CopyContext& context, FileTree& live_tree) {
@@ -223,7 +237,7 @@ void add_sync_command(CLI::App& program) {
       ->type_name("PATTERN")
       ->allow_extra_args(false);
   parser.add_flag("--atomic", options.is_atomic,
-                  "Stage a new tree, and replace the whole of DESTINATION with it by one rename");
+                  "Stage a new tree, and replace DESTINATION with it by one rename");
   parser
       .add_option("--base", options.base,
                   "An earlier tree, whose files are cloned where their contents are equal")
