@@ -25,8 +25,12 @@ constexpr size_t kMaxFollowUpCount = 3;
 constexpr size_t kMaxBatchFileCount = 256;
 constexpr size_t kMaxDepth = 64;
 constexpr int64_t kPlansPerWindow = 4;
+// A lookup brings the file's data while few of the files that were looked up have stayed unread. A
+// tiny file costs about as much as another query, so it is worth a lower chance of a read.
 constexpr size_t kMaxUnreadLookupCount = 2;
 constexpr uint32_t kMaxLookupDataSize = 128 * kKiB;
+constexpr size_t kMaxTinyUnreadLookupCount = 16;
+constexpr uint32_t kMaxTinyDataSize = kKiB;
 constexpr Duration kMaxArrivalWait = 250ms;
 
 // All that is ahead of a caller must fit in the caches, with room to spare.
@@ -69,8 +73,9 @@ uint32_t Prefetcher::record_lookup_miss(InodeId directory, std::string_view name
     metadata_stream_.countdown = 0;
     count_hits(metadata_stream_, {directory, DirectoryNames::get_first_offset(name)}, 0);
   }
-  const bool expects_read = recent_read_count_ > 1 && unread_lookup_count_ < kMaxUnreadLookupCount;
-  return expects_read ? kMaxLookupDataSize : 0;
+  if (recent_read_count_ < 2) return 0;
+  if (unread_lookup_count_ < kMaxUnreadLookupCount) return kMaxLookupDataSize;
+  return unread_lookup_count_ < kMaxTinyUnreadLookupCount ? kMaxTinyDataSize : 0;
 }
 
 void Prefetcher::record_lookup_answer(std::span<const FetchedInode> inodes) {
