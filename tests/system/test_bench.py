@@ -13,6 +13,8 @@ def test_every_workload_runs_through_the_library(cluster: Cluster) -> None:
         [*SMALL_STUDIO, "--concurrency=16"],
         [*SMALL_STUDIO, "--rate=500", "--nodes=master-2,slave-1,cache-1"],
         ["farm", *SMALL_STUDIO[1:], "--concurrency=16"],
+        ["builds", *SMALL_STUDIO[1:], "--concurrency=8"],
+        ["build-cache", *SMALL_STUDIO[1:], "--concurrency=16"],
         ["create", "--duration=500ms", "--concurrency=16", "--json"],
         ["stream-write", "--file-size=3MB", "--concurrency=2", "--json"],
         ["stream-read", "--file-size=3MB", "--nodes=cache-1", "--json"],

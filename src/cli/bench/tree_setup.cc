@@ -13,7 +13,6 @@ namespace {
 using client::join_location;
 using ItemFunction = std::function<Task<Status>(FileAccess&, uint64_t index)>;
 
-constexpr Duration kVisibilityTimeout = 60s;
 constexpr Duration kVisibilityPollInterval = 20ms;
 
 Location get_completion_marker(const Dataset& dataset) {
@@ -71,18 +70,6 @@ Task<Status> write_part(const Dataset& dataset, FileAccess& files, uint64_t part
   co_return {};
 }
 
-Task<Status> poll_for_file(FileAccess& files, const Location& file, Duration timeout) {
-  for (Duration waited{};; waited += kVisibilityPollInterval) {
-    const auto attributes = co_await files.get_attributes(file);
-    if (attributes) co_return {};
-    if (!attributes.has_error(ErrorCode::not_found) || waited >= timeout) {
-      co_return make_error(attributes.error().code, "a client cannot see {}: {}",
-                           escape_bytes(file.path), attributes.error());
-    }
-    co_await files.sleep_for(kVisibilityPollInterval);
-  }
-}
-
 // A mutation comes first, because it brings the view of a lagging client up to date.
 Task<Status> list_current_entries(FileAccess& files, const Location& directory,
                                   std::vector<DirectoryEntry>& entries) {
@@ -104,6 +91,18 @@ Task<Status> remove_entry(FileAccess& files, const Location& directory,
 }
 
 }  // namespace
+
+Task<Status> poll_for_file(FileAccess& files, const Location& file, Duration timeout) {
+  for (Duration waited{};; waited += kVisibilityPollInterval) {
+    const auto attributes = co_await files.get_attributes(file);
+    if (attributes) co_return {};
+    if (!attributes.has_error(ErrorCode::not_found) || waited >= timeout) {
+      co_return make_error(attributes.error().code, "a client cannot see {}: {}",
+                           escape_bytes(file.path), attributes.error());
+    }
+    co_await files.sleep_for(kVisibilityPollInterval);
+  }
+}
 
 Status populate_dataset(Driver& driver, const Dataset& dataset, size_t task_count) {
   FileAccess& files = driver.get_client(0);
@@ -134,8 +133,7 @@ Status wait_until_visible(Driver& driver, const Location& file) {
   tasks.reserve(driver.get_client_count());
   for (size_t index = 0; index < driver.get_client_count(); ++index) {
     tasks.push_back(
-        driver.start_task(driver.get_group(index),
-                          poll_for_file(driver.get_client(index), file, kVisibilityTimeout)));
+        driver.start_task(driver.get_group(index), poll_for_file(driver.get_client(index), file)));
   }
   return wait_for_tasks(std::move(tasks), [&] {
     return fmt::format("Waiting until every client sees {}", escape_bytes(file.path));

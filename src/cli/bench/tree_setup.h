@@ -6,6 +6,9 @@
 
 namespace quorumfs::cli::bench {
 
+// Returns once `files`, whose view may lag, shows `file`.
+Task<Status> poll_for_file(FileAccess& files, const Location& file, Duration timeout = 60s);
+
 // Writes `dataset` unless it is complete. Several processes may do so at once, and an interrupted
 // attempt may be repeated.
 Status populate_dataset(Driver& driver, const Dataset& dataset, size_t task_count);

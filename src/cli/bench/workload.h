@@ -82,6 +82,8 @@ struct Workload {
 
 Workload make_studio_workload(const BenchOptions& options);
 Workload make_farm_workload(const BenchOptions& options);
+Workload make_builds_workload(const BenchOptions& options);
+Workload make_build_cache_workload(const BenchOptions& options);
 Workload make_create_workload(const BenchOptions& options);
 Workload make_stream_write_workload(const BenchOptions& options);
 Workload make_stream_read_workload(const BenchOptions& options);

@@ -27,6 +27,8 @@ struct WorkloadDefinition {
 const std::map<std::string, WorkloadDefinition> kWorkloads = {
     {"studio", {make_studio_workload, 40, 512, 0}},
     {"farm", {make_farm_workload, 40, 512, 0}},
+    {"builds", {make_builds_workload, 40, 512, 0}},
+    {"build-cache", {make_build_cache_workload, 40, 512, 0}},
     {"create", {make_create_workload, 40, 2048, 0}},
     {"stream-write", {make_stream_write_workload, 5, 16, 64 * kMiB}},
     {"stream-read", {make_stream_read_workload, 4, 4, 256 * kMiB}}};
@@ -180,16 +182,16 @@ void add_file_options(CLI::App& parser, BenchOptions& options) {
       ->capture_default_str();
   parser
       .add_option("--files", options.file_count,
-                  "studio, farm, stream-read: files in the tree that is read")
+                  "studio, farm, stream-read: files in the tree that is read; build-cache: keys")
       ->check(CLI::Range(int64_t{1}, int64_t{10'000'000'000}));
   parser
       .add_option("--size-divisor", options.size_divisor,
-                  "studio, farm: divides the file sizes, of mean 280 kB")
+                  "studio, farm, build*: divides the file sizes, of mean 280 kB")
       ->check(CLI::Range(1, 1'000'000'000))
       ->capture_default_str();
   parser
       .add_option("--mutation-percent", options.mutation_percent,
-                  "studio, farm: the share of mutations")
+                  "studio, farm, build-cache: the share of mutations")
       ->check(CLI::Range(0.0, 100.0))
       ->capture_default_str();
   parser
