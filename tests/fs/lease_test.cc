@@ -154,7 +154,7 @@ TEST_F(LeaseTest, AContendedDirectoryIsRecalledEverMoreRarely) {
       recall_by_change(std::to_string(++recall_count));
     }
   }
-  EXPECT_EQ(recall_count, 11U);
+  EXPECT_EQ(recall_count, 9U);
   timestamp += 10min;
   acquire_lease(holder, top, LeaseScope::subtree);
   recall_by_change("last");

@@ -3,14 +3,15 @@
 namespace quorumfs::fs {
 namespace {
 
-// The first exceeds the interval at which a client repeats its mutation.
-constexpr Duration kMinSuspension = 3s;
-constexpr Duration kMaxSuspension = 96s;
-// A suspension is twice as long as the last, if it starts within this multiple of that duration
-// after its end.
+// For each of kDirectoryLeaseScopes. A directory is needed again at once by every path through it,
+// while the recall of a subtree delays every writer below it.
+constexpr Duration kMinSuspensions[] = {100ms, 100ms, 400ms, 3s};
+constexpr Duration kMaxSuspension = 100s;
+// A suspension is this many times as long as the last, if it starts within that time after its end.
+// So new holders cannot starve a writer, however rarely that repeats its mutation.
 constexpr int kContentionFactor = 4;
-// The attempts of a waiting mutation rewrite the record only at this interval.
-constexpr Duration kExtensionInterval = 1s;
+// The attempts of a waiting mutation rewrite the record at most this often in one duration.
+constexpr int kExtensionsPerDuration = 4;
 
 struct Suspension {
   // The clock may also have jumped backward.
@@ -35,17 +36,18 @@ SuspensionList read_suspensions(Reader& reader, InodeId directory) {
 }
 
 // Returns whether `suspension` has changed.
-bool renew_suspension(Suspension& suspension, SessionId author, WallTime now) {
+bool renew_suspension(Suspension& suspension, SessionId author, WallTime now,
+                      Duration min_duration) {
   const Duration age = std::chrono::abs(now - suspension.start_time);
   if (!suspension.is_in_force(now)) {
-    const bool is_contended = age < (1 + kContentionFactor) * suspension.duration;
-    suspension = {now,
-                  is_contended ? std::min(2 * suspension.duration, kMaxSuspension) : kMinSuspension,
+    const Duration next_duration = kContentionFactor * suspension.duration;
+    const bool is_contended = age < suspension.duration + next_duration;
+    suspension = {now, is_contended ? std::min(next_duration, kMaxSuspension) : min_duration,
                   author};
     return true;
   }
   const bool has_new_author = suspension.author != author && suspension.author != SessionId{};
-  if (!has_new_author && age < kExtensionInterval) return false;
+  if (!has_new_author && age < suspension.duration / kExtensionsPerDuration) return false;
   if (has_new_author) suspension.author = {};
   suspension.start_time = now;
   return true;
@@ -59,7 +61,8 @@ void suspend_grants(Transaction& transaction, SessionId author, InodeId director
   bool has_changed = false;
   for (size_t index = 0; index < suspensions.size(); ++index) {
     if (kDirectoryLeaseScopes[index] < first_scope) continue;
-    has_changed |= renew_suspension(suspensions[index], author, transaction.get_time());
+    has_changed |= renew_suspension(suspensions[index], author, transaction.get_time(),
+                                    kMinSuspensions[index]);
   }
   if (has_changed) transaction.put_value(make_suspension_key(directory), suspensions);
 }
