@@ -196,10 +196,19 @@ std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
   return components_->tree.find_attributes(caller, location.base, access_mask);
 }
 
-std::optional<Attributes> Client::find_cached_permissions(InodeId directory) {
+std::optional<Attributes> Client::find_changing_directory(InodeId directory) {
+  LeaseManager* leases = is_lagging() ? nullptr : components_->get_leases(0);
+  return leases != nullptr ? leases->find_changing_directory(directory) : std::nullopt;
+}
+
+bool Client::skip_lookup(const Caller& caller, InodeId directory) {
   LeaseManager* leases = components_->get_leases(0);
-  if (leases == nullptr || !is_view_current()) return std::nullopt;
-  return leases->find_permissions({}, CallerDetail::partial, directory, F_OK);
+  if (leases == nullptr ||
+      !leases->find_permissions(caller, CallerDetail::complete, directory, W_OK | X_OK)) {
+    return false;
+  }
+  leases->record_file_miss(caller, directory);
+  return true;
 }
 
 Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDirectory page_query,

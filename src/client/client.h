@@ -118,10 +118,14 @@ class Client {
   std::optional<Attributes> find_cached_attributes(const Caller& caller, const Location& location,
                                                    uint32_t access_mask, Txid view_txid);
 
-  // Returns attributes of `directory` of which only `inode`, `mode`, `uid`, `gid` and
-  // `has_access_acl` are certain to be current, if a lease determines those. Unlike the others,
-  // they stay leased while other clients change the directory.
-  std::optional<Attributes> find_cached_permissions(InodeId directory);
+  // For a strict client, if `directory` is changing too often for a lease on all its attributes:
+  // returns some of which only the Permissions are certain to be current, if a lease determines
+  // those.
+  std::optional<Attributes> find_changing_directory(InodeId directory);
+
+  // Returns true if a lease proves that `caller` may create a file in `directory`. The caller then
+  // omits the lookup before that, which still counts toward a lease on the names.
+  bool skip_lookup(const Caller& caller, InodeId directory);
 
   // Returns current attributes after checking `access_mask`, with no round trip if they are cached.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,

@@ -156,15 +156,4 @@ uint32_t get_squashed_access(const Permissions& file, const Acl& acl) {
   return (group_access & get_group_bits(file)) | get_other_bits(file);
 }
 
-bool changes_permissions(const Operation& operation) {
-  if (const auto* update = std::get_if<operation::SetAttributes>(&operation)) {
-    return update->mode || update->uid || update->gid;
-  }
-  if (const auto* update = std::get_if<operation::SetXattr>(&operation)) {
-    return update->name == kAccessAclName;
-  }
-  const auto* removal = std::get_if<operation::RemoveXattr>(&operation);
-  return removal != nullptr && removal->name == kAccessAclName;
-}
-
 }  // namespace quorumfs

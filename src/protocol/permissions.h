@@ -48,7 +48,4 @@ bool is_searchable_by_all(const Permissions& directory);
 // any identity, so this is the limit of a credential that does not allow root.
 uint32_t get_squashed_access(const Permissions& file, const Acl& acl);
 
-// Returns true if `operation` may change who can access the file at its location.
-bool changes_permissions(const Operation& operation);
-
 }  // namespace quorumfs

@@ -124,7 +124,7 @@ TEST_F(LeaseTest, ARecallReleasesTheLeaseAndDelaysTheNext) {
   recall_lease();
   acquire_leases();
   EXPECT_FALSE(is_lookup_local());
-  EXPECT_TRUE(becomes_local_within(2100ms));
+  EXPECT_TRUE(becomes_local_within(300ms));
 }
 
 TEST_F(LeaseTest, AGrantThatArrivesAfterItsRecallIsIgnored) {

@@ -56,6 +56,11 @@ class LeaseCache {
   // Returns the widest scope that covers `directory`, by its own lease or by one above it.
   LeaseScope get_coverage(InodeId directory);
 
+  // True if an own mutation of a name in `directory` may be in flight.
+  bool has_pending_entries(InodeId directory) {
+    return get_slot(directory).pending_child_count > 0;
+  }
+
   // Returns the parent and name of a directory that has a lease of its own, or null.
   const Location* find_binding(InodeId directory);
 

@@ -19,10 +19,11 @@ constexpr Duration kMaxChildInterval = 1s;
 constexpr uint32_t kWalkStepWeight = 4;
 constexpr uint32_t kMinSubtreeWeight = 3 * kWalkStepWeight;
 
-// The back-off doubles with each refusal in a row.
-constexpr Duration kMinRefusalBackoff = 250ms;
+constexpr Duration kChangingDuration = 250ms;
+
+// The back-off after a recall. It doubles with each refusal in a row.
+constexpr Duration kMinBackoff = 125ms;
 constexpr uint32_t kMaxBackoffExponent = 7;
-constexpr Duration kRecallBackoff = 2s;
 
 // A recall delays another client's mutation, which a lease with fewer uses has not made up for.
 // Only bindings are requested while more than a burst of such recalls has arrived beyond one for
@@ -56,9 +57,14 @@ LeaseScope LeasePolicy::record_binding_miss(InodeId directory, MonotonicTime now
 // Each command has a time of its own, so that identifies an own change.
 LeaseScope LeasePolicy::record_attribute_miss(const Attributes& directory, MonotonicTime now) {
   Candidate& candidate = get_candidate(directory.inode);
-  if (std::exchange(candidate.change_time, directory.change_time) != directory.change_time &&
-      std::ranges::count(own_changes_, directory.change_time, &OwnChange::change_time) == 0) {
-    candidate.get_demand(LeaseScope::directory).miss_count = 0;
+  const WallTime previous_time = std::exchange(candidate.change_time, directory.change_time);
+  const bool has_changed =
+      previous_time != directory.change_time &&
+      std::ranges::count(own_changes_, directory.change_time, &OwnChange::change_time) == 0;
+  if (has_changed) candidate.get_demand(LeaseScope::directory).miss_count = 0;
+  if ((has_changed && previous_time != WallTime()) ||
+      !may_request(directory.inode, LeaseScope::directory, now)) {
+    candidate.changing_end_time = now + kChangingDuration;
   }
   return record_miss(directory.inode, LeaseScope::directory, now, kMaxMissInterval);
 }
@@ -115,6 +121,10 @@ void LeasePolicy::record_own_change(Txid txid, WallTime change_time) {
   own_changes_[own_change_count_++ % own_changes_.size()] = {txid, change_time};
 }
 
+bool LeasePolicy::is_changing(InodeId directory, MonotonicTime now) {
+  return now < get_candidate(directory).changing_end_time;
+}
+
 bool LeasePolicy::is_own_txid(Txid txid) const {
   return std::ranges::count(own_changes_, txid, &OwnChange::txid) > 0;
 }
@@ -139,7 +149,7 @@ void LeasePolicy::record_grant(InodeId directory, LeaseScope requested_scope,
       demand.refusal_count = 0;
     } else {
       const uint32_t exponent = std::min(demand.refusal_count++, kMaxBackoffExponent);
-      demand.earliest_request_time = now + kMinRefusalBackoff * (1 << exponent);
+      demand.earliest_request_time = now + kMinBackoff * (1 << exponent);
     }
   }
 }
@@ -148,7 +158,7 @@ void LeasePolicy::record_grant(InodeId directory, LeaseScope requested_scope,
 void LeasePolicy::record_recall(InodeId directory, LeaseScope scope, uint64_t use_count,
                                 MonotonicTime now) {
   scope = std::max(scope, LeaseScope::binding);  // Its grant may still be in flight.
-  get_candidate(directory).get_demand(scope).earliest_request_time = now + kRecallBackoff;
+  get_candidate(directory).get_demand(scope).earliest_request_time = now + kMinBackoff;
   if (scope == LeaseScope::binding || use_count >= kMinWorthwhileUseCount) return;
   const MonotonicTime limit = now + kMaxRecallBurstCount * kSustainedRecallInterval;
   recall_budget_time_ = std::clamp(recall_budget_time_, now, limit) + kSustainedRecallInterval;

@@ -38,6 +38,10 @@ class LeasePolicy {
   void record_own_change(Txid txid, WallTime change_time);
   bool is_own_txid(Txid txid) const;
 
+  // True for a short while after a query has shown that others change `directory`. The next query
+  // then tells whether they still do.
+  bool is_changing(InodeId directory, MonotonicTime now);
+
   // False during the back-off after a refusal or a recall.
   bool may_request(InodeId directory, LeaseScope scope, MonotonicTime now);
   bool is_within_recall_budget(MonotonicTime now) const;
@@ -61,7 +65,8 @@ class LeasePolicy {
     Demand& get_demand(LeaseScope scope);
 
     InodeId directory{};
-    WallTime change_time;    // In the last answer.
+    WallTime change_time;  // In the last answer.
+    MonotonicTime changing_end_time;
     InodeId last_child{};    // Counted for the subtree.
     Txid subtree_txid = 0;   // When the first child was counted.
     bool is_listed = false;  // When that count began.

@@ -48,6 +48,16 @@ std::optional<Attributes> LeaseManager::find_permissions(const Caller& caller, C
   return file && confirm_lease_use() ? file : std::nullopt;
 }
 
+// A directory that is covered changes only by own mutations in flight.
+std::optional<Attributes> LeaseManager::find_changing_directory(InodeId directory) {
+  const LeaseScope scope = cache_.get_coverage(directory);
+  if (scope == LeaseScope::none) return std::nullopt;
+  const bool is_changing = scope == LeaseScope::binding
+                               ? policy_.is_changing(directory, runtime_.get_time())
+                               : cache_.has_pending_entries(directory);
+  return is_changing ? find_permissions({}, CallerDetail::partial, directory, F_OK) : std::nullopt;
+}
+
 void LeaseManager::record_miss(const Caller& caller, const Location& location,
                                const Result<Attributes>& answer) {
   if (is_plain_name(location.path)) {

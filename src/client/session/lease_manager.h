@@ -27,12 +27,16 @@ class LeaseManager {
   std::optional<Attributes> find_permissions(const Caller& caller, CallerDetail detail,
                                              InodeId directory, uint32_t access_mask);
 
+  // See Client.
+  std::optional<Attributes> find_changing_directory(InodeId directory);
+
   // Records that a node had to answer a GetAttributes of `location`.
   void record_miss(const Caller& caller, const Location& location,
                    const Result<Attributes>& answer);
 
-  // The same for a read of `file`.
+  // The same for a read of `file`, and for anything about a file in `directory`.
   void record_read_miss(const Caller& caller, InodeId file);
+  void record_file_miss(const Caller& caller, InodeId directory);
 
   LeaseCache& get_cache() { return cache_; }
 
@@ -51,7 +55,6 @@ class LeaseManager {
   bool may_request_leases() const;
   void record_lookup(const Caller& caller, const Location& location,
                      const Result<Attributes>& answer);
-  void record_file_miss(const Caller& caller, InodeId directory);
   void record_child_use(const Caller& caller, InodeId child, LeasePolicy::ChildUse use);
   void request_lease(const Caller& caller, const Location& location, InodeId directory,
                      LeaseScope scope, Txid quiet_txid = 0);

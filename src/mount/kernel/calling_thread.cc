@@ -59,6 +59,14 @@ constexpr uint64_t kDirectReadCalls[] = {SYS_read,    SYS_pread64, SYS_readv,   
                                          SYS_preadv2, SYS_execve,  SYS_execveat};
 constexpr uint64_t kCachedReadCalls[] = {SYS_sendfile, SYS_splice, SYS_io_submit,
                                          SYS_io_uring_enter};
+// No 32-bit call with one of these numbers returns attributes. That excludes rmdir.
+constexpr uint64_t kOpenAndNameCalls[] = {
+    SYS_openat,    SYS_mkdirat, SYS_mknodat, SYS_unlinkat, SYS_renameat, SYS_renameat2, SYS_linkat,
+    SYS_symlinkat,
+#if defined(__x86_64__)
+    SYS_open,      SYS_creat,   SYS_mkdir,   SYS_unlink,   SYS_rename,   SYS_link,      SYS_symlink,
+#endif
+};
 constexpr uint64_t kRemoveXattrAtCall = 466;  // Since Linux 6.13.
 constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
                                           kRemoveXattrAtCall};
@@ -216,6 +224,25 @@ Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id) {
 
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {
   return is_in_system_call(runtime, thread_id, kRemoveXattrCalls);
+}
+
+Task<bool> is_opening_or_changing_name(Runtime& runtime, pid_t thread_id) {
+  return is_in_system_call(runtime, thread_id, kOpenAndNameCalls);
+}
+
+// The path cannot tell which of its names is being looked up, since any may be a symbolic link. The
+// kernel's stack can: fuse_atomic_open looks up only the last. On a read-only bind mount no CREATE
+// follows, and its EROFS is right for an existing name only if the open is for writing.
+Task<bool> is_looking_up_exclusive_name(Runtime& runtime, pid_t thread_id) {
+  constexpr uint64_t kExclusiveFlags = O_CREAT | O_EXCL;
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty() || call[0] != SYS_openat || (call[3] & kExclusiveFlags) != kExclusiveFlags ||
+      (call[3] & O_ACCMODE) == O_RDONLY) {
+    co_return false;
+  }
+  thread_local ProcFileCache stacks("stack");
+  co_return stacks.read_file(thread_id).view().find("] fuse_atomic_open+") !=
+      std::string_view::npos;
 }
 
 uint32_t to_access_mask(int open_flags) {

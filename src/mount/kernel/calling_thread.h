@@ -73,6 +73,14 @@ Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id);
 // Returns true if the thread is blocked in removexattr or one of its variants.
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id);
 
+// Returns true if the thread is blocked in a call that opens a path or changes a name. None of them
+// returns attributes.
+Task<bool> is_opening_or_changing_name(Runtime& runtime, pid_t thread_id);
+
+// Returns true if the thread is blocked in the lookup of the very name that it opens for writing
+// with O_CREAT and O_EXCL, and the kernel has no entry of that name. Only CAP_SYS_ADMIN can tell.
+Task<bool> is_looking_up_exclusive_name(Runtime& runtime, pid_t thread_id);
+
 // Returns the access (R_OK, W_OK, X_OK) that open(2) needs with `open_flags`.
 uint32_t to_access_mask(int open_flags);
 

@@ -1,6 +1,7 @@
 #include "io/posix_time.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
+#include "mount/operations/shared_directories.h"
 #include "mount/operations/snapshot_list.h"
 #include "mount/operations/walk_operations.h"
 
@@ -26,6 +27,9 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
 // Only lseek(SEEK_END) passes a handle.
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
+  if (const auto directory = co_await find_checked_permissions(request)) {
+    co_return make_attribute_reply(request, *directory);
+  }
   CacheOwner& cache = request.mount.cache;
   MetadataGrants* grants = info.fh == 0 ? request.find_grants() : nullptr;
   if (grants != nullptr && !grants->get_barriers().allows_attributes(node.inode)) {

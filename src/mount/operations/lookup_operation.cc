@@ -1,6 +1,7 @@
 #include "mount/operations/node_aliases.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
+#include "mount/operations/shared_directories.h"
 #include "mount/operations/snapshot_list.h"
 
 namespace quorumfs::mount {
@@ -31,6 +32,7 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
     auto answer = grants != nullptr ? grants->find_cached_entry(caller, parent.inode, name)
                                     : client.find_cached_entry(caller, parent.inode, name);
     if (answer) co_return std::move(*answer);
+    if (co_await precedes_exclusive_create(request)) co_return ErrorCode::not_found;
   }
   // An answer from before an own rename would look like a move back to the old parent.
   DirectoryTable& directories = request.mount.cached_directories;

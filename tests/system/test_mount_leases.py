@@ -1,0 +1,125 @@
+"""The queries and commits that leases save a strict mount, and the answers that they keep."""
+
+import errno
+import os
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+from mount_support import expect_errno, sum_metrics, switch_user
+
+FILE_COUNT = 200
+EXCLUSIVE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+
+in_both_modes = pytest.mark.parametrize(
+    "options", [(), ("-o", "default_permissions")], ids=["daemon-checks", "kernel-checks"]
+)
+
+
+def mount_pair(cluster: Cluster, options: tuple[str, ...]) -> tuple[Path, Path]:
+    first, second = (cluster.mount_node(f"master-{number}", *options) for number in (1, 2))
+    return first.path, second.path
+
+
+def kernel_checks_permissions(path: Path) -> bool:
+    return b"default_permissions" in subprocess.check_output(["findmnt", "--target", path])
+
+
+def count_requests(cluster: Cluster, metric: str, function: Callable[[], object]) -> int:
+    before = sum_metrics(cluster, metric)
+    function()
+    return sum_metrics(cluster, metric) - before
+
+
+def write_tree(root: Path) -> None:
+    for index in range(FILE_COUNT):
+        directory = root / "a" / "b" / str(index // 10)
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / str(index)).write_text(str(index))
+
+
+def read_tree(root: Path) -> dict[str, str]:
+    return {path.name: path.read_text() for path in root.rglob("*") if path.is_file()}
+
+
+def create_alternately(directories: tuple[Path, Path], prefix: str) -> None:
+    for index in range(FILE_COUNT):
+        os.close(os.open(directories[index % 2] / f"{prefix}-{index}", EXCLUSIVE_FLAGS))
+
+
+@in_both_modes
+def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    writer, reader = mount_pair(cluster, options)
+    jobs: dict[str, Callable[[], object]] = {
+        "write": lambda: write_tree(writer / "tree"),
+        "read": lambda: read_tree(reader / "tree"),
+        "delete": lambda: shutil.rmtree(reader / "tree"),
+    }
+    for name, job in jobs.items():
+        assert count_requests(cluster, "queries_total", job) < FILE_COUNT / 2, name
+    assert not (writer / "tree").exists()
+
+
+@in_both_modes
+def test_a_leased_subtree_shows_each_change_at_once(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    writer, reader = mount_pair(cluster, options)
+    for index, mount in enumerate((writer, reader)):
+        tree = f"tree-{index}"
+        write_tree(writer / tree)
+        contents = read_tree(reader / tree)
+        deep = Path(tree, "a", "b", "19")
+        with (reader / deep / "199").open("rb", buffering=0) as file:
+            (mount / deep / "new").mkdir()
+            for fields in ("st_nlink", "st_mtime_ns"):
+                values = {getattr((each / deep).stat(), fields) for each in (writer, reader)}
+                assert len(values) == 1
+            assert (reader / deep).stat().st_nlink == 3
+            (mount / deep).rename(mount / f"moved-{index}")
+            (writer / f"moved-{index}" / "199").write_text("a longer text")
+            with open("/dev/null", "wb") as sink:
+                assert os.sendfile(sink.fileno(), file.fileno(), 0, 100) == len("a longer text")
+        assert len(read_tree(reader / tree)) == len(contents) - 10
+
+
+@in_both_modes
+def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusive(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    first, second = (mount / "shared" for mount in mount_pair(cluster, options))
+    first.mkdir()
+    create_alternately((first, second), "warm-up")
+    query_count = count_requests(
+        cluster, "queries_total", lambda: create_alternately((first, second), "file")
+    )
+    if Path("/proc/self/stack").exists():
+        # A kernel that checks permissions asks for the attributes of each new file.
+        assert (
+            query_count - (FILE_COUNT if kernel_checks_permissions(first) else 0) < FILE_COUNT / 2
+        )
+    assert (first / ".").stat().st_mtime_ns == (second / "file-199").stat().st_ctime_ns
+
+    # The second mount has looked up none of these names.
+    (first / "directory").mkdir()
+    (first / "link").symlink_to("absent")
+    (first / "same").mkdir()
+    (first / "file").touch()
+    for name in ("file-0", "directory", "link"):
+        with expect_errno(errno.EEXIST):
+            os.open(second / name, EXCLUSIVE_FLAGS)
+    os.close(os.open(second / "same" / "same", EXCLUSIVE_FLAGS))
+    with expect_errno(errno.ENOTDIR):
+        os.open(second / "file" / "file", EXCLUSIVE_FLAGS)
+    with switch_user(1000):
+        with expect_errno(errno.EEXIST):
+            os.open(second / "file-2", EXCLUSIVE_FLAGS)
+    first.chmod(0o700)
+    with switch_user(1000), expect_errno(errno.EACCES):
+        os.open(second / "file-4", os.O_RDONLY)
