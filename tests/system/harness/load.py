@@ -5,7 +5,7 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness.cluster import Cluster
@@ -23,7 +23,7 @@ TAIL_SIZE = 50_000
 def is_allowed_failure(operation: Operation) -> bool:
     """The fence denies a read with EPERM, and a page fault in a system call fails with EFAULT."""
     errors = ["EIO", "EROFS"]
-    if operation.kind in ("data", "bytes", "read"):
+    if operation.kind in ("data", "bytes", "read") or operation.call == "read":
         errors.append("EPERM")
     if operation.call in ("mmap", "msync"):
         errors.append("EFAULT")
@@ -33,12 +33,16 @@ def is_allowed_failure(operation: Operation) -> bool:
 class Recorder:
     """One process of `python3 -m harness.history`."""
 
-    def __init__(self, output_path: Path, *arguments: Argument) -> None:
+    def __init__(
+        self, output_path: Path, *arguments: Argument, command_prefix: Sequence[str] = ()
+    ) -> None:
         self.output_path = output_path
         self.is_read_only = "--read-only" in arguments
         output_path.touch()
         command = [sys.executable, "-m", "harness.history", *arguments, "--output", output_path]
-        self.process = subprocess.Popen(list(map(str, command)), cwd=Path(__file__).parents[1])
+        self.process = subprocess.Popen(
+            [*command_prefix, *map(str, command)], cwd=Path(__file__).parents[1]
+        )
 
     def read_operations(self, start_time: float) -> History:
         """Returns the operations that started after `start_time`."""
@@ -65,9 +69,12 @@ class Recorder:
 class Load:
     """Clients of every kind. A recorder is named after its access path and preferred node."""
 
-    def __init__(self, cluster: Cluster, uses_open_files: bool = False) -> None:
+    def __init__(
+        self, cluster: Cluster, uses_open_files: bool = False, mount_options: Sequence[str] = ()
+    ) -> None:
         self.cluster = cluster
-        self.file_workloads = ("open-files", "mappings") if uses_open_files else ()
+        self.mount_options = mount_options  # For every recorded mount.
+        self.file_workloads: Sequence[str] = ("open-files", "mappings") if uses_open_files else ()
         self.directory = cluster.directory.with_name(f"{cluster.directory.name}-history")
         self.recorders: dict[str, Recorder] = {}
         self.mounts: dict[str, Mount] = {}  # By preferred node.
@@ -148,6 +155,7 @@ class Load:
         self, node: str, mount_options: list[str], *options: Argument, has_fence: bool = True
     ) -> None:
         prefix = () if has_fence else DENY_FSOPEN
+        mount_options = [*mount_options, *self.mount_options]
         mount = self.cluster.mount_node(node, *mount_options, command_prefix=prefix)
         self.mounts[node] = mount
         arguments: list[Argument] = ["record", "--mount", mount.path, *options]
@@ -173,9 +181,10 @@ def run_checked_load(
     allows_errors: bool = False,
     uses_open_files: bool = False,
     creates_snapshots: bool = True,
+    mount_options: Sequence[str] = (),
 ) -> Iterator[Load]:
     """Runs the body under load. `allows_errors` is for a lost quorum or mount daemon."""
-    with contextlib.closing(Load(cluster, uses_open_files)) as load:
+    with contextlib.closing(Load(cluster, uses_open_files, mount_options)) as load:
         load.start_clients(creates_snapshots)
         load.wait_for_progress()
         yield load

@@ -3,7 +3,9 @@
 import argparse
 import concurrent.futures
 import contextlib
+import dataclasses
 import math
+import os
 import secrets
 import signal
 import socket
@@ -20,6 +22,7 @@ from harness.history.drivers import Driver, LibraryDriver, MountDriver
 from harness.history.mapped_bytes import MAX_WRITER_COUNT, READ_CALLS, WRITE_CALLS, MappedFileUser
 from harness.history.open_files import OpenFileReader, SequenceWriter
 from harness.history.operation import Operation, load_history
+from harness.history.quiet_trees import TreeClient, TreeWriter
 from harness.history.workload import Worker, prepare_tree
 
 SNAPSHOT_INTERVAL = 1.0
@@ -28,13 +31,14 @@ RECORDER_NAME = secrets.token_hex(5)
 Task = Callable[[], None]
 
 
-def get_mount_name(options: argparse.Namespace) -> str:
+def get_mount_name(path: Path) -> str:
     """All recorders of one mount share its view."""
-    return f"{socket.gethostname()}:{options.mount.absolute()}"
+    return f"{socket.gethostname()}:{path.absolute()}"
 
 
 def make_template(options: argparse.Namespace) -> Operation:
-    return Operation(get_mount_name(options), RECORDER_NAME, "", "", is_lagging=options.lagging)
+    client = get_mount_name(options.mount)
+    return Operation(client, RECORDER_NAME, "", "", is_lagging=options.lagging)
 
 
 @contextlib.contextmanager
@@ -42,7 +46,7 @@ def open_worker(options: argparse.Namespace, index: int) -> Iterator[Worker]:
     name = f"{RECORDER_NAME}-{index}"
     driver: Driver
     if options.mount:
-        driver, client = MountDriver(options.mount), get_mount_name(options)
+        driver, client = MountDriver(options.mount), get_mount_name(options.mount)
     else:
         driver, client = LibraryDriver(options.config, options.node), name
     with contextlib.closing(driver), options.output.open("ab", buffering=0) as output:
@@ -89,6 +93,25 @@ def list_mapping_tasks(
     return tasks
 
 
+def list_quiet_tree_tasks(
+    options: argparse.Namespace, stopped: threading.Event, output: BinaryIO
+) -> list[Task]:
+    clients = [TreeClient(options.mount, output, make_template(options))]
+    run_probes = partial(clients[0].run_probes, stopped, options.interval)
+    is_root = os.geteuid() == 0
+    tasks: list[Task] = [
+        partial(run_probes, is_user=is_root and index % 2 == 1) for index in range(options.workers)
+    ]
+    if options.second_mount:
+        name = get_mount_name(options.second_mount)
+        template = dataclasses.replace(clients[0].template, client=name, is_lagging=False)
+        clients.append(TreeClient(options.second_mount, output, template))
+    if not options.read_only:
+        os.umask(0o022)
+        tasks.append(partial(TreeWriter(clients, options.command_config).run_edits, stopped))
+    return tasks
+
+
 def run_record(options: argparse.Namespace) -> None:
     stopped = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -101,6 +124,8 @@ def run_record(options: argparse.Namespace) -> None:
             tasks = list_tree_tasks(options, stopped)
         elif options.workload == "open-files":
             tasks = list_open_file_tasks(options, stopped, output)
+        elif options.workload == "quiet-trees":
+            tasks = list_quiet_tree_tasks(options, stopped, output)
         else:
             tasks = list_mapping_tasks(options, stopped, output)
         futures = [executor.submit(task) for task in tasks]
@@ -122,6 +147,8 @@ def run_audit(options: argparse.Namespace) -> None:
         arguments = options.mount, output, make_template(options)
         if options.workload == "open-files":
             OpenFileReader(*arguments, is_read_only=True).audit_sequences()
+        elif options.workload == "quiet-trees":
+            TreeClient(*arguments).audit_trees()
         else:
             MappedFileUser(*arguments).audit_file()
 
@@ -141,7 +168,7 @@ def build_parser() -> argparse.ArgumentParser:
     client.add_argument("--node", default="", help="the library's preferred node")
     client.add_argument(
         "--workload",
-        choices=("tree", "open-files", "mappings"),
+        choices=("tree", "open-files", "mappings", "quiet-trees"),
         default="tree",
         help="all but the first need --mount",
     )
@@ -167,6 +194,10 @@ def build_parser() -> argparse.ArgumentParser:
     record.add_argument("--interval", type=float, default=0.005, help="seconds between calls")
     record.add_argument("--duration", type=float, help="seconds; the default is until SIGTERM")
     record.add_argument("--snapshot-config", type=Path, help="create snapshots as this admin")
+    record.add_argument(
+        "--second-mount", type=Path, help="also edit quiet trees on this strict one"
+    )
+    record.add_argument("--command-config", type=Path, help="also edit them with `sync` and `rm`")
     record.set_defaults(run=run_record)
 
     audit = commands.add_parser("audit", parents=[client], help="read everything, strictly")

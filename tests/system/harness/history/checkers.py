@@ -12,6 +12,7 @@ from harness.history.file_checkers import check_mapped_bytes, check_open_files
 from harness.history.linearizability import Search
 from harness.history.models import MODELED_KINDS
 from harness.history.operation import Operation
+from harness.history.tree_checker import check_probes, check_trees_are_audited
 
 History = list[Operation]
 
@@ -92,6 +93,12 @@ def check_file_data(history: History) -> Iterator[str]:
     yield from check_mapped_bytes(history)
 
 
+def check_quiet_trees(history: History) -> Iterator[str]:
+    """P1 to P5, and permissions, for the calls of quiet_trees.py."""
+    yield from check_probes(history, ViewBounds(history).get_lower_bound)
+    yield from check_trees_are_audited(history)
+
+
 def check_snapshots(history: History) -> Iterator[str]:
     """P6: a snapshot never changes, and shows the state at an instant during its creation."""
     bounds = ViewBounds(history)
@@ -162,6 +169,7 @@ def check_history(history: History, clock_uncertainty: float = 0) -> list[str]:
         check_linearizability,
         check_lagging_views,
         check_file_data,
+        check_quiet_trees,
         check_snapshots,
     )
     return [f"{check.__name__}: {violation}" for check in checkers for violation in check(history)]

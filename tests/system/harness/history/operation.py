@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 MUTATION_KINDS = {"write", "create", "unlink", "rename", "put", "append", "snapshot"}
-MUTATION_KINDS |= {"change", "set"}  # Of open_files.py and mapped_bytes.py.
+MUTATION_KINDS |= {"change", "set", "edit"}  # Of open_files.py, mapped_bytes.py and quiet_trees.py.
 # These errors are results of the namespace operations, not failures.
 NAMESPACE_ERRORS = {"create": "EEXIST", "unlink": "ENOENT", "rename": "ENOENT", "stat": "ENOENT"}
 

@@ -40,7 +40,8 @@ MAPPED_FILE_SIZE = 4 * 2**20
 def prepare_tree(mount_path: Path) -> None:
     """Creates the state in which every history starts."""
     root = mount_path / ROOT
-    for key in ("", "registers", "directories", "files", "sequences", "outputs", *DIRECTORY_KEYS):
+    keys = "", "registers", "directories", "files", "sequences", "outputs", "trees", "drafts"
+    for key in (*keys, *DIRECTORY_KEYS):
         (root / key).mkdir()
     (root / "appends").touch()
     (root / "mapped").touch()

@@ -1,0 +1,103 @@
+"""Walks and edits of cached and leased trees are recorded while daemons and nodes fail."""
+
+import concurrent.futures
+import contextlib
+import os
+import time
+from collections.abc import Iterator
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.network import RoutedCluster, get_client_host
+from harness.tree_load import WORKLOAD, TreeLoad, run_tree_load
+from kernel_cache_support import pause_daemon
+
+pytestmark = [pytest.mark.slow, pytest.mark.needs_root]
+
+# The preferred nodes of a strict, a read-only lagging and a writable lagging mount.
+VICTIMS = ("master-3", "slave-1", "cache-1")
+SHORT_PAUSE = 0.4  # Less than a lease.
+LONG_PAUSE = 1.5
+
+
+@pytest.fixture(params=[(), ("-o", "default_permissions")], ids=["daemon-checks", "kernel-checks"])
+def mount_options(request: pytest.FixtureRequest) -> tuple[str, ...]:
+    return tuple(request.param)
+
+
+def wait_for_unseen_edits(load: TreeLoad) -> None:
+    time.sleep(LONG_PAUSE)
+    load.wait_for_progress(f"{WORKLOAD}-master-1")
+
+
+@contextlib.contextmanager
+def pause_victims(load: TreeLoad) -> Iterator[None]:
+    with contextlib.ExitStack() as pauses:
+        for node in VICTIMS:
+            pauses.enter_context(pause_daemon(load.mounts[node]))
+        yield
+
+
+def test_trees_are_right_while_readers_wait_for_a_core(
+    cluster: Cluster, mount_options: tuple[str, ...], round_count: int
+) -> None:
+    with run_tree_load(cluster, mount_options=mount_options) as load:
+        with load.starve_readers(*VICTIMS):
+            for _ in range(round_count):
+                load.wait_for_progress()
+    assert load.sum_metric("subscription_updates_total") > 0
+
+
+def test_trees_are_right_while_daemons_pause_and_restart(
+    cluster: Cluster, mount_options: tuple[str, ...], round_count: int
+) -> None:
+    with run_tree_load(cluster, allows_errors=True, mount_options=mount_options) as load:
+        for _ in range(round_count):
+            with pause_victims(load):
+                time.sleep(SHORT_PAUSE)
+            time.sleep(SHORT_PAUSE)
+            with pause_victims(load):
+                wait_for_unseen_edits(load)
+            load.wait_for_progress()
+            for node in VICTIMS:
+                load.mounts[node].kill_daemon()
+            time.sleep(SHORT_PAUSE)
+
+
+def test_trees_are_right_while_nodes_fail_and_mounts_are_cut_off(
+    routed_cluster: RoutedCluster, mount_options: tuple[str, ...], round_count: int
+) -> None:
+    cluster = routed_cluster
+    with run_tree_load(cluster, allows_errors=True, mount_options=mount_options) as load:
+        for _ in range(round_count):
+            cluster.isolate_nodes(*VICTIMS)
+            wait_for_unseen_edits(load)
+            cluster.isolate_nodes(*map(get_client_host, VICTIMS))
+            wait_for_unseen_edits(load)
+            victims = cluster.rank_masters()[0], "slave-1", "cache-1"
+            cluster.kill_nodes(*victims)
+            cluster.heal_network()
+            load.wait_for_progress()
+            cluster.recover_nodes(*victims)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="nodes use threads from four cores")
+def test_trees_are_right_while_busy_masters_fail(cluster: Cluster, round_count: int) -> None:
+    options = ["--files=2000", "--size-divisor=1000", "--clients=8", "--concurrency=1024"]
+    options += ["--nodes=master-1,master-3", "--mutation-percent=25", "--duration=2s"]
+    metrics = "offloaded_transactions_total", "batched_queries_total"
+
+    def has_used_threads() -> bool:
+        sequencer = cluster.wait_for_sequencer()
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            bench = executor.submit(cluster.run_client_command, "bench", "studio", *options)
+            time.sleep(LONG_PAUSE)
+            cluster.kill_nodes(sequencer)
+            bench.result()
+        cluster.recover_nodes(sequencer)
+        return all(load.sum_metric(name) > 100 for name in metrics)
+
+    with run_tree_load(cluster) as load:
+        for _ in range(round_count):
+            wait_until(has_used_threads, f"the masters report {metrics}")
