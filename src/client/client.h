@@ -154,7 +154,10 @@ class Client {
   Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
                                                       uint32_t access_mask, Txid view_txid = 0);
 
-  // Runs `create` and opens the resulting file.
+  // Returns a number for Create::reserved_inode, if an earlier create_file has reserved enough.
+  std::optional<InodeId> take_reserved_inode();
+
+  // Runs `create` and opens the resulting file. It `reserves_inodes` only while few are left.
   Task<Result<std::unique_ptr<FileHandle>>> create_file(Caller caller, operation::Create create);
 
   // Both return verified bytes, fewer than `size` only at the end of the file. The first reads

@@ -89,6 +89,7 @@ Task<> ClientComponents::run_session(std::shared_ptr<Session> started_session) {
 
 void ClientComponents::record_session_end(const Session& ended_session) {
   locks.fence_handles(ended_session);
+  reserved_inodes.clear();
   if (!router.is_lagging() && readers.has_exposed_files() && readers.get_cache() != nullptr) {
     readers.get_cache()->set_lease_deadline({});
   }

@@ -4,6 +4,7 @@
 #include "client/data/file_reader.h"
 #include "client/fetch/cached_tree.h"
 #include "client/session/directory_watcher.h"
+#include "client/session/inode_pool.h"
 #include "client/session/lease_manager.h"
 #include "client/session/lock_manager.h"
 
@@ -44,6 +45,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   Semaphore write_memory;
   const std::shared_ptr<OpenSet> open_set = std::make_shared<OpenSet>();
   LockManager locks;
+  InodePool reserved_inodes;
   std::shared_ptr<Session> session;
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
   bool is_session_overdue = false;       // Since try_to_confirm_session gave up.

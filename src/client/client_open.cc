@@ -1,4 +1,5 @@
 // The calls of Client that open and create files.
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include "client/client.h"
@@ -131,6 +132,10 @@ Task<Status> Client::expose_file(FileHandle& file) {
   }
 }
 
+std::optional<InodeId> Client::take_reserved_inode() {
+  return components_->reserved_inodes.take_inode();
+}
+
 Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
                                                               operation::Create create) {
   QFS_CO_TRY(components_->check_writable());
@@ -141,9 +146,16 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
     create.lease_scope = LeaseScope::contents;
     components_->leases->start_maintenance();
   }
+  InodePool& pool = components_->reserved_inodes;
+  const bool refills = create.reserves_inodes = create.reserves_inodes && pool.start_refill();
+  InodeId first_reserved_inode{};
+  const absl::Cleanup finish_refill = [&] {
+    if (refills) pool.finish_refill(session->has_ended() ? InodeId{} : first_reserved_inode);
+  };
   const auto result = co_await components_->run_mutation(
       nullptr, {.caller = caller, .operation = std::move(create)}, {});
   QFS_CO_TRY(get_result_attributes(result));
+  first_reserved_inode = result->first_reserved_inode;
   std::unique_ptr<FileHandle> file(new FileHandle(components_->open_set, std::move(caller),
                                                   get_result_version(*result, is_lagging())));
   file->was_created_ = result->was_created;

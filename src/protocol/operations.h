@@ -29,6 +29,11 @@ struct Create {
   uint64_t expected_size = 0;  // Unnamed: fails now if that Link would exceed a quota at this size.
   uint32_t umask = 0;          // Applies to `mode` unless the directory has a default ACL.
   uint8_t protected_regular = 0;  // The sysctl fs.protected_regular of the caller's host.
+  // Asks for MutationResult::first_reserved_inode, which a failed Create does not have.
+  bool reserves_inodes = false;
+  // The number of a new regular file, if the session has reserved and not used it. Otherwise the
+  // file gets another.
+  InodeId reserved_inode{};
 };
 
 struct Link {
@@ -296,6 +301,8 @@ using Operation =
                  operation::RenewPins, operation::RevokeCredentials, operation::RestoreLeases,
                  operation::InstallFile, operation::RemoveTree>;
 
+constexpr uint64_t kReservedInodeCount = 64;
+
 struct SessionGrant {
   SessionId session{};
   Duration timeout{};  // The session expires if it is not renewed for this long.
@@ -327,6 +334,7 @@ struct MutationResult {
   // The directories that it has changed under a lease of its own session, after the operation.
   std::vector<Attributes> leased_directories;
   std::optional<Location> binding_entry;  // AcquireLease: the parent and name of the directory.
+  InodeId first_reserved_inode{};  // Create: the first of kReservedInodeCount numbers, or zero.
 };
 
 }  // namespace quorumfs

@@ -131,11 +131,16 @@ Status remove_one_of_links(Transaction& transaction, Inode& inode, const Link& l
 
 }  // namespace
 
-Result<Inode> allocate_inode(Transaction& transaction, InodeId parent, uint32_t mode) {
+Result<Inode> allocate_inode(Transaction& transaction, InodeId parent, uint32_t mode,
+                             InodeId reserved_inode) {
   const WallTime now = transaction.get_time();
   Inode inode{.mode = mode, .access_time = now, .modify_time = now, .change_time = now};
   Volume& volume = transaction.get_volume();
   ++volume.inode_count;
+  if (reserved_inode != InodeId{}) {
+    inode.id = reserved_inode;
+    return inode;
+  }
   if (S_ISDIR(mode)) {
     // The first number of its own reservation puts its entries next to its first files.
     inode.id = take_inode_number(volume, inode.directory.emplace());

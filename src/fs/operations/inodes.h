@@ -9,8 +9,10 @@
 
 namespace quorumfs::fs {
 
-// Returns an inode without links, not yet stored. A file is numbered next to its siblings.
-Result<Inode> allocate_inode(Transaction& transaction, InodeId parent, uint32_t mode);
+// Returns an inode without links, not yet stored. A file is numbered next to its siblings, unless
+// it has a `reserved_inode`.
+Result<Inode> allocate_inode(Transaction& transaction, InodeId parent, uint32_t mode,
+                             InodeId reserved_inode = {});
 
 Status create_root_directory(Transaction& transaction);
 

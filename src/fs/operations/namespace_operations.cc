@@ -1,5 +1,6 @@
 #include "fs/operations/acls.h"
 #include "fs/operations/file_contents.h"
+#include "fs/operations/inode_reservations.h"
 #include "fs/operations/inodes.h"
 #include "fs/operations/leases.h"
 #include "fs/operations/orphans.h"
@@ -120,7 +121,11 @@ OperationResult run_operation(const OperationContext& context, const operation::
                             : version1::recall_leases(
                                   context, {{name.parent, version1::DirectoryChange::entries}}));
 
-  Inode inode = QFS_TRY(allocate_inode(transaction, name.parent.id, create.mode));
+  const bool is_reserved =
+      S_ISREG(create.mode) &&
+      claim_reserved_inode(transaction, context.session, create.reserved_inode);
+  Inode inode = QFS_TRY(allocate_inode(transaction, name.parent.id, create.mode,
+                                       is_reserved ? create.reserved_inode : InodeId{}));
   assign_owner(context.caller, name.parent, inode);
   QFS_TRY(inherit_permissions(transaction, name.parent, create.umask, inode));
   if (create.is_unnamed) inode.primary_link.directory = name.parent.id;  // As in any orphan.
@@ -140,6 +145,8 @@ OperationResult run_operation(const OperationContext& context, const operation::
 
   MutationResult result = grant_lease(context, inode, create.lease_scope);
   result.was_created = true;
+  if (create.reserves_inodes)
+    result.first_reserved_inode = reserve_inodes(transaction, context.session);
   return result;
 }
 

@@ -176,6 +176,12 @@ struct TotalsDelta {
   Totals change;
 };
 
+// Consecutive inode numbers that only one session may use.
+struct InodeReservation {
+  uint64_t first_inode = 0;
+  uint64_t unused_mask = 0;  // Bit zero stands for `first_inode`.
+};
+
 struct Session {
   static constexpr size_t kMinFieldCount = 9;
 
@@ -191,6 +197,7 @@ struct Session {
   uint32_t overdue_renewal_count = 0;  // Renewals during which no recalled lease was released.
 
   Txid start_txid = 0;  // Set only if its credential does not allow root.
+  std::vector<InodeReservation> inode_reservations;  // The oldest first.
 
   // A client that renews but ignores its recalls is told the next epoch, so its renewals stop
   // extending its leases. They stay in force until ExpireLeases ends the current epoch.

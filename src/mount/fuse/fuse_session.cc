@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/log.h"
+#include "mount/operations/create_operation.h"
 #include "mount/operations/grant_operations.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/own_thread_operations.h"
@@ -64,6 +65,13 @@ uint64_t get_file_handle(T argument) {
   return 0;
 }
 
+template <auto kOperation, typename... Arguments>
+auto run_after_creates(Request& request, Arguments... arguments)
+    -> decltype(kOperation(request, arguments...)) {
+  QFS_CO_TRY(co_await wait_for_creates(request));
+  co_return co_await kOperation(request, arguments...);
+}
+
 }  // namespace
 
 FuseSession::FuseSession(EventLoop& loop, MountState& state, const MountResources& resources,
@@ -96,7 +104,14 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
                                          std::move(answer));
   }
   if (holds_inode_lock(*request)) cache.record_lock_holder(node_id);
-  auto operation = kOperation(*request, retain_argument(arguments)...);
+  if (auto create = find_deferred_open(*request)) {
+    auto answer = finish_deferred_open(*request, std::move(create));
+    return session.runner_.start_request(std::move(request), OperationKind::mutation,
+                                         std::move(answer));
+  }
+  auto operation = must_wait_for_creates(*request)
+                       ? run_after_creates<kOperation>(*request, retain_argument(arguments)...)
+                       : kOperation(*request, retain_argument(arguments)...);
   session.runner_.start_request(std::move(request), kKind, std::move(operation));
 }
 

@@ -1,4 +1,4 @@
-// The opening and closing of files.
+// The opening and closing of existing files.
 #include <absl/cleanup/cleanup.h>
 
 #include "mount/operations/operations.h"
@@ -10,12 +10,6 @@ namespace {
 // closing any descriptor releases the process's fcntl locks.
 constexpr uint32_t kLiveOpenFlags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
 constexpr uint32_t kSnapshotOpenFlags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
-
-fuse_open_out register_file(MountState& mount, const Node& node,
-                            std::unique_ptr<client::FileHandle> handle, uint32_t access_mask) {
-  return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), access_mask)),
-          .open_flags = CacheOwner::keeps_contents(node) ? kSnapshotOpenFlags : kLiveOpenFlags};
-}
 
 std::unique_ptr<OpenFile> unregister_file(Request& request, uint64_t handle_id) {
   std::unique_ptr<OpenFile> file = request.mount.files.take_object(handle_id);
@@ -42,6 +36,12 @@ Task<Result<std::unique_ptr<client::FileHandle>>> open_handle(const Request& req
 
 }  // namespace
 
+fuse_open_out register_file(MountState& mount, const Node& node,
+                            std::unique_ptr<client::FileHandle> handle, uint32_t access_mask) {
+  return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), access_mask)),
+          .open_flags = CacheOwner::keeps_contents(node) ? kSnapshotOpenFlags : kLiveOpenFlags};
+}
+
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   MountState& mount = request.mount;
   const Node& node = request.node;
@@ -58,36 +58,6 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   co_await mount.cache.finish_open(request.upcall.node_id);
   std::move(undo_open).Cancel();
   co_return reply;
-}
-
-Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
-                                      fuse_file_info info) {
-  if (!request.node.is_live()) co_return ErrorCode::read_only;
-  const bool is_exclusive = (info.flags & O_EXCL) != 0;
-  auto result = co_await request.mount.client.create_file(
-      request.get_caller(), {.location = {request.node.inode, name},
-                             .mode = mode,
-                             .is_exclusive = is_exclusive,
-                             .truncates = (info.flags & O_TRUNC) != 0,
-                             .access_mask = to_access_mask(info.flags),
-                             .umask = request.context.umask,
-                             .protected_regular = request.mount.protected_regular.read_value()});
-  // Another mount created a symbolic link or FIFO since the lookup. ESTALE repeats the lookup.
-  if (!is_exclusive && result.has_error(ErrorCode::already_exists)) {
-    co_return ErrorCode::stale_inode;
-  }
-  auto handle = QFS_CO_TRY(convert_stale_directory(std::move(result)));
-  MountState& mount = request.mount;
-  const client::FileHandle& file = *handle;
-  const Node node{file.get_inode()};
-  const uint32_t access_mask = to_access_mask(info.flags);
-  const fuse_open_out open = register_file(mount, node, std::move(handle), access_mask);
-  request.upcall.node_id = to_underlying(node.inode);
-  absl::Cleanup undo_open = [&] { mount.files.take_object(open.fh); };
-  QFS_CO_TRY(co_await mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh));
-  std::move(undo_open).Cancel();
-  if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
-  co_return CreateReply{make_entry_reply(request, node, file.get_attributes_at_open()), open};
 }
 
 // Sent by each close(2), which releases the process's fcntl locks, whichever descriptor took them.

@@ -15,6 +15,7 @@
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/restart_state.h"
 #include "mount/metadata/metadata_grants.h"
+#include "mount/operations/deferred_creates.h"
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/working_directories.h"
 
@@ -73,6 +74,8 @@ struct MountState {
   // The files whose locks are being released after close(2) has already returned.
   std::multiset<InodeId> unlocking_inodes;
   Notifier unlock_finished;
+
+  DeferredCreates creates;  // Its tasks use the other members.
 };
 
 }  // namespace quorumfs::mount

@@ -34,10 +34,14 @@ Task<Status> remove_directory(Request& request, const char* name);
 Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_parent_id,
                          const char* new_name, unsigned flags);
 
-// handle_operations.cc
-Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info);
+// create_operation.cc
 Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t mode,
                                       fuse_file_info info);
+
+// handle_operations.cc. The first is no operation; it returns the reply for a new `handle`.
+fuse_open_out register_file(MountState& mount, const Node& node,
+                            std::unique_ptr<client::FileHandle> handle, uint32_t access_mask);
+Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info);
 Task<Status> flush_file(Request& request, fuse_file_info info);
 Task<Status> release_file(Request& request, fuse_file_info info);
 

@@ -1,0 +1,26 @@
+# The cost of an upcall
+
+**Problem.** A program with one thread waits for each upcall, and makes 6 to 24 of them for each file that it copies out of a mount.
+Most of that time is not work. With a daemon that does nothing, a round trip took about 70 µs on a virtual machine, and 8 µs with both
+ends on one core. The difference is two wake-ups of idle cores.
+
+| Change | Gain by itself |
+| --- | --- |
+| The event loop polls between requests, which saves the daemon's wake-up | About half of the time, in a prototype |
+| A second thread writes the reply from the caller's own core, which saves the caller's | An upcall takes 16 µs instead of 30 |
+| `st_blksize` follows the size of a small file, from 128 KiB, instead of 1 MiB | A warm `cp -r` of 1,000 headers takes 0.39 s instead of 1.35 |
+| The caller's files in `/proc` stay open, and checks that the mode bits decide read none | Not timed alone. The user namespace had taken 17% of the busiest loop |
+
+## Following a lone caller
+
+The writing thread has `SCHED_IDLE`, so the scheduler regards its core as idle and wakes the caller there. Any other thread can starve it.
+That is why the event loop does not move there itself, and takes back a reply that the thread has not picked up in time. Only a caller
+that makes most of the requests is followed, and only while the loop polls, so an idle mount runs neither thread.
+
+A missed handover at first lowered the caller's score. A streaming reader then lost its dominance, its large replies went to the reply
+threads, and each paid for one more wake-up. Misses now only pause the following.
+
+## `st_blksize`
+
+`cp` allocates a buffer of that size for each file, and a direct read faults in and pins all of it, however few bytes it returns. With
+1 MiB that was two thirds of the job's time, all of it in the caller. An empty file still reports 1 MiB, because each write is a commit.

@@ -1,0 +1,57 @@
+#include "mount/operations/deferred_creates.h"
+
+namespace quorumfs::mount {
+namespace {
+
+// Longer than a commit, for which a waiting thread's create follows the previous one.
+constexpr Duration kContentionWindow = 100ms;
+
+}  // namespace
+
+bool DeferredCreates::record_create(InodeId directory, pid_t thread_id, MonotonicTime now) {
+  DirectoryUse& use = directories_[to_underlying(directory) % directories_.size()];
+  if (use.directory != directory) use = {directory, thread_id};
+  if (use.thread_id != thread_id && now < use.create_time + kContentionWindow) {
+    use.contention_end_time = now + kContentionWindow;
+  }
+  use.thread_id = thread_id;
+  use.create_time = now;
+  return is_enabled_ && now < use.contention_end_time;
+}
+
+void DeferredCreates::add_create(Pointer create) {
+  unfinished_.emplace(make_key(*create), create);
+  const uint64_t node_id = to_underlying(create->operation.reserved_inode);
+  by_node_.emplace(node_id, std::move(create));
+}
+
+void DeferredCreates::finish_create(DeferredCreate& create, Result<Attributes> result) {
+  if (result) by_node_.erase(to_underlying(create.operation.reserved_inode));
+  create.result = std::move(result);
+  create.finished.notify_all();
+  unfinished_.erase(make_key(create));
+}
+
+DeferredCreates::Pointer DeferredCreates::find_create(uint64_t node_id) const {
+  const auto entry = by_node_.find(node_id);
+  return entry == by_node_.end() ? nullptr : entry->second;
+}
+
+std::vector<DeferredCreates::Pointer> DeferredCreates::list_unfinished(
+    InodeId directory, std::string_view name) const {
+  std::vector<Pointer> creates;
+  for (auto entry = unfinished_.lower_bound({directory, name, InodeId{}});
+       entry != unfinished_.end(); ++entry) {
+    const Location& location = entry->second->operation.location;
+    if (location.base != directory || (!name.empty() && location.path != name)) break;
+    creates.push_back(entry->second);
+  }
+  return creates;
+}
+
+DeferredCreates::Key DeferredCreates::make_key(const DeferredCreate& create) {
+  const operation::Create& operation = create.operation;
+  return {operation.location.base, operation.location.path, operation.reserved_inode};
+}
+
+}  // namespace quorumfs::mount
