@@ -19,13 +19,16 @@ from harness.bench import add_mount_options_argument, create_argument_parser, op
 from harness.bench_run import summarize_report
 from harness.cluster import Cluster
 from harness.command import BINARY
-from harness.disk import LoopDisk, move_to_loop_disks
+from harness.disk import LoopDisk, erase_disk, move_to_loop_disks
 from harness.process import get_cpu_seconds, read_process_counter
 
 MAX_P99_MS = 10
 MAX_LATENCY_MS = 150
 STALL_SECONDS = 2
 DISK_FAULTS = ["stall-sequencer-disk", "stall-follower-disk"]
+BACKGROUND_TASKS = ["scrub", "snapshots", "remove-tree", "resync"]
+SNAPSHOT_COUNT = 10
+REMOVED_DIRECTORY = "removed"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -44,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
         "--faults",
         nargs="*",
         default=["stop-sequencer", "kill-two"],
-        choices=["stop-sequencer", "stop-follower", "kill-two", "scrub", "snapshots", *DISK_FAULTS],
+        choices=["stop-sequencer", "stop-follower", "kill-two", *BACKGROUND_TASKS, *DISK_FAULTS],
         help="injected at even intervals; a disk fault moves the nodes to loop devices, as root",
     )
     parser.add_argument("--output-directory", type=Path, help="for the full report of each run")
@@ -61,8 +64,15 @@ def inject_fault(cluster: Cluster, disks: dict[str, LoopDisk], fault: str) -> No
         cluster.run_client_command("scrub")
     elif fault == "snapshots":
         for action in ("create", "delete"):
-            for index in range(400):
+            for index in range(SNAPSHOT_COUNT):
                 cluster.run_client_command("snapshot", action, f"snapshot-{index}")
+                time.sleep(1)
+    elif fault == "remove-tree":
+        cluster.run_client_command("rm", "--recursive", f"/{REMOVED_DIRECTORY}")
+    elif fault == "resync":
+        cluster.kill_nodes(follower)
+        erase_disk(cluster, follower)
+        cluster.start_node(follower)
     elif fault in DISK_FAULTS:
         with disks[sequencer if "sequencer" in fault else follower].stall_writes():
             time.sleep(STALL_SECONDS)
@@ -163,9 +173,12 @@ def measure_rates(
     options.append(f"--client-skew={arguments.client_skew}")
     options.append(f"--size-divisor={arguments.size_divisor}")
     cluster.run_client_command(*options, "--populate-only", timeout=3600)
+    removed_tree_options = [*options, f"--directory={REMOVED_DIRECTORY}", "--populate-only"]
     options += mount_nodes(cluster, arguments.mounts, arguments.mount_options)
     for index, rate in enumerate(arguments.rates):
         cluster.start_all_nodes()
+        if "remove-tree" in arguments.faults:
+            cluster.run_client_command(*removed_tree_options, timeout=3600)
         first_term = get_term(cluster)
         report = run_bench(cluster, [*options, f"--rate={rate}"], arguments.duration, faults)
         summary = summarize_report(report) | {

@@ -21,7 +21,8 @@ from harness.bench import (
 )
 from harness.disk import erase_disk
 
-CASES = (*resync.DISTRIBUTIONS, "log-replay", "empty-disk")
+# An empty disk receives the tree of the previous case, with its snapshot.
+CASES = (*resync.DISTRIBUTIONS, "empty-disk", "log-replay")
 BASELINE_SECONDS = 5
 RETURN_TIMEOUT = 7200
 MIN_LOG_SIZE = 256 << 20  # The default of a cluster.
@@ -96,6 +97,8 @@ def measure_cases(cluster: Cluster, arguments: argparse.Namespace) -> None:
     tree_bytes = int(cluster.get_statuses()["master-1"].metrics["tree_bytes"])
     print(json.dumps({"case": "create", "seconds": seconds, "tree_bytes": tree_bytes}), flush=True)
     for case in arguments.cases:
+        if case != "empty-disk":
+            tree.delete_snapshot()
         resync.stop_converged_node(cluster)
         if case == "empty-disk":
             erase_disk(cluster, resync.ABSENT_MASTER)
@@ -107,7 +110,6 @@ def measure_cases(cluster: Cluster, arguments: argparse.Namespace) -> None:
         resync.wait_until_idle(cluster)  # Deferred work would raise p99_ms_before.
         print(json.dumps({"case": case} | measure_return(cluster, arguments)), flush=True)
         cluster.wait_for_equal_digests(timeout=RETURN_TIMEOUT)
-        tree.delete_snapshot()
 
 
 def main() -> None:
