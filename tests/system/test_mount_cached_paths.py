@@ -26,9 +26,9 @@ MOUNT_OPTIONS = pytest.mark.parametrize(
 STAT_PATHS = "import os, sys\nfor path in sys.argv[1:]: os.path.exists(path)"
 
 
-def is_cached(mount: Mount, *paths: Path) -> bool:
+def is_cached(mount: Mount, *paths: Path, warmup_count: int = 4) -> bool:
     """Returns true if the kernel resolves `paths` and knows their attributes without the daemon."""
-    for path in paths * 4:
+    for path in paths * warmup_count:
         path.exists()
     daemon_pid = mount.get_daemon_pid()
     source = f"input()\n{STAT_PATHS}"
@@ -125,6 +125,28 @@ def test_each_change_ends_what_the_kernel_has_cached(cluster: Cluster, author: s
         synchronize_view(writer, mount.path)
     for name in CHANGES:
         assert describe_tree(mount.path / name) == describe_tree(writer / name), name
+
+
+def test_open_keeps_cached_attributes_and_updates_an_old_size(cluster: Cluster) -> None:
+    writer = cluster.mount_node("master-1").path
+    mount = cluster.mount_node("cache-1")
+    (writer / "file").write_text("old")
+    synchronize_view(writer, mount.path)
+    path = mount.path / "file"
+    wait_until_cached(mount, path)
+    with open_descriptor(path, os.O_RDONLY) as source:
+        assert os.read(source, 100) == b"old"
+    assert is_cached(mount, path, warmup_count=0)
+
+    # Reopening makes no lookup, and sendfile ends at the kernel's size.
+    with open_descriptor(path, os.O_PATH) as reference:
+        (writer / "file").write_text("longer")
+        synchronize_view(writer, mount.path)
+        with (
+            open_descriptor(Path(f"/proc/self/fd/{reference}"), os.O_RDONLY) as source,
+            open_descriptor(Path(os.devnull), os.O_WRONLY) as destination,
+        ):
+            assert os.sendfile(destination, source, 0, 100) == len("longer")
 
 
 def test_listing_caches_the_attributes_of_its_files(cluster: Cluster) -> None:

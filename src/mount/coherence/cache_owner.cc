@@ -111,7 +111,7 @@ Status CacheOwner::add_opened_handle(const Upcall& upcall, const client::FileHan
   CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
   if (!inode.is_readable()) {
     inode.record_version(file.get_version());
-    inode.initialize_size();
+    inode.initialize_size(upcall.only_sent_size);
   }
   inode.add_handle(access_mask);
   inode.record_version(file.get_version());

@@ -54,13 +54,15 @@ void CachedInode::remove_handle(uint32_t access_mask) {
 }
 
 // The kernel's size comes from a lookup, which is older than the open.
-void CachedInode::initialize_size() {
-  context_.kernel.discard_replies(node_id_);
+void CachedInode::initialize_size(std::optional<uint64_t> only_sent_size) {
+  // Both notifications would end the kernel's caching of the attributes.
+  const bool is_current = only_sent_size == version_.attributes.size && handle_count_ == 0;
+  if (!is_current) context_.kernel.discard_replies(node_id_);
   if (executor_count_ > 0) {
     min_size_ = 0;
     return;
   }
-  context_.kernel.raise_size_without_readers(node_id_, version_.attributes.size);
+  if (!is_current) context_.kernel.raise_size_without_readers(node_id_, version_.attributes.size);
   widen_bounds(version_.attributes.size);
   min_size_ = version_.attributes.size;
 }

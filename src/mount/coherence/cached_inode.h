@@ -48,7 +48,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void remove_handle(uint32_t access_mask);
 
   // Gives the kernel the newest size, for an open while the file has no reader.
-  void initialize_size();
+  void initialize_size(std::optional<uint64_t> only_sent_size);
 
   // Each of these needs an update_kernel afterwards. The first is for a change by another session.
   void record_invalidation(const client::FileVersion& version);

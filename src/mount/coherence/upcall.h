@@ -11,6 +11,8 @@ struct Upcall {
   // Set once the reply must be sent without any further suspension.
   std::shared_ptr<WriteFlag> is_reply_written;
   bool has_waited_for_view = false;  // See CacheOwner::wait_for_view.
+  // For an OPEN: the size in all replies about the kernel's inode, if they are known to be equal.
+  std::optional<uint64_t> only_sent_size;
 };
 
 }  // namespace quorumfs::mount

@@ -51,6 +51,10 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   if (!node.is_live()) co_return register_file(mount, node, std::move(handle), access_mask);
 
   client::FileHandle& file = *handle;
+  const Attributes& attributes = file.get_version().attributes;
+  if (mount.grants != nullptr && node.has_own_id() && mount.grants->is_only_version(attributes)) {
+    request.upcall.only_sent_size = attributes.size;
+  }
   QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall, file, access_mask));
   const fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
   absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };
