@@ -105,6 +105,8 @@ class Planner {
       if (!is_in_flight && !file->usage.has_unused_contents) return;
       ++plan_.ahead_count;
       ahead_size_ += size;
+    } else if (file->usage.has_unused_contents && !order_.is_known()) {
+      is_full_ = true;  // Its last prefetch was evicted unread, so more would only evict used data.
     } else if (plan_.data_size + size <= limits_.max_data_size) {
       plan_.files.push_back(inode);
       plan_.data_size += size;

@@ -25,6 +25,9 @@ constexpr size_t kMaxFollowUpCount = 3;
 constexpr size_t kMaxBatchFileCount = 256;
 constexpr size_t kMaxDepth = 64;
 constexpr int64_t kPlansPerWindow = 4;
+// Reads in no known order miss all the time, so each pays for only a part of a plan.
+constexpr size_t kScannedCountPerRead = 8;
+constexpr size_t kMaxSkippedPlanCount = 32;
 // A lookup brings the file's data while few of the files that were looked up have stayed unread. A
 // tiny file costs about as much as another query, so it is worth a lower chance of a read.
 constexpr size_t kMaxUnreadLookupCount = 2;
@@ -190,6 +193,10 @@ void Prefetcher::count_hits(Stream& stream, DirectoryCursor position, size_t hit
   stream.position = position;
   stream.countdown -= static_cast<int64_t>(hit_count);
   if (stream.countdown > 0) return;
+  if (stream.skipped_plan_count > 0 && !order_.is_known()) {
+    --stream.skipped_plan_count;
+    return;
+  }
   stream.follow_up_count = 0;
   start_batch(stream);
 }
@@ -208,7 +215,13 @@ void Prefetcher::start_batch(Stream& stream) {
   PrefetchPlan plan = plan_prefetch(cache_, *this, order_, stream.position, limits);
   credit_ -= static_cast<int64_t>(plan.scanned_count * kScanCost);
   stream.countdown = static_cast<int64_t>(plan.ahead_count + plan.files.size()) / kPlansPerWindow;
-  if (plan.directories.empty() && plan.files.empty()) return;
+  if (plan.directories.empty() && plan.files.empty()) {
+    if (stream.includes_data) {
+      stream.skipped_plan_count =
+          std::min(plan.scanned_count / kScannedCountPerRead, kMaxSkippedPlanCount);
+    }
+    return;
+  }
 
   const size_t inode_count =
       std::min<size_t>(plan.files.size() + (plan.directories.empty() ? 0 : limits.max_inode_count),

@@ -58,6 +58,7 @@ class Prefetcher final : private PlanContext {
     DirectoryCursor position{};
     int64_t countdown = 0;       // The hits until the next plan.
     size_t follow_up_count = 0;  // The plans that finished batches have caused since a caller did.
+    size_t skipped_plan_count = 0;  // The plans to omit, because the last one found nothing.
   };
 
   bool is_tracked(InodeId inode) override { return source_.is_tracked(inode); }
