@@ -18,6 +18,7 @@ struct BenchOptions {
   size_t client_count = 0;
   size_t thread_count = 0;
   bool syncs_writes = false;
+  bool caches_names = false;
 
   double rate = 0;
   size_t concurrency = 0;

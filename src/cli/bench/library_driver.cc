@@ -1,6 +1,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <filesystem>
+
 #include "cli/bench/driver.h"
 #include "client/client.h"
 #include "client/client_config.h"
@@ -34,7 +36,8 @@ class LibraryFile final : public OpenFile {
 
 class LibraryAccess final : public FileAccess {
  public:
-  explicit LibraryAccess(client::ClientThread& thread) : thread_(thread) {}
+  LibraryAccess(client::ClientThread& thread, bool caches_names)
+      : thread_(thread), caches_names_(caches_names) {}
 
   Task<Status> open_client(client::ClientOptions options) {
     client_ = QFS_CO_TRY(
@@ -58,6 +61,7 @@ class LibraryAccess final : public FileAccess {
   }
 
   Task<Result<Attributes>> get_attributes(const Location& file) override {
+    if (caches_names_) return look_up_each_name(file);
     return client_->query(caller_, query::GetAttributes{file});
   }
 
@@ -113,6 +117,14 @@ class LibraryAccess final : public FileAccess {
   }
 
  private:
+  Task<Result<Attributes>> look_up_each_name(Location location) {
+    Attributes file{.inode = location.base};
+    for (const std::filesystem::path& name : std::filesystem::path(location.path)) {
+      file = QFS_CO_TRY(co_await client_->lookup(caller_, file.inode, name.string()));
+    }
+    co_return file;
+  }
+
   static operation::Create make_create(const Location& file, OpenMode mode) {
     return {.location = file,
             .mode = S_IFREG | kFilePermissions,
@@ -125,6 +137,7 @@ class LibraryAccess final : public FileAccess {
   }
 
   client::ClientThread& thread_;
+  const bool caches_names_;
   const Caller caller_ = client::get_process_caller();
   std::unique_ptr<client::Client> client_;
 };
@@ -161,7 +174,7 @@ class LibraryDriver final : public Driver {
     const std::vector<std::string> node_names = select_nodes(options, config.options);
     client::ClientOptions client_options = config.options;
     client_options.is_writable = true;
-    client_options.uses_leases = false;
+    client_options.uses_leases = options.caches_names;
     client_options.memory_limit =
         std::min(config.options.memory_limit,
                  std::max(kTotalMemoryLimit / options.client_count, kMinMemoryLimit));
@@ -174,7 +187,8 @@ class LibraryDriver final : public Driver {
         if (!node_names.empty()) {
           client_options.preferred_node = node_names[index % node_names.size()];
         }
-        clients_.push_back(std::make_unique<LibraryAccess>(*threads_[get_group(index)]));
+        clients_.push_back(
+            std::make_unique<LibraryAccess>(*threads_[get_group(index)], options.caches_names));
         batch.push_back(start_task(get_group(index), clients_.back()->open_client(client_options)));
       }
       QFS_TRY(wait_for_tasks(std::move(batch), [] { return "Connecting"; }));

@@ -150,6 +150,10 @@ void add_client_options(CLI::App& parser, BenchOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(mounts);
+  parser
+      .add_flag("--cache-names", options.caches_names,
+                "Resolve each stat through the session's cache, as a mount does")
+      ->excludes(mounts);
   parser.add_option("--clients", options.client_count, "The number of sessions")
       ->check(CLI::Range(1, 100'000))
       ->excludes(mounts);
