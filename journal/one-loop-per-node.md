@@ -18,6 +18,10 @@ is ten times the cost of applying a create.
 Only the last was built. The estimate that decided it: the headline needs 60,000 applies and 28,000
 queries per second on each master, which at 5 µs each is 44% of a core.
 
+The estimate was wrong: five masters saturated at 98,000 ops/s, of which 30% were mutations. A busy
+loop now [gives execution and queries to other threads](execution-thread.md). It is still the only
+writer of the tree, an idle node still uses no other thread for them, and the simulator still replays exactly.
+
 ## Consequences
 
 - A wake-up queues a coroutine and never resumes it inline, so code between two `co_await`s cannot
