@@ -223,6 +223,16 @@ TEST_F(ChunkInventoryTest, ReleasedChunkIsNotFoundAndNotDamaged) {
   EXPECT_EQ(get_metric(node, "chunk_damaged_reads_total"), 0);
 }
 
+TEST_F(ChunkInventoryTest, ReadOfADamagedChunkIsCounted) {
+  write_chunks(1);
+  simulation.run_for(10s);
+  restart_node(node);
+  damage_chunk(node, chunks.begin()->second);
+  EXPECT_TRUE(read_chunk(node, chunks.begin()->second));
+  simulation.run_for(1s);
+  EXPECT_EQ(get_metric(node, "chunk_damaged_reads_total"), 1);
+}
+
 TEST_F(ChunkInventoryTest, LegacySegmentsBlockNoStartAndAreProvenOnce) {
   write_chunks(6);
   Image image = make_legacy_image();

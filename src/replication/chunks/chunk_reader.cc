@@ -139,6 +139,10 @@ Task<Result<Buffer>> ChunkReader::read_local_copy(ChunkReference chunk) {
   if (result || result.has_error(ErrorCode::overloaded)) co_return result;
   if (!result.has_error(ErrorCode::not_found)) {
     if (co_await options_.is_freed(chunk.id)) co_return ErrorCode::not_found;
+    if (!co_await options_.is_held(chunk.id)) co_return result;
+    // The last part may have been written since the first read.
+    result = co_await local_source_.read_chunk(chunk);
+    if (result) co_return result;
     ++damaged_count_;
     QFS_LOG(warning, "cannot read chunk: {} error={}", chunk::format_chunk_id(chunk.id),
             result.error());

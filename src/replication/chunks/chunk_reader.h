@@ -25,6 +25,8 @@ class ChunkReader {
     bool sources_may_forward = false;
     // Released space looks like damage if a neighbor keeps the block with the chunk's header.
     std::function<Task<bool>(ChunkId)> is_freed = [](ChunkId) -> Task<bool> { co_return false; };
+    // So does a chunk of which only the first parts have arrived.
+    std::function<Task<bool>(ChunkId)> is_held = [](ChunkId) -> Task<bool> { co_return true; };
     std::function<void(ChunkId)> on_local_failure = [](ChunkId) {};
     std::function<void(const chunk::EncodedChunk&)> on_fetch = [](const chunk::EncodedChunk&) {};
   };

@@ -37,6 +37,7 @@ class FullChunkReplica final : public MasterChunkReplica {
                  .memory_cache_size = options_.memory_cache_size,
                  .minimum_hedge_delay = kMinHedgeDelay,
                  .is_freed = std::bind_front(&FullChunkReplica::is_freed, this),
+                 .is_held = std::bind_front(&FullChunkReplica::is_held, this),
                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         reclaimer_(environment, table_, store_, std::move(propose_seal)),
         inventory_(environment, table_, store_),
@@ -154,6 +155,11 @@ class FullChunkReplica final : public MasterChunkReplica {
   Task<bool> is_freed(ChunkId id) {
     const auto records = co_await table_.find_chunks({&id, 1});
     co_return records && records->empty();
+  }
+
+  Task<bool> is_held(ChunkId id) {
+    const auto records = co_await table_.find_chunks({&id, 1});
+    co_return records && !records->empty() && inventory_.is_held(records->front());
   }
 
   std::optional<std::vector<NodeDescriptor>> list_backfill_sources() {
