@@ -15,6 +15,8 @@ constexpr std::string_view kRoleNames[] = {"master", "read-node", "admin", "read
                                            "read-only"};
 
 constexpr Duration kRevocationTimeout = 5s;  // For a read node to apply a committed revocation.
+// A node polls for applied revocations, and ends a connection at the second check that finds one.
+constexpr Duration kEnforcementDelay = 1500ms;
 constexpr Duration kPollInterval = 50ms;
 
 struct CredentialOptions {
@@ -82,6 +84,7 @@ Task<Status> report_missing_nodes(AdminClient& admin, Txid txid) {
     co_await runtime.sleep_for(kPollInterval);
     cluster = co_await admin.fetch_cluster_status();
   }
+  co_await runtime.sleep_for(kEnforcementDelay);
   for (const NodeStatus& status : cluster.nodes) {
     if (status.applied_txid >= txid) continue;
     fmt::print("{} has not confirmed the revocation. It applies it when it catches up.\n",
