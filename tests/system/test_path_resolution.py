@@ -104,6 +104,6 @@ def test_other_commands_follow_links(cluster: Cluster, scratch_directory: Path) 
 
     expect_failure(cluster, "No such file", "diff", "before", "--path", "/misspelled")
     expect_failure(cluster, "read-only", "quota", "clear", "/store/.snapshots/before")
-    expect_failure(cluster, "no snapshots", "cache", "warm", "/.snapshots/before/store")
+    assert "warmed: 1 file" in run("cache", "warm", "/builds/latest/.snapshots/before")
     shutil.rmtree(root / "store/42")
     assert "removed  /store/42/game.pak" in run("diff", "before", "--path", "/builds/latest/")

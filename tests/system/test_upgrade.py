@@ -181,6 +181,12 @@ def test_release_refuses_an_upgraded_directory_untouched(golden_cluster: Cluster
 @pytest.mark.needs_release
 def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) -> None:
     cluster = golden_cluster
+    # The data is from another boot, after which only all masters together can verify their disks.
+    run_command(RELEASED_BINARY, "cluster", "up", "--dir", cluster.directory)
+    for name in ("master-2", "master-3"):
+        log_path = cluster.get_log_path(name)
+        wait_until(lambda: "has caught up" in log_path.read_text(), f"{name} is verified")
+    cluster.kill_nodes(*cluster.get_node_names())
     config_path = get_data_directory(cluster, "master-1").with_name("node.toml")
     with (
         cluster.get_log_path("master-1").open("w") as log,
