@@ -14,8 +14,8 @@ constexpr Duration kMaxMissInterval = 10s;
 constexpr Duration kMaxFileMissInterval = 50ms;
 constexpr Duration kMaxChildInterval = 1s;
 
-// A subtree is worth a lease after three steps of a walk, or after the misses of twelve files that
-// are each in another subdirectory than the last.
+// A subtree is worth a lease after three steps of a walk, or after twelve misses of files or
+// listings that are each in another subdirectory than the last.
 constexpr uint32_t kWalkStepWeight = 4;
 constexpr uint32_t kMinSubtreeWeight = 3 * kWalkStepWeight;
 

@@ -23,7 +23,7 @@ class LeasePolicy {
   bool is_listed(InodeId directory) { return get_candidate(directory).is_listed; }
 
   // How strongly the use of a subdirectory suggests that its siblings will be used too.
-  enum class ChildUse : uint8_t { lookup, file_miss, lease };
+  enum class ChildUse : uint8_t { lookup, miss, lease };
 
   // Records a use of the subdirectory `child` at `txid`. If the subtree of `parent` is now worth a
   // lease, returns the txid since which no other session must have changed it.

@@ -93,7 +93,7 @@ void LeaseManager::record_file_miss(const Caller& caller, InodeId directory) {
   if (cache_.get_coverage(directory) >= LeaseScope::files) return;
   request_lease(caller, {directory}, directory,
                 policy_.record_file_miss(directory, runtime_.get_time()));
-  record_child_use(caller, directory, LeasePolicy::ChildUse::file_miss);
+  record_child_use(caller, directory, LeasePolicy::ChildUse::miss);
 }
 
 void LeaseManager::record_child_use(const Caller& caller, InodeId child,
@@ -109,6 +109,9 @@ void LeaseManager::record_child_use(const Caller& caller, InodeId child,
 void LeaseManager::record_listing(const Caller& caller, InodeId directory) {
   request_lease(caller, {directory}, directory,
                 policy_.record_listing(directory, runtime_.get_time()));
+  if (cache_.get_coverage(directory) < LeaseScope::files) {
+    record_child_use(caller, directory, LeasePolicy::ChildUse::miss);
+  }
 }
 
 void LeaseManager::record_own_change(const MutationResult& result) {
