@@ -94,7 +94,8 @@ Task<Result<ChangePage>> TreeQueryExecutor::read_change_page(const fs::PastRoot&
     }
     base = QFS_CO_TRY(co_await pins_.open_view(query.base_txid, PinPurpose::diff_base));
   }
-  co_return co_await fs::list_changes(runtime_, tree_, base ? &*base : nullptr, root, query);
+  co_return co_await fs::list_changes(runtime_, tree_, base ? &*base : nullptr, root, query,
+                                      changed_files_);
 }
 
 }  // namespace quorumfs::node

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "btree/tree.h"
+#include "fs/queries/changed_file.h"
 #include "node/query_batcher.h"
 #include "node/query_executor.h"
 #include "replication/pins/pin_service.h"
@@ -35,6 +36,7 @@ class TreeQueryExecutor final : public QueryExecutor, private QueryBatcher::Sour
   replication::PinService& pins_;
   fs::PathCache* const path_cache_;
   const replication::ReportDamage report_damage_;
+  fs::ChangedFileCache changed_files_;
   QueryBatcher batcher_{runtime_, *this};
 };
 

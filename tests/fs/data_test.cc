@@ -251,6 +251,33 @@ TEST_F(DataTest, LastChangeReachesTheAncestorsOfEveryLink) {
             tree.get_txid());
 }
 
+TEST_F(DataTest, LastChangeOfAFileWithManyLinksReachesOnlyItsDirectories) {
+  const auto get_last_change = [&](const std::string& path) {
+    return answer_query(query::GetDirectoryTotals{locate_path(path)})->last_change_txid;
+  };
+  create_directory("unrelated");
+  const Txid unrelated_txid = tree.get_txid();
+  size_t link_count = 0;
+  for (const size_t directory_count : {200, 1100}) {
+    for (; link_count < directory_count; ++link_count) {
+      create_directory(std::to_string(link_count));
+      EXPECT_OUTCOME(success, run_mutation(operation::Link{
+                                  file, locate_path(fmt::format("{}/link", link_count))}));
+    }
+    write_file("file", 0, "data");
+    const Txid change_txid = tree.get_txid();
+    EXPECT_EQ(get_last_change("unrelated"), directory_count == 200 ? unrelated_txid : change_txid);
+    for (bool is_pending = true; is_pending;) {
+      is_pending = count_records(KeySpace::job) > 0;
+      for (size_t index = 0; index < directory_count; index += directory_count / 200) {
+        ASSERT_EQ(get_last_change(std::to_string(index)), change_txid) << index;
+      }
+      EXPECT_OUTCOME(success, apply_command(RunFollowUp{}));
+    }
+    EXPECT_EQ(get_last_change("unrelated"), unrelated_txid);
+  }
+}
+
 TEST_F(DataTest, LastChangeRisesWhenAPathGetsAnotherDirectory) {
   const query::GetDirectoryTotals query{locate_path("current")};
   create_directory("staged");

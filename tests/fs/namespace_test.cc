@@ -25,7 +25,11 @@ class NamespaceTest : public VolumeTest {
     return *read_records([&](auto& source) -> Result<std::vector<std::string>> {
       Reader reader(source);
       std::vector<std::string> paths;
-      for (const Link& link : list_links(reader, QFS_TRY(reader.get_inode(inode)))) {
+      const Inode file = QFS_TRY(reader.get_inode(inode));
+      std::vector<Link> links = list_secondary_links(reader, file, file.link_count);
+      if (!file.is_orphan())
+        links.insert(std::ranges::lower_bound(links, file.primary_link), file.primary_link);
+      for (const Link& link : links) {
         paths.push_back(QFS_TRY(read_link_path(reader, link)).path);
       }
       return paths;

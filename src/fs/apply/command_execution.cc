@@ -4,6 +4,7 @@
 #include "fs/operations/chunk_references.h"
 #include "fs/operations/extent_changes.h"
 #include "fs/operations/lease_check.h"
+#include "fs/operations/link_attribution.h"
 #include "fs/operations/orphans.h"
 #include "fs/operations/sessions.h"
 #include "fs/operations/snapshots.h"
@@ -17,8 +18,6 @@ constexpr Duration kMaxClockSkew = 10s;
 // In one command.
 constexpr size_t kMaxJobStepCount = 16;
 constexpr size_t kMaxJobWriteCount = 512;
-
-constexpr uint64_t kJobKindCount = to_underlying(JobKind::free_dead_chunks) + 1;
 
 // Gives each command a time of its own.
 void advance_time(Volume& volume, WallTime timestamp) {
@@ -37,15 +36,20 @@ bool run_job_step(Transaction& transaction, JobKind kind, uint64_t subject) {
       return continue_deleting_records(transaction, InodeId{subject});
     case JobKind::free_dead_chunks:
       return continue_freeing_chunks(transaction, subject);
+    case JobKind::attribute_change:
+      return continue_attribution(transaction, InodeId{subject});
   }
 }
 
 // The kinds take turns, so that a long job of one does not hold up the others.
 void run_jobs(Transaction& transaction) {
   if (!transaction.has_prefix(Key(KeySpace::job))) return;
+  const JobKind last_kind =
+      transaction.has_semantics(2) ? JobKind::attribute_change : JobKind::free_dead_chunks;
+  const uint64_t kind_count = to_underlying(last_kind) + 1;
   for (size_t step = 0; step < kMaxJobStepCount; ++step) {
     if (transaction.get_write_count() >= kMaxJobWriteCount) return;
-    const auto kind = static_cast<JobKind>((transaction.get_txid() + step) % kJobKindCount);
+    const auto kind = static_cast<JobKind>((transaction.get_txid() + step) % kind_count);
     const Key prefix(KeySpace::job, kind);
     for (const uint64_t subject : transaction.list_components<uint64_t>(prefix, 1)) {
       if (run_job_step(transaction, kind, subject)) transaction.erase_record(Key(prefix, subject));

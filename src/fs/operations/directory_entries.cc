@@ -42,10 +42,13 @@ Result<std::string> find_real_name(Reader& reader, InodeId directory, std::strin
   return real_name;
 }
 
-std::vector<Link> list_secondary_links(Reader& reader, const Inode& inode, size_t max_count) {
+std::vector<Link> list_secondary_links(Reader& reader, const Inode& inode, size_t max_count,
+                                       const Link& begin) {
   std::vector<Link> links;
   if (inode.is_directory() || inode.link_count < 2 || max_count == 0) return links;
-  reader.scan_prefix(make_key(inode.id, InodePart::link), [&](KeyParser key, std::string_view) {
+  const Key prefix = make_key(inode.id, InodePart::link);
+  const Key first_key(prefix, begin.directory, begin.entry_offset);
+  reader.scan_prefix(prefix, first_key, [&](KeyParser key, std::string_view) {
     links.push_back({key.read_integer<InodeId>(), key.read_integer()});
     return links.size() < max_count;
   });

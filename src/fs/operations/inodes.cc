@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include "fs/operations/directory_entries.h"
+#include "fs/operations/link_attribution.h"
 #include "fs/operations/orphans.h"
 #include "fs/operations/quotas.h"
 #include "fs/operations/totals.h"
@@ -16,9 +17,6 @@ constexpr uint64_t kDirectorySize = 4096;
 // A directory reserves as many inode numbers at a time as it has entries, within these bounds.
 constexpr uint64_t kMinReservationSize = 64;
 constexpr uint64_t kMaxReservationSize = 4096;
-
-// The change of a file with more links than this counts as a change below every directory.
-constexpr uint32_t kMaxAttributedLinkCount = 64;
 
 InodeId take_inode_number(Volume& volume, DirectoryState& directory) {
   if (directory.reserved_inode_count == 0) {
@@ -38,13 +36,7 @@ void store_changed_inode(Transaction& transaction, Inode& inode) {
   transaction.put_inode(inode);
   if (inode.is_orphan()) return;
   if (inode.is_directory()) return transaction.add_totals_delta(inode.id, {});
-  if (inode.link_count > kMaxAttributedLinkCount) {
-    transaction.get_volume().unattributed_change_txid = transaction.get_txid();
-    return;
-  }
-  for (const Link& link : list_secondary_links(transaction, inode, kMaxAttributedLinkCount)) {
-    transaction.add_totals_delta(link.directory, {});
-  }
+  attribute_change_to_links(transaction, inode);
 }
 
 // No lease covers a file with several links, so a change has only one chain of ancestors to check.

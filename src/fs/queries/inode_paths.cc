@@ -5,13 +5,6 @@
 
 namespace quorumfs::fs {
 
-std::vector<Link> list_links(Reader& reader, const Inode& inode) {
-  if (inode.is_orphan()) return {};
-  std::vector<Link> links = list_secondary_links(reader, inode, inode.link_count);
-  links.insert(std::ranges::lower_bound(links, inode.primary_link), inode.primary_link);
-  return links;
-}
-
 Result<PathSegment> read_link_path(Reader& reader, Link link) {
   std::vector<std::string_view> names;
   for (size_t path_size = 0; link.directory != InodeId{};

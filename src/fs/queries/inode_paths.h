@@ -12,9 +12,6 @@ struct PathSegment {
   Link next_link;    // Of the directory at which `path` starts.
 };
 
-// Returns all links of `inode`, sorted. An orphan has none, and the root has one.
-std::vector<Link> list_links(Reader& reader, const Inode& inode);
-
 // Returns the path of `link`, or only its end if it is longer than kMaxChangePathSize.
 Result<PathSegment> read_link_path(Reader& reader, Link link);
 

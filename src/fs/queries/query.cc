@@ -4,6 +4,7 @@
 #include <dirent.h>
 
 #include "fs/operations/directory_entries.h"
+#include "fs/operations/link_attribution.h"
 #include "fs/operations/locks.h"
 #include "fs/operations/mutation_checks.h"
 #include "fs/operations/quotas.h"
@@ -190,17 +191,15 @@ class QueryRunner {
 
   Result<DirectoryTotals> operator()(const query::GetDirectoryTotals& query) {
     const InodeId directory = QFS_TRY(resolve_directory(query.location, R_OK)).id;
-    const Totals totals = QFS_TRY(compute_exact_totals(reader_, directory));
+    const Totals totals = QFS_TRY(compute_attributed_totals(reader_, directory));
     const Quota quota = read_quota(reader_, directory);
-    return DirectoryTotals{
-        .byte_count = static_cast<uint64_t>(get_total_size(totals)),
-        .file_count = static_cast<uint64_t>(totals.file_count),
-        .directory_count = static_cast<uint64_t>(totals.directory_count),
-        .last_change_txid =
-            std::max(totals.last_change_txid, reader_.read_volume().unattributed_change_txid),
-        .max_bytes = quota.max_bytes,
-        .max_file_count = quota.max_file_count,
-        .byte_count_high = static_cast<uint64_t>(get_total_size(totals) >> 64)};
+    return DirectoryTotals{.byte_count = static_cast<uint64_t>(get_total_size(totals)),
+                           .file_count = static_cast<uint64_t>(totals.file_count),
+                           .directory_count = static_cast<uint64_t>(totals.directory_count),
+                           .last_change_txid = totals.last_change_txid,
+                           .max_bytes = quota.max_bytes,
+                           .max_file_count = quota.max_file_count,
+                           .byte_count_high = static_cast<uint64_t>(get_total_size(totals) >> 64)};
   }
 
  private:

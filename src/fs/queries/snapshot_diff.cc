@@ -7,7 +7,7 @@
 
 #include "btree/diff_producer.h"
 #include "fs/operations/directory_entries.h"
-#include "fs/operations/totals.h"
+#include "fs/operations/link_attribution.h"
 #include "fs/queries/inode_paths.h"
 #include "protocol/abbreviated_path.h"
 
@@ -23,23 +23,10 @@ constexpr size_t kPrefetchFileCount = 32;
 
 // Links that are compared between two yields.
 constexpr size_t kSliceLinkCount = 16;
+// Links that are read between two yields.
+constexpr size_t kReadSliceLinkCount = 1024;
 
-struct FileVersion {
-  Attributes attributes;
-  std::vector<Link> links;  // Empty if the file has no name in this snapshot.
-  uint64_t content_version = 0;
-};
-
-struct ChangedFile {
-  InodeId inode{};
-  FileVersion base;
-  FileVersion target;
-};
-
-struct LinkPair {
-  std::optional<Link> base;
-  std::optional<Link> target;
-};
+using LinkPair = ChangedFile::LinkPair;
 
 std::optional<InodeId> decode_attribute_key(std::string_view key) {
   const auto inode = parse_key(key).read_integer<InodeId>();
@@ -115,21 +102,21 @@ Result<Txid> find_last_change(Reader& reader, std::string_view path) {
     add_record_txid(make_key(inode.id, InodePart::attributes));
     return txid;
   }
-  const Totals totals = QFS_TRY(compute_exact_totals(reader, inode.id));
-  return std::max({txid, totals.last_change_txid, reader.read_volume().unattributed_change_txid});
+  return std::max(txid, QFS_TRY(compute_attributed_totals(reader, inode.id)).last_change_txid);
 }
 
 class PageBuilder {
  public:
   // A null `base` has no files.
   PageBuilder(Runtime& runtime, btree::Tree& tree, const PastRoot* base, btree::PinnedRoot target,
-              const query::ListChanges& query)
+              const query::ListChanges& query, ChangedFileCache& cache)
       : runtime_(runtime),
         tree_(tree),
         base_(base),
         target_root_(std::move(target)),
         target_(target_root_),
-        query_(query) {}
+        query_(query),
+        cache_(cache) {}
 
   Task<Result<ChangePage>> build_page() {
     btree::KeyRange range = make_key_range(KeySpace::inode, KeySpace::inode);
@@ -221,20 +208,51 @@ class PageBuilder {
     });
   }
 
-  Task<Result<FileVersion>> read_version(const PastRoot& root, InodeId id) {
-    co_return co_await read_root(tree_, root, [id](Reader& reader) -> Result<FileVersion> {
+  Task<Result<ChangedFile::Version>> read_version(const PastRoot& root, InodeId id) {
+    ChangedFile::Version version;
+    Link primary_link;
+    // Returns whether more links follow.
+    const auto read_slice = [&](Reader& reader, size_t first_index) -> Result<bool> {
+      version.links.resize(first_index);  // After a miss, the slice is read again.
       const Result<Inode> inode = reader.get_inode(id);
-      if (!inode) return FileVersion();
-      return FileVersion{inode->get_attributes(), list_links(reader, *inode),
-                         inode->content_version};
-    });
+      if (!inode) return false;
+      version.attributes = inode->get_attributes();
+      version.content_version = inode->content_version;
+      primary_link = inode->primary_link;
+      Link begin = first_index == 0 ? Link() : version.links.back();
+      ++begin.entry_offset;
+      std::ranges::copy(list_secondary_links(reader, *inode, kReadSliceLinkCount, begin),
+                        std::back_inserter(version.links));
+      return version.links.size() == first_index + kReadSliceLinkCount;
+    };
+    while (true) {
+      const size_t first_index = version.links.size();
+      const bool has_more_links = QFS_CO_TRY(co_await read_root(
+          tree_, root, [&](Reader& reader) { return read_slice(reader, first_index); }));
+      if (!has_more_links) break;
+      co_await runtime_.yield();
+    }
+    if (version.attributes.link_count > 0) {
+      version.links.insert(std::ranges::lower_bound(version.links, primary_link), primary_link);
+    }
+    co_return version;
+  }
+
+  Task<Result<std::shared_ptr<const ChangedFile>>> read_changed_file(InodeId inode) {
+    const ChangedFileCache::Id id{base_ != nullptr ? base_->get_txid() : 0, target_.get_txid(),
+                                  inode};
+    if (auto cached = cache_.find_file(id)) co_return cached;
+    const auto file = std::make_shared<ChangedFile>(ChangedFile{inode});
+    if (base_ != nullptr) file->base = QFS_CO_TRY(co_await read_version(*base_, inode));
+    file->target = QFS_CO_TRY(co_await read_version(target_, inode));
+    file->pairs = pair_links(*file);
+    if (file->pairs.size() > kMaxLinkCount) cache_.add_file(id, file);
+    co_return std::shared_ptr<const ChangedFile>(file);
   }
 
   Task<Status> add_file(InodeId inode) {
-    ChangedFile file{inode};
-    if (base_ != nullptr) file.base = QFS_CO_TRY(co_await read_version(*base_, inode));
-    file.target = QFS_CO_TRY(co_await read_version(target_, inode));
-    const std::vector<LinkPair> pairs = pair_links(file);
+    const auto file = QFS_CO_TRY(co_await read_changed_file(inode));
+    const std::vector<LinkPair>& pairs = file->pairs;
     const std::string key(make_key(inode, InodePart::attributes));
     if (pairs.empty()) co_await count_link();
     for (size_t index = key == query_.cursor.key ? query_.cursor.link_index : 0;
@@ -243,7 +261,7 @@ class PageBuilder {
         page_.next_cursor = {key, index};
         break;
       }
-      PathChange change = QFS_CO_TRY(co_await describe_change(file, pairs[index]));
+      PathChange change = QFS_CO_TRY(co_await describe_change(*file, pairs[index]));
       path_bytes_ += change.path.size() + change.base_path.size();
       if (affects_path(change, query_)) page_.changes.push_back(std::move(change));
       co_await count_link();
@@ -317,6 +335,7 @@ class PageBuilder {
   const btree::PinnedRoot target_root_;
   const PastRoot target_;
   const query::ListChanges& query_;
+  ChangedFileCache& cache_;
   ChangePage page_;
   size_t link_count_ = 0;
   size_t path_bytes_ = 0;
@@ -326,9 +345,10 @@ class PageBuilder {
 }  // namespace
 
 Task<Result<ChangePage>> list_changes(Runtime& runtime, btree::Tree& tree, const PastRoot* base,
-                                      btree::PinnedRoot target, const query::ListChanges& query) {
+                                      btree::PinnedRoot target, const query::ListChanges& query,
+                                      ChangedFileCache& cache) {
   if (query.path.size() > kMaxChangePathSize) co_return ErrorCode::name_too_long;
-  PageBuilder builder(runtime, tree, base, std::move(target), query);
+  PageBuilder builder(runtime, tree, base, std::move(target), query, cache);
   co_return co_await builder.build_page();
 }
 

@@ -14,15 +14,16 @@ namespace quorumfs::fs {
 
 enum class KeySpace : uint8_t {
   // Queries read these.
-  volume = 1,         // -> Volume
-  membership,         // part -> blob of consensus::Membership
-  snapshot,           // txid -> SnapshotInfo
-  snapshot_name,      // name -> txid
-  totals_journal,     // section, record number -> TotalsDelta list
-  snapshot_schedule,  // name -> SnapshotSchedule
-  totals,             // directory -> Totals
-  revocation,         // index -> serial number
-  inode = 16,         // inode, InodePart, ...
+  volume = 1,           // -> Volume
+  membership,           // part -> blob of consensus::Membership
+  snapshot,             // txid -> SnapshotInfo
+  snapshot_name,        // name -> txid
+  totals_journal,       // section, record number -> TotalsDelta list
+  snapshot_schedule,    // name -> SnapshotSchedule
+  totals,               // directory -> Totals
+  revocation,           // index -> serial number
+  pending_attribution,  // inode -> a change of a file with many links
+  inode = 16,           // inode, InodePart, ...
 
   // Only full copies need these.
   session = 32,    // session -> Session
@@ -81,6 +82,7 @@ enum class JobKind : uint8_t {
   punch_extents,     // inode
   delete_records,    // inode
   free_dead_chunks,  // txid of a deleted snapshot
+  attribute_change,  // inode
 };
 
 // An integer below this is its own byte. Any other is kFirstSizeByte + size - 1, then `size` bytes,
