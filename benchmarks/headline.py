@@ -20,6 +20,7 @@ from harness.bench_run import summarize_report
 from harness.cluster import Cluster
 from harness.command import BINARY
 from harness.disk import LoopDisk, erase_disk, move_to_loop_disks
+from harness.lost_client import lose_client
 from harness.process import get_cpu_seconds, read_process_counter
 
 MAX_P99_MS = 10
@@ -47,7 +48,14 @@ def parse_arguments() -> argparse.Namespace:
         "--faults",
         nargs="*",
         default=["stop-sequencer", "kill-two"],
-        choices=["stop-sequencer", "stop-follower", "kill-two", *BACKGROUND_TASKS, *DISK_FAULTS],
+        choices=[
+            "stop-sequencer",
+            "stop-follower",
+            "kill-two",
+            "lose-client",
+            *BACKGROUND_TASKS,
+            *DISK_FAULTS,
+        ],
         help="injected at even intervals; a disk fault moves the nodes to loop devices, as root",
     )
     parser.add_argument("--output-directory", type=Path, help="for the full report of each run")
@@ -60,6 +68,8 @@ def inject_fault(cluster: Cluster, disks: dict[str, LoopDisk], fault: str) -> No
     follower = next(name for name in cluster.get_node_names("master") if name != sequencer)
     if fault == "kill-two":
         cluster.kill_nodes(sequencer, follower)
+    elif fault == "lose-client":
+        lose_client(cluster, follower, STALL_SECONDS)
     elif fault == "scrub":
         cluster.run_client_command("scrub")
     elif fault == "snapshots":

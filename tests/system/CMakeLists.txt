@@ -7,6 +7,9 @@ target_link_libraries(blocking_client_test quorumfs_client GTest::gtest_main)
 add_executable(change_generator change_generator.cc)
 target_link_libraries(change_generator quorumfs_client)
 
+add_executable(lease_holders lease_holders.cc)
+target_link_libraries(lease_holders quorumfs_client)
+
 add_library(rename_calls MODULE rename_calls.cc)
 target_link_libraries(rename_calls PkgConfig::uring)
 set_target_properties(rename_calls PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

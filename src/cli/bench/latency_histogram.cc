@@ -48,4 +48,12 @@ Duration LatencyHistogram::get_quantile(double fraction) const {
   return maximum_;
 }
 
+uint64_t LatencyHistogram::count_samples_above(Duration latency) const {
+  uint64_t count = 0;
+  for (size_t index = get_bucket_index(latency) + 1; index < buckets_.size(); ++index) {
+    count += buckets_[index];
+  }
+  return count;
+}
+
 }  // namespace quorumfs::cli::bench

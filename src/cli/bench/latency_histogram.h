@@ -18,6 +18,9 @@ class LatencyHistogram {
   // Rounds up to the end of the bucket, so it never understates. Returns zero without samples.
   Duration get_quantile(double fraction) const;
 
+  // Counts the samples in the buckets above that of `latency`.
+  uint64_t count_samples_above(Duration latency) const;
+
  private:
   std::vector<uint64_t> buckets_;
   uint64_t count_ = 0;

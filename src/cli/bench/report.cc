@@ -18,7 +18,8 @@ Json describe_latencies(const LatencyHistogram& latencies) {
           {"p50_ms", round_milliseconds(latencies.get_quantile(0.5))},
           {"p99_ms", round_milliseconds(latencies.get_quantile(0.99))},
           {"p999_ms", round_milliseconds(latencies.get_quantile(0.999))},
-          {"max_ms", round_milliseconds(latencies.get_maximum())}};
+          {"max_ms", round_milliseconds(latencies.get_maximum())},
+          {"over_500_ms", latencies.count_samples_above(500ms)}};
 }
 
 Json describe_options(const BenchOptions& options) {

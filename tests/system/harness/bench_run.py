@@ -36,6 +36,7 @@ def summarize_report(report: Any) -> dict[str, Any]:
         "ops_per_second": round(report["ops_per_second"]),
         "mutations_per_second": round(report["mutations_per_second"]),
         "errors": report["errors"],
+        "calls_over_500_ms": sum(each.get("over_500_ms", 0) for each in report["latency"].values()),
     } | {
         f"{kind}_p50_p99_max_ms": [
             round(report["latency"][kind][key], 2) for key in ("p50_ms", "p99_ms", "max_ms")

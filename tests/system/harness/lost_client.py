@@ -1,0 +1,21 @@
+"""A client that is lost while it holds leases on what a benchmark uses."""
+
+import os
+import signal
+import subprocess
+import time
+
+from harness.cluster import Cluster
+
+
+def lose_client(cluster: Cluster, master: str, seconds: float) -> None:
+    """A further strict mount walks the output directories of `bench`, and is then stopped."""
+    mount = cluster.mount_node(master)
+    command = ["find", *map(str, (mount.path / "bench").glob("run-*")), "-printf", "%s"]
+    subprocess.run(command, capture_output=True, check=False)  # Files disappear meanwhile.
+    pid = mount.get_daemon_pid()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        time.sleep(seconds)
+    finally:
+        os.kill(pid, signal.SIGCONT)
