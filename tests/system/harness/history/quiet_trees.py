@@ -321,7 +321,9 @@ class TreeWriter:
         elif call == "sync":
             with tempfile.TemporaryDirectory() as directory:
                 create_layout(source := Path(directory, "source"), values[0])
-                yield lambda: self._run_command("sync", "--atomic", source, cluster_path)
+                yield lambda: self._run_command(
+                    "sync", "--atomic", "--delete", source, cluster_path
+                )
         elif call == "acl":
             mode = self.state[tree_model.get_node(self.state, argument[0])].mode
             yield lambda: set_user_acl(path, values[0], stat.S_IMODE(mode))
