@@ -2,6 +2,7 @@
 
 import errno
 import os
+import random
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
-from mount_support import expect_errno, mount_two_masters, open_descriptor, switch_user
+from mount_support import expect_errno, mount_two_masters, open_descriptor, sum_metrics, switch_user
 
 
 def replace_file(path: Path) -> None:
@@ -139,6 +140,27 @@ def test_buffered_writes_keep_their_order_in_many_files(cluster: Cluster) -> Non
         os.ftruncate(descriptor, 5)
         os.close(descriptor)
     assert {path.read_bytes() for path in paths} == {b"abbcc"}
+
+
+@pytest.mark.parametrize("options", [("master-1",), ("cache-1", "--writable")])
+def test_reads_show_scattered_buffered_writes(cluster: Cluster, options: tuple[str, ...]) -> None:
+    path = cluster.mount_node(*options, "--writeback").path / "file"
+    remote_path = cluster.mount_node("master-2").path / "file"
+    generator = random.Random(1)
+    expected = bytearray()
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+        for max_offset, max_size in ((300, 8), (50_000, 600), (3_000_000, 120_000)):
+            for _ in range(200):
+                offset = generator.randrange(max_offset)
+                data = generator.randbytes(generator.randint(1, max_size))
+                os.pwrite(descriptor, data, offset)
+                expected.extend(bytes(max(offset - len(expected), 0)))
+                expected[offset : offset + len(data)] = data
+                offset, size = generator.randrange(max_offset + max_size), 3 * max_size
+                assert os.pread(descriptor, size, offset) == expected[offset : offset + size]
+            os.fsync(descriptor)
+            assert remote_path.read_bytes() == expected
+    assert sum_metrics(cluster, "mutations_total") < 400
 
 
 def test_fsync_and_close_report_a_failed_buffered_write(cluster: Cluster) -> None:

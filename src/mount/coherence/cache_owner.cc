@@ -280,9 +280,9 @@ Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file
 // The kernel answers the next read itself if that is asynchronous and starts at its size.
 Task<Result<BufferChain>> CacheOwner::read_file(uint64_t node_id, client::FileHandle& file,
                                                 ByteRange range) {
-  if (has_early_writes(file.get_inode())) co_await flush_writes(file.get_inode());
-  client::FileData data = QFS_CO_TRY(
-      co_await context_.client.read_file_data(file, range.begin, range.end - range.begin));
+  if (has_page_writes(file.get_inode())) co_await flush_writes(file.get_inode());
+  client::FileData data =
+      QFS_CO_TRY(co_await write_buffers_.read_file(file, range.begin, range.end - range.begin));
   const auto inode = find_inode(node_id);
   if (inode->may_have_smaller_size(data.version.attributes.size)) {
     inode->record_version(data.version);

@@ -269,7 +269,10 @@ Status CacheOwner::take_write_status(uint64_t node_id) {
 }
 
 bool CacheOwner::has_early_writes(InodeId file) const {
-  if (write_buffers_.has_buffer(file)) return true;
+  return write_buffers_.has_buffer(file) || has_page_writes(file);
+}
+
+bool CacheOwner::has_page_writes(InodeId file) const {
   for (auto entry = node_ids_.lower_bound({file, 0});
        entry != node_ids_.end() && entry->first == file; ++entry) {
     const PageWriter* writer = open_nodes_.at(entry->second).inode->get_page_writer();
