@@ -78,6 +78,11 @@ Task<Result<std::string>> read_xattr_value(Request& request, std::string_view na
   if (name == kCapabilityName && is_leased_without_xattrs(request)) {
     co_return ErrorCode::no_attribute;
   }
+  // Samba asks for user.DOSATTRIB with each file that it lists. This saves the read of /proc.
+  if (name.starts_with("user.") && name != "user." && is_leased_without_xattrs(request) &&
+      request.is_access_certain(R_OK)) {
+    co_return ErrorCode::no_attribute;
+  }
   if (name.starts_with(kRealNamePrefix)) {
     co_return co_await find_real_name(request, name.substr(kRealNamePrefix.size()));
   }
