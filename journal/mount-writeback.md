@@ -19,3 +19,30 @@ that is written in one piece gains nothing, because `close` waits for the same c
 
 An error stays with its descriptor instead of being reported once. Otherwise the `close` of a duplicate,
 such as a child process's at exit, would consume it.
+
+## Scattered writes
+
+GNU ld writes a few hundred bytes, seeks, and reads the block around the new offset. SQLite writes pages out of order. Each seek or
+read wrote the buffer, so these programs gained nothing. A buffer now holds any set of ranges, and sends them concurrently. A read through
+the same descriptor lays them over the stored bytes, so it still shows other hosts' writes.
+
+The test links 2,800 objects of 50 sections each into 62 MB, which takes 1.7 s on ext4. No run through a mount finished. The machine was loaded.
+
+| Version | Writes per second | Commits per write | Queries per read |
+| --- | --- | --- | --- |
+| One consecutive range | 130 | Not counted | Not counted |
+| Any ranges, written after 1 s. Chosen | 2,400, 2,400, 2,700 | 0.85 | 0.66 |
+| The same, written after 30 s or at 32 MiB | 4,400, 4,600, 4,600 | 0.85 | 0.33 |
+
+The guess was that the ranges would join into a few large ones. They do not: ld writes the padding between input sections in later passes,
+so nearly every range has a gap of a few bytes after it, and is a mutation of its own. The gain comes from their concurrency.
+**The aim of three times the local time is missed by more than a factor of ten.**
+
+| Next option | Verdict |
+| --- | --- |
+| The longer delay | Rejected. Other hosts would wait 30 s for the data, and the commits remain |
+| Fill the gaps with the stored bytes | Wrong. It could overwrite an acknowledged write of another host |
+| A mutation with many ranges, which fills small gaps on the masters | Not built. It would remove most commits and extents. Two upcalls of 16 µs for each of 140,000 sections still take 4.5 s |
+
+`svn checkout` of 200 files makes 7,100 `fcntl` calls, 600 truncations, 600 changes of mode and 400 renames. Locks and changes of metadata
+are commits that `--writeback` does not defer.
