@@ -45,7 +45,8 @@ bounds its gain.
 | Real masters, slaves and caches under load. The test fails unless their metrics show that the threads did work | `tests/system/test_busy_nodes.py` |
 
 The simulator switches only where a coroutine suspends, so it cannot check the latches. `scripts/test tsan` does: it runs
-the threaded test of the first row, the last row, and a reader beside a tree that splits and evicts.
+the threaded test of the first row, the last row, and a reader beside a tree that splits and evicts. It caught two planted races: a
+reader without the leaf's latch, and query threads that modified the path cache.
 
 ## What is left
 

@@ -117,6 +117,24 @@ all work. The receiver now renews the pin during a pass.
 Spread changes send 2.5 times the bytes of their records' keys and values, and clustered ones 1.4 times. A full walk
 sends 1.2 times, so the rest is surviving keys and range bounds. Only deletion stamps between records would remove it.
 
+## Spread changes against a full walk
+
+With 25 million files, spread changes took 43 s and a full walk 37 s. That comparison was **an error of the benchmark**: it deleted
+the snapshot before the full walk, which then had one stage instead of two. The empty disk now receives the same tree.
+
+The following is a slave that missed 480,000 spread changes and a snapshot in 3 million files. It and its one master have 128 MiB of
+page cache each and share a disk, without foreground load but beside other jobs.
+
+| Case | Time | Records/s | Source's page reads | Receiver's reads, writes |
+| --- | --- | --- | --- | --- |
+| Diff | 3.07, 3.62, 3.65 s | 264,000 to 314,000 | 56,000 | 53,000, 53,000 |
+| Diff, with 2 MiB in each device queue instead of 256 KiB | 3.31, 3.24 s | 295,000 | 56,000 | 52,000, 56,000 |
+| Full walk, right after the first diff | 4.53 s | 2,130,000 | 74,000 | 28,000, 59,000 |
+
+So the diff is faster, but **misses 500,000 records/s**. A visited leaf yields 17 records for 48 KiB of disk traffic, so that
+rate needs 1.4 GB/s from the one disk. The receiver's loop works for 58% of the time, and half of that is the surviving keys. The
+source's works for 31%. The deeper queue alternated with the last two diffs and gained 10%, which does not pay for [its latency](resync-latency.md).
+
 ## Known costs
 
 - If all sources of a stage are away for longer than their [pins](pins.md) last, that stage starts again; finished

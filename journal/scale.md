@@ -100,3 +100,25 @@ The first stream-write run on a fresh machine gave 160 MiB/s with one jemalloc a
 huge pages or 32 arenas, gave 250 to 360. In the opposite order, huge pages gave 160 and one arena 330 to 400.
 The first run on a virtual machine pays for touching its memory. On `studio`, three machines showed no
 difference between the three settings either.
+
+## 165 million files on one master
+
+The aim was 250 million. One run of about `29c5401`, with a page cache of 4 GiB and files of a few bytes.
+
+**The surprise was the disk.** A master accepts new files only while its free space exceeds the size of its tree
+([disk-reserve.md](disk-reserve.md)). So 250 million files need about 92 GB and not 44, and populating ended with `ENOSPC` at 165 million.
+Reads, a rename and restarts still worked then, and creates resumed when space returned.
+
+| Measure | Result |
+| --- | --- |
+| Tree | 29.4 GB, 178 bytes per file |
+| Populating | 42 minutes, at a low priority and often suspended for other jobs. An earlier start made 128,000 mutations/s |
+| Peak memory | 4.9 GiB |
+| `studio` in a closed loop, for 8 s | 45,000 ops/s; p99 78 ms for reads and 9.9 ms for mutations. 27,000 ops/s with a cold cache on a loaded machine |
+| Page reads meanwhile | 30,000/s, or 490 MB/s |
+| Restart after SIGKILL, right after that load | 0.6 s |
+| Creating or deleting a snapshot | 32 to 71 ms for the command |
+| `quorumfs diff` of 79,812 changed paths, right after the restart | 1.1 s |
+
+The slow reads are presumably those that queue for a page, since the cache holds a seventh of the tree. The load was told of 164.8 million files,
+and 13 of its 360,660 operations failed. Those that it printed were listings at that boundary, which found subdirectories beyond it.
