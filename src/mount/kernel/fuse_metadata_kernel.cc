@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <thread>
+#include <future>
 
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/own_filesystem.h"
@@ -57,18 +57,23 @@ bool FuseMetadataKernel::can_expire_entries() const {
   return (init.flags & FUSE_INIT_EXT) != 0 && (init.flags2 & FUSE_HAS_EXPIRE_ONLY >> 32) != 0;
 }
 
-// The pool's threads need the descriptors of the event loop, so each job gets a new thread.
+// The pool's threads need the descriptors of the event loop, so each passes its jobs to an
+// isolated thread of its own.
 MetadataKernel::LockProbe FuseMetadataKernel::start_entry_expiry(InodeId directory,
                                                                  std::vector<std::string> names,
                                                                  Callback on_finished) {
   const auto thread_id = std::make_shared<std::atomic<pid_t>>();
   threads_.submit_job([this, directory, thread_id, names = std::move(names),
                        on_finished = std::move(on_finished)]() mutable {
-    std::thread([&] {
-      const int device = isolate_descriptors(device_);
+    thread_local WorkerPool isolated_thread("fuse-expire", 1);
+    std::packaged_task<void()> expiry([&] {
+      thread_local const int device = isolate_descriptors(device_);
       *thread_id = gettid();
       expire_entries(device, directory, names);
-    }).join();
+    });
+    const std::future<void> completion = expiry.get_future();
+    isolated_thread.submit_job(std::move(expiry));
+    completion.wait();
     loop_.post(std::move(on_finished));
   });
   // A job that has not started may be waiting for a thread whose directory is locked.
