@@ -155,10 +155,19 @@ Task<Result<DentryModel::InodePointer>> DentryModel::walk_path(Thread& thread,
 
 Task<Result<DentryModel::InodePointer>> DentryModel::walk_to_parent(Thread& thread,
                                                                     const Path& path) {
-  const InodePointer parent =
-      QFS_CO_TRY(co_await walk_path(thread, std::span(path).first(path.size() - 1)));
-  QFS_CO_TRY(co_await check_permission(thread, *parent));
-  co_await wait_for_core();
+  const auto run_walk = [&]() -> Task<Result<InodePointer>> {
+    const InodePointer directory =
+        QFS_CO_TRY(co_await walk_path(thread, std::span(path).first(path.size() - 1)));
+    QFS_CO_TRY(co_await check_permission(thread, *directory));
+    co_return directory;
+  };
+  Result<InodePointer> parent = co_await run_walk();
+  if (parent.has_error(ErrorCode::stale_inode)) {
+    const bool was_revalidating = std::exchange(thread.revalidates, true);
+    parent = co_await run_walk();
+    thread.revalidates = was_revalidating;
+  }
+  if (parent) co_await wait_for_core();
   co_return parent;
 }
 

@@ -20,7 +20,8 @@ namespace quorumfs {
 // - Each reply is applied by its caller, after a delay without a bound. Its attributes are ignored
 //   if the inode exists, and anything has touched them since the request began.
 // - A directory has one entry, which a lookup under another name moves.
-// - A call that gets ESTALE is repeated once, and then revalidates every entry.
+// - A call that gets ESTALE is repeated once, and then revalidates every entry. If it gets ESTALE
+//   in the walk to a parent, only that walk is repeated first.
 class DentryModel final : public mount::MetadataKernel {
  public:
   using Path = std::vector<std::string>;

@@ -57,11 +57,14 @@ Error EntryBarriers::restart_call(pid_t thread_id, InodeId directory) {
 }
 
 Task<Status> EntryBarriers::pass_barrier(ActiveRequest& request, InodeId directory) {
-  const bool is_entering = restarted_calls_.enter_directory(request.thread_id, directory);
+  using Visit = RestartedCalls::Visit;
+  const Visit visit = restarted_calls_.enter_directory(request.thread_id, directory);
+  const bool is_entering = visit != Visit::ordinary;
   if (!is_entering && !has_barrier(directory)) co_return {};
   request.is_deferred = true;
   if (is_entering) {
-    co_await close_directory(directory);
+    const bool may_hold_lock = visit == Visit::first_outside_walk;
+    QFS_CO_TRY(co_await close_directory(request.thread_id, directory, may_hold_lock));
   } else {
     QFS_CO_TRY(co_await wait_as_suspect(request.thread_id, barriers_.at(directory)));
   }
@@ -70,13 +73,16 @@ Task<Status> EntryBarriers::pass_barrier(ActiveRequest& request, InodeId directo
   co_return {};
 }
 
-// No directory has granted attributes while a restarted call runs. So its first GETATTR of one
-// precedes its lock of it.
-Task<> EntryBarriers::close_directory(InodeId directory) {
+// No directory has granted attributes while a restarted call runs. So each walk that it repeats
+// sends a GETATTR of a directory before the call locks it.
+Task<Status> EntryBarriers::close_directory(pid_t thread_id, InodeId directory,
+                                            bool may_hold_lock) {
   while (!callbacks_.try_close_directory(directory)) co_await runtime_.sleep_for(kCheckInterval);
-  if (!has_barrier(directory)) co_return;
+  if (!has_barrier(directory)) co_return {};
   const std::shared_ptr<Barrier> barrier = barriers_.at(directory);
+  if (may_hold_lock) co_return co_await defer_request(thread_id, DirectoryCall::unknown, *barrier);
   while (!barrier->is_lowered) co_await barrier->lowered.wait();
+  co_return {};
 }
 
 Task<Status> EntryBarriers::wait_as_suspect(pid_t thread_id, std::shared_ptr<Barrier> barrier) {
@@ -85,9 +91,14 @@ Task<Status> EntryBarriers::wait_as_suspect(pid_t thread_id, std::shared_ptr<Bar
   if (barrier->is_lowered) co_return {};
   const DirectoryCall call = co_await kernel_.classify_directory_call(thread_id);
   if (barrier->is_lowered || call == DirectoryCall::descriptor) co_return {};
+  co_return co_await defer_request(thread_id, call, *barrier);
+}
+
+// Returns once `barrier` is lowered, or has restarted the call.
+Task<Status> EntryBarriers::defer_request(pid_t thread_id, DirectoryCall call, Barrier& barrier) {
   DeferredRequest request{.thread_id = thread_id, .call = call};
-  barrier->requests.push_back(request);
-  barrier->state_changed.notify_all();
+  barrier.requests.push_back(request);
+  barrier.state_changed.notify_all();
   co_return co_await request.outcome;
 }
 

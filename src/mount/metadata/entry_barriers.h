@@ -94,7 +94,8 @@ class EntryBarriers {
     Notifier lowered;
   };
 
-  Task<> close_directory(InodeId directory);
+  Task<Status> close_directory(pid_t thread_id, InodeId directory, bool may_hold_lock);
+  static Task<Status> defer_request(pid_t thread_id, DirectoryCall call, Barrier& barrier);
   Task<Status> wait_as_suspect(pid_t thread_id, std::shared_ptr<Barrier> barrier);
   Task<> run_barrier(std::shared_ptr<Barrier> barrier);
   Task<> expire_entries(std::shared_ptr<Barrier> barrier);

@@ -123,6 +123,7 @@ bool MetadataGrants::grant_attributes(Upcall& upcall, const Attributes& file) {
 // size of such a file by itself, and then makes a revalidation wait for its pages.
 MetadataGrants::Grant MetadataGrants::grant_entry(Upcall& upcall, InodeId parent,
                                                   std::string_view name, const Attributes& file) {
+  barriers_.get_restarted_calls().record_lookup(upcall.thread_id, file.inode);
   if (!S_ISDIR(file.mode) && (file.link_count > 1 || !copies_.is_only_version(file))) return {};
   // A directory is held in any case, because it may be the ancestor of a working directory.
   const bool is_tracked = callers_.can_track_thread(upcall.thread_id);

@@ -24,9 +24,18 @@ void RestartedCalls::add_call(pid_t thread_id) {
   if (!std::exchange(is_checking_, true)) tasks_.spawn(remove_ended_calls());
 }
 
-bool RestartedCalls::enter_directory(pid_t thread_id, InodeId directory) {
+RestartedCalls::Visit RestartedCalls::enter_directory(pid_t thread_id, InodeId directory) {
   const auto call = calls_.find(thread_id);
-  return call != calls_.end() && call->second.directories.insert(directory).second;
+  if (call == calls_.end()) return Visit::ordinary;
+  const bool is_in_walk =
+      call->second.directories.empty() || call->second.last_found_inode == directory;
+  if (!call->second.directories.insert(directory).second) return Visit::ordinary;
+  return is_in_walk ? Visit::first_in_walk : Visit::first_outside_walk;
+}
+
+void RestartedCalls::record_lookup(pid_t thread_id, InodeId inode) {
+  const auto call = calls_.find(thread_id);
+  if (call != calls_.end()) call->second.last_found_inode = inode;
 }
 
 void RestartedCalls::record_request(pid_t thread_id, bool is_mutation) {

@@ -31,8 +31,19 @@ class RestartedCalls {
 
   void add_call(pid_t thread_id);
 
-  // Returns true if the thread's call was restarted, and enters `directory` for the first time.
-  bool enter_directory(pid_t thread_id, InodeId directory);
+  enum class Visit : uint8_t {
+    ordinary,  // The call was not restarted, or has entered the directory before.
+    first_in_walk,
+    // After ESTALE in the walk of its second path, the kernel repeats only that walk. So the call
+    // may already hold the lock of its first path's directory.
+    first_outside_walk,
+  };
+
+  // Call it for each GETATTR of `directory`.
+  Visit enter_directory(pid_t thread_id, InodeId directory);
+
+  // Call it for each LOOKUP that returns `inode`.
+  void record_lookup(pid_t thread_id, InodeId inode);
 
   // Call it for each request that its thread waits for. A call sends one mutation at most.
   void record_request(pid_t thread_id, bool is_mutation);
@@ -40,6 +51,7 @@ class RestartedCalls {
  private:
   struct Call {
     absl::btree_set<InodeId> directories;
+    InodeId last_found_inode{};
     bool has_sent_mutation = false;
     // The checks since its last request that found it asleep, and that found it runnable.
     size_t idle_check_count = 0;
