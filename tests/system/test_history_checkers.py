@@ -112,7 +112,13 @@ VALID_HISTORIES = {
     ],
     "view advances between two pages": [
         *TWO_PAGE_WRITES,
-        make_read("cache", "splice", *OLD_PAGES[:8], *NEW_PAGES[:8]),
+        make_read("cache", "splice+", *OLD_PAGES[:8], *NEW_PAGES[:8]),
+        READ_NEW_PAGES,
+    ],
+    "second page lacks a write in progress": [
+        TWO_PAGE_WRITES[0],
+        replace(TWO_PAGE_WRITES[1], end_time=2.9),
+        make_read("B", "splice+", *NEW_PAGES[:8], *OLD_PAGES[:8]),
         READ_NEW_PAGES,
     ],
     "sendfile reads on after the old end": [
@@ -174,7 +180,7 @@ INVALID_HISTORIES = {
 }
 
 
-# The last call of each history is wrong.
+# The last read of each history is wrong.
 WRONG_FILE_READS = {
     **{
         f"stale {call}": [FIRST, OVERWRITE, make_read("B", call, "a")]
@@ -228,7 +234,33 @@ WRONG_FILE_READS = {
     "torn page": [*TWO_PAGE_WRITES, make_read("cache", "sendfile", "old", "new")],
     "backward between two pages": [
         *TWO_PAGE_WRITES,
-        make_read("cache", "splice", *NEW_PAGES[:8], *OLD_PAGES[:8]),
+        make_read("cache", "splice+", *NEW_PAGES[:8], *OLD_PAGES[:8]),
+    ],
+    "half a write in a splice without pages": [
+        *TWO_PAGE_WRITES,
+        make_read("cache", "splice", *OLD_PAGES[:8], *NEW_PAGES[:8]),
+    ],
+    "second page lacks a write that ended before the first page's": [
+        TWO_PAGE_WRITES[0],
+        replace(make_read("B", "splice+", *8 * ["last"], *OLD_PAGES[:8]), end_time=9),
+        TWO_PAGE_WRITES[1],
+        make_change([0, 16 * ["last"]]),
+    ],
+    "page torn at an earlier end of the file": [
+        FIRST,
+        make_change([0, ["b", "c"]]),
+        make_change([0, ["d", "e"]]),
+        make_read("cache", "sendfile+", "b", "e"),
+    ],
+    "zeros below a truncation": [
+        make_change([0, ["a", "b"]]),
+        make_change(1),
+        make_read("cache", "splice+", ZERO_VALUE, "b"),
+    ],
+    "zeros beyond the last page before an append": [
+        FIRST,
+        make_change([1, NEW_PAGES]),
+        make_read("cache", "splice+", ZERO_VALUE, start=8),
     ],
     "missed append": [
         *APPENDS,
@@ -244,7 +276,8 @@ WRONG_FILE_READS = {
 
 @pytest.mark.parametrize("name", WRONG_FILE_READS)
 def test_wrong_file_read_is_reported(name: str) -> None:
-    *others, wrong_read = history = make_history(*WRONG_FILE_READS[name])
+    history = make_history(*WRONG_FILE_READS[name])
+    *others, wrong_read = (each for each in history if not each.is_mutation)
     violations = list(checkers.check_file_data(history))
     assert any(str(wrong_read) in each for each in violations)
     assert not any(str(read) in each for read in others if read.result for each in violations)

@@ -9,6 +9,7 @@ import collections
 import heapq
 import itertools
 import math
+import sys
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -52,9 +53,7 @@ class ChangeSequence:
         """Returns the states of the file from `min_version` until the end of `read`."""
         states = self.states[read.key]
         versions = min_version, bisect.bisect_right(self.start_times, read.end_time)
-        first, last = (
-            bisect.bisect_right(states, each, key=lambda s: s.version) for each in versions
-        )
+        first, last = (bisect.bisect_right(states, each, key=get_version) for each in versions)
         return states[first - 1 : last]
 
 
@@ -97,52 +96,80 @@ def shows_state(read: Operation, state: FileState) -> bool:
     return bool(read.result == records)
 
 
-def may_return_zeros(read: Operation, states: list[FileState]) -> bool:
-    """The one exception: a splice during a truncation, or on some kernels during an append."""
-    can_pad_appends = read.argument[1]
-    return read.call in SPLICING_CALLS and any(
-        new.record_count < old.record_count
-        or (can_pad_appends and new.record_count > old.record_count)
-        for old, new in itertools.pairwise(states)
-    )
-
-
-def split_splice(read: Operation, states: list[FileState]) -> list[set[tuple[int, str]]]:
-    """Returns the (index, value) pairs of each request that the kernel may have made.
-
-    It splices one page at a time, and sendfile reads again after a request that ended the file.
-    """
+def list_zero_ranges(read: Operation, states: list[FileState]) -> list[range]:
+    """The one exception: a splice may show zeros for what a truncation removes. One that uses the
+    kernel's pages may also show the zeros that pad the last page before an append."""
+    uses_pages = read.argument[1]
     records_per_page = PAGE_SIZE // get_record_size(read.key)
-    end_indexes = {state.record_count for state in states if read.call == "sendfile"}
-    allows_zeros = may_return_zeros(read, states)
-    requests: list[set[tuple[int, str]]] = [set()]
-    for index, value in enumerate(read.result, read.argument[0]):
-        if index % records_per_page == 0 or index in end_indexes:
-            requests.append(set())
-        if value != ZERO_VALUE or not allows_zeros:
-            requests[-1].add((index, value))
-    return requests
+    ranges = []
+    for old, new in itertools.pairwise(each.record_count for each in states):
+        if new < old:
+            ranges.append(range(new, sys.maxsize))
+        elif new > old and uses_pages:
+            ranges.append(range(old, old + -old % records_per_page))
+    return ranges
 
 
-def find_shown_version(read: Operation, states: list[FileState]) -> int | None:
+def explain_splice(
+    read: Operation, sequence: ChangeSequence, states: list[FileState]
+) -> FileState | None:
+    """Returns the oldest state that the last request of `read` can have shown.
+
+    A splice that uses the kernel's pages makes one request for each. sendfile makes another after a
+    request that reached the end of the file, which the kernel reads after the page.
+    """
+    start, uses_pages = read.argument
+    end = start + len(read.result)
+    records_per_page = PAGE_SIZE // get_record_size(read.key)
+    zero_ranges = list_zero_ranges(read, states)
+
+    def is_shown(state: FileState, begin: int, stop: int) -> bool:
+        return all(
+            (index < state.record_count and value == state.records[index])
+            or (value == ZERO_VALUE and any(index in each for each in zero_ranges))
+            for index, value in enumerate(read.result[begin - start : stop - start], begin)
+        )
+
+    def list_later_states(state: FileState | None) -> list[FileState]:
+        """A strict mount may still lack a change that is in progress, but no earlier one."""
+        version = state.version if state else 0
+        if version > 0 and not read.is_lagging:
+            version = sequence.get_acknowledged_version(sequence.start_times[version - 1])
+        return states[max(0, bisect.bisect_right(states, version, key=get_version) - 1) :]
+
+    # The oldest state that the request which ends at each index can have shown.
+    shown_states: dict[int, FileState | None] = {start: None}
+    for begin in range(start, end):
+        if begin not in shown_states:
+            continue
+        page_end = begin - begin % records_per_page + records_per_page if uses_pages else end
+        for state in list_later_states(shown_states[begin]):
+            requests = [(min(page_end, end), state)]
+            if read.call == "sendfile":
+                last_states = (each for each in states if each.version >= state.version)
+                requests += [(each.record_count, each) for each in last_states]
+            for stop, last_state in requests:
+                if begin < stop <= min(page_end, end) and is_shown(state, begin, stop):
+                    known_state = shown_states.get(stop) or last_state
+                    shown_states[stop] = min(known_state, last_state, key=get_version)
+    return shown_states.get(end)
+
+
+def get_version(state: FileState) -> int:
+    return state.version
+
+
+def find_shown_version(
+    read: Operation, sequence: ChangeSequence, states: list[FileState]
+) -> int | None:
     """Returns the oldest version that explains `read`, or None if none of `states` does."""
     for state in states:
         if shows_state(read, state):
             return state.version
     if read.call not in SPLICING_CALLS or not read.result:
         return None
-    version, start = states[0].version, read.argument[0]
-    for request in split_splice(read, states):
-        versions = [
-            state.version
-            for state in states
-            if request <= set(enumerate(state.get_records(start), start))
-            and (state.version >= version or not read.is_lagging)
-        ]
-        if not versions:
-            return None
-        version = versions[0]
-    return version
+    last_state = explain_splice(read, sequence, states)
+    return last_state.version if last_state else None
 
 
 class View:
@@ -191,7 +218,7 @@ def check_open_files(
         time = view.time if operation.is_lagging else operation.start_time
         min_version = max(view.versions[name], sequence.get_acknowledged_version(time))
         states = sequence.list_states(operation, min_version)
-        shown_version = find_shown_version(operation, states)
+        shown_version = find_shown_version(operation, sequence, states)
         if shown_version is None:
             yield describe_wrong_read(operation, sequence, states)
         elif shown_version > 0:
