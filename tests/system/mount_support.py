@@ -16,12 +16,12 @@ def mount_two_masters(cluster: Cluster) -> tuple[Path, Path]:
     return cluster.mount_node("master-1").path, cluster.mount_node("master-2").path
 
 
-def mount_in_pid_namespace(cluster: Cluster, node_name: str) -> Path:
+def mount_in_pid_namespace(cluster: Cluster, node_name: str, *options: str) -> Path:
     """Mounts with a daemon that cannot see the calling process."""
     command_prefix = ("unshare", "--pid", "--kill-child")
     if run_command(*command_prefix, "true", check=False).returncode != 0:
         pytest.skip("PID namespaces need root")
-    return cluster.mount_node(node_name, command_prefix=command_prefix).path
+    return cluster.mount_node(node_name, *options, command_prefix=command_prefix).path
 
 
 def sum_metrics(cluster: Cluster, *names: str) -> int:

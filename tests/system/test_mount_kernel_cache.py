@@ -36,10 +36,15 @@ from mount_support import (
     run_during_calls,
 )
 
+MOUNT_KINDS = ["fence", "no_fence", "pid_namespace", "pid_namespace_no_fence"]
+
 
 def mount_kind(cluster: Cluster, kind: str) -> Path:
     if kind == "pid_namespace":
         return mount_in_pid_namespace(cluster, "master-2")
+    if kind == "pid_namespace_no_fence":
+        prefix = ("unshare", "--pid", "--kill-child", *DENY_FSOPEN)
+        return cluster.mount_node("master-2", command_prefix=prefix).path
     return mount_reader(cluster, "master-2", has_fence=kind == "fence").path
 
 
@@ -353,7 +358,7 @@ def test_sendfile_after_an_append_shows_no_padding(cluster: Cluster, node_name: 
 
 
 @pytest.mark.needs_root
-@pytest.mark.parametrize("kind", ["fence", "no_fence", "pid_namespace"])
+@pytest.mark.parametrize("kind", MOUNT_KINDS)
 @pytest.mark.parametrize("call", ["fchmod", "link", "fallocate", "clone", "overwrite"])
 def test_late_replies_to_own_calls_hide_no_remote_change(
     cluster: Cluster, kind: str, call: str
@@ -387,7 +392,7 @@ def test_late_replies_to_own_calls_hide_no_remote_change(
 
 
 @pytest.mark.needs_root
-@pytest.mark.parametrize("kind", ["fence", "no_fence", "pid_namespace"])
+@pytest.mark.parametrize("kind", MOUNT_KINDS)
 @pytest.mark.parametrize("call", ["fchmod", "ftruncate"])
 def test_caller_that_waits_for_a_core_undoes_no_remote_append(
     cluster: Cluster, kind: str, call: str
@@ -414,12 +419,45 @@ def test_caller_that_waits_for_a_core_undoes_no_remote_append(
 @pytest.mark.needs_root
 def test_truncation_is_seen_with_neither_a_fence_nor_visible_callers(cluster: Cluster) -> None:
     path = cluster.mount_node("master-1").path / "file"
-    prefix = ("unshare", "--pid", "--kill-child", *DENY_FSOPEN)
-    root = cluster.mount_node("master-2", command_prefix=prefix).path
+    root = mount_kind(cluster, "pid_namespace_no_fence")
     with open_descriptor(path) as writer, open_descriptor(root / "file") as reader:
-        for size in REPLACEMENT_SIZES:
-            data = replace_contents(writer, size)
-            assert read_with_sendfile(reader) == data
+
+        def replace_and_read() -> None:
+            for size in 3 * REPLACEMENT_SIZES:
+                data = replace_contents(writer, size)
+                assert os.lseek(reader, 0, os.SEEK_END) == size
+                assert read_with_sendfile(reader) == data
+
+        run_during_calls(replace_and_read, partial(os.fstat, reader), (root / "file").stat)
+
+
+@pytest.mark.needs_root
+def test_anonymous_caller_sees_a_mode_that_changed_with_the_size(cluster: Cluster) -> None:
+    """Its own replies are discarded if they change the size, and the kernel checks the mode."""
+    path = cluster.mount_node("master-1").path / "file"
+    root = mount_kind(cluster, "pid_namespace")
+    for size, mode in enumerate([0o755, 0o644, 0o755, 0o644]):
+        path.write_bytes(bytes(size % 3))
+        path.chmod(mode)
+        assert os.access(root / "file", os.X_OK) == (mode == 0o755)
+
+
+@pytest.mark.needs_root
+def test_anonymous_caller_renames_a_file_after_its_own_late_reply(cluster: Cluster) -> None:
+    """The view waits for proof of the lseek, and the rename holds the lock that the proof needs."""
+    path = cluster.mount_node("master-1").path / "0"
+    root = mount_in_pid_namespace(cluster, "cache-1", "--writable")
+    with (
+        open_descriptor(root / "0") as reader,
+        open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer,
+    ):
+
+        def seek_and_rename() -> None:
+            for index in range(30):
+                os.lseek(reader, 0, os.SEEK_END)
+                os.rename(root / str(index), root / str(index + 1))
+
+        run_during_calls(seek_and_rename, partial(os.write, writer, b"x"))
 
 
 def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:

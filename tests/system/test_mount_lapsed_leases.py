@@ -6,6 +6,7 @@ import mmap
 import multiprocessing
 import os
 import resource
+import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -34,6 +35,7 @@ pytestmark = pytest.mark.needs_root
 
 OLD_CONTENTS = {"empty": b"", "grown": b"old", "same": b"older", "shrunk": b"the oldest"}
 NEW_CONTENTS = b"newer"
+SESSION_TIMEOUT = 15
 WRITE_CALL_NUMBER = "1"  # On x86-64.
 
 
@@ -139,10 +141,33 @@ def test_append_offset_is_exact_after_an_outage(
             append = start_call(partial(log.write, b"second"), [WRITE_CALL_NUMBER])
         for name in masters:
             cluster.resume_node(name)
-        size += append.result() if append else 0
+        if append:
+            size += append.result()
+            assert log.tell() == size
         wait_until(lambda: get_kernel_size() == size, "the size is restored")
         size += log.write(b"last")
         assert log.tell() == size
+
+
+@pytest.mark.slow
+def test_calls_at_the_end_of_a_file_fail_once_it_is_lost_with_the_session(cluster: Cluster) -> None:
+    writer = cluster.mount_node("master-1").path
+    mounts = [mount_reader(cluster, "master-2", has_fence=each) for each in (True, False)]
+    (writer / "file").write_bytes(b"")
+    with contextlib.ExitStack() as stack:
+        readers = [os.open(mount.path / "file", os.O_RDONLY) for mount in mounts]
+        for reader in readers:
+            stack.callback(os.closerange, reader, reader + 1)
+        with pause_daemon(mounts[0]), pause_daemon(mounts[1]):
+            (writer / "file").write_bytes(b"new")
+            (writer / "file").unlink()
+            time.sleep(SESSION_TIMEOUT + 5)
+        for mount, reader in zip(mounts, readers):
+            (mount.path / "output").write_bytes(b"")
+            with open_descriptor(mount.path / "output") as output:
+                for read in list_readers(output):
+                    with pytest.raises(OSError):
+                        read(reader)
 
 
 def test_fence_leaves_mapped_pages_usable(cluster: Cluster) -> None:
@@ -202,7 +227,6 @@ def test_outage_costs_no_request_for_each_open_file(
         for index in range(1, 20):
             (writer / str(index)).write_bytes(b"new")
             assert read_with_sendfile(readers[index]) == b"new"
-        # Without a fence, the daemon reads the state of a thread for each suspended file.
-        assert count_requests() - initial_count < (file_count if has_fence else 10 * file_count)
+        assert count_requests() - initial_count < file_count
         peak_size = 1024 * read_process_counter(mount.daemon.pid, "status", "VmHWM")
         assert peak_size < (128 << 20) + 2048 * file_count
