@@ -1,6 +1,7 @@
 """Snapshots and lagging views through mounts."""
 
 import errno
+import mmap
 import os
 
 from harness import Cluster, run_command, wait_until
@@ -26,6 +27,9 @@ def test_every_directory_shows_its_snapshots(cluster: Cluster) -> None:
         assert (root / path / "file").read_bytes() == data
 
     saved_file = root / "a/b/.snapshots/monday/file"
+    with saved_file.open("rb") as file:  # Unlike a live file, it allows MAP_SHARED on Linux 6.1.
+        with mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ) as mapping:
+            assert mapping[:] == data
     with expect_errno(errno.EROFS):
         saved_file.unlink()
     with expect_errno(errno.EROFS):

@@ -160,6 +160,13 @@ void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t acces
   close_unused_node(node_id);
 }
 
+bool CacheOwner::keep_pages(uint64_t node_id, bool is_program) {
+  const auto inode = find_inode(node_id);
+  const bool keeps_pages = is_program && inode->has_current_pages();
+  keeps_pages ? inode->record_keeping_open() : inode->record_dropping_open();
+  return keeps_pages;
+}
+
 void CacheOwner::record_appender(const Upcall& upcall) {
   if (const auto inode = find_inode(upcall.node_id)) inode->set_appender(upcall.thread_id);
 }

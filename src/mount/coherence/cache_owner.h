@@ -50,6 +50,15 @@ class CacheOwner final : public client::ExternalCache {
                                   uint32_t access_mask, uint64_t handle);
   void remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask);
 
+  // True if all pages that the kernel has of an open file are of its version.
+  bool has_current_pages(uint64_t node_id) const {
+    return find_inode(node_id)->has_current_pages();
+  }
+
+  // Call it just before the reply to an OPEN. Returns true if the kernel may keep the pages, which
+  // only the handle of a program or library does.
+  bool keep_pages(uint64_t node_id, bool is_program);
+
   // Call it for a request that has opened the file with O_APPEND.
   void record_appender(const Upcall& upcall);
 

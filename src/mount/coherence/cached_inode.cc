@@ -17,7 +17,8 @@ constexpr Duration kMaxInflationDelay = 100ms;
 ClosedFile CachedInode::make_closed_file() const {
   ClosedFile file{.min_size = is_updating_ ? 0 : min_size_,
                   .max_size = max_size_,
-                  .has_anonymous_callers = has_anonymous_callers_};
+                  .has_anonymous_callers = has_anonymous_callers_,
+                  .page_origin = page_origin_};
   for (const LateReply& reply : late_replies_) {
     if ((reply.is_fetch() || reply.kind == LateReply::Kind::attributes) &&
         !context_.replies.is_superseded(reply)) {
@@ -51,6 +52,11 @@ void CachedInode::remove_handle(uint32_t access_mask) {
   }
   check_conflicting_replies();
   state_changed_.notify_all();
+}
+
+// The opener drops the pages whenever it next runs, so a READ of another handle may come first.
+void CachedInode::record_dropping_open() {
+  if (handle_count_ == 1) page_origin_.record_drop();
 }
 
 // The kernel's size comes from a lookup, which is older than the open.
@@ -251,7 +257,8 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
 // each, also around one that arrives only while the kernel already waits for it.
 Task<> CachedInode::drop_pages(ByteRange range) {
   if (range.is_empty()) co_return;
-  if (range == kWholeFile) has_pages_ = false;
+  const bool is_whole_file = range == kWholeFile;
+  if (is_whole_file) has_pages_ = false;
   is_dropping_ = true;
   update_page_writer();
   for (ByteRange part; !(part = find_unlocked_range(range)).is_empty();) {
@@ -264,6 +271,7 @@ Task<> CachedInode::drop_pages(ByteRange range) {
     if (*is_finished) range.begin = part.end;
   }
   is_dropping_ = false;
+  if (is_whole_file && !has_pages_) page_origin_.record_drop();
   update_page_writer();
 }
 

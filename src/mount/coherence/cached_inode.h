@@ -29,7 +29,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
         min_size_(file.min_size),
         max_size_(file.max_size),
         late_replies_(std::move(file.late_replies)),
-        has_anonymous_callers_(file.has_anonymous_callers) {}
+        has_anonymous_callers_(file.has_anonymous_callers),
+        page_origin_(file.page_origin) {}
 
   // Returns what must outlast the last handle.
   ClosedFile make_closed_file() const;
@@ -46,6 +47,12 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // `access_mask` has R_OK, W_OK or both, or else X_OK. Only R_OK brings invalidations.
   void add_handle(uint32_t access_mask);
   void remove_handle(uint32_t access_mask);
+
+  // Each open reports just before its reply whether the kernel will keep the pages, which it may
+  // only if they are current.
+  bool has_current_pages() const { return page_origin_.is_version(version_.attributes); }
+  void record_dropping_open();
+  void record_keeping_open() { has_pages_ = true; }
 
   // Gives the kernel the newest size, for an open while the file has no reader.
   void initialize_size(std::optional<uint64_t> only_sent_size);
@@ -231,6 +238,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t max_size_in_refresh_ = 0;
   LateReplies late_replies_;
   bool has_anonymous_callers_ = false;
+  PageOrigin page_origin_;
   uint64_t release_count_ = 0;                  // Rises whenever no caller is awaited any more.
   std::optional<MonotonicTime> read_deadline_;  // Of the READs that wait for a caller.
   std::optional<pid_t> appender_thread_id_;

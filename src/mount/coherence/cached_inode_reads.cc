@@ -67,6 +67,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     }
     if (data && !awaits_write) {
       has_pages_ = true;
+      page_origin_.record_read(data->version.attributes);
       if (is_mappable()) {
         context_.served_pages.record_read(node_id_, range, flatten_chain(data->bytes).view());
         context_.pages_served.notify_all();

@@ -56,7 +56,8 @@ void ClosedFiles::remove_unneeded_files() {
   if (files_.size() < 2 * kept_count_ + kMinRemovalCount) return;
   absl::erase_if(files_, [this](auto& entry) {
     auto& [node_id, file] = entry;
-    if (file.has_anonymous_callers) return !kernel_.discard_replies(node_id);
+    if (file.has_anonymous_callers || file.page_origin.is_known())
+      return !kernel_.discard_replies(node_id);
     return std::ranges::all_of(file.late_replies,
                                [this](LateReply& reply) { return replies_.has_finished(reply); });
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mount/coherence/page_origin.h"
 #include "mount/coherence/reply_tracker.h"
 
 namespace quorumfs::mount {
@@ -12,10 +13,11 @@ struct ClosedFile {
   uint64_t max_size = UINT64_MAX;
   LateReplies late_replies;
   bool has_anonymous_callers = false;
+  PageOrigin page_origin;
 };
 
 // Keeps a ClosedFile for some thousands of recent files, and until its late replies have finished.
-// That of a file with anonymous callers stays while the kernel has the inode.
+// That of a file with anonymous callers or reusable pages stays while the kernel has the inode.
 class ClosedFiles {
  public:
   ClosedFiles(Kernel& kernel, ReplyTracker& replies) : kernel_(kernel), replies_(replies) {}

@@ -10,6 +10,7 @@ namespace quorumfs::mount {
 struct OpenFile {
   std::unique_ptr<client::FileHandle> handle;
   uint32_t access_mask = 0;
+  bool is_program = false;  // The kernel or the dynamic linker reads it, through the page cache.
   // Those who took a lock through this file and have not closed it since.
   std::set<std::pair<LockFamily, uint64_t>> lock_owners;
   // The kernel sends the pieces of a large asynchronous write concurrently.

@@ -36,13 +36,8 @@ FuseSession& get_session(fuse_req_t handle) {
 // The operations of the other requests that hold the lock report it themselves.
 bool holds_inode_lock(const Request& request) {
   const uint32_t opcode = request.get_header().opcode;
-  if (opcode == FUSE_GETATTR) {  // Only lseek(SEEK_END) passes a handle.
-    fuse_getattr_in input{};
-    std::memcpy(&input, request.message.data() + sizeof(fuse_in_header), sizeof(input));
-    return (input.getattr_flags & FUSE_GETATTR_FH) != 0;
-  }
-  return opcode == FUSE_FSYNC || opcode == FUSE_FALLOCATE || opcode == FUSE_LSEEK ||
-         opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR;
+  return request.is_seeking_end() || opcode == FUSE_FSYNC || opcode == FUSE_FALLOCATE ||
+         opcode == FUSE_LSEEK || opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR;
 }
 
 // libfuse passes structures that live on its stack, so an operation gets copies of them. Strings

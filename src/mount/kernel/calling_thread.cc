@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <fstream>
 #include <span>
 
 #include "mount/kernel/proc_files.h"
@@ -71,10 +72,12 @@ constexpr uint64_t kRemoveXattrAtCall = 466;  // Since Linux 6.13.
 constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
                                           kRemoveXattrAtCall};
 
-// The number, the six arguments and the stack pointer, or empty if the call is unknown. A 32-bit
-// call shows its own number, and none that opens or renames a file equals one in the lists above.
+// The number, the six arguments, the stack pointer and the program counter, or empty if the call is
+// unknown. A 32-bit call shows its own number, and none that opens or renames a file equals one in
+// the lists above.
 using SystemCall = std::vector<uint64_t>;
 constexpr size_t kStackPointerIndex = 7;
+constexpr size_t kProgramCounterIndex = 8;
 
 Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
   thread_local ProcFileCache files("syscall");
@@ -220,6 +223,23 @@ Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id) {
   if (absl::c_linear_search(kDirectReadCalls, call[0])) co_return ReadCall::direct;
   if (call[0] == SYS_copy_file_range) co_return ReadCall::copy;
   co_return absl::c_linear_search(kCachedReadCalls, call[0]) ? ReadCall::cached : ReadCall::unknown;
+}
+
+// Reading the map waits for any mmap of the process, which may itself wait for the daemon.
+Task<bool> is_in_dynamic_linker(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.size() <= kProgramCounterIndex) co_return false;
+  co_return co_await runtime.offload([thread_id, address = call[kProgramCounterIndex]] {
+    std::ifstream maps(make_proc_path(thread_id, "maps"));
+    std::string line;
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    char separator = 0;
+    while (maps >> std::hex >> begin >> separator >> end && std::getline(maps, line)) {
+      if (address >= begin && address < end) return line.find("/ld-linux") != std::string::npos;
+    }
+    return false;
+  });
 }
 
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {

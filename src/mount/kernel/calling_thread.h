@@ -70,6 +70,9 @@ Task<DirectoryCall> find_directory_call(Runtime& runtime, pid_t thread_id);
 // Classifies the call in which the thread waits at the fence.
 Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id);
 
+// Returns true if the thread is blocked in a system call that glibc's dynamic linker has made.
+Task<bool> is_in_dynamic_linker(Runtime& runtime, pid_t thread_id);
+
 // Returns true if the thread is blocked in removexattr or one of its variants.
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id);
 

@@ -24,7 +24,6 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
 
 }  // namespace
 
-// Only lseek(SEEK_END) passes a handle.
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   if (const auto directory = co_await find_checked_permissions(request)) {
@@ -36,7 +35,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
     QFS_CO_TRY(co_await grants->get_barriers().pass_barrier(request.activity, node.inode));
   }
   auto query = node.is_live()
-                   ? cache.get_attributes(request.upcall, node.inode, /*seeks_end=*/info.fh != 0)
+                   ? cache.get_attributes(request.upcall, node.inode, request.is_seeking_end())
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
   Result<Attributes> result = co_await query;
   if (!result) co_return co_await convert_attribute_error(request, result.error());

@@ -56,10 +56,19 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
     request.upcall.only_sent_size = attributes.size;
   }
   QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall, file, access_mask));
-  const fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
+  fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
   absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };
   if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
   co_await mount.cache.finish_open(request.upcall.node_id);
+  // Each mmap of a handle with direct I/O drops all pages. A library's first open cannot keep any,
+  // so only a file with pages costs a look at /proc.
+  const bool is_program =
+      access_mask == X_OK ||
+      (access_mask == R_OK && mount.cache.has_current_pages(request.upcall.node_id) &&
+       co_await is_in_dynamic_linker(mount.runtime, request.context.pid));
+  mount.files.get_object(reply.fh).is_program = is_program;
+  const bool keeps_pages = mount.cache.keep_pages(request.upcall.node_id, is_program);
+  if (is_program) reply.open_flags = keeps_pages ? FOPEN_KEEP_CACHE : 0;
   std::move(undo_open).Cancel();
   co_return reply;
 }

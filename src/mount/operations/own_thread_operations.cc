@@ -36,10 +36,8 @@ Task<Result<std::string>> answer_own_request(Request& request) {
     cache.discard_replies(request.upcall.node_id);
     co_return ErrorCode::no_attribute;
   }
-  fuse_getattr_in input{};
-  std::memcpy(&input, arguments, sizeof(input));
   const Attributes attributes =
-      QFS_CO_TRY(co_await cache.answer_own_thread(request.upcall, /*seeks_end=*/input.fh != 0));
+      QFS_CO_TRY(co_await cache.answer_own_thread(request.upcall, request.is_seeking_end()));
   co_return std::string(get_reply_bytes(make_attribute_reply(request, attributes)));
 }
 

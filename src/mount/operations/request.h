@@ -58,6 +58,16 @@ struct Request {
     return *mount.files.get_object(info.fh).handle;
   }
 
+  // True for the GETATTR of an lseek(SEEK_END). The only other one with a handle is that of a read
+  // through the page cache.
+  bool is_seeking_end() const {
+    fuse_getattr_in input{};
+    if (get_header().opcode != FUSE_GETATTR) return false;
+    std::memcpy(&input, message.data() + sizeof(fuse_in_header), sizeof(input));
+    return (input.getattr_flags & FUSE_GETATTR_FH) != 0 && node.is_live() &&
+           (input.fh == kFenceHandle || !mount.files.get_object(input.fh).is_program);
+  }
+
   // From now on any signal interrupts the request at once.
   void start_lock_wait() {
     waits_for_lock = true;
