@@ -67,6 +67,8 @@ Such an open now depends on the masters' disks. In an earlier set, with the disk
 991, 1,262 and 276 before, and 66, 81 and 99 with leases. Lagging mounts take no such lease. The cost was accepted
 because it keeps a promise.
 
+Recalls run concurrently. In the simulator, which models no CPU time, an append takes 3.3 ms with one reader and 5.1 ms with 200 (the mean of ten appends).
+
 ## What cannot be fixed in the daemon
 
 With the reader's daemon stopped, a remote append returned after 1.02 s, and `sendfile` then returned the old size at

@@ -39,7 +39,7 @@ Task<> KernelModel::wait_for_core() {
     co_return;
   }
   Random& random = runtime_.get_random();
-  if (starves_threads_ && random.draw_bool(kLongStarvationProbability)) {
+  if (has_long_starvation_ && random.draw_bool(kLongStarvationProbability)) {
     const MonotonicTime end =
         runtime_.get_time() + random.draw_duration(0us, kMaxLongStarvationTime);
     while (runtime_.get_time() < end && requests_.may_starve_caller()) {

@@ -84,7 +84,10 @@ class KernelModel final : public mount::Kernel {
   void delay_next_truncation(Duration delay) { next_truncation_delay_ = delay; }
 
   // Makes all other waits for a core short.
-  void disable_starvation() { starves_threads_ = false; }
+  void disable_starvation() { starves_threads_ = has_long_starvation_ = false; }
+
+  // Starts no further wait that can exceed a writer's timeout.
+  void disable_long_starvation() { has_long_starvation_ = false; }
 
   // Sets the size as the reply to a CREATE does. The others go on to the pages, as after a GETATTR
   // that began at `sampled_version` and after a SETATTR.
@@ -132,6 +135,7 @@ class KernelModel final : public mount::Kernel {
   std::optional<Duration> next_truncation_delay_;
   std::optional<Duration> next_wake_up_delay_;
   bool starves_threads_ = true;
+  bool has_long_starvation_ = true;
 };
 
 }  // namespace quorumfs

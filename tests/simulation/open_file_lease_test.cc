@@ -1,4 +1,6 @@
 // The leases that keep a strict client's ExternalCache current, against real nodes.
+#include <deque>
+
 #include "simulation/client_fixture.h"
 
 namespace quorumfs {
@@ -50,6 +52,30 @@ TEST_F(OpenFileLeaseTest, AnOutageCostsNothingForEachFile) {
   simulation.unblock_all_links();
   EXPECT_LT(wait_for_restoration(), 50);
   EXPECT_EQ(cache->call_count, 0);
+}
+
+TEST_F(OpenFileLeaseTest, AnAppendRecallsAllReadersConcurrently) {
+  const InodeId inode = create_file({.path = "log"});
+  std::vector<std::unique_ptr<client::Client>> readers;
+  std::deque<RecordingCache> caches;
+  std::vector<std::unique_ptr<client::FileHandle>> handles;
+  uint64_t size = 0;
+  const auto measure_append_time = [&](size_t reader_count) {
+    while (readers.size() < reader_count) {
+      readers.push_back(cluster.create_client(cluster.add_client_machine(), {}));
+      handles.push_back(run_task(caches.emplace_back(*readers.back()).open_file(inode)).value());
+    }
+    constexpr int kAppendCount = 10;
+    const MonotonicTime start_time = simulation.get_time();
+    for (int count = 0; count < kAppendCount; ++count) {
+      append_text(inode, "x");
+      ++size;
+      for (RecordingCache& each : caches) EXPECT_EQ(each.get_version(inode).attributes.size, size);
+    }
+    return (simulation.get_time() - start_time) / kAppendCount;
+  };
+  const Duration single_reader_time = measure_append_time(1);
+  EXPECT_LT(measure_append_time(200), 3 * single_reader_time);
 }
 
 TEST_F(OpenFileLeaseTest, RevokedLeasesAreRestoredInBatches) {

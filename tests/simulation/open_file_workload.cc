@@ -20,7 +20,7 @@ constexpr size_t kMaxWriteSize = 40;
 constexpr size_t kMaxChangeCount = 100;  // Each writes a byte value of its own.
 constexpr size_t kCallCount = 4;         // Of one process.
 constexpr Duration kMaxChangeTime = 1s;  // After it, the file is replaced.
-constexpr Duration kMaxFinalCallTime = 20s;
+constexpr Duration kMaxFinalCallTime = 10s;
 
 struct File {
   InodeId inode{};
@@ -90,6 +90,10 @@ class OpenFileWorkload : public Workload {
     const KernelModel::Options options{.is_privileged = get_random().draw_bool(0.6),
                                        .shows_callers = get_random().draw_bool(0.6)};
     hosts_.try_emplace(actor.index, *kernel_, actor, options);
+  }
+
+  void remove_faults() override {
+    for (auto& [index, host] : hosts_) host.mount.get_kernel().disable_long_starvation();
   }
 
   Task<Status> create_files(Actor& actor) override {

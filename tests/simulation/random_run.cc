@@ -49,6 +49,7 @@ class RandomRun {
                            {client_machines_, std::bind_front(&RandomRun::crash_client, this)});
     injector.inject_faults(kFaultDuration);
     is_stopping_ = true;
+    for (const auto& workload : workloads_) workload->remove_faults();
     QFS_TRY(injector.remove_faults());
     join_actors();
     QFS_TRY(cluster_.wait_for_convergence());

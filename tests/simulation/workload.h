@@ -45,6 +45,9 @@ class Workload {
   virtual Task<Status> create_files(Actor& actor) = 0;
   virtual Task<Status> run_step(Actor& actor) = 0;
 
+  // Ends the faults that the workload injects into its own model of the kernel.
+  virtual void remove_faults() {}
+
   // Runs after the faults and the steps have ended: first with a strict client, then through every
   // other node.
   virtual Task<Status> verify_final_state(Actor& actor) = 0;
