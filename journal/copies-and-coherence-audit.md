@@ -78,7 +78,7 @@ The machines' clocks were up to about 0.1 s apart, and their histories were chec
 | 4 | With the daemon in its own PID namespace, over half of all `copy_file_range` calls failed with `EPERM`, with no fault | Fixed in 935fb9e. A few reads there still get `EPERM` while nodes stall |
 | 5 | After a daemon was killed, one of its descriptors returned the end of the file from `sendfile`, `splice` and `copy_file_range` for ever, instead of `EIO`. Seen once, on separate machines | Fixed in 935fb9e by reasoning. It was never reproduced on one machine |
 | 6 | A `copy_file_range` that the kernel had clamped during a pause was allowed afterwards, and returned 0 | Fixed in 935fb9e |
-| 7 | Once, an `lseek` that waited for a paused lagging daemon returned 4,096 for a file of 3,584 bytes, and other files then still showed the older view | **Cause unknown**, and not seen again. 4,096 is both the next version's size and the end of the page; the build that had finding 3 also returned the end of a page once |
+| 7 | Once, an `lseek` that waited for a paused lagging daemon returned 4,096 for a file of 3,584 bytes, and other files then still showed the older view | [Reproduced in the model](late-replies.md#the-recorded-lseek) and fixed in f38bf8a. 4,096 is both the next version's size and the end of the page; the build that had finding 3 also returned the end of a page once |
 
 ## Defects that need a test inside the process
 

@@ -141,7 +141,9 @@ Requests for each file, counted with strace over 50 files on Linux 7.3.
 
 The last row is the price of the removed entries.
 
-## What remains
+## What remained
+
+[Holding the version](late-replies.md) has since replaced the timeouts behind this list.
 
 - A daemon with neither `CAP_SYS_ADMIN` nor a view of its callers in `/proc` has no descriptor and no proof. After another host's truncation, an `lseek` or a short
   READ that races with a further change can find the old size. The simulator does not run this combination.

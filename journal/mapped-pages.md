@@ -32,7 +32,7 @@ finished. The test then passed 167 of 167 runs under the same load.
 The lost store is a defect, because no serial order explains it. Zeros are ignored only where the served page has data beyond the truncation, so the file may have grown again.
 A process can load one of those new bytes, store zero over it and call `msync`. Its store then follows both the truncation and the append, yet the appended byte stays.
 The written page cannot tell the kernel's zeros from the process's, so a fix must not serve such a page until the caller that lowered the size has finished.
-That caller waits for the READ, which would therefore have to fail, and a fault that fails twice is a `SIGBUS`. This is not built.
+That caller waits for the READ, which would therefore have to fail, and a fault that fails twice is a `SIGBUS`. [Holding the version](late-replies.md) fixed it instead.
 
 ## Committing them
 

@@ -28,7 +28,7 @@ def count_major_faults(directory: Path) -> int:
     _, status, usage = os.wait4(process.pid, 0)
     process.returncode = status
     assert status == 0
-    return usage.ru_majflt
+    return int(usage.ru_majflt)
 
 
 @pytest.mark.parametrize("node_name", ["master-2", "cache-1"])
