@@ -71,3 +71,13 @@ their system calls 9%, and reading requests 7%.
   under the directory's lock. That is the likely cause of the slower CREATE, and was not isolated.
 - Each expiry started a thread and isolated its descriptors. Those threads took 20% of the busiest daemon's
   CPU time. They are now reused.
+
+## Planted bugs
+
+Each ran against the eight seeds of `CachedPathsFollowTheViewAndNoCallFails`.
+
+| Bug | Failing seeds |
+| --- | --- |
+| Changed attributes get a timeout at once | 8 |
+| A change does not wait for late replies | 2 |
+| A new barrier does not invalidate its directory's attributes | 0. A changed name also changes the directory, which probably hides it |
