@@ -1,3 +1,5 @@
+include(${PROJECT_SOURCE_DIR}/cmake/optimization.cmake)
+
 # Builds src/${name} as the library quorumfs_${name}. The other arguments are its dependencies.
 function(add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
