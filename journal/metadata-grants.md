@@ -46,6 +46,7 @@ The code and the kernel model assumed that `ESTALE` repeats the whole call. But 
 walk that failed. After `ESTALE` in the destination's walk, a rename sends its first GETATTR of the source
 directory under that directory's lock. The daemon then waited for an expiry that needed the lock, and never
 considered restarting this call. That cause was deduced from the log and the code, without kernel stacks.
+With that retry added to the model, 3 of 44 seeds hung. With the fix below, 49 of 49 passed.
 
 Such a GETATTR, which follows no LOOKUP of its directory, can now be restarted like an unknown call. The
 kernel still has its retry of the whole call at that point. The price is a stall of 200 ms in that directory.
@@ -62,6 +63,9 @@ load on the machine. Upcalls were counted with the kernel's FUSE tracepoints, at
 | GETATTR | 1.3 | 1.1 | 0.4 | 0.4 |
 | Mean time of a CREATE, ms | 5.4 | 4.4 | 2.9 | 2.3 |
 
+With `default_permissions`, a later build's strict mounts made 16.5 upcalls per operation of `studio`, of
+which 7.7 were GETATTR. Its lagging mounts made 5.4.
+
 The lagging columns omit the busiest mount, which was saturated. Offered 20,000 ops/s, `studio` completed
 11,500. The busiest loop used 0.85 cores, or about 240 µs per operation, where 50,000 ops/s allow 65 µs.
 In a later profile, planning prefetches took 9% of that loop, storing answers 9%, identifying callers and
@@ -70,7 +74,7 @@ their system calls 9%, and reading requests 7%.
 - Each grant holds its inode in the view, so the reply to every own change waits for an update of the view,
   under the directory's lock. That is the likely cause of the slower CREATE, and was not isolated.
 - Each expiry started a thread and isolated its descriptors. Those threads took 20% of the busiest daemon's
-  CPU time. They are now reused.
+  CPU time. They are now reused, and took 1.3% in one later run with other rates and load.
 
 ## Planted bugs
 
@@ -81,3 +85,5 @@ Each ran against the eight seeds of `CachedPathsFollowTheViewAndNoCallFails`.
 | Changed attributes get a timeout at once | 8 |
 | A change does not wait for late replies | 2 |
 | A new barrier does not invalidate its directory's attributes | 0. A changed name also changes the directory, which probably hides it |
+
+A barrier that stops deferring a `stat` after its first millisecond failed 40 of 45 seeds.
