@@ -24,6 +24,7 @@ from harness.process import get_cpu_seconds, read_process_counter
 FILE_SIZE = 4096
 FILES_PER_DIRECTORY = 50
 CHANGE_COUNT = 300
+SETTLE_SECONDS = 25  # The mount first releases what the walk has left in use.
 IDLE_SECONDS = 5
 SIZE_DIVISOR = 100_000
 UNRELATED_CHANGE_RATE = 5000
@@ -94,6 +95,7 @@ def measure_walk(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, A
     seconds = time.monotonic() - start_time
     assert sizes.count(b"\n") >= arguments.walked_files
     query_count = count_queries(cluster) - first_count
+    time.sleep(SETTLE_SECONDS)
     first_cpu_seconds = get_cpu_seconds(mount.daemon.pid)
     time.sleep(IDLE_SECONDS)
     return {

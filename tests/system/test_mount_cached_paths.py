@@ -16,6 +16,7 @@ import pytest
 
 from harness import Cluster, run_command, wait_until
 from harness.mount import Mount
+from harness.upcalls import UpcallCounter
 from mount_support import expect_errno, open_descriptor, run_in_processes, switch_user
 from permission_support import ACCESS_ACL, encode_acl, get_outcome
 
@@ -26,9 +27,9 @@ MOUNT_OPTIONS = pytest.mark.parametrize(
 STAT_PATHS = "import os, sys\nfor path in sys.argv[1:]: os.path.exists(path)"
 
 
-def is_cached(mount: Mount, *paths: Path, warmup_count: int = 4) -> bool:
+def is_cached(mount: Mount, *paths: Path) -> bool:
     """Returns true if the kernel resolves `paths` and knows their attributes without the daemon."""
-    for path in paths * warmup_count:
+    for path in paths * 4:
         path.exists()
     daemon_pid = mount.get_daemon_pid()
     source = f"input()\n{STAT_PATHS}"
@@ -134,9 +135,10 @@ def test_open_keeps_cached_attributes_and_updates_an_old_size(cluster: Cluster) 
     synchronize_view(writer, mount.path)
     path = mount.path / "file"
     wait_until_cached(mount, path)
+    upcalls = UpcallCounter()
     with open_descriptor(path, os.O_RDONLY) as source:
-        assert os.read(source, 100) == b"old"
-    assert is_cached(mount, path, warmup_count=0)
+        assert os.fstat(source).st_size == len("old")
+    assert upcalls.read_counts().get("getattr", 0) == 0
 
     # Reopening makes no lookup, and sendfile ends at the kernel's size.
     with open_descriptor(path, os.O_PATH) as reference:
