@@ -16,6 +16,14 @@ The kernel sends that GETATTR only with `default_permissions`. A mount has that 
 The reply needs a node ID. A session therefore reserves inode numbers, 64 at a time, as a part of its earlier creates. Such files are
 not numbered next to their siblings, so a create is deferred only while several threads create in the directory. One with `O_APPEND` never is.
 
+With five masters on one loaded machine, 32 threads created and closed empty files in one directory, in alternating runs of 2 s.
+The design has not been timed on a real network.
+
+| Strict mount | Creates per second |
+| --- | --- |
+| Under the lock | 821, 1,393, 714 |
+| Deferred, with `default_permissions` | 3,528, 3,979, 1,988 |
+
 ## Cases
 
 | Case | Outcome |

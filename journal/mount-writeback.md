@@ -26,7 +26,14 @@ GNU ld writes a few hundred bytes, seeks, and reads the block around the new off
 read wrote the buffer, so these programs gained nothing. A buffer now holds any set of ranges, and sends them concurrently. A read through
 the same descriptor lays them over the stored bytes, so it still shows other hosts' writes.
 
-The test links 2,800 objects of 50 sections each into 62 MB, which takes 1.7 s on ext4. No run through a mount finished. The machine was loaded.
+A link of 40 objects with 50 sections each takes 0.03 s on ext4. It ends before its buffer is due, so its ranges join:
+
+| Version | Seconds | Commits | Queries |
+| --- | --- | --- | --- |
+| `c021cf0` | 8.7, 3.5, 8.5 | About 3,770 | About 3,740 |
+| Any ranges | 0.30, 0.28, 0.53 | 54 to 62 | 4 to 8 |
+
+A larger test links 2,800 objects of 50 sections each into 62 MB, which takes 1.7 s on ext4. No run through a mount finished. The machine was loaded.
 
 | Version | Writes per second | Commits per write | Queries per read |
 | --- | --- | --- | --- |
@@ -34,8 +41,8 @@ The test links 2,800 objects of 50 sections each into 62 MB, which takes 1.7 s o
 | Any ranges, written after 1 s. Chosen | 2,400, 2,400, 2,700 | 0.85 | 0.66 |
 | The same, written after 30 s or at 32 MiB | 4,400, 4,600, 4,600 | 0.85 | 0.33 |
 
-The guess was that the ranges would join into a few large ones. They do not: ld writes the padding between input sections in later passes,
-so nearly every range has a gap of a few bytes after it, and is a mutation of its own. The gain comes from their concurrency.
+The guess was that the ranges would join there too. They do not: ld writes the padding between input sections in later passes,
+so when the buffer is due nearly every range has a gap of a few bytes after it, and is a mutation of its own. The gain comes from their concurrency.
 **The aim of three times the local time is missed by more than a factor of ten.**
 
 | Next option | Verdict |
@@ -45,4 +52,4 @@ so nearly every range has a gap of a few bytes after it, and is a mutation of it
 | A mutation with many ranges, which fills small gaps on the masters | Not built. It would remove most commits and extents. Two upcalls of 16 µs for each of 140,000 sections still take 4.5 s |
 
 `svn checkout` of 200 files makes 7,100 `fcntl` calls, 600 truncations, 600 changes of mode and 400 renames. Locks and changes of metadata
-are commits that `--writeback` does not defer.
+are commits that `--writeback` does not defer. It had made 12,500 commits when it was stopped after 15 s, and takes 0.2 to 0.3 s on ext4.

@@ -24,3 +24,17 @@ threads, and each paid for one more wake-up. Misses now only pause the following
 
 `cp` allocates a buffer of that size for each file, and a direct read faults in and pins all of it, however few bytes it returns. With
 1 MiB that was two thirds of the job's time, all of it in the caller. An empty file still reports 1 MiB, because each write is a commit.
+
+## What remains
+
+These are three runs each, on Linux 7.3 and a machine that other work used too.
+
+| Job | Result | Cause |
+| --- | --- | --- |
+| `cp -r` of 800 headers in | 1.77, 1.80, 1.61 s, alternating with 1.78, 1.99, 2.02 s for `c021cf0` | Two commits for each file. Its ten upcalls are a small part of 2 ms |
+| Listing 3,000 files over SMB again, lagging | 0.34, 0.34, 0.30 s, and 0.13 to 0.15 s on ext4 | Three requests for xattrs for each file |
+| The same, strict | 0.80, 0.80, 0.78 s | Six upcalls for each file, and no query. In a profile the loop wrote nearly all replies itself, so the caller was not followed |
+| One reader of large files from a warm cache | 1.41, 1.66, 1.63 GB/s | The write of each reply takes 70% of the loop's time, half to copy and half to pin the caller's pages |
+
+A strict mount cannot let the kernel cache entries, so each component of a path costs a LOOKUP, and a GETATTR with `default_permissions`.
+FLUSH cannot be left out, because it is the only notice that a `close` releases the process's `fcntl` locks.
