@@ -9,6 +9,9 @@ namespace {
 
 // Leaves most of the page cache's read slots to foreground work.
 constexpr size_t kMaxConcurrentPageCount = 16;
+// The log writes of a busy node queue behind these reads. See journal/background-work.md.
+constexpr size_t kBusyConcurrentPageCount = 2;
+constexpr double kBusyUtilization = 0.5;
 
 // Verifies the pages of one root that were born after `verified_generation`.
 class RootVerifier {
@@ -24,7 +27,9 @@ class RootVerifier {
     add_pointer(root_->pointer);
     while (!stack_.empty()) {
       std::vector<Task<Status>> tasks;
-      for (; !stack_.empty() && tasks.size() < kMaxConcurrentPageCount; stack_.pop_back()) {
+      const bool is_busy = state_.runtime.get_utilization() > kBusyUtilization;
+      const size_t page_count = is_busy ? kBusyConcurrentPageCount : kMaxConcurrentPageCount;
+      for (; !stack_.empty() && tasks.size() < page_count; stack_.pop_back()) {
         tasks.push_back(verify_page(stack_.back()));
       }
       QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
