@@ -62,7 +62,8 @@ Operations per second through two lagging mounts, alternately, for 2 s each. "Af
 | --- | --- | --- | --- |
 | 48,393, 28,104, 25,414 | 64,594, 82,118, 45,806 | 43,176, 18,513, 16,974 | 19,334, 12,051, 14,622 |
 
-That is 4.4 times MooseFS, where the target is 6. A read still takes OPEN, READ, FLUSH and RELEASE, and each listing grants all its entries again (10% of the loop).
+A later run of the same build gave 62,129, against 60,131 for `c021cf0` and 30,818 for MooseFS. So the ratio to MooseFS is between 2 and 4.4, where the target is 6,
+and the gain on `c021cf0` is uncertain. A read still takes OPEN, READ, FLUSH and RELEASE, and each listing grants all its entries again (10% of the loop).
 
 **A shared build cache gains nothing.** Its directories keep changing, so a strict mount gets no lease on them. A hit then waits for a lookup, for the commit of the
 open file's lease, and for the read's query. An operation takes 2.3 queries and 0.97 commits, against 2.5 and 0.93 for `c021cf0`. One run gave 8,678 per second,
