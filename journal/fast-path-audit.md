@@ -36,6 +36,7 @@ on a loaded machine, and none broke a promise.
 | Replies that may be applied late | `CallerTable::check_reply` | 393 |
 | Direct acknowledgement, which a loaded machine chooses too | `AcknowledgementTable::proves_commit` | 447,533 |
 | Pipelined writes | `ArrivingChunk::append_part` | 4,830 |
+| Deferred creates, in a run of 245,000 calls at `b4bf617` | `DeferredCreates::add_create` | 5,471 |
 | A barrier restarts a rename | `EntryBarriers::restart_call` | **0** |
 
 ## Planted bugs
@@ -57,9 +58,9 @@ The recorded histories showed no wrong answer. The other suites did fail, at `d9
 | Finding | Evidence |
 | --- | --- |
 | A master reported damage for a chunk whose parts were still arriving | A warning in 1 of 7 recorded runs. Fixed by `6ab08e4` |
-| Renames between busy directories of a writable lagging mount can hang | `test_renames_between_busy_directories_never_fail` reached its timeout of 600 s in 1 of 2 runs |
+| Renames between busy directories of a writable lagging mount can hang | `test_renames_between_busy_directories_never_fail` reached its timeout of 600 s in 1 of 2 runs. See `93955bd` |
 | A program gets `ESTALE` from a barrier | Seeds 700849 and 701815 |
-| No progress after the faults | Eight seeds. The kernel model went on starving callers for longer than the clients' timeout |
+| No progress after the faults | Eight seeds. The kernel model went on starving callers for longer than the clients' timeout. `345d281` ends that with the other faults |
 | `EIO` instead of `ENOSPC` while a volume fills | 1 of 2 runs |
 | Each listing of a directory took a commit | `test_repeated_visits_and_listings_take_no_commit_each` |
 
@@ -70,7 +71,7 @@ did not expect. A planted bug counts only once the reported violation is one tha
 
 The changes to existing tests from `deb3396` to `d56108e` were read. Four deserve a note:
 
-- `f38bf8a` raised `kMaxFinalCallTime` from 10 to 20 s, together with longer starvation.
+- `f38bf8a` raised `kMaxFinalCallTime` from 10 to 20 s, together with longer starvation. `345d281` restored it.
 - The kernel model starves no caller of a mount without a fence as its lease lapses. That is wider than the first exception of the promises,
   which names only the daemon.
 - The lease workload compares only the inode and permissions in the lookup of a directory. It looked up no directories before, and it

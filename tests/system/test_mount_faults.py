@@ -10,7 +10,7 @@ import pytest
 from harness import Cluster
 from harness.history.open_files import list_read_calls
 from harness.history.system_calls import has_io_uring
-from harness.load import Load, run_checked_load
+from harness.load import Load, Recorder, run_checked_load
 from harness.network import RoutedCluster, get_client_host
 from kernel_cache_support import pause_daemon
 
@@ -164,3 +164,24 @@ def test_calls_are_right_while_nodes_fail_and_mounts_are_cut_off(
                 time.sleep(LONG_PAUSE)
             cluster.heal_network()
             load.wait_for_progress()
+
+
+def test_contended_creates_are_right_while_daemons_fail(cluster: Cluster, round_count: int) -> None:
+    """With these options, a mount commits such a create outside the lock of its directory."""
+    options = "-o", "default_permissions"
+    with run_checked_load(cluster, allows_errors=True, mount_options=options) as load:
+        flags_by_node: dict[str, list[str]] = {"master-3": [], "cache-1": ["--lagging"]}
+        for node, flags in flags_by_node.items():
+            arguments = [f"--mount={load.mounts[node].path}", "--contended", "--workers=6", *flags]
+            path = load.directory / f"contended-{node}.jsonl"
+            load.recorders[path.stem] = Recorder(path, "record", *arguments)
+        for _ in range(round_count):
+            for node in flags_by_node:
+                load.wait_for_progress()
+                with pause_daemon(load.mounts[node]):
+                    time.sleep(LONG_PAUSE)
+                load.wait_for_progress()
+                load.mounts[node].kill_daemon()
+            sequencer = cluster.wait_for_sequencer()
+            cluster.kill_nodes(sequencer)
+            cluster.recover_nodes(sequencer)

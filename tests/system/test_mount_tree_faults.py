@@ -5,10 +5,11 @@ import contextlib
 import os
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster, ClusterFactory, wait_until
 from harness.network import RoutedCluster, get_client_host
 from harness.tree_load import WORKLOAD, TreeLoad, run_tree_load
 from kernel_cache_support import pause_daemon
@@ -101,3 +102,17 @@ def test_trees_are_right_while_busy_masters_fail(cluster: Cluster, round_count: 
     with run_tree_load(cluster) as load:
         for _ in range(round_count):
             wait_until(has_used_threads, f"the masters report {metrics}")
+
+
+@pytest.mark.needs_release
+def test_trees_are_right_while_an_upgrade_is_finalized(start_cluster: ClusterFactory) -> None:
+    """Leases from before the finalization must be recalled by the edits after it."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("harness.command.BINARY", Path(os.environ["QUORUMFS_RELEASED_BINARY"]))
+        cluster = start_cluster()
+        cluster.stop_all_nodes()
+    cluster.start_all_nodes()
+    # `rm` and `sync` fail until the finalization.
+    with run_tree_load(cluster, allows_errors=True) as load:
+        cluster.run_client_command("upgrade", "finalize")
+        load.finalization_time = time.time()

@@ -79,6 +79,7 @@ class Load:
         self.recorders: dict[str, Recorder] = {}
         self.mounts: dict[str, Mount] = {}  # By preferred node.
         self.allows_enospc = False
+        self.finalization_time = 0.0  # Until then, an upgraded cluster refuses ACLs.
         self.history: History = []  # Set by check_promises.
 
     def prepare_history(self) -> None:
@@ -141,6 +142,12 @@ class Load:
         failures = [operation for operation in history if not operation.has_result]
         if self.allows_enospc:
             failures = [failure for failure in failures if failure.outcome != "ENOSPC"]
+        failures = [
+            each
+            for each in failures
+            if (each.call, each.outcome) != ("acl", "ENOTSUP")
+            or each.start_time > self.finalization_time
+        ]
         if allows_errors:
             failures = [failure for failure in failures if not is_allowed_failure(failure)]
         assert not failures, "\n".join(map(str, failures[:10]))

@@ -57,7 +57,10 @@ def list_tree_tasks(options: argparse.Namespace, stopped: threading.Event) -> li
     def run_operations(index: int) -> None:
         with open_worker(options, index) as worker:
             while not stopped.wait(options.interval):
-                worker.run_random_operation(options.read_only)
+                if options.contended:
+                    worker.run_contended_operation()
+                else:
+                    worker.run_random_operation(options.read_only)
 
     def create_snapshots() -> None:
         with open_worker(options, options.workers) as worker:
@@ -183,6 +186,7 @@ def build_parser() -> argparse.ArgumentParser:
     record = commands.add_parser("record", parents=[client], help="run random operations")
     record.add_argument("--lagging", action="store_true", help="the node is a slave or cache")
     record.add_argument("--read-only", action="store_true")
+    record.add_argument("--contended", action="store_true", help="change only three directories")
     record.add_argument("--workers", type=int, default=2)
     record.add_argument(
         "--writer-index",

@@ -54,7 +54,7 @@ class Operation:
 
     @property
     def is_refused(self) -> bool:
-        return self.is_mutation and self.outcome in ("EROFS", "ENOSPC")
+        return self.is_mutation and self.outcome in ("EROFS", "ENOSPC", "ENOTSUP")
 
     @property
     def is_indeterminate(self) -> bool:

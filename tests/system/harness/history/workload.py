@@ -79,6 +79,17 @@ class Worker:
             weights[self._append_record] = 2
         random.choices(list(weights), list(weights.values()))[0]()
 
+    def run_contended_operation(self) -> None:
+        """Makes the threads of a mount create in one directory at once."""
+        directory = random.choice(DIRECTORY_KEYS[:2])
+        weights: dict[Callable[[], None], int] = {
+            lambda: self._change_directory(directory): 8,
+            lambda: self._list_directory(directory): 1,
+            lambda: self._look_up_name(directory): 1,
+            self._put_file: 2,
+        }
+        random.choices(list(weights), list(weights.values()))[0]()
+
     def create_snapshot(self, config_path: Path) -> None:
         name = SNAPSHOT_PREFIX + next(self.values)
 
