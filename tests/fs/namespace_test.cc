@@ -29,6 +29,7 @@ class NamespaceTest : public VolumeTest {
       std::vector<Link> links = list_secondary_links(reader, file, file.link_count);
       if (!file.is_orphan())
         links.insert(std::ranges::lower_bound(links, file.primary_link), file.primary_link);
+      paths.reserve(links.size());
       for (const Link& link : links) {
         paths.push_back(QFS_TRY(read_link_path(reader, link)).path);
       }

@@ -77,7 +77,7 @@ Status hold_leases(const std::string& config_path, InodeId root, size_t session_
   const client::ClientConfig config = QFS_TRY(client::load_client_config(config_path));
   const auto thread = QFS_TRY(client::ClientThread::start(config.credential_directory));
   LeaseHolders holders;
-  const Status status =
+  Status status =
       thread->submit_task(holders.open_sessions(*thread, config.options, root, session_count))
           .get();
   if (status) {
