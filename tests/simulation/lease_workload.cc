@@ -1,9 +1,13 @@
 // Each client changes mostly its own tree, with overlapping and cancelled mutations, and walks any
-// tree under leases. If two queries around a leased answer agree, it must agree with them.
+// tree under leases. If two queries around a leased answer agree, it must agree with them. Nor
+// may a strict client ever hold a version that any client has seen replaced.
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "base/task_scope.h"
+#include "client/routing/query_answer.h"
 #include "simulation/workload.h"
 
 namespace quorumfs {
@@ -17,6 +21,7 @@ constexpr std::string_view kFileNames[] = {"0", "1", "2"};
 constexpr std::string_view kDirectoryNames[] = {"a", "b"};
 
 using OptionalAttributes = std::optional<Attributes>;
+using VersionMap = std::map<Txid, Attributes>;
 
 class LeaseWorkload : public Workload {
  public:
@@ -28,6 +33,8 @@ class LeaseWorkload : public Workload {
 
   Task<Status> run_step(Actor& actor) override {
     Random& random = actor.runtime.get_random();
+    TaskScope checks;
+    if (!actor.client.is_lagging()) checks.spawn(check_replaced_versions(actor));
     const bool is_own = random.draw_bool(0.75);
     InodeId& tree = trees_[(is_own ? actor.index : random()) % kTreeCount];
     // After a recall, a tree is not leased again for much of the run.
@@ -44,8 +51,9 @@ class LeaseWorkload : public Workload {
     draw_visited_directory(random) = directory;
 
     TaskScope changes;
-    for (size_t count = is_own ? random.draw_index(kMaxConcurrentChangeCount + 1) : 0; count > 0;
-         --count) {
+    const bool has_changes = is_own || random.draw_bool(0.5);
+    for (size_t count = has_changes ? random.draw_index(kMaxConcurrentChangeCount + 1) : 0;
+         count > 0; --count) {
       const InodeId target = random.draw_bool(0.95) ? directory : draw_visited_directory(random);
       changes.spawn(random.draw_bool(0.7) ? change_file(actor, target)
                                           : change_directory(actor, target));
@@ -148,7 +156,7 @@ class LeaseWorkload : public Workload {
     std::ignore = co_await actor.client.mutate({}, choices[random.draw_index(std::size(choices))]);
   }
 
-  static Task<Status> check_directory(Actor& actor, InodeId directory) {
+  Task<Status> check_directory(Actor& actor, InodeId directory) {
     QFS_CO_TRY(co_await check_inode(actor, directory));
     for (const std::string_view name : kFileNames) {
       QFS_CO_TRY(co_await check_name(actor, {directory, std::string(name)}));
@@ -157,7 +165,7 @@ class LeaseWorkload : public Workload {
     co_return co_await check_name(actor, name);
   }
 
-  static Task<Status> check_inode(Actor& actor, InodeId inode) {
+  Task<Status> check_inode(Actor& actor, InodeId inode) {
     const OptionalAttributes before = QFS_CO_TRY(co_await query_attributes(actor, {inode}));
     const auto cached = QFS_CO_TRY(allow_absence(co_await actor.client.get_attributes({}, inode)));
     if (cached == before) co_return {};
@@ -166,7 +174,7 @@ class LeaseWorkload : public Workload {
     co_return {};
   }
 
-  static Task<Status> check_name(Actor& actor, Location name) {
+  Task<Status> check_name(Actor& actor, Location name) {
     client::Client& client = actor.client;
     const OptionalAttributes directory = QFS_CO_TRY(co_await query_attributes(actor, {name.base}));
     const OptionalAttributes before = QFS_CO_TRY(co_await query_attributes(actor, name));
@@ -189,8 +197,26 @@ class LeaseWorkload : public Workload {
     co_return {};
   }
 
-  static Task<Result<OptionalAttributes>> query_attributes(Actor& actor, Location location) {
-    co_return allow_absence(co_await actor.client.query({}, query::GetAttributes{location}));
+  // It needs no node, so it also runs while the step waits for one, and at once after a pause.
+  Task<> check_replaced_versions(Actor& actor) {
+    while (true) {
+      for (const auto& [inode, versions] : versions_) {
+        const auto cached = actor.client.find_cached_attributes({}, {inode}, F_OK, 0);
+        if (!cached || *cached == versions.rbegin()->second) continue;
+        actor.violations.expect(
+            std::ranges::count(versions, *cached, &VersionMap::value_type::second) == 0,
+            "P3: a replaced version is still leased: client={} inode={}", actor.index, inode);
+      }
+      co_await actor.runtime.sleep_for(100ms);
+    }
+  }
+
+  Task<Result<OptionalAttributes>> query_attributes(Actor& actor, Location location) {
+    auto response = co_await actor.client.send_query({.query = query::GetAttributes{location}});
+    const Txid txid = response ? response->txid : 0;
+    const Result<Attributes> file = client::take_answer<Attributes>(std::move(response));
+    if (file) versions_[file->inode][txid] = *file;
+    co_return allow_absence(file);
   }
 
   static Result<OptionalAttributes> allow_absence(const Result<Attributes>& result) {
@@ -203,6 +229,7 @@ class LeaseWorkload : public Workload {
   std::array<InodeId, kTreeCount> trees_{};
   std::array<InodeId, kVisitedDirectoryCount> visited_directories_{};
   size_t tree_number_ = 0;
+  std::map<InodeId, VersionMap> versions_;  // All that queries have shown.
 };
 
 }  // namespace
