@@ -53,7 +53,17 @@ Ten bugs were planted one at a time, and each got one test, in at most both perm
 
 ## Findings
 
-The recorded histories showed no wrong answer. The other suites did fail, at `d9a6044`: 8 of 702 system tests and 10 of 2,000 simulator seeds.
+The last runs found three defects that are **still open**, and whose causes are unknown.
+
+| Defect | Evidence |
+| --- | --- |
+| P3: `lseek(SEEK_END)` on a strict mount with a fence returned 3,584, a size from about 100 changes earlier, instead of 3,072 or 4,608 | `test_calls_are_right_while_daemons_pause` at `e4cd0a5`, on a mount that the test pauses |
+| With no fault, a mount without a fence made no progress for 60 s. Meanwhile each change of one file by another mount failed after 10 s | The start of the same test at `df2e089` |
+| P3: `sendfile` misses a change on a strict mount without a fence | Seeds 720743 and 720973, of 1,000 at `e2bc199` |
+
+No history was recorded on separate machines, so this audit does not cover a real power loss.
+
+The walks of quiet trees showed no wrong answer. At `d9a6044`, 8 of 702 system tests and 10 of 2,000 simulator seeds failed.
 
 | Finding | Evidence |
 | --- | --- |
