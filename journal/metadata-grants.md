@@ -51,6 +51,10 @@ With that retry added to the model, 3 of 44 seeds hung. With the fix below, 49 o
 Such a GETATTR, which follows no LOOKUP of its directory, can now be restarted like an unknown call. The
 kernel still has its retry of the whole call at that point. The price is a stall of 200 ms in that directory.
 
+A new daemon also forgot which calls its predecessor had restarted, and restarted them again. With
+`has_faults` set, which restarts daemons, the path workload reported a second `ESTALE` 12 times in 407 seeds.
+Recording those threads with the grants left 4 in 420 seeds. Their cause is not known.
+
 ## What the headline still pays
 
 These are single runs of 5 to 6 s of `d9a6044`, with 14 cold mounts, a million files, no faults and other

@@ -34,9 +34,13 @@ class EntryBarriers {
     std::function<bool(InodeId directory)> try_close_directory;
   };
 
-  EntryBarriers(Runtime& runtime, MetadataKernel& kernel, SlotPool<SavedEntry>& slots,
-                Callbacks callbacks)
-      : runtime_(runtime), kernel_(kernel), slots_(slots), callbacks_(std::move(callbacks)) {}
+  EntryBarriers(Runtime& runtime, MetadataKernel& kernel, SavedGrants& saved,
+                SlotPool<SavedEntry>& slots, Callbacks callbacks)
+      : runtime_(runtime),
+        kernel_(kernel),
+        slots_(slots),
+        callbacks_(std::move(callbacks)),
+        restarted_calls_(runtime, kernel, saved, active_requests_) {}
 
   // No call that begins later uses `entry`, whose slot is released once it has expired. No reply to
   // a revalidation of it may be pending.
@@ -110,7 +114,7 @@ class EntryBarriers {
   absl::flat_hash_map<InodeId, std::shared_ptr<Barrier>> barriers_;
   absl::btree_multimap<InodeId, const SavedEntry*> entries_;  // By their inode, if they have one.
   AutoUnlinkList<ActiveRequest> active_requests_;
-  RestartedCalls restarted_calls_{runtime_, kernel_, active_requests_};
+  RestartedCalls restarted_calls_;
   TaskScope tasks_;
 };
 

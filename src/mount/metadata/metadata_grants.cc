@@ -46,7 +46,7 @@ MetadataGrants::MetadataGrants(client::Client& client, MetadataKernel& kernel, S
       entry_slots_(saved.entries),
       copies_(saved),
       callers_(kernel, saved, std::bind_front(&MetadataGrants::record_applied_reply, this)),
-      barriers_(runtime_, kernel, entry_slots_,
+      barriers_(runtime_, kernel, saved, entry_slots_,
                 {std::bind_front(&MetadataGrants::end_attribute_grant, this),
                  std::bind_front(&MetadataGrants::record_expiry, this),
                  std::bind_front(&MetadataGrants::record_restart, this),

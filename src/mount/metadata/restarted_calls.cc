@@ -13,6 +13,23 @@ constexpr size_t kMinRunnableCheckCount = 100;
 
 }  // namespace
 
+RestartedCalls::RestartedCalls(Runtime& runtime, MetadataKernel& kernel, SavedGrants& saved,
+                               const AutoUnlinkList<ActiveRequest>& requests)
+    : runtime_(runtime), kernel_(kernel), saved_(saved), requests_(requests) {
+  for (const pid_t thread_id : saved.restarted_threads) {
+    // Inode zero stands for the directories that the call has entered so far.
+    if (thread_id != kAnonymousThreadId) calls_[thread_id].directories.insert(InodeId{});
+  }
+  is_checking_ = !calls_.empty();
+  if (is_checking_) tasks_.spawn(remove_ended_calls());
+}
+
+void RestartedCalls::replace_saved_thread(pid_t old_thread_id, pid_t new_thread_id) {
+  for (std::atomic<pid_t>& slot : saved_.restarted_threads) {
+    if (slot == old_thread_id) return slot.store(new_thread_id);
+  }
+}
+
 bool RestartedCalls::is_closed(InodeId directory) const {
   return std::ranges::any_of(
       calls_, [&](const auto& call) { return call.second.directories.contains(directory); });
@@ -20,6 +37,7 @@ bool RestartedCalls::is_closed(InodeId directory) const {
 
 void RestartedCalls::add_call(pid_t thread_id) {
   if (thread_id == kAnonymousThreadId) return;
+  if (!calls_.contains(thread_id)) replace_saved_thread(kAnonymousThreadId, thread_id);
   calls_[thread_id] = {};
   if (!std::exchange(is_checking_, true)) tasks_.spawn(remove_ended_calls());
 }
@@ -42,7 +60,9 @@ void RestartedCalls::record_request(pid_t thread_id, bool is_mutation) {
   const auto call = calls_.find(thread_id);
   if (call == calls_.end()) return;
   call->second.idle_check_count = call->second.runnable_check_count = 0;
-  if (std::exchange(call->second.has_sent_mutation, is_mutation)) calls_.erase(call);
+  if (!std::exchange(call->second.has_sent_mutation, is_mutation)) return;
+  replace_saved_thread(thread_id, kAnonymousThreadId);
+  calls_.erase(call);
 }
 
 // A call can also end without a request, as with EEXIST.
@@ -50,7 +70,9 @@ Task<> RestartedCalls::remove_ended_calls() {
   while (!calls_.empty()) {
     co_await runtime_.sleep_for(kCheckInterval);
     for (auto call = calls_.begin(); call != calls_.end();) {
-      call = has_ended(call->first, call->second) ? calls_.erase(call) : std::next(call);
+      const bool is_ended = has_ended(call->first, call->second);
+      if (is_ended) replace_saved_thread(call->first, kAnonymousThreadId);
+      call = is_ended ? calls_.erase(call) : std::next(call);
     }
   }
   is_checking_ = false;

@@ -6,6 +6,7 @@
 #include "base/task_scope.h"
 #include "io/runtime.h"
 #include "mount/kernel/metadata_kernel.h"
+#include "mount/metadata/saved_grants.h"
 
 namespace quorumfs::mount {
 
@@ -22,9 +23,9 @@ struct ActiveRequest : AutoUnlinkHook {
 // enters: they have no granted entry until it ends.
 class RestartedCalls {
  public:
-  RestartedCalls(Runtime& runtime, MetadataKernel& kernel,
-                 const AutoUnlinkList<ActiveRequest>& requests)
-      : runtime_(runtime), kernel_(kernel), requests_(requests) {}
+  // Takes over the calls in `saved`, which dead daemons have restarted.
+  RestartedCalls(Runtime& runtime, MetadataKernel& kernel, SavedGrants& saved,
+                 const AutoUnlinkList<ActiveRequest>& requests);
 
   bool is_empty() const { return calls_.empty(); }
   bool is_closed(InodeId directory) const;
@@ -58,11 +59,13 @@ class RestartedCalls {
     size_t runnable_check_count = 0;
   };
 
+  void replace_saved_thread(pid_t old_thread_id, pid_t new_thread_id);
   Task<> remove_ended_calls();
   bool has_ended(pid_t thread_id, Call& call) const;
 
   Runtime& runtime_;
   MetadataKernel& kernel_;
+  SavedGrants& saved_;
   const AutoUnlinkList<ActiveRequest>& requests_;
   absl::btree_map<pid_t, Call> calls_;
   bool is_checking_ = false;

@@ -52,6 +52,8 @@ struct SavedGrants {
   std::array<SavedCopies, 1 << 20> copies;
   // The threads that may not have applied a reply with a timeout yet, or zeros.
   std::array<std::atomic<pid_t>, kCallerSlotCount> granted_threads;
+  // The threads whose calls the kernel may be repeating after ESTALE, or zeros.
+  std::array<std::atomic<pid_t>, kCallerSlotCount> restarted_threads;
 };
 
 // Allocates the slots of a SavedSlots.
