@@ -33,7 +33,8 @@ std::vector<PageNumber> request_leaves(TreeState& state, PageLoader& loader,
       if (state.cache.find_frame(leaves[index]) == nullptr) {
         loader.find_frame(parent.get_child(child_index));
       }
-    } while (++index < changes.size() && is_before_end(changes[index].key, end_key));
+      ++index;
+    } while (index < changes.size() && is_before_end(changes[index].key, end_key));
   }
   return leaves;
 }

@@ -27,7 +27,9 @@ struct ParallelRunner::Batch : std::enable_shared_from_this<Batch> {
       }
       run_job(index);
     }
-    if (own_count > 0 && (finished_count += own_count) == job_count) finished_count.notify_one();
+    if (own_count > 0 && finished_count.fetch_add(own_count) + own_count == job_count) {
+      finished_count.notify_one();
+    }
     return own_count;
   }
 

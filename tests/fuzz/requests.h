@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include "chunk/arriving_chunk.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "replication/cache/fill_messages.h"

@@ -190,6 +190,7 @@ TEST_F(SubtreeLeaseTest, ADeadHolderAmongManyDelaysOnlyTheChangesOfTheSubtree) {
   }
   for (int count = 0; count < 3; ++count) {
     std::vector<Task<Status>> walks;
+    walks.reserve(holders.size());
     for (const auto& holder : holders) walks.push_back(walk_tree(*holder, top));
     ASSERT_TRUE(run_task(run_concurrently(std::move(walks))));
     simulation.run_for(50ms);

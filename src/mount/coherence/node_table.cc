@@ -57,7 +57,8 @@ uint64_t NodeTable::acquire_id(const Node& node) {
 
 void NodeTable::release_id(uint64_t node_id, uint64_t reference_count) {
   if (const auto entry = redirections_.find(node_id); entry != redirections_.end()) {
-    if ((entry->second.reference_count -= reference_count) > 0) return;
+    entry->second.reference_count -= reference_count;
+    if (entry->second.reference_count > 0) return;
     redirected_ids_.erase(entry->second.node);
     redirections_.erase(entry);
     return;

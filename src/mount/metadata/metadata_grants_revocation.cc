@@ -90,6 +90,7 @@ Task<> MetadataGrants::finish_changes(std::vector<Change> changes,
     std::erase_if(changes, std::bind_front(&MetadataGrants::try_apply_change, this));
   }
   std::vector<Task<Status>> moves;
+  moves.reserve(moved_directories.size());
   for (const InodeId inode : moved_directories) moves.push_back(follower_->add_directory(inode));
   // After a failure the follower keeps trying.
   std::ignore = co_await run_concurrently(std::move(moves));
