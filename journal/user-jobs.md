@@ -154,3 +154,20 @@ None is built.
 | A lease on all attributes of a directory | Right, and removes the queries for directories that rarely change. The upcalls stay: lagging mounts make no such queries, and `cp -r` out of one still takes 1.5 times as long |
 | No checks in the kernel, and `ENOMEM` for a failed lookup of a name above a mount or a working directory | As fast as before, but a denial or an outage then has the wrong errno wherever a process works |
 | Let the kernel cache the attributes of directories, behind [the barrier](kernel-cache-owner.md#entries) | The only one that removes the upcalls too. It belongs with cached entries |
+
+## After the kernel cached names again
+
+With [grants](metadata-grants.md), 14 mounts complete 20,000 ops/s again on Linux 6.18, but the slowest operation takes 400 to 440 ms against 63 to 67 for `c021cf0`
+([all runs](../docs/performance.md)). A log of the subscriptions shows one cause. Each grant holds its inode in the view, so after a change of node the view
+cannot move until all watches have been sent again. The busiest mount had 20,000, and each request of 4,096 took 36 to 58 ms. A writer's
+subscription also changes between its cache and a master without any fault, as often as every 5 s.
+
+The guess that fewer grants would bound that stall was wrong. One run each, 12,000 ops/s offered, with `default_permissions`:
+
+| Grants | Completed per second | Replies per second | p99 of mutations, ms | Slowest, ms |
+| --- | --- | --- | --- | --- |
+| The default limit | 11,837 | 59,000 | 188 | 408 |
+| At most 2,048 | 11,923 | 127,000 | 270 | 754 |
+| None | 9,115 | 185,000 | 2,753 | 3,016 |
+
+Not tried: keeping the old subscription until the new one is complete, and validating a quiet subtree by one watch.
