@@ -138,8 +138,9 @@ Task<Result<Buffer>> ChunkReader::read_local_copy(ChunkReference chunk) {
       co_await disk_monitor_.run_request(chunk.stored_size, local_source_.read_chunk(chunk));
   if (result || result.has_error(ErrorCode::overloaded)) co_return result;
   if (!result.has_error(ErrorCode::not_found)) {
-    if (co_await options_.is_freed(chunk.id)) co_return ErrorCode::not_found;
-    if (!co_await options_.is_held(chunk.id)) co_return result;
+    const LocalState state = co_await options_.get_local_state(chunk.id);
+    if (state == LocalState::freed) co_return ErrorCode::not_found;
+    if (state == LocalState::incomplete) co_return result;
     // The last part may have been written since the first read.
     result = co_await local_source_.read_chunk(chunk);
     if (result) co_return result;

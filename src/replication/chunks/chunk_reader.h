@@ -18,15 +18,18 @@ namespace quorumfs::replication {
 // therefore joins the load that sent it instead of circulating, and hedging then leaves the cycle.
 class ChunkReader {
  public:
+  // Only a held chunk can be damaged. Released space looks like damage if a neighbor keeps the
+  // block with the chunk's header, and so does a chunk of which only the first parts have arrived.
+  enum class LocalState : uint8_t { freed, incomplete, held };
+
   struct Options {
     GetChunkSources get_sources;
     uint64_t memory_cache_size = 0;
     Duration minimum_hedge_delay{};
     bool sources_may_forward = false;
-    // Released space looks like damage if a neighbor keeps the block with the chunk's header.
-    std::function<Task<bool>(ChunkId)> is_freed = [](ChunkId) -> Task<bool> { co_return false; };
-    // So does a chunk of which only the first parts have arrived.
-    std::function<Task<bool>(ChunkId)> is_held = [](ChunkId) -> Task<bool> { co_return true; };
+    std::function<Task<LocalState>(ChunkId)> get_local_state = [](ChunkId) -> Task<LocalState> {
+      co_return LocalState::held;
+    };
     std::function<void(ChunkId)> on_local_failure = [](ChunkId) {};
     std::function<void(const chunk::EncodedChunk&)> on_fetch = [](const chunk::EncodedChunk&) {};
   };

@@ -36,8 +36,7 @@ class FullChunkReplica final : public MasterChunkReplica {
                 {.get_sources = [this] { return list_sources(); },
                  .memory_cache_size = options_.memory_cache_size,
                  .minimum_hedge_delay = kMinHedgeDelay,
-                 .is_freed = std::bind_front(&FullChunkReplica::is_freed, this),
-                 .is_held = std::bind_front(&FullChunkReplica::is_held, this),
+                 .get_local_state = std::bind_front(&FullChunkReplica::get_local_state, this),
                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         reclaimer_(environment, table_, store_, std::move(propose_seal)),
         inventory_(environment, table_, store_),
@@ -152,14 +151,12 @@ class FullChunkReplica final : public MasterChunkReplica {
       co_await inventory_.get_progress_notifier().wait();
   }
 
-  Task<bool> is_freed(ChunkId id) {
+  Task<ChunkReader::LocalState> get_local_state(ChunkId id) {
+    using enum ChunkReader::LocalState;
     const auto records = co_await table_.find_chunks({&id, 1});
-    co_return records && records->empty();
-  }
-
-  Task<bool> is_held(ChunkId id) {
-    const auto records = co_await table_.find_chunks({&id, 1});
-    co_return records && !records->empty() && inventory_.is_held(records->front());
+    if (records && records->empty()) co_return freed;
+    const bool is_held = records && inventory_.is_held(records->front());
+    co_return is_held ? held : incomplete;
   }
 
   std::optional<std::vector<NodeDescriptor>> list_backfill_sources() {
