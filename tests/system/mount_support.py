@@ -12,8 +12,9 @@ import pytest
 from harness import Cluster, run_command
 
 
-def mount_two_masters(cluster: Cluster) -> tuple[Path, Path]:
-    return cluster.mount_node("master-1").path, cluster.mount_node("master-2").path
+def mount_two_masters(cluster: Cluster, *options: str) -> tuple[Path, Path]:
+    first, second = (cluster.mount_node(name, *options) for name in ("master-1", "master-2"))
+    return first.path, second.path
 
 
 def mount_in_pid_namespace(cluster: Cluster, node_name: str, *options: str) -> Path:

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
-from mount_support import expect_errno, sum_metrics, switch_user
+from mount_support import expect_errno, mount_two_masters, sum_metrics, switch_user
 
 FILE_COUNT = 200
 EXCLUSIVE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
@@ -18,11 +18,6 @@ EXCLUSIVE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 in_both_modes = pytest.mark.parametrize(
     "options", [(), ("-o", "default_permissions")], ids=["daemon-checks", "kernel-checks"]
 )
-
-
-def mount_pair(cluster: Cluster, options: tuple[str, ...]) -> tuple[Path, Path]:
-    first, second = (cluster.mount_node(f"master-{number}", *options) for number in (1, 2))
-    return first.path, second.path
 
 
 def kernel_checks_permissions(path: Path) -> bool:
@@ -55,7 +50,7 @@ def create_alternately(directories: tuple[Path, Path], prefix: str) -> None:
 def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(
     cluster: Cluster, options: tuple[str, ...]
 ) -> None:
-    writer, reader = mount_pair(cluster, options)
+    writer, reader = mount_two_masters(cluster, *options)
     jobs: dict[str, Callable[[], object]] = {
         "write": lambda: write_tree(writer / "tree"),
         "read": lambda: read_tree(reader / "tree"),
@@ -70,7 +65,7 @@ def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(
 def test_a_leased_subtree_shows_each_change_at_once(
     cluster: Cluster, options: tuple[str, ...]
 ) -> None:
-    writer, reader = mount_pair(cluster, options)
+    writer, reader = mount_two_masters(cluster, *options)
     for index, mount in enumerate((writer, reader)):
         tree = f"tree-{index}"
         write_tree(writer / tree)
@@ -93,7 +88,7 @@ def test_a_leased_subtree_shows_each_change_at_once(
 def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusive(
     cluster: Cluster, options: tuple[str, ...]
 ) -> None:
-    first, second = (mount / "shared" for mount in mount_pair(cluster, options))
+    first, second = (mount / "shared" for mount in mount_two_masters(cluster, *options))
     first.mkdir()
     create_alternately((first, second), "warm-up")
     query_count = count_requests(

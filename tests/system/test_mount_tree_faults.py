@@ -13,6 +13,7 @@ from harness import Cluster, ClusterFactory, wait_until
 from harness.network import RoutedCluster, get_client_host
 from harness.tree_load import WORKLOAD, TreeLoad, run_tree_load
 from kernel_cache_support import pause_daemon
+from mount_support import sum_metrics
 
 pytestmark = [pytest.mark.slow, pytest.mark.needs_root]
 
@@ -47,7 +48,7 @@ def test_trees_are_right_while_readers_wait_for_a_core(
         with load.starve_readers(*VICTIMS):
             for _ in range(round_count):
                 load.wait_for_progress()
-    assert load.sum_metric("subscription_updates_total") > 0
+    assert sum_metrics(cluster, "subscription_updates_total") > 0
 
 
 def test_trees_are_right_while_daemons_pause_and_restart(
@@ -97,9 +98,9 @@ def test_trees_are_right_while_busy_masters_fail(cluster: Cluster, round_count: 
             cluster.kill_nodes(sequencer)
             bench.result()
         cluster.recover_nodes(sequencer)
-        return all(load.sum_metric(name) > 100 for name in metrics)
+        return all(sum_metrics(cluster, name) > 100 for name in metrics)
 
-    with run_tree_load(cluster) as load:
+    with run_tree_load(cluster):
         for _ in range(round_count):
             wait_until(has_used_threads, f"the masters report {metrics}")
 

@@ -70,9 +70,6 @@ class TreeLoad(Load):
             cleanup.callback(busy_loop.kill)
             yield
 
-    def sum_metric(self, name: str) -> float:
-        return sum(node.metrics.get(name, 0) for node in self.cluster.get_statuses().values())
-
 
 @contextlib.contextmanager
 def run_tree_load(
