@@ -61,6 +61,10 @@ The last runs found three defects that are **still open**, and whose causes are 
 | With no fault, a mount without a fence made no progress for 60 s. Meanwhile each change of one file by another mount failed after 10 s | The start of the same test at `df2e089` |
 | P3: `sendfile` misses a change on a strict mount without a fence | Seeds 720743 and 720973, of 1,000 at `e2bc199` |
 
+A full run of the system tests at `e47c1ce`, on an overloaded machine, failed twice. In the test of the first two rows, the recorder on the mount without a fence did not end within 120 s.
+`test_calls_are_right_after_daemons_lose_their_sessions` found a fourth open defect: after an io_uring write had returned `EIO`, asynchronous reads showed its bytes
+with the old size, and `lseek` on lagging mounts showed the old size.
+
 No history was recorded on separate machines, so this audit does not cover a real power loss.
 
 The walks of quiet trees showed no wrong answer. At `d9a6044`, 8 of 702 system tests and 10 of 2,000 simulator seeds failed.

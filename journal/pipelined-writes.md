@@ -66,3 +66,15 @@ That is 75% of five synchronous writers. A trace of one write of 8.1 ms shows th
 | The acknowledgements, the commit and the reply | 1.4 |
 
 A slave on the same disk fetches every 50 ms, which delays one write in seven by 6 ms.
+
+## Small writes beside a stream
+
+Bulk traffic is not paced. On seven machines at `4025581`, 500 creates of 4 KiB per second took these times, in ms:
+
+| Streaming beside them | Median | p99 |
+| --- | --- | --- |
+| None | 4.8 | 14.8 |
+| 102 MB/s | 7.2 | 21.8 |
+| Saturated, at 193 to 197 MB/s | 12.4 to 14.2 | 33.8 to 52.2 |
+
+The aim is twice the quiet p99 at 80% of the limit. That rate was not run, and the saturated one misses it.
