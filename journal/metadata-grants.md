@@ -53,7 +53,9 @@ kernel still has its retry of the whole call at that point. The price is a stall
 
 A new daemon also forgot which calls its predecessor had restarted, and restarted them again. With
 `has_faults` set, which restarts daemons, the path workload reported a second `ESTALE` 12 times in 407 seeds.
-Recording those threads with the grants left 4 in 420 seeds. Their cause is not known.
+Recording those threads with the grants left 4 in 420 seeds. In each, the new daemon granted an entry in a
+directory that the call had entered under the old one, and so met a barrier there under its lock. An inherited
+call now closes all directories until it ends. Those four seeds and 2,100 others pass.
 
 ## What the headline still pays
 

@@ -58,6 +58,11 @@ TEST_P(KernelCacheTest, CachedPathsFollowTheViewAndNoCallFails) {
   check_workload(GetParam(), create_workload, 200, 400ms);
 }
 
+TEST_P(KernelCacheTest, CachedPathsFollowTheViewWhileDaemonsRestart) {
+  const auto create_workload = [] { return create_path_workload(/*has_faults=*/true); };
+  check_workload(GetParam(), create_workload, 200, 400ms);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, KernelCacheTest, testing::ValuesIn(list_seeds(1, 8)));
 
 }  // namespace

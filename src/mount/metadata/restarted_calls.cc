@@ -17,8 +17,7 @@ RestartedCalls::RestartedCalls(Runtime& runtime, MetadataKernel& kernel, SavedGr
                                const AutoUnlinkList<ActiveRequest>& requests)
     : runtime_(runtime), kernel_(kernel), saved_(saved), requests_(requests) {
   for (const pid_t thread_id : saved.restarted_threads) {
-    // Inode zero stands for the directories that the call has entered so far.
-    if (thread_id != kAnonymousThreadId) calls_[thread_id].directories.insert(InodeId{});
+    if (thread_id != kAnonymousThreadId) calls_[thread_id].is_inherited = true;
   }
   is_checking_ = !calls_.empty();
   if (is_checking_) tasks_.spawn(remove_ended_calls());
@@ -31,8 +30,9 @@ void RestartedCalls::replace_saved_thread(pid_t old_thread_id, pid_t new_thread_
 }
 
 bool RestartedCalls::is_closed(InodeId directory) const {
-  return std::ranges::any_of(
-      calls_, [&](const auto& call) { return call.second.directories.contains(directory); });
+  return std::ranges::any_of(calls_, [&](const auto& call) {
+    return call.second.is_inherited || call.second.directories.contains(directory);
+  });
 }
 
 void RestartedCalls::add_call(pid_t thread_id) {
@@ -45,8 +45,8 @@ void RestartedCalls::add_call(pid_t thread_id) {
 RestartedCalls::Visit RestartedCalls::enter_directory(pid_t thread_id, InodeId directory) {
   const auto call = calls_.find(thread_id);
   if (call == calls_.end()) return Visit::ordinary;
-  const bool is_in_walk =
-      call->second.directories.empty() || call->second.last_found_inode == directory;
+  const bool is_in_walk = (call->second.directories.empty() && !call->second.is_inherited) ||
+                          call->second.last_found_inode == directory;
   if (!call->second.directories.insert(directory).second) return Visit::ordinary;
   return is_in_walk ? Visit::first_in_walk : Visit::first_outside_walk;
 }

@@ -52,6 +52,8 @@ class RestartedCalls {
  private:
   struct Call {
     absl::btree_set<InodeId> directories;
+    // A dead daemon has restarted it, so it may have entered any directory.
+    bool is_inherited = false;
     InodeId last_found_inode{};
     bool has_sent_mutation = false;
     // The checks since its last request that found it asleep, and that found it runnable.
