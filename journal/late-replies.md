@@ -44,6 +44,9 @@ the end of the page, which was also 4,096, cannot be excluded; that fault was fi
 One wait for a core in 500 lasts up to 4 s, and the simulated clients' timeout is 3 s. At first these waits went on after the faults had ended, and 10 of 2,915 seeds
 failed the check for progress or timed out. A writer that fails is the intended outcome there, so long waits now end with the other faults. Waits of up to 60 ms continue.
 
+One seed then found a real fault. Without a fence, an `fchmod` was answered with the inflated size as an outage ended. The daemon restored the size and served the last page, the
+caller inflated the size again, and `sendfile` returned the page's padding. That READ now waits for the caller, and fails if the caller waits for its page.
+
 ## What remains
 
 Without a fence, a strict mount must inflate the sizes before its lease lapses, and a hold cannot extend a lease without a quorum. A caller that gets no CPU from before

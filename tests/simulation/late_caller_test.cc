@@ -286,6 +286,30 @@ TEST_P(LateCallerTest, AppendThatBeginsInAnOutageHasTheRightOffset) {
   EXPECT_EQ(read_stored_text(file), "oldnew");
 }
 
+// Without a fence, the reply has the inflated size.
+TEST_P(LateCallerTest, ModeChangeThatEndsWithAnOutageExposesNoPadding) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  for (SimulatedNode* node : cluster.get_nodes()) node->get_machine().set_paused(true);
+  const auto call = start_call(mount->set_attributes(
+      file, std::nullopt, [this](const auto&) { mount->get_kernel().delay_next_wake_up(800ms); }));
+  simulation.run_for(900ms);
+  const auto text = start_call(mount->splice_page(file, 0));
+  for (SimulatedNode* node : cluster.get_nodes()) node->get_machine().set_paused(false);
+  simulation.run_for(700ms);
+  mount->get_kernel().delay_next_truncation(kSettleTime);
+  KernelModel::Inode& inode = mount->get_kernel().get_inode(file.node_id);
+  const auto exposes_padding = [&] {
+    return inode.size > 3 && inode.pages.contains(0) && !inode.pages.at(0).data.empty();
+  };
+  EXPECT_FALSE(simulation.run_until(exposes_padding, 2s));
+  EXPECT_TRUE(wait_for_result(call));
+  // The READ fails if the caller waits for its page.
+  const Result<std::string> result = wait_for_result(text);
+  EXPECT_TRUE(result ? *result == "old" : result.has_error(ErrorCode::interrupted));
+  EXPECT_EQ(splice_text(file), "old");
+}
+
 TEST_P(LateCallerTest, CallsAtTheEndOfAFileThatWasDeletedWithTheSessionFail) {
   start_mount();
   const Descriptor file = open_cached_file("file");

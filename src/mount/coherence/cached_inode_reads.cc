@@ -28,6 +28,13 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     return is_mappable() && !is_awaiting_callers() &&
            context_.served_pages.get_memory_size() >= context_.max_served_size;
   };
+  // The fence covers a late write. A SETATTR may have been answered with the inflated size.
+  const auto may_raise_size = [this](const LateReply& reply) {
+    const bool is_unfenced = reply.kind == LateReply::Kind::write
+                                 ? !context_.fence.is_available()
+                                 : reply.kind == LateReply::Kind::attributes;
+    return is_unfenced && reply.size > get_target_size() && is_conflicting(reply);
+  };
 
   const MonotonicTime start_time = context_.runtime.get_time();
   MonotonicTime deadline = context_.get_call_deadline();
@@ -59,13 +66,13 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
 
     // The kernel pads a short READ with zeros, which are visible up to its size.
     const bool is_padded = data && is_readable() && data->version.attributes.size < range.end;
-    const bool awaits_write = is_padded && has_late_write() && !context_.fence.is_available();
-    if (is_padded && !awaits_write && max_size_ > data->version.attributes.size) {
+    const bool awaits_reply = is_padded && std::ranges::any_of(late_replies_, may_raise_size);
+    if (is_padded && !awaits_reply && max_size_ > data->version.attributes.size) {
       QFS_CO_TRY(co_await reduce_size(data->version.attributes.size, thread_id));
       if (max_size_ <= data->version.attributes.size) continue;
       data.reset();
     }
-    if (data && !awaits_write) {
+    if (data && !awaits_reply) {
       has_pages_ = true;
       page_origin_.record_read(data->version.attributes);
       if (is_mappable()) {
@@ -74,7 +81,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
       }
       co_return std::move(data->bytes);
     }
-    if (awaits_write || is_held) QFS_CO_TRY(co_await wait_briefly_for_callers(start_time));
+    if (awaits_reply || is_held) QFS_CO_TRY(co_await wait_briefly_for_callers(start_time));
   }
   co_return make_error(ErrorCode::timeout, "the file kept changing during a read: inode={}",
                        file.get_inode());
@@ -84,6 +91,8 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
 // reads the page that it needs once more. Later READs fail sooner, or they would keep the pages
 // locked.
 Task<Status> CachedInode::wait_briefly_for_callers(MonotonicTime start_time) {
+  // The end of a suspension can make a reply conflict.
+  if (!is_watching_replies_) check_conflicting_replies();
   if (!is_awaiting_callers() && !has_late_write()) co_return {};
   if (!read_deadline_) read_deadline_ = context_.runtime.get_time() + kCallerTimeout;
   if (context_.runtime.get_time() >= std::max(*read_deadline_, start_time + kLaterReadTimeout)) {
