@@ -10,27 +10,19 @@ Result<Ancestry> read_ancestry(Transaction& transaction, InodeId directory) {
   if (const Ancestry* known = transaction.find_ancestry(directory)) return *known;
 
   Ancestry ancestry;
-  size_t distance = 0;
-  // Returns whether a lease on a higher directory could still cover `directory`.
-  const auto visit_leases = [&](InodeId ancestor) {
-    if (volume.subtree_lease_count == 0 || ancestor == kRootInode || distance > kMaxSubtreeDepth) {
-      return false;
-    }
-    if (transaction.read_lease_summary(ancestor).subtree.count != 0) {
-      ancestry.leased_subtrees.push_back(ancestor);
-    }
-    return ++distance <= kMaxSubtreeDepth;
-  };
   if (volume.quota_count != 0) {
     QFS_TRY(visit_ancestors(transaction, directory, [&](const Inode& ancestor) {
       if (ancestor.directory->has_quota) ancestry.quotas.push_back(ancestor.id);
-      visit_leases(ancestor.id);
       return true;
     }));
-  } else {
-    for (InodeId ancestor = directory; visit_leases(ancestor);) {
-      ancestor = QFS_TRY(transaction.get_binding(ancestor)).parent;  // Needs no inode record.
+  }
+  InodeId ancestor = volume.subtree_lease_count != 0 ? directory : kRootInode;
+  for (size_t distance = 0; ancestor != kRootInode; ++distance) {
+    if (transaction.read_lease_summary(ancestor).subtree.count != 0) {
+      ancestry.leased_subtrees.push_back(ancestor);
     }
+    if (distance == kMaxSubtreeDepth) break;
+    ancestor = QFS_TRY(transaction.get_binding(ancestor)).parent;  // Needs no inode record.
   }
   transaction.add_ancestry(directory, ancestry);
   return ancestry;

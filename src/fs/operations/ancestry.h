@@ -1,5 +1,4 @@
-// The one walk from a changed directory to the root, which serves both quotas and subtree leases. A
-// volume that has neither pays nothing.
+// The quotas and subtree leases above a changed directory. A volume that has neither pays nothing.
 #pragma once
 
 #include "fs/operations/transaction.h"
