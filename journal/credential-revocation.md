@@ -23,6 +23,9 @@ Now each of their responses passes the same check, and a node sends none before 
 exempt, since they catch up from each other, and so are offline reads, which need no quorum by design. The price is that a master
 that restarts without a quorum gives no chunks to the read nodes.
 
+The command first slept for 1.5 s after the commit, to outlast the timers. It now sends each node a query for the
+revocation's txid. That query passes the same check, so its answer proves that the node refuses the credential.
+
 ## Ending connections
 
 Certificates were checked only in the handshake, so a mount outlived its own. `SocketTable` now shuts down each socket

@@ -15,8 +15,6 @@ constexpr std::string_view kRoleNames[] = {"master", "read-node", "admin", "read
                                            "read-only"};
 
 constexpr Duration kRevocationTimeout = 5s;  // For a read node to apply a committed revocation.
-// A node polls for applied revocations, and ends a connection at the second check that finds one.
-constexpr Duration kEnforcementDelay = 1500ms;
 constexpr Duration kPollInterval = 50ms;
 
 struct CredentialOptions {
@@ -73,24 +71,32 @@ Result<Txid> commit_revocation(const std::string& config_path,
   return txid;
 }
 
-Task<Status> report_missing_nodes(AdminClient& admin, Txid txid) {
+// A node loads the revocations up to a query's txid before it answers, and from then on refuses
+// every message of those credentials. So an answer is a confirmation.
+Task<Status> confirm_revocation(AdminClient& admin, Txid txid) {
   Runtime& runtime = admin.get_runtime();
   const MonotonicTime deadline = runtime.get_time() + kRevocationTimeout;
-  const auto is_behind = [txid](const NodeStatus& status) {
-    return status.state == NodeState::serving && status.applied_txid < txid;
-  };
-  ClusterStatus cluster = co_await admin.fetch_cluster_status();
-  while (std::ranges::any_of(cluster.nodes, is_behind) && runtime.get_time() < deadline) {
+  const QueryRequest request{
+      .query = query::GetVolumeUsage{}, .minimum_txid = txid, .is_lagging = true};
+  while (true) {
+    const ClusterStatus cluster = co_await admin.fetch_cluster_status();
+    std::vector<NodeDescriptor> nodes;
+    std::ranges::transform(cluster.nodes, std::back_inserter(nodes), &NodeStatus::node);
+    const auto responses = co_await admin.call_nodes(nodes, request);
+    std::string report;
+    bool is_serving_node_behind = false;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (responses[index]) continue;
+      is_serving_node_behind |= cluster.nodes[index].state == NodeState::serving;
+      report += nodes[index].name +
+                " has not confirmed the revocation. It applies it when it catches up.\n";
+    }
+    if (!is_serving_node_behind || runtime.get_time() >= deadline) {
+      fmt::print("{}", report);
+      co_return {};
+    }
     co_await runtime.sleep_for(kPollInterval);
-    cluster = co_await admin.fetch_cluster_status();
   }
-  co_await runtime.sleep_for(kEnforcementDelay);
-  for (const NodeStatus& status : cluster.nodes) {
-    if (status.applied_txid >= txid) continue;
-    fmt::print("{} has not confirmed the revocation. It applies it when it catches up.\n",
-               status.node.name);
-  }
-  co_return {};
 }
 
 // The files come last, because they could revoke this command's own credential.
@@ -111,7 +117,7 @@ Status revoke_credentials(const CredentialOptions& options) {
   }
   fmt::print("Revoked {} at txid {}.\n", options.name, *txid);
   return run_remote_task(config_path,
-                         [&](AdminClient& admin) { return report_missing_nodes(admin, *txid); });
+                         [&](AdminClient& admin) { return confirm_revocation(admin, *txid); });
 }
 
 Status list_credentials(const CredentialOptions& options) {
