@@ -132,14 +132,11 @@ Status run_copy_session(CopyArguments arguments, const CopyFunction& copy) {
   if (arguments.node_name.empty()) arguments.node_name = config.options.preferred_node;
   config.options.preferred_node = arguments.node_name;
   config.options.is_offline = arguments.is_offline;
-  config.options.is_writable = true;
-  config.options.uses_leases = false;
   EventLoop loop;
-  const auto network = QFS_TRY(create_client_network(loop, config));
-  const auto client = QFS_TRY(client::Client::create(loop, *network, config.options));
   TerminationSignal signal(loop);
-  Status status = loop.run_task(pin_and_copy(*client, signal, arguments, copy));
-  loop.run_task(client->close_session());
+  Status status = run_client_task(loop, std::move(config), [&](client::Client& client) {
+    return pin_and_copy(client, signal, arguments, copy);
+  });
   signal.raise_if_arrived();
   return status;
 }

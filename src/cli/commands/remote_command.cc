@@ -46,17 +46,21 @@ Status run_remote_task(const std::string& config_path,
   return loop.run_task(create_task(admin));
 }
 
-Status run_remote_task(const std::string& config_path,
+Status run_client_task(EventLoop& loop, client::ClientConfig config,
                        const std::function<Task<Status>(client::Client&)>& create_task) {
-  client::ClientConfig config = QFS_TRY(client::load_client_config(config_path));
   config.options.is_writable = true;
   config.options.uses_leases = false;
-  EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
   const auto client = QFS_TRY(client::Client::create(loop, *network, config.options));
   Status status = loop.run_task(create_task(*client));
   loop.run_task(client->close_session());
   return status;
+}
+
+Status run_remote_task(const std::string& config_path,
+                       const std::function<Task<Status>(client::Client&)>& create_task) {
+  EventLoop loop;
+  return run_client_task(loop, QFS_TRY(client::load_client_config(config_path)), create_task);
 }
 
 }  // namespace quorumfs::cli

@@ -21,6 +21,10 @@ Error add_path_to_error(const Error& error, std::string_view path);
 Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,
                                                        const client::ClientConfig& config);
 
+// Runs a task with a client that may write and takes no leases, and then closes its session.
+Status run_client_task(EventLoop& loop, client::ClientConfig config,
+                       const std::function<Task<Status>(client::Client&)>& create_task);
+
 // Both run a task on the real event loop, with the client configuration at `config_path`.
 Status run_remote_task(const std::string& config_path,
                        const std::function<Task<Status>(AdminClient&)>& create_task);

@@ -35,4 +35,14 @@ Task<Result<std::optional<TreeFile>>> DirectoryIndex::find_entry(const std::stri
   co_return entry;
 }
 
+Task<Result<std::vector<DirectoryMatcher::Match>>> DirectoryMatcher::read_page() {
+  if (!std::exchange(has_started_, true)) QFS_CO_TRY(co_await counterparts_.load_entries());
+  std::vector<Match> matches;
+  for (TreeFile& entry : QFS_CO_TRY(co_await tree_.read_directory(directory_, cursor_))) {
+    auto counterpart = QFS_CO_TRY(co_await counterparts_.find_entry(std::string(entry.get_name())));
+    matches.push_back({std::move(entry), std::move(counterpart)});
+  }
+  co_return matches;
+}
+
 }  // namespace quorumfs::cli

@@ -38,4 +38,27 @@ class DirectoryIndex {
   absl::flat_hash_map<std::string_view, const TreeFile*> entries_by_name_;
 };
 
+// Lists a directory page by page, and pairs each entry with the one of that name in another.
+class DirectoryMatcher {
+ public:
+  struct Match {
+    TreeFile entry;
+    std::optional<TreeFile> counterpart;
+  };
+
+  // `tree` and `directory` outlive this object.
+  DirectoryMatcher(FileTree& tree, const TreeFile& directory, DirectoryIndex counterparts)
+      : tree_(tree), directory_(directory), counterparts_(std::move(counterparts)) {}
+
+  bool is_finished() const { return cursor_.is_finished; }
+  Task<Result<std::vector<Match>>> read_page();
+
+ private:
+  FileTree& tree_;
+  const TreeFile& directory_;
+  DirectoryIndex counterparts_;
+  ListingCursor cursor_;
+  bool has_started_ = false;
+};
+
 }  // namespace quorumfs::cli

@@ -37,15 +37,14 @@ class ExtraEntryCopier {
 
  private:
   Task<Status> copy_entries(DirectoryPair pair) {
-    DirectoryIndex staged(tree_, pair.copy);
-    QFS_CO_TRY(co_await staged.load_entries());
+    DirectoryMatcher matcher(tree_, pair.source, {tree_, pair.copy});
     bool is_modified = false;
-    for (ListingCursor cursor; !cursor.is_finished;) {
-      for (TreeFile& entry : QFS_CO_TRY(co_await tree_.read_directory(pair.source, cursor))) {
+    while (!matcher.is_finished()) {
+      for (auto& [entry, copy] : QFS_CO_TRY(co_await matcher.read_page())) {
         QFS_CO_TRY(context_.status);
         const std::string name(entry.get_name());
         const bool is_directory = S_ISDIR(entry.attributes.mode);
-        if (std::optional<TreeFile> copy = QFS_CO_TRY(co_await staged.find_entry(name))) {
+        if (copy) {
           QFS_CO_TRY(queue_directory(pair, std::move(entry), std::move(*copy)));
           continue;
         }

@@ -24,14 +24,12 @@ Task<Status> remove_files(CopyContext& context, const DirectoryPair& pair,
 }
 
 Task<Status> remove_extra_entries(CopyContext& context, const DirectoryPair& pair) {
-  DirectoryIndex originals(context.source, pair.source);
-  QFS_CO_TRY(co_await originals.load_entries());
-  for (ListingCursor cursor; !cursor.is_finished;) {
+  DirectoryMatcher matcher(context.destination, pair.copy, {context.source, pair.source});
+  while (!matcher.is_finished()) {
     std::vector<TreeFile> directories;
     std::vector<TreeFile> files;
-    for (TreeFile& entry :
-         QFS_CO_TRY(co_await context.destination.read_directory(pair.copy, cursor))) {
-      if (QFS_CO_TRY(co_await originals.find_entry(std::string(entry.get_name())))) continue;
+    for (auto& [entry, original] : QFS_CO_TRY(co_await matcher.read_page())) {
+      if (original) continue;
       (S_ISDIR(entry.attributes.mode) ? directories : files).push_back(std::move(entry));
     }
     if (files.empty() && directories.empty()) continue;
