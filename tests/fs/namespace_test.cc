@@ -27,8 +27,7 @@ class NamespaceTest : public VolumeTest {
       std::vector<std::string> paths;
       const Inode file = QFS_TRY(reader.get_inode(inode));
       std::vector<Link> links = list_secondary_links(reader, file, file.link_count);
-      if (!file.is_orphan())
-        links.insert(std::ranges::lower_bound(links, file.primary_link), file.primary_link);
+      if (!file.is_orphan()) links.push_back(file.primary_link);
       paths.reserve(links.size());
       for (const Link& link : links) {
         paths.push_back(QFS_TRY(read_link_path(reader, link)).path);

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "simulation/client_fixture.h"
+#include "support/tree_walk.h"
 
 namespace quorumfs {
 namespace {
@@ -28,20 +29,6 @@ class SubtreeLeaseTest : public ClientFixture {
       }
     }
     return file;
-  }
-
-  // Like find(1) on a mount whose kernel checks permissions.
-  static Task<Status> walk_tree(Client& client, InodeId directory) {
-    client::ListingView view;
-    const DirectoryPage page =
-        QFS_CO_TRY(co_await client.read_directory({}, {.location = {directory}}, view));
-    for (const DirectoryEntry& entry : page.entries) {
-      QFS_CO_TRY(co_await client.get_attributes({}, directory));
-      const Attributes file = QFS_CO_TRY(co_await client.lookup({}, directory, entry.name));
-      QFS_CO_TRY(co_await client.get_attributes({}, file.inode));
-      if (S_ISDIR(file.mode)) QFS_CO_TRY(co_await walk_tree(client, file.inode));
-    }
-    co_return {};
   }
 
   void lease_tree(InodeId root) {
@@ -188,10 +175,14 @@ TEST_F(SubtreeLeaseTest, ADeadHolderAmongManyDelaysOnlyTheChangesOfTheSubtree) {
     machines.push_back(&cluster.add_client_machine());
     holders.push_back(cluster.create_client(*machines.back(), {}));
   }
+  const auto walk_top = [this](Client& client) -> Task<Status> {
+    QFS_CO_TRY(co_await walk_tree(client, top));
+    co_return {};
+  };
   for (int count = 0; count < 3; ++count) {
     std::vector<Task<Status>> walks;
     walks.reserve(holders.size());
-    for (const auto& holder : holders) walks.push_back(walk_tree(*holder, top));
+    for (const auto& holder : holders) walks.push_back(walk_top(*holder));
     ASSERT_TRUE(run_task(run_concurrently(std::move(walks))));
     simulation.run_for(50ms);
   }

@@ -8,7 +8,7 @@ add_executable(change_generator change_generator.cc)
 target_link_libraries(change_generator quorumfs_client)
 
 add_executable(lease_holders lease_holders.cc)
-target_link_libraries(lease_holders quorumfs_client)
+target_link_libraries(lease_holders quorumfs_client quorumfs_test_support)
 
 add_library(rename_calls MODULE rename_calls.cc)
 target_link_libraries(rename_calls PkgConfig::uring)

@@ -14,6 +14,7 @@ from pathlib import Path
 from harness import BINARY, Cluster, run_command
 from harness.command import Argument, CommandResult
 from harness.process import read_process_counter
+from mount_support import sum_metrics
 from snapshot_support import read_xattrs
 
 MIB = 1 << 20
@@ -53,15 +54,13 @@ def run_as_user(
 
 
 @contextlib.contextmanager
-def count_requests(cluster: Cluster) -> Iterator[dict[str, float]]:
+def count_requests(cluster: Cluster) -> Iterator[dict[str, int]]:
     """At the end, the result holds how many mutations and queries the nodes have received."""
 
-    def read_count(kind: str) -> float:
-        return sum(node.metrics[f"{kind}_total"] for node in cluster.get_statuses().values())
-
-    counts = {kind: read_count(kind) for kind in ["mutations", "queries"]}
+    counts = {kind: sum_metrics(cluster, f"{kind}_total") for kind in ["mutations", "queries"]}
     yield counts
-    counts.update({kind: read_count(kind) - count for kind, count in counts.items()})
+    for kind in counts:
+        counts[kind] = sum_metrics(cluster, f"{kind}_total") - counts[kind]
 
 
 @contextlib.contextmanager

@@ -6,11 +6,10 @@ import ctypes
 import fcntl
 import itertools
 import os
-import signal
 import struct
 import termios
 import threading
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container
 from pathlib import Path
 from typing import TypeVar
 
@@ -100,18 +99,6 @@ def replace_contents(descriptor: int, size: int) -> bytes:
 
 def mount_reader(cluster: Cluster, node_name: str, *options: str, has_fence: bool = True) -> Mount:
     return cluster.mount_node(node_name, *options, command_prefix=() if has_fence else DENY_FSOPEN)
-
-
-@contextlib.contextmanager
-def pause_daemon(mount: Mount) -> Iterator[None]:
-    pid = mount.get_daemon_pid()
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        stat_path = Path(f"/proc/{pid}/stat")
-        wait_until(lambda: ") T " in stat_path.read_text(), "the daemon has stopped")
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 def start_read(read: Callable[[], T]) -> concurrent.futures.Future[T]:

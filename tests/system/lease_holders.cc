@@ -1,7 +1,6 @@
 // Opens many strict sessions that each walk a tree until they have leased it, for
 // benchmarks/leased_build.py. It then prints a line, and keeps the sessions until stdin ends.
 #include <absl/strings/numbers.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -10,25 +9,12 @@
 #include "client/client.h"
 #include "client/client_config.h"
 #include "client/client_thread.h"
+#include "support/tree_walk.h"
 
 namespace quorumfs {
 namespace {
 
 using client::Client;
-
-// Returns the last file.
-Task<Result<InodeId>> walk_tree(Client& client, InodeId directory) {
-  client::ListingView view;
-  const DirectoryPage page =
-      QFS_CO_TRY(co_await client.read_directory({}, {.location = {directory}}, view));
-  InodeId last_file{};
-  for (const DirectoryEntry& entry : page.entries) {
-    const Attributes file = QFS_CO_TRY(co_await client.lookup({}, directory, entry.name));
-    last_file = file.inode;
-    if (S_ISDIR(file.mode)) last_file = QFS_CO_TRY(co_await walk_tree(client, file.inode));
-  }
-  co_return last_file;
-}
 
 // Only a session that uses its leases keeps renewing them.
 Task<> use_lease(Client& client, InodeId file) {

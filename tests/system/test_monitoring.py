@@ -11,7 +11,7 @@ import threading
 from pathlib import Path
 
 from harness import REPOSITORY_ROOT, Cluster, ClusterFactory, run_command, wait_until
-from mount_support import open_descriptor
+from mount_support import open_descriptor, sum_metrics
 
 
 def fetch_path(cluster: Cluster, node_name: str, path: str) -> tuple[int, str]:
@@ -36,10 +36,6 @@ def test_health_endpoint_fails_without_a_quorum(cluster: Cluster) -> None:
     wait_until(lambda: fetch_path(cluster, "master-1", "/health")[0] == 503, "/health fails")
 
 
-def sum_metric(cluster: Cluster, name: str) -> float:
-    return sum(node.metrics.get(name, 0) for node in cluster.get_statuses().values())
-
-
 def test_writes_to_a_full_volume_count_as_errors(start_cluster: ClusterFactory) -> None:
     capacity = 4 * 2**20
     cluster = start_cluster(capacity=capacity)
@@ -52,8 +48,8 @@ def test_writes_to_a_full_volume_count_as_errors(start_cluster: ClusterFactory) 
             except OSError as error:
                 assert error.errno == errno.ENOSPC
                 refused_count += 1
-    assert sum_metric(cluster, "mutation_errors_total") >= refused_count > 30
-    assert sum_metric(cluster, "written_bytes_total") <= 2 * capacity  # Allows for hedging.
+    assert sum_metrics(cluster, "mutation_errors_total") >= refused_count > 30
+    assert sum_metrics(cluster, "written_bytes_total") <= 2 * capacity  # Allows for hedging.
 
     def get_fill_ratio() -> float:
         metrics = cluster.get_statuses()["master-1"].metrics
@@ -65,14 +61,12 @@ def test_writes_to_a_full_volume_count_as_errors(start_cluster: ClusterFactory) 
 def test_requests_without_a_quorum_count_as_errors(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster(client_timeout="2s")
     cluster.kill_nodes("master-3", "master-4", "master-5")
-    served_count = sum_metric(cluster, "mutations_total") + sum_metric(cluster, "queries_total")
+    served_count = sum_metrics(cluster, "mutations_total", "queries_total")
     for command in ["snapshot create a", "snapshot list"]:
         assert cluster.run_client_command(*command.split(), check=False).returncode == 1
-    assert sum_metric(cluster, "mutations_total") + sum_metric(cluster, "queries_total") == (
-        served_count
-    )
-    assert sum_metric(cluster, "mutation_errors_total") > 0
-    assert sum_metric(cluster, "query_errors_total") > 0
+    assert sum_metrics(cluster, "mutations_total", "queries_total") == served_count
+    assert sum_metrics(cluster, "mutation_errors_total") > 0
+    assert sum_metrics(cluster, "query_errors_total") > 0
 
 
 def test_lag_is_unknown_without_a_quorum(cluster: Cluster) -> None:

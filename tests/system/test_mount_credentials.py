@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, run_command, wait_until
-from kernel_cache_support import pause_daemon, read_with_sendfile
+from harness import Cluster, pause_daemon, run_command, wait_until
+from kernel_cache_support import read_with_sendfile
 from mount_support import expect_errno, mount_in_pid_namespace, open_descriptor, switch_user
 from permission_support import (
     ALL_CAPABILITIES,

@@ -7,12 +7,11 @@ from collections.abc import Iterator
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, pause_daemon
 from harness.history.open_files import list_read_calls
 from harness.history.system_calls import has_io_uring
 from harness.load import Load, Recorder, run_checked_load
 from harness.network import RoutedCluster, get_client_host
-from kernel_cache_support import pause_daemon
 
 pytestmark = pytest.mark.slow
 

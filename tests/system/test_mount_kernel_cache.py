@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, run_command, wait_until
+from harness import Cluster, pause_daemon, run_command, wait_until
 from harness.mount import DENY_FSOPEN, Mount
 from kernel_cache_support import (
     MAX_FILE_SIZE,
@@ -22,7 +22,6 @@ from kernel_cache_support import (
     Reader,
     get_unread_byte_count,
     mount_reader,
-    pause_daemon,
     read_asynchronously,
     read_with_sendfile,
     read_with_splice,

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster, pause_daemon, wait_until
 from harness.mount import Mount
 from harness.network import RoutedCluster
 from harness.process import read_process_counter
@@ -22,7 +22,6 @@ from kernel_cache_support import (
     get_unread_byte_count,
     make_copier,
     mount_reader,
-    pause_daemon,
     read_asynchronously,
     read_with_sendfile,
     read_with_splice,

@@ -9,10 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, wait_until
+from harness import Cluster, ClusterFactory, pause_daemon, wait_until
 from harness.network import RoutedCluster, get_client_host
 from harness.tree_load import WORKLOAD, TreeLoad, run_tree_load
-from kernel_cache_support import pause_daemon
 from mount_support import sum_metrics
 
 pytestmark = [pytest.mark.slow, pytest.mark.needs_root]

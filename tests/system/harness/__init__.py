@@ -2,7 +2,7 @@
 
 from harness.cluster import Cluster, ClusterFactory, NodeStatus
 from harness.command import BINARY, REPOSITORY_ROOT, run_command, run_quorumfs
-from harness.mount import Mount
+from harness.mount import Mount, pause_daemon
 from harness.polling import wait_until
 
 __all__ = [
@@ -12,6 +12,7 @@ __all__ = [
     "ClusterFactory",
     "Mount",
     "NodeStatus",
+    "pause_daemon",
     "run_command",
     "run_quorumfs",
     "wait_until",

@@ -1,11 +1,10 @@
 """A client that is lost while it holds leases on what a benchmark uses."""
 
-import os
-import signal
 import subprocess
 import time
 
 from harness.cluster import Cluster
+from harness.mount import pause_daemon
 
 
 def lose_client(cluster: Cluster, master: str, seconds: float) -> None:
@@ -13,9 +12,5 @@ def lose_client(cluster: Cluster, master: str, seconds: float) -> None:
     mount = cluster.mount_node(master)
     command = ["find", *map(str, (mount.path / "bench").glob("run-*")), "-printf", "%s"]
     subprocess.run(command, capture_output=True, check=False)  # Files disappear meanwhile.
-    pid = mount.get_daemon_pid()
-    os.kill(pid, signal.SIGSTOP)
-    try:
+    with pause_daemon(mount):
         time.sleep(seconds)
-    finally:
-        os.kill(pid, signal.SIGCONT)

@@ -6,7 +6,7 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness.command import BINARY, run_command
@@ -119,3 +119,15 @@ class Mount:
         end_mount(self.path)
         self.daemon.kill()  # It may be the command prefix.
         self.daemon.wait()
+
+
+@contextlib.contextmanager
+def pause_daemon(mount: Mount) -> Iterator[None]:
+    pid = mount.get_daemon_pid()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        stat_path = Path(f"/proc/{pid}/stat")
+        wait_until(lambda: ") T " in stat_path.read_text(), "the daemon has stopped")
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
