@@ -145,6 +145,29 @@ def test_finalize_waits_for_every_master(golden_cluster: Cluster) -> None:
     assert not get_upgrade_status(cluster)["is_finalized"]
 
 
+def test_only_the_deletions_of_sync_and_rm_need_finalization(
+    golden_cluster: Cluster, scratch_directory: Path
+) -> None:
+    cluster = golden_cluster
+    cluster.start_all_nodes()
+    source = scratch_directory / "source"
+    source.mkdir()
+    (source / "file").write_text("contents")
+    cluster.run_client_command("sync", source, "quorumfs:/in-place")
+    cluster.run_client_command("sync", "--atomic", source, "quorumfs:/atomic")
+    (source / "file").unlink()
+    commands = [["sync", "--delete", str(source), "quorumfs:/in-place"], ["rm", "/atomic/file"]]
+    for command in commands:
+        result = cluster.run_client_command(*command, check=False)
+        assert result.returncode == 1 and "upgrade finalize" in result.stderr
+
+    cluster.run_client_command("upgrade", "finalize")
+    for command in commands:
+        cluster.run_client_command(*command)
+    root = cluster.mount_node().path
+    assert os.listdir(root / "in-place") == os.listdir(root / "atomic") == []
+
+
 def test_new_cluster_needs_no_finalization(start_cluster: ClusterFactory) -> None:
     assert get_upgrade_status(start_cluster(masters=1, slaves=0, caches=0))["is_finalized"]
 
