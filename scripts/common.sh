@@ -41,3 +41,11 @@ configure_build() {
 build_targets() {
   ninja -j "$(nproc)" -C "$@"
 }
+
+# build_preset PRESET [TARGET...]: see CMakePresets.json.
+build_preset() {
+  local directory=build-$1
+  [[ $1 != default ]] || directory=build
+  configure_build "$directory" --preset "$1"
+  build_targets "$directory" "${@:2}"
+}
