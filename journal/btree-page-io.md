@@ -1,7 +1,7 @@
 # A tree larger than its page cache
 
 **Problem.** 16 million files gave 51% to 59% of the throughput of 250,000. With a 16 MiB cache, populating
-made 4,800 files/s. [docs/sizing.md](../docs/sizing.md) has the current figures. Those below are single runs of
+made 4,800 files/s. [scale-runs.md](scale-runs.md) has the current figures. Those below are single runs of
 five masters on a machine with a load average of about 70 and a shared disk, so they are counts where possible.
 
 ## Reads
@@ -77,7 +77,7 @@ exclusive inode lock. Above 64 MiB the page file therefore grows by `ftruncate`,
 | `4a32a48` | 3.3, 1,008, 1,199 | 4.6, 377, 412 |
 | `a797fe2` | 1.1, 7.0, 81 | 1.9, 8.6, 72 |
 
-The curve of tree sizes in docs/sizing.md is from `a797fe2` too. 25 million files reach 62% of the throughput of
+The curve of tree sizes in [scale-runs.md](scale-runs.md) is from `a797fe2` too. 25 million files reach 62% of the throughput of
 250,000, with 0.36 page reads per operation: 39,500 a second on the one disk of the five masters. That is 0.58 per
 read of an asset, against the model's 0.34. The probable cause is that the model starts with every binding cached,
 while a run of 24 s visits most directories for the first time. Not tried: caching the binding of a new directory,

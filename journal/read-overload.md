@@ -24,7 +24,7 @@ time and not requests, because a busy client with a frozen cache needs thousands
 
 ## On 146 machines
 
-The load is that of [docs/sizing.md](../docs/sizing.md), but one machine polled the others for the lag. Single runs. Each letter is another set of machines, so
+The load is that of [scale-runs.md](scale-runs.md), but one machine polled the others for the lag. Single runs. Each letter is another set of machines, so
 compare only within it. The old client is `4a32a48`; on set A it was slow at 50,000 ops/s, but did not time out.
 
 | Set | Change | 50,000 ops/s: queries on masters in 10 s; mutation p50; lag p99 | Fetch: errors; master reads per chunk |

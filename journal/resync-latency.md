@@ -2,7 +2,7 @@
 
 **Problem.** With five masters on one disk and 20,000 ops/s, a resync raised foreground p99 4.5 to 10 times, and a log
 replay raised it to 37 ms. The target is twice. Each p99 below is the median of the p99 values of 100 ms intervals, with
-4 million files. [docs/sizing.md](../docs/sizing.md) has the current figures.
+4 million files. [scale-runs.md](scale-runs.md) has the current figures.
 
 ## Cause
 

@@ -107,7 +107,7 @@ records would remove the key lists, but change the page format and the inheritan
 
 ## The largest tree
 
-The figures for 25 million files in docs/sizing.md are single runs of `2e554bd`. The load lasted 30 to 110 s, always
+The figures for 25 million files in [scale-runs.md](scale-runs.md) are single runs of `2e554bd`. The load lasted 30 to 110 s, always
 longer than the return. Before the limit on queued page I/O, clustered changes took 14.7 s and raised p99 from 2.7 to 28 ms.
 
 For spread changes the stage of the missed snapshot took 21 s. No request named the target meanwhile, so its

@@ -1,6 +1,6 @@
 # What bends at scale
 
-[docs/sizing.md](../docs/sizing.md) has the figures. The tree sizes and the log replay were measured before
+[scale-runs.md](scale-runs.md) has the figures. The tree sizes and the log replay were measured before
 the second round of [apply-speed.md](apply-speed.md), and the next two sections at `315c390`. The later sections name their commits.
 
 ## What held

@@ -158,7 +158,7 @@ None is built.
 ## After the kernel cached names again
 
 With [grants](metadata-grants.md), 14 mounts complete 20,000 ops/s again on Linux 6.18, but the slowest operation takes 400 to 440 ms against 63 to 67 for `c021cf0`
-([all runs](../docs/performance.md)). A log of the subscriptions shows one cause. Each grant holds its inode in the view, so after a change of node the view
+([all runs](performance-runs.md)). A log of the subscriptions shows one cause. Each grant holds its inode in the view, so after a change of node the view
 cannot move until all watches have been sent again. The busiest mount had 20,000, and each request of 4,096 took 36 to 58 ms. A writer's
 subscription also changes between its cache and a master without any fault, as often as every 5 s.
 

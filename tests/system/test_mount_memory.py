@@ -13,7 +13,7 @@ pytestmark = pytest.mark.slow
 
 MIB = 1 << 20
 MEMORY_LIMIT = 64 * MIB
-MAX_FIXED_MEMORY = 64 * MIB  # Code, threads and connections; see docs/posix.md.
+MAX_FIXED_MEMORY = 64 * MIB  # Code, threads and connections; see docs/caching.md.
 
 
 @pytest.fixture
