@@ -187,10 +187,14 @@ Task<> KernelModel::raise_all_sizes(std::vector<uint64_t> node_ids, uint64_t siz
   co_await daemon_.sleep_for(kMaxWakeUpTime);
 }
 
-Task<Result<uint64_t>> KernelModel::refresh_size(uint64_t node_id, mount::FileUser /*user*/) {
+Task<Result<uint64_t>> KernelModel::refresh_size(uint64_t node_id, mount::FileUser user) {
   const Future<Status> outcome;
   tasks_.spawn(run_refresh(get_inode(node_id), outcome));
   QFS_CO_TRY(co_await outcome);
+  co_return co_await read_size(node_id, user);
+}
+
+Task<Result<uint64_t>> KernelModel::read_size(uint64_t node_id, mount::FileUser /*user*/) {
   discard_replies(node_id);
   const uint64_t size = get_inode(node_id).size;
   co_await daemon_.sleep_for(kMaxWakeUpTime);

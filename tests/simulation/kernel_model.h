@@ -108,6 +108,7 @@ class KernelModel final : public mount::Kernel {
   Task<> drop_all_pages(std::vector<uint64_t> node_ids) override;
   Task<> raise_all_sizes(std::vector<uint64_t> node_ids, uint64_t size) override;
   Task<Result<uint64_t>> refresh_size(uint64_t node_id, mount::FileUser user) override;
+  Task<Result<uint64_t>> read_size(uint64_t node_id, mount::FileUser user) override;
   void start_seek(uint64_t node_id, mount::FileUser user, Callback on_finished) override;
   mount::ReplyState check_reply(mount::SentReply& reply) override;
   mount::ThreadRole get_thread_role(pid_t thread_id) const override;

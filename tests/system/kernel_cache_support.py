@@ -15,6 +15,7 @@ from typing import TypeVar
 
 from harness import Cluster, wait_until
 from harness.mount import DENY_FSOPEN, Mount
+from mount_support import mount_in_pid_namespace
 
 T = TypeVar("T")
 Reader = Callable[[int], bytes]
@@ -25,6 +26,7 @@ SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = range(206, 210)
 READ_CALL_NUMBERS = {str(number) for number in (40, 275, 326, SYS_IO_SUBMIT, SYS_IO_GETEVENTS)}
 # Successive sizes of one file: equal, larger and smaller, within a page and across pages.
 REPLACEMENT_SIZES = (3, 3, 6, 0, 2, 300_000, 300_000, 4096, 700_000, 1)
+MOUNT_KINDS = ["fence", "no_fence", "pid_namespace", "pid_namespace_no_fence"]
 
 
 def read_with_sendfile(descriptor: int) -> bytes:
@@ -99,6 +101,15 @@ def replace_contents(descriptor: int, size: int) -> bytes:
 
 def mount_reader(cluster: Cluster, node_name: str, *options: str, has_fence: bool = True) -> Mount:
     return cluster.mount_node(node_name, *options, command_prefix=() if has_fence else DENY_FSOPEN)
+
+
+def mount_kind(cluster: Cluster, kind: str) -> Path:
+    if kind == "pid_namespace":
+        return mount_in_pid_namespace(cluster, "master-2")
+    if kind == "pid_namespace_no_fence":
+        prefix = ("unshare", "--pid", "--kill-child", *DENY_FSOPEN)
+        return cluster.mount_node("master-2", command_prefix=prefix).path
+    return mount_reader(cluster, "master-2", has_fence=kind == "fence").path
 
 
 def start_read(read: Callable[[], T]) -> concurrent.futures.Future[T]:

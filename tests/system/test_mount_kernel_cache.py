@@ -15,12 +15,14 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, pause_daemon, run_command, wait_until
-from harness.mount import DENY_FSOPEN, Mount
+from harness.mount import Mount
 from kernel_cache_support import (
     MAX_FILE_SIZE,
+    MOUNT_KINDS,
     REPLACEMENT_SIZES,
     Reader,
     get_unread_byte_count,
+    mount_kind,
     mount_reader,
     read_asynchronously,
     read_with_sendfile,
@@ -34,17 +36,6 @@ from mount_support import (
     open_descriptor,
     run_during_calls,
 )
-
-MOUNT_KINDS = ["fence", "no_fence", "pid_namespace", "pid_namespace_no_fence"]
-
-
-def mount_kind(cluster: Cluster, kind: str) -> Path:
-    if kind == "pid_namespace":
-        return mount_in_pid_namespace(cluster, "master-2")
-    if kind == "pid_namespace_no_fence":
-        prefix = ("unshare", "--pid", "--kill-child", *DENY_FSOPEN)
-        return cluster.mount_node("master-2", command_prefix=prefix).path
-    return mount_reader(cluster, "master-2", has_fence=kind == "fence").path
 
 
 @contextlib.contextmanager

@@ -172,7 +172,10 @@ void CacheOwner::record_appender(const Upcall& upcall) {
 }
 
 void CacheOwner::record_lock_holder(uint64_t node_id) {
-  if (const auto inode = find_inode(node_id)) inode->record_lock_holder();
+  if (const auto inode = find_inode(node_id)) {
+    inode->end_rollback();
+    inode->record_lock_holder();
+  }
 }
 
 void CacheOwner::record_handle_use(uint64_t node_id, uint64_t handle) {
@@ -182,7 +185,7 @@ void CacheOwner::record_handle_use(uint64_t node_id, uint64_t handle) {
 // A seeker also asks for the attributes to check its permission, and may then wait for the lock.
 Task<Result<Attributes>> CacheOwner::answer_own_thread(const Upcall& upcall, bool seeks_end) {
   const auto inode = find_inode(upcall.node_id);
-  if (inode && seeks_end) inode->record_lock_holder();
+  if (seeks_end) record_lock_holder(upcall.node_id);
   if (inode && (seeks_end || get_thread_role(upcall.thread_id) == ThreadRole::refresher)) {
     co_return co_await inode->answer_refresh(upcall.thread_id);
   }

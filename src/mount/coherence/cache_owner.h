@@ -97,6 +97,10 @@ class CacheOwner final : public client::ExternalCache {
   Task<Status> write_file(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data,
                           bool appends, bool may_buffer);
 
+  // True if a truncation to `size` may be the kernel's own after a failed write, which would remove
+  // other hosts' data. It must then change nothing.
+  bool may_be_rollback(uint64_t node_id, uint64_t size) const;
+
   // Answers the write-back of mapped pages. A failure is reported by take_write_status.
   Task<> write_pages(uint64_t node_id, client::FileHandle& file, uint64_t offset, Buffer data);
   Status take_write_status(uint64_t node_id);
@@ -159,6 +163,8 @@ class CacheOwner final : public client::ExternalCache {
                        bool changes_contents);
   static Task<> update_inodes(Inodes inodes);
   Task<Status> finish_buffered_write(MutationResult result);
+  Task<Status> run_write(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data, bool appends,
+                         bool may_buffer);
   Task<Status> refuse_inflated_offset(const Upcall& upcall, InodeId file);
   Task<Result<MutationResult>> commit_attributes(uint64_t node_id, InodeId file, bool truncates,
                                                  Task<Result<MutationResult>> mutation);

@@ -58,7 +58,7 @@ Task<Status> CacheOwner::finish_buffered_write(MutationResult result) {
 Task<Status> CacheOwner::refuse_inflated_offset(const Upcall& upcall, InodeId file) {
   Upcall seek{upcall.node_id, upcall.thread_id};
   const Result<Attributes> attributes = co_await get_attributes(seek, file, /*seeks_end=*/true);
-  record_lock_holder(upcall.node_id);  // No lseek follows.
+  find_inode(upcall.node_id)->record_lock_holder();  // No lseek follows.
   if (attributes.has_error(ErrorCode::timeout)) {
     co_return make_error(ErrorCode::no_quorum, "the write was not sent: {}", attributes.error());
   }
@@ -67,6 +67,20 @@ Task<Status> CacheOwner::refuse_inflated_offset(const Upcall& upcall, InodeId fi
 
 Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data,
                                     bool appends, bool may_buffer) {
+  Status status = file.write_status;
+  if (status)
+    status = co_await run_write(upcall, file, offset, std::move(data), appends, may_buffer);
+  if (!status) co_await find_inode(upcall.node_id)->expect_rollback(upcall.thread_id);
+  co_return status;
+}
+
+bool CacheOwner::may_be_rollback(uint64_t node_id, uint64_t size) const {
+  const auto inode = find_inode(node_id);
+  return inode && inode->may_be_rollback(size);
+}
+
+Task<Status> CacheOwner::run_write(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data,
+                                   bool appends, bool may_buffer) {
   const auto inode = find_inode(upcall.node_id);
   context_.replies.record_request(upcall.thread_id);
   inode->record_lock_holder(/*is_exclusive=*/appends);

@@ -104,6 +104,15 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // for each write.
   bool take_inflated_offset(uint64_t offset, bool appends);
 
+  // After a failed asynchronous write past its size, the kernel truncates the file to that size
+  // before it unlocks the inode. The SETATTR looks like that of an ftruncate. Call the first before
+  // the reply to each failed WRITE, and the second for each other holder of the inode's lock.
+  Task<> expect_rollback(pid_t thread_id);
+  void end_rollback();
+  bool may_be_rollback(uint64_t size) const {
+    return min_rollback_size_ && size >= *min_rollback_size_ && size <= max_rollback_size_;
+  }
+
   // True if a reply with `size` changes nothing.
   bool has_exact_size(uint64_t size);
 
@@ -236,6 +245,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Of the sizes that were sent since a refresh began.
   uint64_t min_size_in_refresh_ = 0;
   uint64_t max_size_in_refresh_ = 0;
+  // Of the sizes that the kernel may have had since a write failed.
+  std::optional<uint64_t> min_rollback_size_;
+  uint64_t max_rollback_size_ = 0;
   LateReplies late_replies_;
   bool has_anonymous_callers_ = false;
   PageOrigin page_origin_;

@@ -19,10 +19,12 @@ constexpr Duration kMaxFenceQueueTime = 500ms;
 void CachedInode::widen_bounds(uint64_t size) {
   min_size_ = std::min(min_size_, size);
   min_size_in_refresh_ = std::min(min_size_in_refresh_, size);
+  if (min_rollback_size_) min_rollback_size_ = std::min(*min_rollback_size_, size);
   raise_max_size(size);
 }
 
 void CachedInode::raise_max_size(uint64_t size) {
+  max_rollback_size_ = std::max(max_rollback_size_, size);
   max_size_ = std::max(max_size_, size);
   max_size_in_refresh_ = std::max(max_size_in_refresh_, size);
   was_inflated_ |= size >= kInflatedSize;
@@ -40,6 +42,24 @@ bool CachedInode::take_inflated_offset(uint64_t offset, bool appends) {
   const bool may_be_inflated = appends || was_inflated_ || max_size_ == kInflatedSize;
   if (max_size_ < kInflatedSize) was_inflated_ = false;
   return may_be_inflated && offset >= kInflatedSize;
+}
+
+// `min_size_` counts the other requests of the same call, which the kernel does not apply.
+Task<> CachedInode::expect_rollback(pid_t thread_id) {
+  const FileUser user{thread_id, to_underlying(version_.attributes.inode)};
+  const bool is_first_failure = !min_rollback_size_;
+  if (is_first_failure) max_rollback_size_ = max_size_;
+  min_rollback_size_ = std::min(min_rollback_size_.value_or(UINT64_MAX), min_size_);
+  const Result<uint64_t> size = co_await context_.kernel.read_size(node_id_, user);
+  widen_bounds(size ? *size : 0);
+  // Its GETATTR follows any rollback.
+  if (is_first_failure) context_.kernel.start_seek(node_id_, user, [] {});
+}
+
+void CachedInode::end_rollback() {
+  if (!min_rollback_size_) return;
+  min_size_ = std::min(min_size_, *std::exchange(min_rollback_size_, std::nullopt));
+  start_update();
 }
 
 bool CachedInode::has_exact_size(uint64_t size) {

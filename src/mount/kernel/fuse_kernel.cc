@@ -130,7 +130,7 @@ Result<std::vector<FileDescriptor>> open_by_name(const FileDescriptor& root, uin
   return files;
 }
 
-Result<uint64_t> read_size(const FileDescriptor& file, int flags) {
+Result<uint64_t> stat_size(const FileDescriptor& file, int flags) {
   struct statx attributes{};
   if (statx(file.get(), "", AT_EMPTY_PATH | flags, STATX_SIZE, &attributes) != 0) {
     return make_system_error(errno, "statx failed");
@@ -245,25 +245,34 @@ Result<std::vector<FileDescriptor>> FuseKernel::open_files(int device, uint64_t 
   return open_by_name(*root, node_id, flags);
 }
 
-Task<Result<uint64_t>> FuseKernel::refresh_size(uint64_t node_id, FileUser user) {
-  const auto make_job = [&](bool requests_attributes) {
-    return [=, this](int device, absl::FunctionRef<void()> start_watching) -> Result<uint64_t> {
-      const RoleScope role(*this, ThreadRole::refresher);
-      uint64_t size = 0;
-      const std::vector<FileDescriptor> files = QFS_TRY(open_files(device, node_id, user, O_PATH));
-      start_watching();
-      for (const FileDescriptor& file : files) {
-        if (requests_attributes) QFS_TRY(read_size(file, AT_STATX_FORCE_SYNC));
-        invalidate_attributes(device, node_id);
-        size = std::max(size, QFS_TRY(read_size(file, AT_STATX_DONT_SYNC)));
-      }
-      return size;
-    };
+FuseKernel::Job FuseKernel::make_size_job(uint64_t node_id, FileUser user,
+                                          bool requests_attributes) {
+  return [=, this](int device, absl::FunctionRef<void()> start_watching) -> Result<uint64_t> {
+    const RoleScope role(*this, ThreadRole::refresher);
+    uint64_t size = 0;
+    const std::vector<FileDescriptor> files = QFS_TRY(open_files(device, node_id, user, O_PATH));
+    start_watching();
+    for (const FileDescriptor& file : files) {
+      if (requests_attributes) QFS_TRY(stat_size(file, AT_STATX_FORCE_SYNC));
+      invalidate_attributes(device, node_id);
+      size = std::max(size, QFS_TRY(stat_size(file, AT_STATX_DONT_SYNC)));
+    }
+    return size;
   };
+}
+
+Task<Result<uint64_t>> FuseKernel::refresh_size(uint64_t node_id, FileUser user) {
+  const Result<uint64_t> size = co_await run_until_blocked(make_size_job(node_id, user, true));
   // After it has changed the size, the kernel waits for the file's locked pages.
-  Result<uint64_t> size = co_await run_until_blocked(make_job(true));
-  while (size.has_error(ErrorCode::would_block)) size = co_await run_until_blocked(make_job(false));
+  if (size.has_error(ErrorCode::would_block)) co_return co_await read_size(node_id, user);
   co_return size;
+}
+
+Task<Result<uint64_t>> FuseKernel::read_size(uint64_t node_id, FileUser user) {
+  while (true) {
+    Result<uint64_t> size = co_await run_until_blocked(make_size_job(node_id, user, false));
+    if (!size.has_error(ErrorCode::would_block)) co_return size;
+  }
 }
 
 // FuseSession answers the open at once, and keeps the pages.

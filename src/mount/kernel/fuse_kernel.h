@@ -29,6 +29,7 @@ class FuseKernel final : public Kernel {
   Task<> drop_all_pages(std::vector<uint64_t> node_ids) override;
   Task<> raise_all_sizes(std::vector<uint64_t> node_ids, uint64_t size) override;
   Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) override;
+  Task<Result<uint64_t>> read_size(uint64_t node_id, FileUser user) override;
   void start_seek(uint64_t node_id, FileUser user, Callback on_finished) override;
   ReplyState check_reply(SentReply& reply) override;
   ThreadRole get_thread_role(pid_t thread_id) const override;
@@ -46,6 +47,9 @@ class FuseKernel final : public Kernel {
   // Returns descriptors of the kernel's inode, and perhaps of its aliases. It runs in a job.
   Result<std::vector<FileDescriptor>> open_files(int device, uint64_t node_id, FileUser user,
                                                  int flags);
+
+  // Returns the job of read_size, or of refresh_size if it `requests_attributes`.
+  Job make_size_job(uint64_t node_id, FileUser user, bool requests_attributes);
 
   Task<> visit_nodes(std::vector<uint64_t> node_ids,
                      std::function<void(int device, uint64_t node_id)> action);

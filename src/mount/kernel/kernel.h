@@ -106,6 +106,9 @@ class Kernel {
   // or else opens the file through the mount point. Fails with io_error if it can do neither.
   virtual Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) = 0;
 
+  // Returns the kernel's size without a GETATTR. It gets a descriptor as refresh_size does.
+  virtual Task<Result<uint64_t>> read_size(uint64_t node_id, FileUser user) = 0;
+
   // Starts an lseek(SEEK_END), whose GETATTR holds the inode's lock. It does nothing if it gets no
   // descriptor as refresh_size does, or if the kernel has applied no reply to the inode yet.
   virtual void start_seek(uint64_t node_id, FileUser user, Callback on_finished) = 0;

@@ -1,3 +1,4 @@
+#include "client/routing/query_answer.h"
 #include "io/posix_time.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
@@ -20,6 +21,20 @@ operation::SetAttributes make_update(const Node& node, const struct stat& values
   if (has_field(FUSE_SET_ATTR_ATIME_NOW)) update.access_time = operation::CurrentTime{};
   if (has_field(FUSE_SET_ATTR_MTIME_NOW)) update.modify_time = operation::CurrentTime{};
   return update;
+}
+
+// Takes the place of a truncation to `size`, and fails unless the file already has that size. The
+// empty change is ordered after any write whose outcome is unknown.
+Task<Result<MutationResult>> confirm_size(client::Client& client, client::FileHandle& file,
+                                          uint64_t size) {
+  const operation::SetAttributes empty_update{.location = file.get_location()};
+  const MutationResult result = QFS_CO_TRY(co_await client.mutate_file(file, empty_update));
+  const uint64_t file_size = QFS_CO_TRY(client::get_result_attributes(result)).size;
+  if (file_size == size) co_return result;
+  co_return make_error(ErrorCode::io_error,
+                       "refused a truncation to the kernel's cached size after a failed write: "
+                       "size={} file_size={}",
+                       size, file_size);
 }
 
 }  // namespace
@@ -58,9 +73,11 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                                            fuse_file_info info) {
   operation::SetAttributes update = make_update(request.node, values, field_mask);
   update.is_open = update.size && info.fh != 0;
-  auto mutation = update.is_open
-                      ? request.mount.client.mutate_file(request.get_file_handle(info), update)
-                      : request.run_mutation(update);
+  client::Client& client = request.mount.client;
+  auto mutation = !update.is_open ? request.run_mutation(update)
+                  : request.mount.cache.may_be_rollback(request.upcall.node_id, *update.size)
+                      ? confirm_size(client, request.get_file_handle(info), *update.size)
+                      : client.mutate_file(request.get_file_handle(info), update);
   const Attributes attributes = QFS_CO_TRY(co_await request.mount.cache.change_attributes(
       request.upcall, request.node.inode, update.size.has_value(), std::move(mutation)));
   co_return make_attribute_reply(request, attributes);

@@ -29,7 +29,6 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
     co_await cache.write_pages(request.upcall.node_id, *file.handle, offset, std::move(bytes));
     co_return fuse_write_out{size};
   }
-  QFS_CO_TRY(Status(file.write_status));
   const bool may_buffer = request.mount.buffers_writes && (info.flags & (O_DSYNC | O_DIRECT)) == 0;
   QFS_CO_TRY(co_await cache.write_file(request.upcall, file, offset, std::move(bytes),
                                        /*appends=*/(info.flags & O_APPEND) != 0, may_buffer));
