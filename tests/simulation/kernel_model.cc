@@ -7,7 +7,6 @@ constexpr double kStarvationProbability = 0.1;
 constexpr Duration kMaxStarvationTime = 60ms;
 constexpr double kLongStarvationProbability = 0.002;
 constexpr Duration kMaxLongStarvationTime = 4s;
-constexpr Duration kStarvationStep = 10ms;
 constexpr Duration kBlockedThreadTime = 3ms;  // After it, the daemon takes a thread for blocked.
 constexpr Duration kMaxWakeUpTime = 200us;
 
@@ -33,6 +32,14 @@ void KernelModel::set_waiting(pid_t thread_id, bool is_waiting) {
   }
 }
 
+void KernelModel::set_blocked(pid_t thread_id, bool is_blocked) {
+  if (is_blocked) {
+    blocked_threads_.insert(thread_id);
+  } else {
+    blocked_threads_.erase(thread_id);
+  }
+}
+
 Task<> KernelModel::wait_for_core() {
   if (const auto delay = std::exchange(next_wake_up_delay_, std::nullopt)) {
     co_await runtime_.sleep_for(*delay);
@@ -40,11 +47,7 @@ Task<> KernelModel::wait_for_core() {
   }
   Random& random = runtime_.get_random();
   if (has_long_starvation_ && random.draw_bool(kLongStarvationProbability)) {
-    const MonotonicTime end =
-        runtime_.get_time() + random.draw_duration(0us, kMaxLongStarvationTime);
-    while (runtime_.get_time() < end && requests_.may_starve_caller()) {
-      co_await runtime_.sleep_for(kStarvationStep);
-    }
+    co_await runtime_.sleep_for(random.draw_duration(0us, kMaxLongStarvationTime));
     co_return;
   }
   const bool is_starved = starves_threads_ && random.draw_bool(kStarvationProbability);
@@ -63,13 +66,16 @@ void KernelModel::set_size(Inode& inode, uint64_t size) {
   inode.size = size;
 }
 
-Task<> KernelModel::apply_fetched_size(Inode& inode, uint64_t size, uint64_t sampled_version) {
+Task<> KernelModel::apply_fetched_size(Inode& inode, uint64_t size, uint64_t sampled_version,
+                                       pid_t thread_id) {
   if (inode.attribute_version > sampled_version || inode.is_truncating) co_return;
   const uint64_t old_size = inode.has_attributes ? inode.size : size;
   set_size(inode, size);
   if (size == old_size) co_return;
+  set_blocked(thread_id, blocks_truncations_);
   co_await wait_before_truncation();
   co_await clear_pages(inode, {size, UINT64_MAX});
+  set_blocked(thread_id, false);
 }
 
 Task<> KernelModel::apply_assigned_size(Inode& inode, uint64_t size) {
@@ -209,7 +215,7 @@ Task<> KernelModel::run_refresh(Inode& inode, Future<Status> outcome) {
   const Result<uint64_t> size = co_await requests_.get_size(inode, thread_id, /*seeks_end=*/false);
   daemon_.post_event(kMaxWakeUpTime,
                      [outcome, size] { outcome.set_value(size ? Status() : size.error()); });
-  if (size) co_await apply_fetched_size(inode, *size, sampled_version);
+  if (size) co_await apply_fetched_size(inode, *size, sampled_version, thread_id);
   own_threads_.erase(thread_id);
 }
 
@@ -224,7 +230,7 @@ Task<> KernelModel::run_seek(Inode& inode, Callback on_finished) {
     own_threads_[thread_id] = mount::ThreadRole::seeker;
     const uint64_t sampled_version = attribute_version_;
     const Result<uint64_t> size = co_await requests_.get_size(inode, thread_id, /*seeks_end=*/true);
-    if (size) co_await apply_fetched_size(inode, *size, sampled_version);
+    if (size) co_await apply_fetched_size(inode, *size, sampled_version, thread_id);
     own_threads_.erase(thread_id);
   }
   daemon_.post_event(kMaxWakeUpTime, std::move(on_finished));
@@ -237,9 +243,11 @@ mount::ThreadRole KernelModel::get_thread_role(pid_t thread_id) const {
 
 mount::ReplyState KernelModel::check_reply(mount::SentReply& reply) {
   if (reply.thread_id == mount::kAnonymousThreadId) return mount::ReplyState::unobservable;
+  if (!*reply.is_written) return mount::ReplyState::pending;
+  if (blocked_threads_.contains(reply.thread_id)) return mount::ReplyState::blocked;
   const bool is_idle =
       !threads_.contains(reply.thread_id) || waiting_threads_.contains(reply.thread_id);
-  return is_idle && *reply.is_written ? mount::ReplyState::applied : mount::ReplyState::pending;
+  return is_idle ? mount::ReplyState::applied : mount::ReplyState::pending;
 }
 
 Task<mount::ReadCall> KernelModel::classify_call(pid_t thread_id) {

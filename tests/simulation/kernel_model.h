@@ -16,8 +16,7 @@ namespace quorumfs {
 //   the size of a GETATTR, or of a short READ, if the inode's counter has passed that sample.
 // - Each reply is applied by its caller, after a delay without a bound.
 // - After a change of the size, and another such delay, the caller zeroes or removes the pages
-// beyond
-//   it, dirty or not.
+//   beyond it, dirty or not. It may be blocked on a lock meanwhile.
 // - A READ holds the locks of its pages, and a drop of pages waits for them in ascending order.
 // - A drop writes a dirty page back first, which a truncation holds back until its reply.
 //
@@ -49,8 +48,6 @@ class KernelModel final : public mount::Kernel {
   struct Requests {
     std::function<Task<>(Inode&, uint64_t offset, std::string data)> write_page;
     std::function<Task<Result<uint64_t>>(Inode&, pid_t thread_id, bool seeks_end)> get_size;
-    // False while the daemon cannot bound the delay of a caller: see docs/posix.md.
-    std::function<bool()> may_starve_caller;
   };
 
   struct Options {
@@ -73,6 +70,7 @@ class KernelModel final : public mount::Kernel {
   // Returns the ID under which the daemon sees a new thread, which must end with finish_thread.
   pid_t start_thread(mount::ReadCall call);
   void set_waiting(pid_t thread_id, bool is_waiting);  // For the reply to a request.
+  void set_blocked(pid_t thread_id, bool is_blocked);  // On a lock of the kernel.
   void finish_thread(pid_t thread_id) { threads_.erase(thread_id); }
 
   // Usually short, but a thread can wait for a core for several commits, or several lease terms.
@@ -83,6 +81,9 @@ class KernelModel final : public mount::Kernel {
   void delay_next_wake_up(Duration delay) { next_wake_up_delay_ = delay; }
   void delay_next_truncation(Duration delay) { next_truncation_delay_ = delay; }
 
+  // Makes each caller wait for a lock between a change of a size and that of the pages.
+  void block_truncations() { blocks_truncations_ = true; }
+
   // Makes all other waits for a core short.
   void disable_starvation() { starves_threads_ = has_long_starvation_ = false; }
 
@@ -92,7 +93,7 @@ class KernelModel final : public mount::Kernel {
   // Sets the size as the reply to a CREATE does. The others go on to the pages, as after a GETATTR
   // that began at `sampled_version` and after a SETATTR.
   void set_size(Inode& inode, uint64_t size);
-  Task<> apply_fetched_size(Inode& inode, uint64_t size, uint64_t sampled_version);
+  Task<> apply_fetched_size(Inode& inode, uint64_t size, uint64_t sampled_version, pid_t thread_id);
   Task<> apply_assigned_size(Inode& inode, uint64_t size);
   void extend_size(Inode& inode, uint64_t size);
   void apply_short_read(Inode& inode, uint64_t size, uint64_t sampled_version);
@@ -131,10 +132,12 @@ class KernelModel final : public mount::Kernel {
   uint64_t attribute_version_ = 0;
   std::map<pid_t, mount::ReadCall> threads_;  // Those in a system call.
   std::set<pid_t> waiting_threads_;
+  std::set<pid_t> blocked_threads_;
   std::map<pid_t, mount::ThreadRole> own_threads_;
   pid_t last_thread_id_ = 0;
   std::optional<Duration> next_truncation_delay_;
   std::optional<Duration> next_wake_up_delay_;
+  bool blocks_truncations_ = false;
   bool starves_threads_ = true;
   bool has_long_starvation_ = true;
 };

@@ -67,6 +67,18 @@ class LateCallerTest : public ClientFixture,
     return start_call(writer->mutate({}, append, Buffer::copy_from("new")));
   }
 
+  // Returns a file that was cut to "o" while it was closed, and was then opened again. The caller
+  // of `stat` has lowered the kernel's size in between, and has yet to zero the rest of the page.
+  Descriptor open_after_late_stat(Task<Status> (MountModel::*stat)(Descriptor)) {
+    const Descriptor file = open_cached_file("file");
+    run_task(mount->close_file(file));
+    mutate(operation::SetAttributes{.location = {InodeId{file.node_id}}, .size = 1});
+    mount->get_kernel().delay_next_truncation(700ms);
+    std::ignore = start_call(std::invoke(stat, *mount, file));
+    simulation.run_for(kSettleTime);
+    return run_task(mount->open_file(InodeId{file.node_id})).value();
+  }
+
   // Returns after the reply, which the caller applies `delay` later.
   Future<Result<uint64_t>> start_late_seek(Descriptor file, Duration delay) {
     mount->get_kernel().delay_next_wake_up(delay);
@@ -186,6 +198,55 @@ TEST_P(LateCallerTest, LateStatZeroesNoMappedPage) {
   simulation.run_for(2s);
   ASSERT_TRUE(run_task(mount->sync_mapping(file)));
   EXPECT_EQ(read_stored_text(file), "Xnew");
+}
+
+TEST_P(LateCallerTest, StatThatIsBlockedInItsReplyZeroesNoMappedPage) {
+  start_mount();
+  mount->get_kernel().block_truncations();
+  const Descriptor file = open_after_late_stat(&MountModel::stat_file);
+  ASSERT_TRUE(wait_for_result(start_remote_append(file)));
+  // The READ fails if the caller waits for its page.
+  while (!run_task(mount->store_byte(file, 0, 'X'))) simulation.run_for(kSettleTime);
+  simulation.run_for(2s);
+  ASSERT_TRUE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "Xnew");
+}
+
+TEST_P(LateCallerTest, WriteEndsWhileTheCallerOfAStatWaitsForItsLock) {
+  start_mount();
+  const Descriptor file = open_after_late_stat(&MountModel::stat_and_lock_file);
+  EXPECT_TRUE(run_task(mount->write_file(file, 1, "new", [](const auto&) {})));
+  EXPECT_EQ(splice_text(file), "onew");
+}
+
+// The daemon learns of the first append only while it answers the lseek.
+TEST_P(LateCallerTest, SeekAfterALapseIgnoresADelayedRecall) {
+  start_mount();
+  for (Duration delay = 0us; delay < 8ms; delay += 100us) {
+    const Descriptor file = open_cached_file(fmt::format("file-{}", delay.count()));
+    const auto first_append = start_remote_append(file);
+    simulation.run_for(delay);
+    simulation.isolate_machines({&reader_machine});
+    ASSERT_TRUE(wait_for_result(first_append));
+    ASSERT_TRUE(wait_for_result(start_remote_append(file)));
+    const auto size = start_call(mount->seek_end(file));
+    simulation.run_for(1ms);
+    simulation.unblock_all_links();
+    ASSERT_EQ(wait_for_result(size).value(), 9);
+    run_task(mount->close_file(file));
+    simulation.run_for(3s);
+  }
+}
+
+TEST_P(LateCallerTest, SeekThatEndsInAnOutageReturnsTheFileSize) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  const auto size = start_late_seek(file, 3s);
+  for (SimulatedNode* node : cluster.get_nodes()) node->get_machine().set_paused(true);
+  EXPECT_EQ(wait_for_result(size).value(), 3);
+  simulation.run_for(kSettleTime);
+  const bool has_fence = std::get<0>(GetParam());
+  EXPECT_EQ(mount->get_kernel().get_inode(file.node_id).size, has_fence ? 3 : mount::kInflatedSize);
 }
 
 TEST_P(LateCallerTest, HeldVersionIncludesOwnStores) {

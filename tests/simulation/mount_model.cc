@@ -12,8 +12,8 @@ using mount::Upcall;
 constexpr uint64_t kPageSize = KernelModel::kPageSize;
 constexpr uint64_t kMaxReadaheadSize = 3 * kPageSize;
 constexpr Duration kTransferDelay = 20us;
-constexpr Duration kSuspensionLeadTime = 250ms;
-constexpr size_t kMaxServedSize = 4 * kKiB;  // Small enough to cause evictions.
+constexpr Duration kMaxInflationTime = 100ms;  // From the end of a late caller.
+constexpr size_t kMaxServedSize = 4 * kKiB;    // Small enough to cause evictions.
 
 Task<Result<MutationResult>> observe_mutation(Task<Result<MutationResult>> mutation,
                                               Result<MutationResult>& result) {
@@ -30,8 +30,7 @@ MountModel::MountModel(Runtime& kernel_runtime, SimulatedMachine& daemon, client
       access_mask_(client.is_writable() ? R_OK | W_OK : R_OK),
       kernel_(kernel_runtime, kernel_tasks_, daemon, options,
               {std::bind_front(&MountModel::write_page, this),
-               std::bind_front(&MountModel::get_size, this),
-               std::bind_front(&MountModel::may_starve_caller, this)}),
+               std::bind_front(&MountModel::get_size, this)}),
       fence_(daemon, options.is_privileged),
       cache_(client, kernel_, fence_, grants_, kMaxServedSize) {}
 
@@ -102,6 +101,7 @@ Task<Result<MountModel::Descriptor>> MountModel::create_file(Location location) 
   const Descriptor descriptor =
       QFS_CO_TRY(co_await send_request<Descriptor>(0, thread.get_id(), answer_create));
   kernel_.set_size(kernel_.get_inode(descriptor.node_id), 0);
+  record_assigned_size(descriptor.node_id, 0);
   co_return descriptor;
 }
 
@@ -115,9 +115,20 @@ Task<> MountModel::close_file(Descriptor file) {
   });
 }
 
-// Without a fence, a caller that gets no CPU as the lease lapses counts as a daemon that gets none.
-bool MountModel::may_starve_caller() const {
-  return fence_.is_available() || daemon_.get_time() + kSuspensionLeadTime < fence_.get_deadline();
+// True if there is no fence, and the lease will have lapsed after `delay`.
+bool MountModel::has_unfenced_lapse(Duration delay) const {
+  return !fence_.is_available() && daemon_.get_time() + delay >= fence_.get_deadline();
+}
+
+void MountModel::record_assigned_size(uint64_t node_id, uint64_t size) {
+  if (size < mount::kInflatedSize && has_unfenced_lapse(kMaxInflationTime)) {
+    inflation_deadlines_[node_id] = daemon_.get_time() + kMaxInflationTime;
+  }
+}
+
+bool MountModel::is_inflation_prevented(Descriptor file) {
+  return has_unfenced_lapse({}) && (answered_seeks_.contains(file.node_id) ||
+                                    daemon_.get_time() < inflation_deadlines_[file.node_id]);
 }
 
 Task<Result<uint64_t>> MountModel::get_size(KernelModel::Inode& inode, pid_t thread_id,
@@ -132,6 +143,7 @@ Task<Result<uint64_t>> MountModel::get_size(KernelModel::Inode& inode, pid_t thr
         co_await cache_.flush_writes(file);
         const Attributes attributes =
             QFS_CO_TRY(co_await cache_.get_attributes(upcall, file, seeks_end));
+        if (seeks_end) answered_seeks_.insert(inode.node_id);
         co_return cache_.record_size_reply(upcall, inode.node_id, attributes.size,
                                            /*returns_entry=*/!seeks_end);
       });
@@ -141,7 +153,7 @@ Task<Status> MountModel::fetch_attributes(KernelModel::Inode& inode, const Threa
                                           bool seeks_end) {
   const uint64_t sampled_version = kernel_.get_attribute_version();
   const uint64_t size = QFS_CO_TRY(co_await get_size(inode, thread.get_id(), seeks_end));
-  co_await kernel_.apply_fetched_size(inode, size, sampled_version);
+  co_await kernel_.apply_fetched_size(inode, size, sampled_version, thread.get_id());
   co_return {};
 }
 
@@ -150,11 +162,23 @@ Task<Status> MountModel::stat_file(Descriptor file) {
   co_return co_await fetch_attributes(kernel_.get_inode(file.node_id), thread, /*seeks_end=*/false);
 }
 
+Task<Status> MountModel::stat_and_lock_file(Descriptor file) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  const Thread thread(kernel_);
+  QFS_CO_TRY(co_await fetch_attributes(inode, thread, /*seeks_end=*/false));
+  kernel_.set_blocked(thread.get_id(), true);
+  const Semaphore::Permit permit = co_await inode.lock.acquire(KernelModel::kExclusive);
+  kernel_.set_blocked(thread.get_id(), false);
+  co_return {};
+}
+
 Task<Result<uint64_t>> MountModel::seek_end(Descriptor file) {
   KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
   const Semaphore::Permit permit = co_await inode.lock.acquire(KernelModel::kExclusive);
   const Thread thread(kernel_);
   QFS_CO_TRY(co_await fetch_attributes(inode, thread, /*seeks_end=*/true));
+  answered_seeks_.erase(file.node_id);
+  record_assigned_size(file.node_id, inode.size);
   co_return inode.size;
 }
 
@@ -274,7 +298,9 @@ Task<Status> MountModel::set_attributes(Descriptor file, std::optional<uint64_t>
       co_await send_request<Attributes>(file.node_id, thread.get_id(), answer_update);
   inode.is_truncating = false;
   inode.state_changed.notify_all();
-  co_await kernel_.apply_assigned_size(inode, QFS_CO_TRY(attributes).size);
+  const uint64_t new_size = QFS_CO_TRY(attributes).size;
+  record_assigned_size(file.node_id, new_size);
+  co_await kernel_.apply_assigned_size(inode, new_size);
   co_return {};
 }
 

@@ -30,6 +30,10 @@ class MountModel {
   Task<Status> truncate_by_open(InodeId file, ReplyObserver on_reply);
 
   Task<Status> stat_file(Descriptor file);
+
+  // fstat, whose thread then waits for the inode's lock.
+  Task<Status> stat_and_lock_file(Descriptor file);
+
   Task<Result<uint64_t>> seek_end(Descriptor file);
 
   // sendfile, of at most one page.
@@ -51,6 +55,10 @@ class MountModel {
   // no_such_offset in place of SIGBUS.
   Task<Status> store_byte(Descriptor file, uint64_t offset, std::optional<char> value);
   Task<Status> sync_mapping(Descriptor file);
+
+  // True while a caller that gets no CPU keeps a daemon without a fence from inflating the size of
+  // `file`, although its lease has lapsed. No daemon can prevent that: see journal/late-replies.md.
+  bool is_inflation_prevented(Descriptor file);
 
   KernelModel& get_kernel() { return kernel_; }
 
@@ -96,7 +104,8 @@ class MountModel {
   Descriptor add_file(uint64_t node_id, std::unique_ptr<client::FileHandle> handle);
   Task<Result<uint64_t>> get_size(KernelModel::Inode& inode, pid_t thread_id, bool seeks_end);
   Task<Status> fetch_attributes(KernelModel::Inode& inode, const Thread& thread, bool seeks_end);
-  bool may_starve_caller() const;
+  bool has_unfenced_lapse(Duration delay) const;
+  void record_assigned_size(uint64_t node_id, uint64_t size);
   Task<> write_page(KernelModel::Inode& inode, uint64_t offset, std::string data);
   Task<Status> load_page(Descriptor file, uint64_t offset);
   Task<Status> read_pages(Descriptor file, mount::ByteRange range);
@@ -109,6 +118,8 @@ class MountModel {
   Grants grants_;
   std::map<uint64_t, mount::OpenFile> files_;    // By handle.
   std::map<uint64_t, uint64_t> mapped_handles_;  // By node ID.
+  std::set<uint64_t> answered_seeks_;  // The node IDs whose lseek has yet to read the size.
+  std::map<uint64_t, MonotonicTime> inflation_deadlines_;  // By node ID.
   uint64_t last_handle_ = 0;
   mount::CacheOwner cache_;
   TaskScope daemon_tasks_;

@@ -89,7 +89,8 @@ class OpenFileWorkload : public Workload {
     if (kernel_ == nullptr) kernel_ = &actor.runtime.get_simulation().add_machine();
     const KernelModel::Options options{.is_privileged = get_random().draw_bool(0.6),
                                        .shows_callers = get_random().draw_bool(0.6)};
-    hosts_.try_emplace(actor.index, *kernel_, actor, options);
+    Host& host = hosts_.try_emplace(actor.index, *kernel_, actor, options).first->second;
+    if (get_random().draw_bool(0.5)) host.mount.get_kernel().block_truncations();
   }
 
   void remove_faults() override {
@@ -318,16 +319,21 @@ class OpenFileWorkload : public Workload {
                                    host.describe_host(), file.inode, file.change_count);
     };
     const size_t kind = get_random().draw_index(10);
+    if (kind < 1) co_return co_await host.mount.stat_and_lock_file(descriptor);
     if (kind < 2) co_return co_await host.mount.stat_file(descriptor);
     if (kind < 3) {
       const uint64_t size = QFS_CO_TRY(co_await host.mount.seek_end(descriptor));
       expect_exact(size == file.contents.size(), "lseek");
     } else if (kind < 5 && !file.contents.empty()) {
       const uint64_t offset = file.contents.size() - 1;
-      expect_exact(!QFS_CO_TRY(co_await host.mount.is_copy_at_end(descriptor, offset)),
-                   "copy_file_range");
+      const bool is_at_end = QFS_CO_TRY(co_await host.mount.is_copy_at_end(descriptor, offset));
+      expect_exact(!is_at_end || host.mount.is_inflation_prevented(descriptor), "copy_file_range");
     } else {
       const std::string bytes = QFS_CO_TRY(co_await splice_file(host, descriptor));
+      if (host.mount.is_inflation_prevented(descriptor)) {
+        expect_exact(file.contents.starts_with(bytes), "sendfile");
+        co_return {};
+      }
       expect_exact(bytes == file.contents, "sendfile");
       if (is_checked && !start.is_truncating && file.change_count == start.change_count) {
         check_version(host, file, bytes);

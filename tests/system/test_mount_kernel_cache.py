@@ -407,6 +407,31 @@ def test_caller_that_waits_for_a_core_undoes_no_remote_append(
 
 
 @pytest.mark.needs_root
+@pytest.mark.parametrize("kind", ["fence", "no_fence"])
+@pytest.mark.parametrize("call", ["append", "lseek"])
+def test_callers_that_wait_for_the_inode_lock_after_fstat_do_not_deadlock(
+    cluster: Cluster, kind: str, call: str
+) -> None:
+    path = cluster.mount_node("master-1").path / "log"
+    own_path = mount_kind(cluster, kind) / "log"
+    with (
+        open_descriptor(path) as writer,
+        open_descriptor(own_path, os.O_RDWR | os.O_APPEND) as descriptor,
+    ):
+
+        def make_calls() -> None:
+            os.fstat(descriptor)
+            os.write(descriptor, b"x") if call == "append" else os.lseek(descriptor, 0, os.SEEK_END)
+
+        def resize_file() -> None:
+            for size in range(200):
+                os.ftruncate(writer, 4096 + size)
+                os.ftruncate(writer, size)
+
+        run_during_calls(resize_file, *[make_calls] * 4)
+
+
+@pytest.mark.needs_root
 def test_truncation_is_seen_with_neither_a_fence_nor_visible_callers(cluster: Cluster) -> None:
     path = cluster.mount_node("master-1").path / "file"
     root = mount_kind(cluster, "pid_namespace_no_fence")

@@ -249,35 +249,59 @@ Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file
     co_return attributes;
   }
   const MonotonicTime deadline = context_.get_call_deadline();
+  if (seeks_end) co_return co_await prepare_seek(upcall, *inode, deadline);
+  const Attributes attributes =
+      QFS_CO_TRY(co_await raise_to_current_size(*inode, /*seeks_end=*/false, deadline));
+  if (is_anonymous) {
+    co_await inode->wait_for_refresh();
+    co_await refresh_for_anonymous_caller(upcall.node_id, attributes);
+  }
+  co_return attributes;
+}
+
+// Returns the current attributes. The query has no txid, so a version that is adopted meanwhile may
+// be older or newer. If that matters, or if an lseek will hold the version, a second query has one.
+Task<Result<Attributes>> CacheOwner::raise_to_current_size(CachedInode& inode, bool seeks_end,
+                                                           MonotonicTime deadline) {
+  const Attributes initial = inode.get_version().attributes;
+  Attributes attributes = QFS_CO_TRY(co_await context_.client.get_attributes({}, initial.inode));
+  const bool has_changed = inode.get_version().attributes.change_time != initial.change_time;
+  const bool needs_version =
+      inode.is_readable() && !context_.client.is_lagging() &&
+      attributes.size != inode.get_version().attributes.size &&
+      (seeks_end || (has_changed && inode.may_have_smaller_size(attributes.size)));
+  if (needs_version) {
+    attributes = QFS_CO_TRY(co_await inode.fetch_newest_version());
+  } else if (!has_changed) {
+    inode.request_size(attributes.size);
+  }
+  if (seeks_end && inode.is_awaiting_callers())
+    QFS_CO_TRY(co_await inode.wait_for_callers(deadline));
+  if (inode.may_have_smaller_size(attributes.size)) co_await inode.update_kernel();
+  co_return needs_version&& seeks_end ? inode.get_version().attributes : attributes;
+}
+
+// lseek returns the kernel's size, and the kernel may discard the reply.
+Task<Result<Attributes>> CacheOwner::prepare_seek(Upcall& upcall, CachedInode& inode,
+                                                  MonotonicTime deadline) {
+  const InodeId file = inode.get_version().attributes.inode;
   while (context_.runtime.get_time() < deadline) {
-    if (seeks_end && context_.is_suspended) {
+    if (context_.is_suspended) {
       co_await context_.runtime.wait_until(context_.state_changed, deadline);
       continue;
     }
-    const WallTime change_time = inode->get_version().attributes.change_time;
-    const Attributes attributes = QFS_CO_TRY(co_await context_.client.get_attributes({}, file));
-    // After a change, `attributes` may be the older. The change's own update sets the size.
-    if (inode->get_version().attributes.change_time == change_time)
-      inode->request_size(attributes.size);
-    if (inode->may_have_smaller_size(attributes.size)) co_await inode->update_kernel();
-    if (!seeks_end) {
-      if (is_anonymous) {
-        co_await inode->wait_for_refresh();
-        co_await refresh_for_anonymous_caller(upcall.node_id, attributes);
-      }
-      co_return attributes;
-    }
+    const Attributes attributes =
+        QFS_CO_TRY(co_await raise_to_current_size(inode, /*seeks_end=*/true, deadline));
     if (context_.is_suspended) continue;
-    if (inode->is_lease_lost()) {
+    if (inode.is_lease_lost()) {
       co_return make_error(ErrorCode::session_expired, "the file has no lease: inode={}", file);
     }
-
-    // lseek uses the kernel's size, and the kernel may discard the reply.
-    QFS_CO_TRY(co_await inode->reduce_size(attributes.size, upcall.thread_id));
-    if (inode->get_max_size() > attributes.size || context_.is_suspended) continue;
-    if (!inode->is_readable()) co_return attributes;
+    co_await inode.wait_for_raises();
+    QFS_CO_TRY(co_await inode.reduce_size(attributes.size, upcall.thread_id));
+    if (!inode.has_stable_size(attributes.size) || context_.is_suspended) continue;
+    if (!inode.is_readable()) co_return attributes;
     // An advance that has begun since may raise this size before it has updated the other files.
-    if (context_.client.is_lagging() && inode->get_version().attributes.size != attributes.size) {
+    if (inode.get_version().attributes.size != attributes.size) {
       QFS_CO_TRY(co_await context_.client.wait_for_view());
       continue;
     }

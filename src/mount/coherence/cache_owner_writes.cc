@@ -118,7 +118,12 @@ Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& resu
   const auto inode = find_inode(upcall.node_id);
   co_await inode->wait_for_fetches(end_offset);
   inode->expect_size(end_offset);
-  co_await update_inodes(record_change(upcall.node_id, result, changed_range, true));
+  Inodes inodes = record_change(upcall.node_id, result, changed_range, true);
+  if (inode->is_awaiting_callers()) {
+    for (const auto& changed : inodes) changed->start_update();
+    QFS_CO_TRY(co_await inode->wait_for_callers(context_.get_call_deadline()));
+  }
+  co_await update_inodes(std::move(inodes));
   QFS_CO_TRY(co_await wait_for_view(upcall));
   // The file may have been truncated since, or an append may have begun at too large a size.
   while (inode->is_readable() && inode->may_expose_padding(end_offset)) {
@@ -242,6 +247,7 @@ Task<Status> CacheOwner::hide_other_files(const CachedInode& truncated_inode) {
     while (inode.is_readable() && inode.may_have_smaller_size(kInflatedSize)) {
       inode.request_size(kInflatedSize);
       co_await inode.update_kernel();
+      co_await inode.wait_for_raises();
     }
   });
   co_return {};

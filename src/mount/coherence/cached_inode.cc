@@ -8,8 +8,6 @@ namespace {
 
 // A drop that takes longer during a truncation is probably waiting for it.
 constexpr Duration kUnblockedDropTime = 10ms;
-// Of the time that a suspension has until the lease lapses.
-constexpr Duration kMaxInflationDelay = 100ms;
 
 }  // namespace
 
@@ -34,7 +32,7 @@ void CachedInode::add_handle(uint32_t access_mask) {
   if (access_mask == X_OK) ++executor_count_;
   // No earlier SETATTR was answered so as to spare the stores to a mapping.
   if (access_mask == (R_OK | W_OK) && mapper_count_++ == 0 && !deferred_version_ &&
-      std::ranges::count(late_replies_, LateReply::Kind::attributes, &LateReply::kind) > 0) {
+      has_reply(LateReply::Kind::attributes)) {
     deferred_version_ = std::make_unique<client::FileVersion>(version_);
   }
   check_conflicting_replies();
@@ -117,7 +115,9 @@ uint64_t CachedInode::get_target_size() const {
   return std::max(version_.attributes.size, is_inflated ? kInflatedSize : 0);
 }
 
+// An lseek must not return the inflated size.
 uint64_t CachedInode::get_round_size() const {
+  if (is_readable() && has_reply(LateReply::Kind::seek)) return version_.attributes.size;
   return std::max(get_target_size(), is_readable() && has_hold() ? 0 : requested_size_);
 }
 
@@ -134,7 +134,7 @@ void CachedInode::start_update() {
 
 Task<> CachedInode::update_kernel() {
   start_update();
-  if (is_awaiting_callers()) co_await wait_for_callers();
+  if (is_awaiting_callers()) std::ignore = co_await wait_for_callers(MonotonicTime::max());
   co_await finish_round();
 }
 
@@ -146,7 +146,7 @@ Task<> CachedInode::finish_round() {
 
 // copy_file_range consults the size before the fence.
 Task<> CachedInode::update_or_fence() {
-  if (is_awaiting_callers()) co_await wait_for_callers();
+  if (is_awaiting_callers()) std::ignore = co_await wait_for_callers(MonotonicTime::max());
   const uint64_t round_count = started_round_count_ + (needs_update() ? 1 : 0);
   start_update();
   while (is_updating_ && finished_round_count_ < round_count) {
@@ -222,12 +222,6 @@ void CachedInode::update_page_writer() {
 
 Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
   while (needs_update()) {
-    // An lseek must not return the inflated size, and no other reply may undo it.
-    const MonotonicTime deadline = context_.runtime.get_time() + kMaxInflationDelay;
-    while (max_size_ != kInflatedSize && get_round_size() >= kInflatedSize &&
-           is_awaiting_callers() &&
-           co_await context_.runtime.wait_until(state_changed_, deadline)) {
-    }
     const Semaphore::Permit permit = co_await round_mutex_.acquire();
     ++started_round_count_;
     shown_version_ = version_;
@@ -235,14 +229,14 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
     if (size >= requested_size_) requested_size_ = 0;
     const bool raises_size =
         (std::exchange(has_unapplied_extension_, false) && size > 0) || min_size_ < size;
+    if (raises_size) ++pending_raise_count_;
     // The pages go first, or the last one would show its padding.
     if (min_size_ < size) record_stale_pages(kWholeFile);
     co_await drop_pages(std::exchange(stale_range_, {}));
     if (raises_size) {
       min_size_ = std::max(min_size_, size);
-      is_raising_ = true;
       co_await raise_size(size);
-      is_raising_ = false;
+      --pending_raise_count_;
       if (is_newer(version_, shown_version_) && version_.attributes.size < size) start_reduction();
     }
     ++finished_round_count_;

@@ -18,6 +18,10 @@ namespace quorumfs::mount {
 // A LateReply holds the version for which it was sent. A version with another size is deferred
 // until there is proof that the caller has finished, however long that takes, and READs get the
 // held version meanwhile. So a reply is right whenever it is applied. See journal/late-replies.md.
+//
+// A caller may have finished unnoticed, and wait for a lock whose holder waits for that proof. A
+// request that holds the inode's lock is itself the proof for most replies, and the hold of a
+// `status` ends when its caller is blocked.
 class CachedInode : public std::enable_shared_from_this<CachedInode> {
  public:
   CachedInode(CacheContext& context, uint64_t node_id, const client::FileVersion& version,
@@ -37,8 +41,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
 
   uint64_t get_node_id() const { return node_id_; }
   const client::FileVersion& get_version() const { return version_; }  // Never a deferred one.
-  uint64_t get_max_size() const { return max_size_; }
-  bool may_have_smaller_size(uint64_t size) const { return min_size_ < size || is_raising_; }
+  bool may_have_smaller_size(uint64_t size) const { return min_size_ < size || is_raising(); }
   bool is_open() const { return handle_count_ > 0; }
   bool is_readable() const { return reader_count_ > 0; }
   bool has_pages() const { return has_pages_; }
@@ -116,6 +119,15 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // True if a reply with `size` changes nothing.
   bool has_exact_size(uint64_t size);
 
+  // True if the kernel has `size`, and no update that has begun will change it.
+  bool has_stable_size(uint64_t size) const {
+    return min_size_ == size && max_size_ == size && !is_raising();
+  }
+  Task<> wait_for_raises();
+
+  // Records the newest version, and returns its attributes.
+  Task<Result<Attributes>> fetch_newest_version();
+
   // Records a reply to a LOOKUP or GETATTR, and returns the size to send. A caller that changes the
   // kernel's size goes on to zero or remove pages. So such a reply is discarded, unless it has the
   // version's size and /proc can show that its caller has finished.
@@ -172,6 +184,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // is recorded. Its hold of the inode's lock has ended the other holds.
   Task<> wait_for_fetches(uint64_t size);
 
+  // A request that holds the inode's lock calls it before an update, since the caller of a `create`
+  // may wait for that lock. Fails with timeout at `deadline`.
+  bool is_awaiting_callers() const;
+  Task<Status> wait_for_callers(MonotonicTime deadline);
+
   // cached_inode_reads.cc
 
   // Answers a READ into the page cache.
@@ -190,6 +207,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t get_target_size() const;
   uint64_t get_round_size() const;
   bool needs_update() const;
+  bool is_raising() const { return pending_raise_count_ > 0; }
   bool is_drop_blocked() const { return is_truncating_ && is_dropping_ && is_mappable(); }
   Task<> finish_round();
   Task<> run_updates(std::shared_ptr<CachedInode> self);
@@ -203,23 +221,23 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void raise_max_size(uint64_t size);
   bool may_set_size(uint64_t size) const;
   Task<Status> run_refresh(pid_t thread_id);
-  Task<Result<Attributes>> fetch_newest_version();
   Task<> run_reduction(std::shared_ptr<CachedInode> self, pid_t thread_id);
 
   // cached_inode_replies.cc
+  bool has_reply(LateReply::Kind kind) const;
   bool has_hold() const;
   bool is_held_against(const client::FileVersion& version) const;
   bool is_conflicting(const LateReply& reply) const;
-  bool is_awaiting_callers() const;
-  Task<> wait_for_callers();
   Task<> wait_until_awaiting_callers();
   void retire_replies(absl::FunctionRef<bool(LateReply&)> has_finished);
+  bool check_caller(LateReply& reply);
   void check_conflicting_replies();
   void start_seek(pid_t thread_id);
   Task<> watch_replies(std::shared_ptr<CachedInode> self);
   Task<> fence_late_writes(std::shared_ptr<CachedInode> self);
 
   // cached_inode_reads.cc
+  bool is_awaited_readahead(pid_t thread_id);
   Task<Status> wait_briefly_for_callers(MonotonicTime start_time);
   Task<ReadAttempt> read_current_version(client::FileHandle& file, ByteRange range,
                                          bool reads_newest);
@@ -261,6 +279,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   AutoUnlinkList<PageRead> page_reads_;
   std::unique_ptr<PageWriter> page_writer_;
   bool has_pages_ = false;
+  bool has_had_page_reads_ = false;
   bool has_unapplied_extension_ = false;  // `min_size_` counts an own write ahead of the kernel.
   bool was_inflated_ = false;             // A write may have begun at the inflated size.
   bool is_lease_lost_ = false;
@@ -268,13 +287,13 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // An update is a series of rounds, each of which drops pages and then raises the size.
   bool is_updating_ = false;
   bool is_dropping_ = false;
-  bool is_raising_ = false;
   bool is_truncating_ = false;
   bool is_refreshing_ = false;
   bool is_reducing_ = false;
   bool is_seeking_ = false;
   bool is_watching_replies_ = false;
   bool is_fencing_writes_ = false;
+  uint32_t pending_raise_count_ = 0;  // A round counts from its start, as `min_size_` may too.
   uint64_t started_round_count_ = 0;
   uint64_t finished_round_count_ = 0;
   Semaphore round_mutex_{1};

@@ -23,6 +23,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
                                                   pid_t thread_id) {
   PageRead read{.range = range};
   page_reads_.push_back(read);
+  has_had_page_reads_ = true;
   state_changed_.notify_all();
   const auto needs_memory = [this] {
     return is_mappable() && !is_awaiting_callers() &&
@@ -34,6 +35,11 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
                                  ? !context_.fence.is_available()
                                  : reply.kind == LateReply::Kind::attributes;
     return is_unfenced && reply.size > get_target_size() && is_conflicting(reply);
+  };
+
+  const auto may_zero_pages = [&](const LateReply& reply) {
+    return reply.kind == LateReply::Kind::blocked_status && is_conflicting(reply) &&
+           reply.size < range.end;
   };
 
   const MonotonicTime start_time = context_.runtime.get_time();
@@ -66,7 +72,8 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
 
     // The kernel pads a short READ with zeros, which are visible up to its size.
     const bool is_padded = data && is_readable() && data->version.attributes.size < range.end;
-    const bool awaits_reply = is_padded && std::ranges::any_of(late_replies_, may_raise_size);
+    const bool awaits_reply = (is_padded && std::ranges::any_of(late_replies_, may_raise_size)) ||
+                              std::ranges::any_of(late_replies_, may_zero_pages);
     if (is_padded && !awaits_reply && max_size_ > data->version.attributes.size) {
       QFS_CO_TRY(co_await reduce_size(data->version.attributes.size, thread_id));
       if (max_size_ <= data->version.attributes.size) continue;
@@ -81,10 +88,20 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
       }
       co_return std::move(data->bytes);
     }
+    if (awaits_reply && is_awaited_readahead(thread_id)) co_return ErrorCode::interrupted;
     if (awaits_reply || is_held) QFS_CO_TRY(co_await wait_briefly_for_callers(start_time));
   }
   co_return make_error(ErrorCode::timeout, "the file kept changing during a read: inode={}",
                        file.get_inode());
+}
+
+// True if the READ of `thread_id` waits for that thread, which waits for its page. After a failure
+// the thread repeats it synchronously, which shows that it has finished.
+bool CachedInode::is_awaited_readahead(pid_t thread_id) {
+  return std::ranges::any_of(late_replies_, [&](LateReply& reply) {
+    return reply.kind == LateReply::Kind::blocked_status && reply.progress.thread_id == thread_id &&
+           context_.replies.check_reply(reply) == ReplyState::blocked;
+  });
 }
 
 // The caller may itself wait for the READ's pages. A failure unlocks them, and the kernel then
@@ -93,7 +110,8 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
 Task<Status> CachedInode::wait_briefly_for_callers(MonotonicTime start_time) {
   // The end of a suspension can make a reply conflict.
   if (!is_watching_replies_) check_conflicting_replies();
-  if (!is_awaiting_callers() && !has_late_write()) co_return {};
+  if (!is_awaiting_callers() && !has_late_write() && !has_reply(LateReply::Kind::blocked_status))
+    co_return {};
   if (!read_deadline_) read_deadline_ = context_.runtime.get_time() + kCallerTimeout;
   if (context_.runtime.get_time() >= std::max(*read_deadline_, start_time + kLaterReadTimeout)) {
     co_return ErrorCode::interrupted;

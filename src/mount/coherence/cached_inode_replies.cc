@@ -10,6 +10,10 @@ using Kind = LateReply::Kind;
 
 constexpr Duration kMinCheckInterval = 250us;
 constexpr Duration kMaxCheckInterval = 16ms;
+// For this long, a blocked caller may wait for the page of a READ: one that the daemon has yet to
+// receive, or one that it is answering.
+constexpr Duration kReadArrivalTime = 10ms;
+constexpr Duration kReadAnswerTime = 250ms;
 // Beyond it, the replies to writes are no longer told apart by their threads.
 constexpr size_t kMaxReplyCount = 32;
 
@@ -60,25 +64,30 @@ void CachedInode::record_handle_use(uint64_t handle) {
 }
 
 bool CachedInode::has_hold() const {
-  return absl::c_any_of(late_replies_, [](auto& reply) { return reply.kind != Kind::write; });
+  return absl::c_any_of(late_replies_, [](auto& reply) { return reply.holds_version(); });
+}
+
+bool CachedInode::has_reply(Kind kind) const {
+  return std::ranges::count(late_replies_, kind, &LateReply::kind) > 0;
 }
 
 bool CachedInode::is_held_against(const client::FileVersion& version) const {
   return is_readable() && absl::c_any_of(late_replies_, [&](const LateReply& reply) {
            return reply.kind == Kind::pages ||
-                  (reply.kind != Kind::write && reply.size != version.attributes.size);
+                  (reply.holds_version() && reply.size != version.attributes.size);
          });
 }
 
 bool CachedInode::is_conflicting(const LateReply& reply) const {
   if (!is_readable()) return false;
   if (reply.kind == Kind::write) return reply.size > get_target_size();
+  if (reply.kind == Kind::blocked_status) return true;
   return deferred_version_ || reply.size != std::max(get_target_size(), requested_size_);
 }
 
 bool CachedInode::is_awaiting_callers() const {
   return absl::c_any_of(late_replies_, [this](const LateReply& reply) {
-    return reply.kind != Kind::write && is_conflicting(reply);
+    return reply.holds_version() && is_conflicting(reply);
   });
 }
 
@@ -88,10 +97,18 @@ bool CachedInode::has_late_write() const {
   });
 }
 
-Task<> CachedInode::wait_for_callers() {
+Task<Status> CachedInode::wait_for_callers(MonotonicTime deadline) {
   const uint64_t release_count = release_count_;
   check_conflicting_replies();
-  while (release_count_ == release_count && is_awaiting_callers()) co_await state_changed_.wait();
+  while (release_count_ == release_count && is_awaiting_callers()) {
+    if (deadline == MonotonicTime::max()) {
+      co_await state_changed_.wait();
+    } else if (!co_await context_.runtime.wait_until(state_changed_, deadline)) {
+      co_return make_error(ErrorCode::timeout, "an earlier call has not ended: inode={}",
+                           version_.attributes.inode);
+    }
+  }
+  co_return {};
 }
 
 Task<> CachedInode::wait_until_awaiting_callers() {
@@ -107,14 +124,18 @@ Task<bool> CachedInode::wait_for_late_writes(MonotonicTime deadline) {
 
 Task<> CachedInode::wait_for_fetches(uint64_t size) {
   const auto is_in_conflict = [&](const LateReply& reply) {
-    return is_readable() && reply.is_fetch() && reply.size < size;
+    return is_readable() && reply.is_fetch() && reply.holds_version() && reply.size < size;
   };
-  while (true) {
-    retire_replies([&](LateReply& reply) {
-      return is_in_conflict(reply) && context_.replies.has_finished(reply);
-    });
-    if (absl::c_none_of(late_replies_, is_in_conflict)) co_return;
-    co_await context_.runtime.sleep_for(kMinCheckInterval);
+  for (bool has_dropped_pages = false;;) {
+    retire_replies([&](LateReply& reply) { return is_in_conflict(reply) && check_caller(reply); });
+    if (absl::c_any_of(late_replies_, is_in_conflict)) {
+      has_dropped_pages = false;
+      co_await context_.runtime.sleep_for(kMinCheckInterval);
+    } else if (has_reply(Kind::blocked_status) && !std::exchange(has_dropped_pages, true)) {
+      co_await finish_round();
+    } else {
+      co_return;
+    }
   }
 }
 
@@ -122,7 +143,11 @@ void CachedInode::retire_replies(absl::FunctionRef<bool(LateReply&)> has_finishe
   if (late_replies_.empty() && !deferred_version_) return;
   bool has_changed = false;
   const auto retire_reply = [&](LateReply& reply) {
-    if (!has_finished(reply)) return false;
+    const Kind kind = reply.kind;
+    if (!has_finished(reply)) {
+      has_changed |= reply.kind != kind;
+      return false;
+    }
     // A reply that was not sent for this version may have undone an update.
     if (reply.kind == Kind::attributes || reply.kind == Kind::create) widen_bounds(reply.size);
     if (!is_conflicting(reply)) return true;
@@ -149,10 +174,27 @@ void CachedInode::retire_replies(absl::FunctionRef<bool(LateReply&)> has_finishe
   check_conflicting_replies();
 }
 
+// Returns true if the caller has finished. Otherwise it may end the hold of a `status`. A READ
+// whose page the caller waits for must then fail, so the held version answers the READs first.
+bool CachedInode::check_caller(LateReply& reply) {
+  const ReplyState state = context_.replies.check_reply(reply);
+  if (reply.kind != Kind::status || state != ReplyState::blocked) {
+    reply.blocked_time.reset();
+    return state == ReplyState::applied;
+  }
+  const MonotonicTime now = context_.runtime.get_time();
+  if (!reply.blocked_time) reply.blocked_time = now;
+  const Duration delay = page_reads_.empty() ? kReadArrivalTime : kReadAnswerTime;
+  if (!has_had_page_reads_ || now >= *reply.blocked_time + delay) {
+    reply.kind = Kind::blocked_status;
+    context_.kernel.discard_replies(node_id_);
+    record_stale_pages(kWholeFile);
+  }
+  return false;
+}
+
 void CachedInode::check_conflicting_replies() {
-  retire_replies([this](LateReply& reply) {
-    return is_conflicting(reply) && context_.replies.has_finished(reply);
-  });
+  retire_replies([this](LateReply& reply) { return is_conflicting(reply) && check_caller(reply); });
   if (has_late_write() && !std::exchange(is_fencing_writes_, true)) {
     context_.add_fence_holder();
     context_.tasks.spawn(fence_late_writes(shared_from_this()));

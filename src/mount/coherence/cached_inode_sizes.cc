@@ -63,7 +63,7 @@ void CachedInode::end_rollback() {
 }
 
 bool CachedInode::has_exact_size(uint64_t size) {
-  if (size != min_size_ || size != max_size_ || is_raising_) return false;
+  if (!has_stable_size(size)) return false;
   if (!has_unapplied_extension_) return true;
   const auto write = std::ranges::find_if(late_replies_, [&](const LateReply& reply) {
     return reply.kind == LateReply::Kind::write && reply.size == size;
@@ -76,7 +76,7 @@ bool CachedInode::may_set_size(uint64_t size) const {
   if (!is_readable()) return true;
   // The kernel would raise its size before the zeros that pad the last page are dropped.
   const bool exposes_padding =
-      (min_size_ < size || has_unapplied_extension_) && (has_pages_ || is_dropping_);
+      (may_have_smaller_size(size) || has_unapplied_extension_) && (has_pages_ || is_dropping_);
   return size == version_.attributes.size && size == std::max(get_target_size(), requested_size_) &&
          !exposes_padding && !is_truncating_ &&
          !context_.write_buffers.has_buffer(version_.attributes.inode);
@@ -154,8 +154,17 @@ Task<> CachedInode::raise_size(uint64_t size) {
   if (size == 0) co_return;
   context_.kernel.discard_replies(node_id_);
   raise_max_size(size);
+  ++pending_raise_count_;
+  const absl::Cleanup finish_raise = [this] {
+    --pending_raise_count_;
+    state_changed_.notify_all();
+  };
   co_await context_.kernel.raise_size(node_id_, size);
   raise_max_size(size);  // Again, because a truncation may have reset the bounds.
+}
+
+Task<> CachedInode::wait_for_raises() {
+  while (is_raising()) co_await state_changed_.wait();
 }
 
 Task<Status> CachedInode::reduce_size(uint64_t size, pid_t thread_id) {

@@ -2,12 +2,13 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/units.h"
 #include "mount/kernel/kernel.h"
 
 namespace quorumfs::mount {
 
 // A reply that its caller applies whenever it next runs, and whose effect no notification can
-// prevent. Each kind but `write` holds the file's version: see CachedInode.
+// prevent. Most kinds hold the file's version: see CachedInode.
 struct LateReply {
   enum class Kind : uint8_t {
     write,       // It raises the size to `size`. Its caller may share the inode's lock.
@@ -18,9 +19,15 @@ struct LateReply {
     create,   // It sets the size.
     status,   // Of a LOOKUP or GETATTR that may change the size, and then acts like `attributes`.
     refresh,  // The same for a thread of the Kernel.
+    // A discarded `status` whose caller is blocked in the kernel. It may yet zero or remove the
+    // pages beyond `size`, so the kernel gets none of them.
+    blocked_status,
   };
 
-  bool is_fetch() const { return kind == Kind::status || kind == Kind::refresh; }
+  bool is_fetch() const {
+    return kind == Kind::status || kind == Kind::refresh || kind == Kind::blocked_status;
+  }
+  bool holds_version() const { return kind != Kind::write && kind != Kind::blocked_status; }
 
   Kind kind = Kind::attributes;
   uint64_t size = 0;
@@ -29,6 +36,7 @@ struct LateReply {
   // For a `create`: the number of replies with an entry while the kernel lacked the inode, its own
   // included. After a second, a use of the inode does not prove that the creator has run.
   uint32_t entry_count = 0;
+  std::optional<MonotonicTime> blocked_time;  // Since which each check found the caller blocked.
 };
 
 using LateReplies = absl::InlinedVector<LateReply, 1>;

@@ -33,9 +33,10 @@ bool ReplyTracker::is_superseded(const LateReply& reply) const {
   return last == last_replies_.end() || last->second != reply.progress.is_written;
 }
 
-bool ReplyTracker::has_finished(LateReply& reply) {
-  return is_superseded(reply) || (reply.kind != LateReply::Kind::refresh &&
-                                  kernel_.check_reply(reply.progress) == ReplyState::applied);
+ReplyState ReplyTracker::check_reply(LateReply& reply) {
+  if (is_superseded(reply)) return ReplyState::applied;
+  if (reply.kind == LateReply::Kind::refresh) return ReplyState::pending;
+  return kernel_.check_reply(reply.progress);
 }
 
 }  // namespace quorumfs::mount

@@ -15,9 +15,10 @@ class ReplyTracker {
   // thread has finished with its earlier replies.
   void record_request(pid_t thread_id, std::shared_ptr<WriteFlag> is_written = nullptr);
 
-  // The first makes no system call. Neither knows anything of an anonymous caller.
+  // The first makes no system call. None knows anything of an anonymous caller.
   bool is_superseded(const LateReply& reply) const;
-  bool has_finished(LateReply& reply);
+  ReplyState check_reply(LateReply& reply);
+  bool has_finished(LateReply& reply) { return check_reply(reply) == ReplyState::applied; }
 
  private:
   Kernel& kernel_;
