@@ -1,5 +1,6 @@
 #include "client/client_components.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include "chunk/chunk_codec.h"
@@ -150,6 +151,10 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
 
   std::shared_ptr<Session> owner;
   Result<MutationResult> result;
+  // No recall reports an own change. This also runs if the call is cancelled.
+  absl::Cleanup record_unknown_outcome = [&] {
+    if (owner) owner->get_file_leases().record_unknown_outcome();
+  };
   do {
     owner = QFS_CO_TRY(co_await confirm_session());
     QFS_CO_TRY(file != nullptr ? LockManager::check_fence(*file)
@@ -179,6 +184,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
         co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::master);
     if (response) view.record_own_change(response->txid);
   }
+  if (!result.has_error(ErrorCode::timeout)) std::move(record_unknown_outcome).Cancel();
   co_return result;
 }
 

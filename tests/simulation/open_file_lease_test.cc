@@ -134,6 +134,19 @@ TEST_F(OpenFileLeaseTest, AnOpenReturnsEachOwnChangeThatFinishedBeforeIt) {
   run_task(open_and_check());
 }
 
+TEST_F(OpenFileLeaseTest, AnOwnChangeWithAnUnknownOutcomeIsInvalidated) {
+  open_new_files(1);
+  const operation::Write append{.location = {files[0]->get_inode()}, .appends = true};
+  for (SimulatedNode* node : cluster.get_nodes()) {
+    simulation.block_link(node->get_machine(), reader_machine);
+  }
+  EXPECT_TRUE(
+      run_task(reader->mutate({}, append, Buffer::copy_from("new"))).has_error(ErrorCode::timeout));
+  simulation.unblock_all_links();
+  EXPECT_TRUE(simulation.run_until([&] { return get_cached_size(0) == 3; }, 3s));
+  EXPECT_TRUE(cache->may_answer());
+}
+
 TEST_F(OpenFileLeaseTest, TheDeadlineEndsWithTheLastOpenFile) {
   open_new_files(2);
   const InodeId file = files[0]->get_inode();

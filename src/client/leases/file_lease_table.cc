@@ -118,6 +118,11 @@ void FileLeaseTable::record_own_change(const MutationResult& result) {
   }
 }
 
+void FileLeaseTable::record_unknown_outcome() {
+  has_unknown_outcome_ |= is_enabled();
+  refresh_needed_.notify_all();
+}
+
 Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
                                                       FileVersion version) {
   const InodeId inode = file.get_inode();
@@ -316,11 +321,33 @@ Task<Status> FileLeaseTable::abandon_file(InodeId file) {
 Task<> FileLeaseTable::maintain_leases() {
   TaskScope tasks;
   tasks.spawn(restore_leases());
+  tasks.spawn(refresh_after_unknown_outcomes());
   while (true) {
     while (release_candidates_.empty()) co_await release_needed_.wait();
     co_await runtime_.sleep_for(kReleaseDelay);
     release_unused_leases(tasks);
   }
+}
+
+Task<> FileLeaseTable::refresh_after_unknown_outcomes() {
+  while (true) {
+    while (!std::exchange(has_unknown_outcome_, false)) co_await refresh_needed_.wait();
+    if (co_await refresh_exposed_files()) continue;
+    record_unknown_outcome();
+    co_await runtime_.sleep_for(kRetryInterval);
+  }
+}
+
+Task<Status> FileLeaseTable::refresh_exposed_files() {
+  QFS_CO_TRY(co_await session_.end_abandoned_requests());
+  std::vector<InodeId> batch;
+  for (const InodeId file : readers_.list_exposed_files()) {
+    batch.push_back(file);
+    if (batch.size() == kMaxRestoredLeaseCount)
+      QFS_CO_TRY(co_await refresh_files(std::exchange(batch, {})));
+  }
+  if (!batch.empty()) QFS_CO_TRY(co_await refresh_files(std::move(batch)));
+  co_return {};
 }
 
 Task<> FileLeaseTable::restore_leases() {

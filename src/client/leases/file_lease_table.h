@@ -27,6 +27,7 @@ class FileLeaseTable {
     virtual Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) = 0;
     virtual Task<Result<MutationResult>> submit_nested(MutateRequest request) = 0;
     virtual Task<Status> report_open_set() = 0;
+    virtual Task<Status> end_abandoned_requests() = 0;
     virtual bool has_ended() const = 0;
   };
 
@@ -54,6 +55,10 @@ class FileLeaseTable {
 
   // An own change causes no recall, so an open in progress learns of it here.
   void record_own_change(const MutationResult& result);
+
+  // Call it for an own change that may have run or may yet run, and whose result the ExternalCache
+  // will not get. The changed files are invalidated in the background.
+  void record_unknown_outcome();
 
   // Waits until `file` is leased and the deadline covers it. Returns `version` or a later one,
   // which the caller must pass to the ExternalCache without suspending.
@@ -104,6 +109,8 @@ class FileLeaseTable {
   Task<> report_progress(InodeId file);
   void set_lease_lost(ReaderTable::File& file, bool is_lost);
   Task<Status> abandon_file(InodeId file);
+  Task<> refresh_after_unknown_outcomes();
+  Task<Status> refresh_exposed_files();
   Task<> restore_leases();
   Task<Status> restore_batch(std::vector<InodeId> files);
   Task<Status> acquire_batch(const std::vector<InodeId>& files);
@@ -126,6 +133,8 @@ class FileLeaseTable {
   std::optional<uint64_t> epoch_;                // As of the last update_deadline.
   absl::btree_set<InodeId> lapsed_files_;        // Exposed, and not yet current in `epoch_`.
   Txid last_release_txid_ = 0;
+  bool has_unknown_outcome_ = false;
+  Notifier refresh_needed_;
   Notifier release_needed_;
   Notifier restore_needed_;
   Notifier state_changed_;

@@ -119,6 +119,15 @@ Task<Status> Session::report_open_set() {
   co_return co_await wait_for_heartbeat(started_heartbeat_count_ + 1);
 }
 
+// The cluster refuses each sequence below the oldest that was pending when a heartbeat was sent.
+Task<Status> Session::end_abandoned_requests() {
+  const uint64_t end_sequence = next_sequence_;
+  while (!pending_sequences_.empty() && pending_sequences_.front().sequence < end_sequence) {
+    co_await runtime_.sleep_for(kFailureRetryInterval);
+  }
+  co_return co_await report_open_set();
+}
+
 Task<Status> Session::wait_for_heartbeat(uint64_t heartbeat_number) {
   WaitTimer timer(runtime_);
   while (!is_confirmed() || finished_heartbeat_count_ < heartbeat_number) {

@@ -38,6 +38,9 @@ class Session final : public FileLeaseTable::Sender {
   // Reports the open set without delay, and waits until that is committed.
   Task<Status> report_open_set() override;
 
+  // Returns once no request that has failed or was cancelled so far can run any more.
+  Task<Status> end_abandoned_requests() override;
+
   // Gives `request` its ID and runs it at most once. See Route for `has_timeout`. If the session
   // ends meanwhile, it fails with session_expired, or with timeout if `request` may have run.
   Task<Result<MutationResult>> submit(MutateRequest request, bool has_timeout) override;

@@ -173,7 +173,6 @@ class CacheOwner final : public client::ExternalCache {
                                                  Task<Result<MutationResult>> mutation);
   Task<Status> pass_blocked_view(Upcall& upcall, CachedInode& truncated_inode, uint64_t size);
   Task<Status> hide_other_files(const CachedInode& truncated_inode);
-  Task<> recover_from_truncation(InodeId file);
   bool has_page_writes(InodeId file) const;
   Task<> evict_served_pages();
 

@@ -196,7 +196,6 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
     outcome = co_await commit;
   }
   if (!outcome) {
-    tasks_.spawn(recover_from_truncation(file));
     co_return make_error(ErrorCode::timeout,
                          "the truncation may have run, but held back an update: inode={}", file);
   }
@@ -251,16 +250,6 @@ Task<Status> CacheOwner::hide_other_files(const CachedInode& truncated_inode) {
     }
   });
   co_return {};
-}
-
-// No recall reports an own change.
-Task<> CacheOwner::recover_from_truncation(InodeId file) {
-  auto response = co_await context_.client.send_query({.query = query::GetAttributes{{file}}});
-  const Txid txid = response ? response->txid : 0;
-  if (const auto attributes = client::take_answer<Attributes>(std::move(response))) {
-    const client::FileVersion version{txid, *attributes};
-    std::ignore = co_await invalidate_files({&version, 1});
-  }
 }
 
 Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint64_t offset,
