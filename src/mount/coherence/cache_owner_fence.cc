@@ -86,6 +86,8 @@ Task<> CacheOwner::suspend_during_lapses() {
           context_.state_changed,
           std::min(get_suspension_time(), context_.runtime.get_time() + 1h));
     }
+    // Each would conflict with the suspension, and start an update of its file when it is retired.
+    for (const auto& [file, node_id] : node_ids_) find_inode(node_id)->retire_finished_replies();
     context_.is_suspended = true;
     co_await suspend_files();
     while (context_.runtime.get_time() >= get_suspension_time()) {

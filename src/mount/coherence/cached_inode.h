@@ -175,6 +175,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void record_lock_holder(bool is_exclusive = true);
   void record_handle_use(uint64_t handle);
 
+  // Asks for the proofs that no conflict has needed yet.
+  void retire_finished_replies();
+
   // True if the reply to a write may yet raise the size above the version's. The fence is raised
   // meanwhile. The second returns false at `deadline`.
   bool has_late_write() const;

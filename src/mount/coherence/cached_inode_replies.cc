@@ -63,6 +63,10 @@ void CachedInode::record_handle_use(uint64_t handle) {
   retire_replies([handle](const LateReply& reply) { return reply.handle == handle; });
 }
 
+void CachedInode::retire_finished_replies() {
+  retire_replies([this](LateReply& reply) { return context_.replies.has_finished(reply); });
+}
+
 bool CachedInode::has_hold() const {
   return absl::c_any_of(late_replies_, [](auto& reply) { return reply.holds_version(); });
 }
