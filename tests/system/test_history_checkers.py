@@ -127,6 +127,12 @@ VALID_HISTORIES = {
         make_read("cache", "sendfile", "a", "c"),
         make_read("B", "pread", "b", "c"),
     ],
+    "a spliced copy reads on after the old end": [
+        FIRST,
+        make_change([0, ["b", "c"]]),
+        make_read("cache", "spliced_copy", "a", "c"),
+        make_read("B", "pread", "b", "c"),
+    ],
     "lagging mapping": [STORE, make_mask("cache", "mmap", "0"), MAPPED_AUDIT],
     "concurrent read": [SLOW_WRITE, READ_OLD, READ_NEW],
     "late unknown write": [replace(WRITE, outcome="EIO"), READ_OLD, READ_NEW],
@@ -231,6 +237,11 @@ WRONG_FILE_READS = {
         make_read("cache", "sendfile", start=1),
     ],
     "half a write": [*TWO_PAGE_WRITES, make_read("cache", "aio", *OLD_PAGES[:8], *NEW_PAGES[:8])],
+    "clone of two versions": [
+        FIRST,
+        make_change([0, ["b", "c"]]),
+        make_read("cache", "copy_file_range", "a", "c"),
+    ],
     "torn page": [*TWO_PAGE_WRITES, make_read("cache", "sendfile", "old", "new")],
     "backward between two pages": [
         *TWO_PAGE_WRITES,

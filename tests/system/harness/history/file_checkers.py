@@ -17,7 +17,8 @@ from harness.history.contents import ZERO_VALUE
 from harness.history.open_files import READ_RECORD_COUNT, get_record_size
 from harness.history.operation import Operation
 
-SPLICING_CALLS = ("sendfile", "splice")
+SENDING_CALLS = ("sendfile", "spliced_copy")  # Both use the kernel's splice_direct_to_actor.
+SPLICING_CALLS = (*SENDING_CALLS, "splice")
 # Their short count says nothing about the size. The recorder reads on until the result is empty.
 COPYING_CALLS = (*SPLICING_CALLS, "copy_file_range")
 PAGE_SIZE = 4096
@@ -145,7 +146,7 @@ def explain_splice(
         page_end = begin - begin % records_per_page + records_per_page if uses_pages else end
         for state in list_later_states(shown_states[begin]):
             requests = [(min(page_end, end), state)]
-            if read.call == "sendfile":
+            if read.call in SENDING_CALLS:
                 last_states = (each for each in states if each.version >= state.version)
                 requests += [(each.record_count, each) for each in last_states]
             for stop, last_state in requests:

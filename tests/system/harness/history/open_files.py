@@ -8,7 +8,6 @@ appends               The file of workload.py, to which all clients append at on
 import concurrent.futures
 import contextlib
 import errno
-import functools
 import itertools
 import os
 import random
@@ -32,7 +31,10 @@ FILE_WEIGHTS = {"page": 3, "pages": 3, "cached": 4, "closed": 1, "appends": 9}
 # Asynchronous reads use the kernel's size only with O_DIRECT, and splices its pages only without.
 READER_FLAGS = (os.O_RDONLY, os.O_RDONLY | os.O_DIRECT)
 DESCRIPTOR_COUNT = 3 * len(READER_FLAGS)  # Of one file. Those that have failed stay in use.
-OUTPUT_FILE_COUNT = 8
+# The flags of each kind of copy_file_range's destination. If it allows a writable shared mapping,
+# the daemon leaves a copy of a partial page to the kernel, which splices it as sendfile does.
+OUTPUT_FLAGS = {"copy_file_range": os.O_WRONLY, "spliced_copy": os.O_RDWR}
+OUTPUT_FILE_COUNT = 8  # Of each kind.
 REFRESH_INTERVAL = 0.2
 FIRST_BLOCKED_CALL_INTERVAL = 0.25
 MAX_THREAD_COUNT = 100
@@ -47,7 +49,7 @@ def list_read_calls(is_read_only: bool) -> list[str]:
     calls = [*system_calls.DATA_READS, *system_calls.SIZE_READS]
     if not system_calls.has_io_uring():
         calls.remove("io_uring")
-    return calls if is_read_only else [*calls, "copy_file_range"]
+    return calls if is_read_only else [*calls, *OUTPUT_FLAGS]
 
 
 class Descriptor:
@@ -62,6 +64,18 @@ class Descriptor:
     def __del__(self) -> None:
         with contextlib.suppress(OSError):
             os.close(self.number)
+
+
+class OutputFile:
+    """A destination of copy_file_range."""
+
+    def __init__(self, path: Path, flags: int) -> None:
+        self.writer = Descriptor(path, flags | os.O_CREAT)
+        self.reader = Descriptor(path, os.O_RDONLY)
+
+    def read_with_copy(self, descriptor: int, size: int, offset: int) -> bytes:
+        size = os.copy_file_range(descriptor, self.writer.number, size, offset, 0)
+        return os.pread(self.reader.number, size, 0) if size else b""
 
 
 class SequenceWriter:
@@ -138,7 +152,9 @@ class OpenFileReader:
         self.can_pad_appends = system_calls.can_splice_pad_appends()
         self.descriptors: dict[str, list[Descriptor]] = {}  # Replaced, never changed.
         self.record_counts: dict[str, int] = {}  # As last seen, to aim reads at the end of a file.
-        self.output_files: list[Descriptor] = []
+        self.output_files: dict[str, list[OutputFile]] = {
+            call: [] for call in OUTPUT_FLAGS if call in self.calls
+        }
 
     def refresh_descriptors(self, stopped: threading.Event) -> None:
         """Opens the newest sequence of each writer, and the destinations of copy_file_range."""
@@ -146,11 +162,10 @@ class OpenFileReader:
         while not stopped.is_set():
             with contextlib.suppress(OSError):
                 self.descriptors = {key: self._renew_descriptors(key) for key in self._list_keys()}
-                while (
-                    "copy_file_range" in self.calls and len(self.output_files) < OUTPUT_FILE_COUNT
-                ):
-                    path = self.root / "outputs" / next(output_names)
-                    self.output_files.append(Descriptor(path, os.O_RDWR | os.O_CREAT))
+                for call, files in self.output_files.items():
+                    while len(files) < OUTPUT_FILE_COUNT:
+                        path = self.root / "outputs" / next(output_names)
+                        files.append(OutputFile(path, OUTPUT_FLAGS[call]))
             stopped.wait(REFRESH_INTERVAL)
 
     def run_reads(self, stopped: threading.Event, interval: float) -> None:
@@ -223,10 +238,10 @@ class OpenFileReader:
             read = system_calls.DATA_READS[call]
         else:
             try:
-                output_file = self.output_files.pop()
+                output_file = self.output_files[call].pop()
             except IndexError:
                 return []
-            read = functools.partial(read_with_copy, output_file.number)
+            read = output_file.read_with_copy
 
         def read_values(number: int) -> list[str]:
             data = read(number, READ_RECORD_COUNT * record_size, start * record_size)
@@ -235,8 +250,8 @@ class OpenFileReader:
         can_pad_appends = self.can_pad_appends and not (descriptor and descriptor.is_direct)
         values = self._record("data", key, call, [start, can_pad_appends], descriptor, read_values)
         # A copy that has failed may still change its destination.
-        if call == "copy_file_range" and values is not None:
-            self.output_files.append(output_file)
+        if call in OUTPUT_FLAGS and values is not None:
+            self.output_files[call].append(output_file)
         return values if isinstance(values, list) else []
 
     def _record(
@@ -259,8 +274,3 @@ class OpenFileReader:
         if descriptor and not operation.has_result:
             descriptor.has_failed = True
         return operation.result
-
-
-def read_with_copy(output: int, descriptor: int, size: int, offset: int) -> bytes:
-    size = os.copy_file_range(descriptor, output, size, offset, 0)
-    return os.pread(output, size, 0) if size else b""
