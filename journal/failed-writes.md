@@ -26,3 +26,9 @@ The request has the same flags as that of an `ftruncate`, and an asynchronous WR
 Such a truncation succeeds if the file already has that size, and otherwise fails with `EIO`, which the kernel's rollback ignores. Both answers are right for a real `ftruncate`
 too. The daemon reads the kernel's size before it sends the error, because its own bound includes the other requests of the same call, which the kernel has not applied. It also queues
 an `lseek` for the inode's lock, whose request shows that no rollback can follow any more. The cost is two short threads for each failed write.
+
+## A change with an unknown outcome
+
+No recall reports a session's own change. So after a write had failed with `EIO` and yet committed, the writer's strict mount kept the old size and pages until another host changed the file.
+Only a truncation had a remedy, one query, which could come before the commit. The client now waits until a heartbeat has raised the session's sequence floor past the request, after which it cannot run any more,
+and then refreshes its open files. That covers cancelled calls too. Refreshing only the changed file would need the inode of every kind of change, and saves one query for each 256 open files.

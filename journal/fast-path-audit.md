@@ -53,7 +53,7 @@ Ten bugs were planted one at a time, and each got one test, in at most both perm
 
 ## Findings
 
-The last runs found three defects that are **still open**, and whose causes are unknown.
+The last runs found three defects. [Late replies](late-replies.md) has their causes and fixes.
 
 | Defect | Evidence |
 | --- | --- |
@@ -62,7 +62,7 @@ The last runs found three defects that are **still open**, and whose causes are 
 | P3: `sendfile` misses a change on a strict mount without a fence | Seeds 720743 and 720973, of 1,000 at `e2bc199` |
 
 A full run of the system tests at `e47c1ce`, on an overloaded machine, failed twice. In the test of the first two rows, the recorder on the mount without a fence did not end within 120 s.
-`test_calls_are_right_after_daemons_lose_their_sessions` found a fourth open defect: after an io_uring write had returned `EIO`, asynchronous reads showed its bytes
+`test_calls_are_right_after_daemons_lose_their_sessions` found a [fourth defect](failed-writes.md): after an io_uring write had returned `EIO`, asynchronous reads showed its bytes
 with the old size, and `lseek` on lagging mounts showed the old size.
 
 No history was recorded on separate machines, so this audit does not cover a real power loss.

@@ -60,6 +60,9 @@ fence is raised. Without a fence, the change waits for up to 1 s.
 running programs survive. A restarted daemon does the same to its predecessor's files, and gives new lookups another generation,
 so that the old handles keep a kernel inode of their own.
 
+A reply that was still recorded conflicted with that size, and retiring it started an update of its own file. So a suspension after 2,000 creates ran hundreds of threads, and on a loaded
+machine read their states in `/proc` 409 to 18,317 times. Finished replies are now retired first, and nine such runs made 89 to 158 reads of any kind.
+
 ## Entries
 
 The entries that a lagging mount let the kernel [keep for 80 ms](mount-kernel-caching.md) are gone, and so is `--cache-directories`. Their lifetime

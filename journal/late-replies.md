@@ -47,9 +47,56 @@ failed the check for progress or timed out. A writer that fails is the intended 
 One seed then found a real fault. Without a fence, an `fchmod` was answered with the inflated size as an outage ended. The daemon restored the size and served the last page, the
 caller inflated the size again, and `sendfile` returned the page's padding. That READ now waits for the caller, and fails if the caller waits for its page.
 
-## What remains
+## A hold that never ended
 
-Without a fence, a strict mount must inflate the sizes before its lease lapses, and a hold cannot extend a lease without a quorum. A caller that gets no CPU from before
-that moment until after it undoes the inflation, until the daemon repeats it within 16 ms of its own running time. If the call is an `lseek`, it returns the inflated size.
-This follows from the code; the model starves no caller then (`MountModel::may_starve_caller`). Sending the inflated size in every such reply was considered and not built. The kernel would
-then write back dirty pages beyond a truncation, and the first append after each `fchmod` or create would fail.
+A mount hung without a fault, and other hosts' writes to one file failed. The suspects were an io_uring worker, an exited caller and the lack of a fence; all three guesses were wrong.
+The proof for the reply to a `stat` is that its thread sleeps interruptibly, runs in user mode or sends another request. A thread that goes on to `write`, `lseek` or `close` can
+instead sleep uninterruptibly on the inode's lock, whose holder's request waits for that very proof. Four processes that repeat `fstat` and an append, or `fstat` and `lseek`, hung in 4 of 4
+runs, with and without a fence. The model had missed it because each of its threads made only one call.
+
+| Option | Result |
+| --- | --- |
+| Count a blocked thread as finished | Wrong. `truncate_pagecache` blocks too, and then zeroes a newer page |
+| Read the thread's system call or wait channel in `/proc` | Rejected. An unprivileged daemon may not, and a write can send a GETATTR itself |
+| Treat every caller as anonymous, and discard its reply | Rejected. It costs each first lookup a system call, and each `stat` of a changed file a thread |
+| Fail the lock's holder at its timeout | Kept only for a create that races with a lookup of another name of its file. For `stat` it would fail ordinary appends |
+| End the hold of a blocked caller | Chosen |
+
+The daemon then discards the reply, which leaves only the zeroing. It drops the file's pages, and serves none beyond the reply's size until there is proof. Such a READ fails after 1 s, since the
+caller may wait for its page. So the hold first lasts 10 ms if the file has had READs, and 250 ms while one is unanswered. The first version kept it for as long as any READ was unanswered, and the
+model found a READ that waited for the hold.
+
+## An `lseek` from before a pause
+
+A resumed strict daemon returned the size from the start of its pause. The answer to its last recall was still in its socket, and was adopted while the `lseek` waited for its own query. The code took any version that
+appeared meanwhile for the newer one, and left the size to it. It also accepted any kernel size up to the right one. `SeekAfterALapseIgnoresADelayedRecall` returns 6 instead of 9 that way; the recorded
+history has no trace of the daemon, but agrees with it. An `lseek` now fetches a version with a txid whenever the sizes differ, and is answered only while both bounds of the kernel's size equal that version's.
+Comparing the change times would save that query, but they can go backward.
+
+## A raise that had not begun
+
+With blocked callers in the model, 2 of 1,200 seeds of `KernelCacheTest` showed zeros, and one of them wrote those back over acknowledged data. The fault was older. A round for an own extending write counted the kernel's size as raised
+while it was still dropping pages, so a `stat` in that time seemed to change nothing and was not recorded. It did change the size, and zeroed the page much later. A raise now counts from the start of its round.
+The next 1,500 seeds had no wrong answer.
+
+Four of those failed a truncation on a lagging mount without a fence. Two truncations of dirty files each hold back the drop that the other needs, and the kernel blocks that drop before it sends the request. One has to fail.
+
+## What no daemon can prevent
+
+Without a fence, only the inode's size decides whether a call at the end of a file reaches the daemon. In Linux 6.12, `filemap_splice_read` stops at `*ppos >= i_size_read()`, `fuse_direct_IO` returns 0 at
+`offset >= i_size`, and `generic_copy_file_checks` sets the count to 0 at `pos_in >= size_in`. The last runs before any FUSE code, so not even a bad inode or an aborted connection stops it. So the size must be too large once the lease has lapsed,
+and the lease must lapse, or a mount that is cut off would stop the file's writers for ever.
+
+| Call | The kernel's code | Consequence |
+| --- | --- | --- |
+| `lseek(SEEK_END)` | `fuse_file_llseek` sends a GETATTR, and then returns `i_size_read()`, with no further request | While its caller gets no CPU, one size serves both that call and the reads of the same descriptor. If it is too large the `lseek` is wrong, and otherwise a read is |
+| SETATTR, LINK, CREATE | `fuse_do_setattr` calls `i_size_write` whatever `attr_version` says, and the others pass version 0 to `fuse_iget` | The caller undoes the inflation whenever it runs, and the daemon can only repeat it afterwards, which takes up to 16 ms |
+
+The second row could be avoided by sending the inflated size in every such reply. But the daemon cannot know at that time whether the caller will be late. The kernel would then write back dirty pages beyond each truncation, and an
+append right after each `fchmod` or create would begin at 2^62, since `generic_write_checks` also reads the size without a request. That trades a rare wrong answer for a frequent one, and leaves the first row.
+
+For `lseek` the daemon used to inflate the size after 100 ms, so the call returned 2^62, at which a program might write. It now drops the pages and leaves the size until there is proof. So the only wrong answer is
+an end of file at a size that the file has had.
+
+The model used to starve no caller during a lapse. It now does, and its checker requires every `lseek` and every byte to be right. It accepts only an early end of that one file, from the lapse until 100 ms after
+the late caller has run (`MountModel::is_inflation_prevented`).
