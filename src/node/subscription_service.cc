@@ -6,7 +6,7 @@ namespace quorumfs::node {
 namespace {
 
 // The transactions that one request may have searched for the changes of its directories.
-constexpr Txid kMaxHistoryLength = 4096;
+constexpr Txid kMaxReplayLength = 4096;
 
 Error make_drop_error() { return make_error(ErrorCode::not_found, "the subscription was dropped"); }
 
@@ -40,7 +40,9 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   const QueryRequest readiness{.minimum_txid = request.minimum_txid, .is_lagging = true};
   QFS_CO_TRY(co_await wait_until_readable_(readiness));
   if (is_behind) update.feed_wait = runtime_.get_time() - start_time;
-  if (!request.added.empty()) QFS_CO_TRY(co_await add_watches(*subscription, request.added));
+  if (!request.added.empty()) {
+    QFS_CO_TRY(co_await add_watches(*subscription, std::move(request.added)));
+  }
 
   if (request.timeout > 0s && subscriber.get_change_count() == 0 && !subscription->is_dropped() &&
       subscription->sequence == request.sequence) {
@@ -86,7 +88,42 @@ Result<std::shared_ptr<SubscriptionService::Subscription>> SubscriptionService::
 }
 
 Task<Status> SubscriptionService::add_watches(Subscription& subscription,
-                                              const std::vector<Watch>& watches) {
+                                              std::vector<Watch> watches) {
+  if (watches.size() > kMaxAddedWatchCount) {
+    co_return make_error(ErrorCode::invalid_argument, "too many watches: count={} limit={}",
+                         watches.size(), kMaxAddedWatchCount);
+  }
+  apply_feed();
+  QFS_CO_TRY(check_limits(subscription, watches.size()));
+  history_.cover_since(std::ranges::min(watches, {}, &Watch::txid).txid);
+  Subscriber& subscriber = subscription.subscriber;
+  Txid replay_budget = kMaxReplayLength;
+  std::erase_if(watches, [&](const Watch& watch) {
+    if (history_.is_unchanged_since(watch.inode, watch.txid)) {
+      return index_.try_add_current_watch(subscriber, watch);
+    }
+    const btree::ChangeSet* change_set = history_.find_last_change(watch.inode);
+    if (change_set == nullptr) return false;
+    add_watch(subscriber, watch, WatchIndex::get_attributes(watch.inode, *change_set),
+              replay_budget);
+    return true;
+  });
+
+  for (std::span<const Watch> remaining = watches; !remaining.empty();) {
+    const auto batch = remaining.first(std::min(remaining.size(), kMaxListedInodeCount));
+    remaining = remaining.subspan(batch.size());
+    const auto files = QFS_CO_TRY(co_await read_attributes(batch));
+    QFS_CO_TRY(check_limits(subscription, batch.size()));
+    for (size_t index = 0; index < batch.size(); ++index) {
+      add_watch(subscriber, batch[index], files[index], replay_budget);
+    }
+  }
+  co_return {};
+}
+
+// Returns the attributes at `txid_`.
+Task<Result<query::ListAttributes::Answer>> SubscriptionService::read_attributes(
+    std::span<const Watch> watches) {
   query::ListAttributes list;
   for (const Watch& watch : watches) list.inodes.push_back(watch.inode);
   const QueryRequest request{.query = std::move(list)};
@@ -96,26 +133,23 @@ Task<Status> SubscriptionService::add_watches(Subscription& subscription,
     apply_feed();
   } while (response.txid < txid_);
   if (response.txid > txid_) co_return make_error(ErrorCode::unavailable, "node is catching up");
+  co_return std::get<query::ListAttributes::Answer>(QFS_CO_TRY(std::move(response.answer)));
+}
 
-  const QueryAnswer answer = QFS_CO_TRY(std::move(response.answer));
-  const auto& files = std::get<query::ListAttributes::Answer>(answer);
-  QFS_CO_TRY(check_limits(subscription, watches.size()));
-  Txid history_budget = kMaxHistoryLength;
-  for (size_t index = 0; index < watches.size(); ++index) {
-    const Watch& watch = watches[index];
-    index_.add_watch(subscription.subscriber, watch, txid_, files[index]);
-    // Otherwise a directory that changes once per round trip would never keep its names.
-    if (!files[index] || !S_ISDIR(files[index]->mode) || watch.txid >= txid_ ||
-        txid_ - watch.txid > history_budget || feed_.find_changes(watch.txid + 1) == nullptr ||
-        compute_fingerprint(files[index]) == watch.fingerprint) {
-      continue;
-    }
-    history_budget -= txid_ - watch.txid;
-    for (Txid txid = watch.txid + 1; txid <= txid_; ++txid) {
-      WatchIndex::replay_changes(subscription.subscriber, watch.inode, *feed_.find_changes(txid));
-    }
+// `file` is the version at `txid_`.
+void SubscriptionService::add_watch(Subscriber& subscriber, const Watch& watch,
+                                    const std::optional<Attributes>& file, Txid& replay_budget) {
+  index_.add_watch(subscriber, watch, txid_, file);
+  // Otherwise a directory that changes once per round trip would never keep its names.
+  if (!file || !S_ISDIR(file->mode) || watch.txid >= txid_ || txid_ - watch.txid > replay_budget ||
+      feed_.find_changes(watch.txid + 1) == nullptr ||
+      compute_fingerprint(file) == watch.fingerprint) {
+    return;
   }
-  co_return {};
+  replay_budget -= txid_ - watch.txid;
+  for (Txid txid = watch.txid + 1; txid <= txid_; ++txid) {
+    WatchIndex::replay_changes(subscriber, watch.inode, *feed_.find_changes(txid));
+  }
 }
 
 // Drops `subscription` if it exceeds a limit.

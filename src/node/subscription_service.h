@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/change_history.h"
 #include "node/query_executor.h"
 #include "node/watch_index.h"
 #include "replication/feed/change_feed.h"
@@ -38,7 +39,10 @@ class SubscriptionService {
                                                   UpdateSubscriptionRequest request);
   Result<std::shared_ptr<Subscription>> begin_request(const PeerIdentity& peer,
                                                       const UpdateSubscriptionRequest& request);
-  Task<Status> add_watches(Subscription& subscription, const std::vector<Watch>& watches);
+  Task<Status> add_watches(Subscription& subscription, std::vector<Watch> watches);
+  Task<Result<query::ListAttributes::Answer>> read_attributes(std::span<const Watch> watches);
+  void add_watch(Subscriber& subscriber, const Watch& watch, const std::optional<Attributes>& file,
+                 Txid& replay_budget);
   Status check_limits(Subscription& subscription, size_t added_count);
   void drop_subscription(Subscription& subscription);
   void apply_feed();
@@ -50,6 +54,7 @@ class SubscriptionService {
   const WaitUntilReadable wait_until_readable_;
   absl::flat_hash_map<const PeerIdentity*, std::shared_ptr<Subscription>> subscriptions_;
   AutoUnlinkList<Subscription> expiry_order_;
+  ChangeHistory history_{feed_};
   WatchIndex index_;
   Txid txid_ = 0;  // The last transaction that `index_` has seen.
   bool is_following_ = false;

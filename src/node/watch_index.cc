@@ -19,6 +19,14 @@ RecordSpan take_inode_records(RecordSpan& records, InodeId inode) {
   return taken;
 }
 
+RecordSpan find_inode_records(const btree::ChangeSet& change_set, InodeId inode) {
+  const fs::Key prefix(fs::KeySpace::inode, inode);
+  RecordSpan records(std::ranges::lower_bound(change_set.changes, std::string_view(prefix), {},
+                                              &btree::RecordChange::key),
+                     change_set.changes.end());
+  return take_inode_records(records, inode);
+}
+
 // It disregards what an ACL grants.
 bool may_list(const Attributes& directory, bool allows_root) {
   return allows_root || (get_squashed_access(directory.get_permissions(), {}) & R_OK) != 0;
@@ -100,24 +108,37 @@ void WatchIndex::add_watch(Subscriber& subscriber, const Watch& watch, Txid txid
                            const std::optional<Attributes>& attributes) {
   WatchedInode& watched = inodes_[watch.inode];
   watched.fingerprint = compute_fingerprint(attributes);
-  if (subscriber.inodes_.insert(watch.inode).second) {
-    watched.subscribers.push_back(&subscriber);
-    ++watch_count_;
-  }
-  subscriber.remove_change(watch.inode);
+  add_subscriber(subscriber, watch.inode, watched);
   if (watch.fingerprint == watched.fingerprint) return;
   subscriber.add_delta(watch.inode, {txid, attributes});
   subscriber.changes_.at(watch.inode).gap_txid = txid;
 }
 
+bool WatchIndex::try_add_current_watch(Subscriber& subscriber, const Watch& watch) {
+  WatchedInode& watched = inodes_.try_emplace(watch.inode, watch.fingerprint).first->second;
+  if (watched.fingerprint != watch.fingerprint) return false;
+  add_subscriber(subscriber, watch.inode, watched);
+  return true;
+}
+
+void WatchIndex::add_subscriber(Subscriber& subscriber, InodeId inode, WatchedInode& watched) {
+  if (subscriber.inodes_.insert(inode).second) {
+    watched.subscribers.push_back(&subscriber);
+    ++watch_count_;
+  }
+  subscriber.remove_change(inode);
+}
+
+std::optional<Attributes> WatchIndex::get_attributes(InodeId inode,
+                                                     const btree::ChangeSet& change_set) {
+  const RecordSpan records = find_inode_records(change_set, inode);
+  return Subscriber::decode_delta(change_set.txid, inode, records).attributes;
+}
+
 void WatchIndex::replay_changes(Subscriber& subscriber, InodeId directory,
                                 const btree::ChangeSet& change_set) {
-  const fs::Key prefix(fs::KeySpace::inode, directory);
-  RecordSpan records(std::ranges::lower_bound(change_set.changes, std::string_view(prefix), {},
-                                              &btree::RecordChange::key),
-                     change_set.changes.end());
-  const Subscriber::Delta delta =
-      Subscriber::decode_delta(change_set.txid, directory, take_inode_records(records, directory));
+  const Subscriber::Delta delta = Subscriber::decode_delta(
+      change_set.txid, directory, find_inode_records(change_set, directory));
   if (delta.txid == 0) return;
   // Only the gap that add_watch has recorded is closed. It left the parent unknown.
   Subscriber::Change& change = subscriber.changes_.at(directory);

@@ -73,7 +73,14 @@ class WatchIndex {
   // `attributes` are those at `txid`, the last transaction that was passed to apply_changes.
   void add_watch(Subscriber& subscriber, const Watch& watch, Txid txid,
                  const std::optional<Attributes>& attributes);
+  // For a watch whose version is still current, by its client's word. Fails if that contradicts
+  // another watch, so that no client can hide a change from another.
+  bool try_add_current_watch(Subscriber& subscriber, const Watch& watch);
   void remove_watch(Subscriber& subscriber, InodeId inode);
+
+  // Returns the attributes that `change_set` has written, or nullopt if it has deleted them.
+  static std::optional<Attributes> get_attributes(InodeId inode,
+                                                  const btree::ChangeSet& change_set);
 
   // After add_watch has found another version of `directory`, call it for each transaction since
   // the subscriber's version, in order. The change then lists the changed entries.
@@ -90,6 +97,8 @@ class WatchIndex {
     Checksum fingerprint = 0;
     absl::InlinedVector<Subscriber*, 2> subscribers;
   };
+
+  void add_subscriber(Subscriber& subscriber, InodeId inode, WatchedInode& watched);
 
   absl::flat_hash_map<InodeId, WatchedInode> inodes_;
   size_t watch_count_ = 0;

@@ -10,7 +10,8 @@
 
 namespace quorumfs {
 
-constexpr size_t kMaxWatchCount = 1 << 19;  // Of one subscription.
+constexpr size_t kMaxWatchCount = 1 << 19;       // Of one subscription.
+constexpr size_t kMaxAddedWatchCount = 1 << 15;  // Of one request.
 constexpr Duration kMaxSubscriptionWait = 5s;
 
 // Identifies one version of an inode. Each change of its attributes, entries, xattrs or data sets a
@@ -22,7 +23,7 @@ inline Checksum compute_fingerprint(const std::optional<Attributes>& attributes)
 struct Watch {
   InodeId inode{};
   Checksum fingerprint = 0;  // Of the version that the client holds.
-  Txid txid = 0;             // At which that version was valid.
+  Txid txid = 0;             // At which that version was valid. The node may rely on it.
 };
 
 // How a directory differs from an earlier version, apart from its attributes.
@@ -62,7 +63,7 @@ struct UpdateSubscriptionRequest {
   Txid acknowledged_txid = 0;  // Of the last response that the client has processed.
   Txid minimum_txid = 0;
   std::vector<InodeId> removed;
-  std::vector<Watch> added;  // At most kMaxListedInodeCount. Each replaces any watch of its inode.
+  std::vector<Watch> added;  // At most kMaxAddedWatchCount. Each replaces any watch of its inode.
   // Without changes, the response waits this long for one, or until the next request arrives.
   Duration timeout{};
 };

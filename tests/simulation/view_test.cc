@@ -369,10 +369,10 @@ TEST_P(ViewTest, AConnectionCannotExceedItsLimits) {
   RpcChannel channel(reader_machine, reader_machine.get_network(),
                      get_node(GetParam()).get_descriptor(), TrafficClass::control);
   UpdateSubscriptionRequest request{.subscription = 1, .sequence = 1};
-  request.added.resize(kMaxListedInodeCount + 1, {file});
+  request.added.resize(kMaxAddedWatchCount + 1, {file});
   EXPECT_TRUE(run_task(channel.call(request, 10s)).has_error(ErrorCode::invalid_argument));
 
-  request.added.resize(kMaxListedInodeCount);
+  request.added.resize(kMaxAddedWatchCount);
   Result<SubscriptionUpdate> update;
   for (uint64_t inode = 1'000'000; update && inode < 1'000'000 + 2 * kMaxWatchCount;) {
     for (Watch& watch : request.added) watch = {InodeId{inode++}};

@@ -132,7 +132,7 @@ UpdateSubscriptionRequest Subscription::make_request() {
                                     .acknowledged_txid = txid_,
                                     .minimum_txid = minimum_txid_,
                                     .removed = {removed_inodes_.begin(), removed_inodes_.end()}};
-  while (!unsent_inodes_.empty() && request.added.size() < kMaxListedInodeCount) {
+  while (!unsent_inodes_.empty() && request.added.size() < kMaxAddedWatchCount) {
     const InodeId inode = unsent_inodes_.extract(unsent_inodes_.begin()).value();
     const WatchState& watch = watches_.at(inode);
     request.added.push_back({inode, watch.fingerprint, watch.txid});
