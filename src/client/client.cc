@@ -128,9 +128,12 @@ bool Client::is_view_current() const {
   return components_->view.is_current() || !components_->view.is_held_by_readers();
 }
 
-Task<Status> Client::wait_for_view() {
+Task<Status> Client::wait_for_view(Txid own_txid) {
   if (is_view_current()) co_return {};
-  co_return co_await components_->view.wait_until_current();
+  View& view = components_->view;
+  auto wait = own_txid != 0 ? view.wait_for_own_change(own_txid)
+                            : view.wait_for_txid(view.get_required_txid());
+  co_return co_await wait;
 }
 
 Task<Result<Txid>> Client::wait_for_newest_txid() {
@@ -140,7 +143,7 @@ Task<Result<Txid>> Client::wait_for_newest_txid() {
       QFS_CO_TRY(co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::master))
           .txid;
   view.require_txid(txid);
-  QFS_CO_TRY(co_await view.wait_until_current());
+  QFS_CO_TRY(co_await view.wait_for_txid(view.get_required_txid()));
   co_return txid;
 }
 

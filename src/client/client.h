@@ -77,9 +77,11 @@ class Client {
   View& get_view();  // For an InodeHolder.
 
   // A mutation of a lagging client does not wait until the ExternalCache shows its transaction, as
-  // reads do. wait_for_view does, and need not be called while is_view_current.
+  // reads do. wait_for_view does, and need not be called while is_view_current. Given the
+  // `own_txid` of a mutation that is acknowledged only afterwards, it waits for no later one, and
+  // the reads of other inodes need not wait for that mutation.
   bool is_view_current() const;
-  Task<Status> wait_for_view();
+  Task<Status> wait_for_view(Txid own_txid = 0);
 
   // Returns a txid that includes every change that was acknowledged before this call, once all
   // calls and the ExternalCache show it. It needs a quorum. An offline client fails with

@@ -160,7 +160,8 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
     QFS_CO_TRY(file != nullptr ? LockManager::check_fence(*file)
                                : locks.check_fence(request.operation));
     auto* create = std::get_if<operation::Create>(&request.operation);
-    if (create != nullptr && S_ISDIR(create->mode) && leases) {
+    // With a ChangeHandler each mutation waits for the view, which then has all that a lease would.
+    if (create != nullptr && S_ISDIR(create->mode) && leases && !view.has_change_handler()) {
       create->lease_scope = leases->prepare_new_directory(create->location);
     }
     result = co_await owner->submit(request);
@@ -173,7 +174,8 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
                          is_plain_name(location.path) ? location.base : InodeId{}, result->txid);
   }
   if (result) {
-    view.record_own_change(result->txid);
+    view.record_own_change(result->txid,
+                           result->attributes ? result->attributes->inode : InodeId{});
     if (leases) leases->record_own_change(*result);
     if (result->needs_confirmations) {
       QFS_CO_TRY(co_await wait_for_confirmations(*owner, request.operation, *result));

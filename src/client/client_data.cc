@@ -23,7 +23,8 @@ Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset,
   if (file.view_txid_ == 0) {
     CachedTree& tree = components_->tree;
     if (offset == 0) co_await tree.prepare_read(file.get_attributes_at_open(), /*may_wait=*/true);
-    if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
+    const Txid minimum_txid = view.get_minimum_txid(file.get_inode());
+    if (!view.has_reached(minimum_txid)) QFS_CO_TRY(co_await view.wait_for_txid(minimum_txid));
     std::optional<Attributes> current = tree.find_leased_file(file.caller_, file.get_inode(), F_OK);
     options.is_leased = current.has_value();
     if (LeaseManager* leases = current ? nullptr : components_->get_leases(0)) {

@@ -86,7 +86,6 @@ Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAtt
   CachedTree& tree = components_->tree;
   const bool names_inode = check.location.path.empty();
   if (!is_strict && names_inode) {
-    if (!view.is_current()) QFS_CO_TRY(co_await view.wait_until_current());
     const auto file = QFS_CO_TRY(
         co_await tree.wait_for_attributes(caller, check.location.base, check.access_mask));
     if (file) co_return FileVersion{view.get_txid(), *file};
@@ -159,6 +158,7 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
   std::unique_ptr<FileHandle> file(new FileHandle(components_->open_set, std::move(caller),
                                                   get_result_version(*result, is_lagging())));
   file->was_created_ = result->was_created;
+  if (components_->readers.get_cache() != nullptr) QFS_CO_TRY(co_await wait_for_view(result->txid));
   if (!is_exposed) co_return file;
 
   // A session that has not ended is the one in which the mutation ran.

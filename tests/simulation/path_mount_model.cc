@@ -130,7 +130,7 @@ Task<Result<MutationResult>> PathMountModel::create_file(Thread& thread, Locatio
       thread, location.base, RequestKind::mutation, [&](Request&) -> Task<Result<MutationResult>> {
         const MutationResult result =
             QFS_CO_TRY(co_await client_.mutate({}, operation::Create{location, S_IFREG | 0644}));
-        QFS_CO_TRY(co_await client_.wait_for_view());
+        QFS_CO_TRY(co_await client_.wait_for_view(result.txid));
         shown_txid_ = std::max(shown_txid_, result.txid);
         grants_->add_reference(*result.attributes);
         co_return result;

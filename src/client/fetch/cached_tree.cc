@@ -49,7 +49,7 @@ Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location locati
   const auto& [parent, name] = location;
   auto entry = find_entry(access, parent, name);
   if (!entry && !view_.has_reached(access.minimum_txid)) {
-    QFS_CO_TRY(co_await view_.wait_until_current());
+    QFS_CO_TRY(co_await view_.wait_for_txid(access.minimum_txid));
     entry = find_entry(access, parent, name);
   }
   if (!entry && (prefetcher_.is_arriving(parent) || view_.is_watch_pending(parent))) {
@@ -81,7 +81,8 @@ Task<Result<std::optional<Attributes>>> CachedTree::wait_for_attributes(const Ca
                                                                         uint32_t access_mask) {
   const Access access = begin_access(caller, CallerDetail::complete);
   if (auto file = find_version(access, inode, access_mask)) co_return file;
-  if (!view_.has_reached(access.minimum_txid)) QFS_CO_TRY(co_await view_.wait_until_current());
+  if (!view_.has_reached(access.minimum_txid))
+    QFS_CO_TRY(co_await view_.wait_for_txid(access.minimum_txid));
   co_await view_.wait_for_watch(inode);
   co_return find_version(access, inode, access_mask);
 }
@@ -152,7 +153,7 @@ Task<Result<std::vector<FetchedInode>>> CachedTree::query_inodes(query::FetchIno
 }
 
 CachedTree::Access CachedTree::begin_access(const Caller& caller, CallerDetail detail) const {
-  return {caller, detail, view_.get_required_txid()};
+  return {caller, detail, view_.get_minimum_txid()};
 }
 
 // A lease shows the own changes at once, which the open files may not show yet.

@@ -33,7 +33,8 @@ Task<Result<std::optional<DirectoryPage>>> CachedTree::read_listing(
   if (!page) {
     if (!view_.is_caching() && get_coverage(directory) < LeaseScope::directory)
       co_return std::nullopt;
-    if (!view_.has_reached(access.minimum_txid)) QFS_CO_TRY(co_await view_.wait_until_current());
+    if (!view_.has_reached(access.minimum_txid))
+      QFS_CO_TRY(co_await view_.wait_for_txid(access.minimum_txid));
     co_await prefetcher_.wait_for_arrival(directory);
     co_await view_.wait_for_watch(directory);
     page = find_listing(access, listing);

@@ -1,5 +1,6 @@
 #include "client/view/view.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -23,13 +24,19 @@ View::View(Router& router, const ClientOptions& options, ReaderTable& readers)
       sender_(router),
       cache_(options.memory_limit / 4, [this](InodeId inode) { release_inode(inode); }),
       txid_(options.minimum_txid),
-      required_txid_(options.minimum_txid) {
+      required_txid_(options.minimum_txid),
+      minimum_txid_(options.minimum_txid) {
   if (!router.is_lagging() || !options.uses_leases) return;
   subscription_.emplace(router, txid_);
   lost_watches_.emplace(*subscription_, cache_, readers);
 }
 
 void View::require_txid(Txid txid) {
+  minimum_txid_ = std::max(minimum_txid_, txid);
+  raise_required_txid(txid);
+}
+
+void View::raise_required_txid(Txid txid) {
   if (txid <= required_txid_) return;
   required_txid_ = txid;
   if (router_.is_lagging() && readers_.get_cache() != nullptr) {
@@ -38,9 +45,30 @@ void View::require_txid(Txid txid) {
   if (!is_caching()) txid_ = txid;
 }
 
-void View::record_own_change(Txid txid) {
+void View::record_own_change(Txid txid, InodeId inode) {
   destination_.record_own_change(runtime_.get_time());
-  require_txid(txid);
+  if (!is_caching() || !is_held_by_readers() || txid <= txid_) return require_txid(txid);
+  raise_required_txid(txid);
+  unawaited_txids_.insert(txid);
+  own_changes_[inode] = std::max(own_changes_[inode], txid);
+}
+
+Task<Status> View::wait_for_own_change(Txid txid) {
+  if (!is_held_by_readers()) co_return {};
+  unawaited_txids_.extract(txid);
+  // The caller may acknowledge the change even if this fails or is cancelled.
+  const absl::Cleanup require_change = [&] { require_txid(txid); };
+  co_return co_await wait_for_txid(txid);
+}
+
+Txid View::get_minimum_txid() const {
+  if (!is_held_by_readers()) return required_txid_;
+  return std::max(minimum_txid_, unawaited_txids_.empty() ? 0 : *unawaited_txids_.rbegin());
+}
+
+Txid View::get_minimum_txid(InodeId inode) const {
+  const auto change = own_changes_.find(inode);
+  return std::max(get_minimum_txid(), change != own_changes_.end() ? change->second : 0);
 }
 
 // The transaction may have changed the file again, which the next update tells.
@@ -58,14 +86,9 @@ void View::record_new_file(const Attributes& file, InodeId parent, Txid txid) {
   cache_.add_details({&directory, 1});
 }
 
-// One update validates all cached inodes, which saves a query for each that the call will use.
-Task<Status> View::wait_until_current() {
-  return advance_to(required_txid_, /*may_skip_updates=*/false);
-}
-
 Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination destination) {
   const bool is_live = request.view_txid == 0;
-  const Txid required_txid = is_live ? required_txid_ : 0;
+  const Txid minimum_txid = is_live ? get_minimum_txid() : 0;
   request.includes_inodes |= is_live && is_caching();
   QueryResponse response = QFS_CO_TRY(co_await fetch_answer(std::move(request), destination));
   if (!is_caching()) {
@@ -73,7 +96,7 @@ Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination d
     co_return response;
   }
   const Txid txid =
-      std::max(required_txid, response.change_txid != 0 ? response.change_txid : response.txid);
+      std::max(minimum_txid, response.change_txid != 0 ? response.change_txid : response.txid);
   if (txid > txid_) QFS_CO_TRY(co_await advance_to(txid, /*may_skip_updates=*/true));
   if (is_live) record_answer(response);
   co_return response;
@@ -92,7 +115,7 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
 }
 
 const Attributes* View::find_version(InodeId inode, Txid minimum_txid) {
-  if (!is_caching() || !has_reached(minimum_txid)) return nullptr;
+  if (!is_caching() || !has_reached(minimum_txid) || own_changes_.contains(inode)) return nullptr;
   const Attributes* attributes = cache_.find_watched_version(inode);
   if (attributes == nullptr) return nullptr;
   cache_.peek_inode(inode)->usage.unused_change_count = 0;
@@ -109,7 +132,8 @@ bool View::is_watched(InodeId inode) {
 }
 
 bool View::is_watch_pending(InodeId inode) {
-  return is_watched(inode) && !subscription_->is_valid_at(inode, txid_);
+  return is_watched(inode) &&
+         (!subscription_->is_valid_at(inode, txid_) || own_changes_.contains(inode));
 }
 
 // Once an update is overdue, no call waits for it.
@@ -126,8 +150,8 @@ Task<> View::wait_for_watch(InodeId inode) {
 Task<Result<FileVersion>> View::expose_file(ReaderTable::File& file, FileVersion version) {
   const InodeId inode = file.get_inode();
   QFS_ASSERT(is_caching() && version.attributes.inode == inode, "inode={}", inode);
-  const Txid required_txid = required_txid_;
-  subscription_->raise_minimum_txid(required_txid);
+  const Txid required_txid = get_minimum_txid(inode);
+  subscription_->raise_minimum_txid(required_txid_);
   start_following();
   if (file.attributes.inode != inode) {
     file.attributes = version.attributes;
@@ -163,7 +187,9 @@ void View::watch_directory(ReaderTable::File& directory, const FileVersion& vers
 std::shared_ptr<ReaderTable::File> View::hold_version(const Attributes& attributes,
                                                       bool is_leased) {
   const InodeId inode = attributes.inode;
-  if (!is_caching() || is_invalidating_ || changed_files_.contains(inode)) return nullptr;
+  if (!is_caching() || is_invalidating_ || changed_files_.contains(inode) ||
+      own_changes_.contains(inode))
+    return nullptr;
   std::shared_ptr<ReaderTable::File> file = readers_.find_file(inode);
   const Attributes* watched = file && file->attributes.inode == inode
                                   ? &file->attributes
@@ -251,6 +277,8 @@ void View::move_to(Txid txid) {
              "the view passes a change of an open file: txid={} view_txid={}", txid, txid_);
   require_txid(txid);
   txid_ = txid;
+  unawaited_txids_.erase(unawaited_txids_.begin(), unawaited_txids_.upper_bound(txid));
+  absl::erase_if(own_changes_, [&](const auto& change) { return change.second <= txid; });
   subscription_->raise_minimum_txid(txid);
   view_changed_.notify_all();
 }

@@ -27,12 +27,21 @@ class View {
 
   Txid get_txid() const { return txid_; }
 
-  // The reads that start later must show at least this txid. It is never below get_txid().
+  // The highest txid that the client has seen. It is never below get_txid().
   Txid get_required_txid() const { return required_txid_; }
+  // Makes the reads that start later show at least `txid`.
   void require_txid(Txid txid);
 
   // Like require_txid, for the transaction of an own mutation, which the read nodes may lack.
-  void record_own_change(Txid txid);
+  void record_own_change(Txid txid, InodeId inode = {});
+
+  // Waits until the view has reached an own change that its caller has not acknowledged yet. So
+  // meanwhile only the reads of the changed inode must show it.
+  Task<Status> wait_for_own_change(Txid txid);
+
+  // Return the txid that a read must show if it starts now.
+  Txid get_minimum_txid() const;
+  Txid get_minimum_txid(InodeId inode) const;
 
   // Caches a file that an own change has created in `txid`, so that its first use needs no query.
   // `parent` is needed only for a directory.
@@ -43,8 +52,8 @@ class View {
   // True if the view cannot move without an update of the open files.
   bool is_held_by_readers() const { return !readers_.is_empty() || is_invalidating_; }
 
-  // Waits until the view has reached the txid that is required now.
-  Task<Status> wait_until_current();
+  // One update validates all cached inodes, which saves a query for each that the call will use.
+  Task<Status> wait_for_txid(Txid txid) { return advance_to(txid, /*may_skip_updates=*/false); }
 
   // Returns an answer that calls may show: the view includes its last change. Destination::master
   // makes it strict.
@@ -88,11 +97,13 @@ class View {
   // gets the new attributes, whose mode is zero if the inode was deleted.
   using ChangeHandler = std::function<Task<>(std::vector<Attributes>)>;
   void set_change_handler(ChangeHandler handler) { change_handler_ = std::move(handler); }
+  bool has_change_handler() const { return change_handler_ != nullptr; }
 
   // Call it when `inode` has left the ReaderTable or the InodeCache.
   void release_inode(InodeId inode);
 
  private:
+  void raise_required_txid(Txid txid);
   void record_answer(const QueryResponse& response);
   void record_version(const Attributes& attributes, const QueryResponse& response);
   Task<Status> wait_for_view(absl::FunctionRef<bool()> is_satisfied);
@@ -118,6 +129,10 @@ class View {
 
   Txid txid_;
   Txid required_txid_;
+  Txid minimum_txid_;  // Like required_txid_, without the own changes.
+  // The own changes after the view: those that no call waits for, and the last of each inode.
+  absl::btree_multiset<Txid> unawaited_txids_;
+  absl::btree_map<InodeId, Txid> own_changes_;
   Txid requested_txid_ = 0;  // A call waits, or has waited, for the view to reach it.
   absl::btree_set<InodeId> changed_files_;  // Open files that have changed after the view.
   bool is_invalidating_ = false;

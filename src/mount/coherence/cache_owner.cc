@@ -126,8 +126,7 @@ Task<> CacheOwner::finish_open(uint64_t node_id) {
 
 Task<Status> CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
                                             uint32_t access_mask, uint64_t handle) {
-  upcall.has_waited_for_view = (access_mask & R_OK) != 0;  // In the client's open.
-  QFS_CO_TRY(co_await wait_for_view(upcall));
+  upcall.has_waited_for_view = true;  // In the client's create.
   old_nodes_.erase(upcall.node_id);
   CachedInode& inode = *QFS_CO_TRY(add_handle(upcall.node_id, file, access_mask));
   const uint64_t size = file.get_version().attributes.size;

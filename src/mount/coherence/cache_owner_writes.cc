@@ -44,7 +44,7 @@ Task<> CacheOwner::update_inodes(Inodes inodes) {
 
 Task<Status> CacheOwner::wait_for_view(Upcall& upcall) {
   if (std::exchange(upcall.has_waited_for_view, true)) co_return {};
-  co_return co_await context_.client.wait_for_view();
+  co_return co_await context_.client.wait_for_view(upcall.own_txid);
 }
 
 Task<Status> CacheOwner::finish_buffered_write(MutationResult result) {
@@ -116,6 +116,7 @@ Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& resu
                                       ByteRange changed_range, uint64_t end_offset,
                                       bool clears_pages) {
   const auto inode = find_inode(upcall.node_id);
+  upcall.own_txid = result.txid;
   co_await inode->wait_for_fetches(end_offset);
   inode->expect_size(end_offset);
   Inodes inodes = record_change(upcall.node_id, result, changed_range, true);
@@ -201,6 +202,7 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
   }
   const MutationResult result = QFS_CO_TRY(std::move(*outcome));
   Attributes attributes = QFS_CO_TRY(client::get_result_attributes(result));
+  upcall.own_txid = result.txid;
   if (may_block_drop && !context_.client.is_view_current()) {
     QFS_CO_TRY(co_await pass_blocked_view(upcall, *truncated_inode, attributes.size));
   }

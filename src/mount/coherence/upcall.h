@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ids.h"
 #include "mount/kernel/kernel.h"
 
 namespace quorumfs::mount {
@@ -10,6 +11,7 @@ struct Upcall {
   pid_t thread_id = kAnonymousThreadId;
   // Set once the reply must be sent without any further suspension.
   std::shared_ptr<WriteFlag> is_reply_written;
+  Txid own_txid = 0;                 // Of its mutation, if that is known.
   bool has_waited_for_view = false;  // See CacheOwner::wait_for_view.
   // For an OPEN: the size in all replies about the kernel's inode, if they are known to be equal.
   std::optional<uint64_t> only_sent_size;

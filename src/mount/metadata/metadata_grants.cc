@@ -195,7 +195,7 @@ Task<Result<MutationResult>> MetadataGrants::run_rename(operation::Rename rename
   PendingRename pending{.parents = {rename.source.base, rename.destination.base}, .inodes = inodes};
   renames_.push_back(pending);
   const MutationResult result = QFS_CO_TRY(co_await mutation);
-  QFS_CO_TRY(co_await client_.wait_for_view());
+  QFS_CO_TRY(co_await client_.wait_for_view(result.txid));
   for (const auto& [old_name, new_name] : list_moves(rename)) {
     if (barriers_.find_entry(old_name->base, old_name->path) == nullptr) continue;
     barriers_.revoke_entry(save_entry(new_name->base, new_name->path, InodeId{}));

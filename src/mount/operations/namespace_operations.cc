@@ -119,6 +119,7 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
                                   : std::move(mutation);
   QFS_CO_TRY(convert_stale_directory(co_await change));
   request.upcall.has_waited_for_view = grants != nullptr;
+  request.upcall.own_txid = 0;  // No lookup may show the old names once they are recorded as moved.
   // The kernel moves the entries that it looked up, even if the names have changed since.
   request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name, exchanges);
   DirectoryTable& directories = request.mount.cached_directories;

@@ -46,9 +46,11 @@ struct Request {
   }
 
   // Fails with read_only unless `node` is live.
-  Task<Result<MutationResult>> run_mutation(Operation operation) const {
+  Task<Result<MutationResult>> run_mutation(Operation operation) {
     if (!node.is_live()) co_return ErrorCode::read_only;
-    co_return co_await mount.client.mutate(get_caller(), std::move(operation));
+    auto result = co_await mount.client.mutate(get_caller(), std::move(operation));
+    if (result) upcall.own_txid = result->txid;
+    co_return result;
   }
 
   // Returns null unless the kernel may cache the attributes of `node` and the entries in it.
