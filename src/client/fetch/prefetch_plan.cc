@@ -150,24 +150,28 @@ class Planner {
     return missing_count >= kSampleCount / 2;
   }
 
-  // Returns the children of one type in the order of their use. Those up to `last_offset` are left
-  // out if the order is known, and come last otherwise.
+  // Returns the children of one type in the order of their use, without those up to `last_offset`.
+  // If that order is unknown, it returns all, beginning after `last_offset`.
   std::vector<const Child*> select_children(const DirectoryNames& names, uint32_t file_type,
                                             bool is_resumed, uint64_t last_offset) const {
     const DirectoryNames::ChildMap& all_children = names.get_children();
     const auto last = is_resumed ? all_children.find(last_offset) : all_children.end();
-    const auto is_behind = [&](const Child* child) {
-      return last != all_children.end() && order_.precedes(*child, *last);
-    };
+    const bool is_ordered = order_.is_known();
     std::vector<const Child*> children;
-    for (const Child& child : all_children) {
-      if (child.second.file_type != file_type || (is_resumed && child.first == last_offset))
-        continue;
-      if (!order_.is_known() || !is_behind(&child)) children.push_back(&child);
-    }
+    const auto add_children = [&](auto child, auto end) {
+      for (; child != end && (is_ordered || children.size() < kMaxSelectedCount); ++child) {
+        if (child->second.file_type == file_type &&
+            (!is_ordered || last == all_children.end() || order_.precedes(*last, *child))) {
+          children.push_back(&*child);
+        }
+      }
+    };
+    if (last != all_children.end()) add_children(std::next(last), all_children.end());
+    add_children(all_children.begin(), last);
+    if (!is_ordered) return children;
+
     const auto precedes = [&](const Child* left, const Child* right) {
-      return is_behind(left) == is_behind(right) ? order_.precedes(*left, *right)
-                                                 : is_behind(right);
+      return order_.precedes(*left, *right);
     };
     if (children.size() > kMaxSelectedCount) {
       std::ranges::nth_element(children, children.begin() + kMaxSelectedCount, precedes);

@@ -1,5 +1,7 @@
 #include "client/view/reader_table.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace quorumfs::client {
@@ -41,6 +43,7 @@ std::vector<InodeId> ReaderTable::list_exposed_files() const {
   for (const auto& [inode, file] : files_) {
     if (file.lock()->is_exposed()) inodes.push_back(inode);
   }
+  std::ranges::sort(inodes);
   return inodes;
 }
 

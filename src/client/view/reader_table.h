@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <memory>
@@ -62,7 +62,7 @@ class ReaderTable {
   Runtime& runtime_;
   const std::function<void(InodeId)> on_close_;
   ExternalCache* cache_ = nullptr;
-  absl::btree_map<InodeId, std::weak_ptr<File>> files_;
+  absl::flat_hash_map<InodeId, std::weak_ptr<File>> files_;
   size_t exposed_count_ = 0;
 };
 
