@@ -23,11 +23,12 @@ class ChangeHistory {
   // Returns the last transaction that wrote the attributes of `inode`, or null if that is unknown.
   const btree::ChangeSet* find_last_change(InodeId inode) const;
 
+  // Returns the inodes that were written after `txid`, or nullopt if that is beyond the same
+  // limits. It needs no cover_since.
+  std::optional<std::vector<InodeId>> list_changed_inodes(Txid txid) const;
+
  private:
   static constexpr size_t kMaxRecordCount = 1 << 17;  // That one call may scan.
-
-  // Returns the number of records that it has scanned.
-  size_t add_changes(const btree::ChangeSet& change_set);
 
   const replication::ChangeFeed& feed_;
   absl::flat_hash_map<InodeId, Txid> last_txids_;  // Of the transactions in (begin, end].

@@ -58,6 +58,9 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   ++update_count_;
   update.txid = txid_;
   update.changes = subscriber.list_changes(peer.allows_root);
+  if (request.lists_all_changes) {
+    update.changed_inodes = history_.list_changed_inodes(request.acknowledged_txid);
+  }
   co_return update;
 }
 
@@ -89,9 +92,9 @@ Result<std::shared_ptr<SubscriptionService::Subscription>> SubscriptionService::
 
 Task<Status> SubscriptionService::add_watches(Subscription& subscription,
                                               std::vector<Watch> watches) {
-  if (watches.size() > kMaxAddedWatchCount) {
+  if (watches.size() > kMaxListedInodeCount) {
     co_return make_error(ErrorCode::invalid_argument, "too many watches: count={} limit={}",
-                         watches.size(), kMaxAddedWatchCount);
+                         watches.size(), kMaxListedInodeCount);
   }
   apply_feed();
   QFS_CO_TRY(check_limits(subscription, watches.size()));
@@ -109,21 +112,8 @@ Task<Status> SubscriptionService::add_watches(Subscription& subscription,
     return true;
   });
 
-  for (std::span<const Watch> remaining = watches; !remaining.empty();) {
-    const auto batch = remaining.first(std::min(remaining.size(), kMaxListedInodeCount));
-    remaining = remaining.subspan(batch.size());
-    const auto files = QFS_CO_TRY(co_await read_attributes(batch));
-    QFS_CO_TRY(check_limits(subscription, batch.size()));
-    for (size_t index = 0; index < batch.size(); ++index) {
-      add_watch(subscriber, batch[index], files[index], replay_budget);
-    }
-  }
-  co_return {};
-}
+  if (watches.empty()) co_return {};
 
-// Returns the attributes at `txid_`.
-Task<Result<query::ListAttributes::Answer>> SubscriptionService::read_attributes(
-    std::span<const Watch> watches) {
   query::ListAttributes list;
   for (const Watch& watch : watches) list.inodes.push_back(watch.inode);
   const QueryRequest request{.query = std::move(list)};
@@ -133,7 +123,14 @@ Task<Result<query::ListAttributes::Answer>> SubscriptionService::read_attributes
     apply_feed();
   } while (response.txid < txid_);
   if (response.txid > txid_) co_return make_error(ErrorCode::unavailable, "node is catching up");
-  co_return std::get<query::ListAttributes::Answer>(QFS_CO_TRY(std::move(response.answer)));
+
+  const QueryAnswer answer = QFS_CO_TRY(std::move(response.answer));
+  const auto& files = std::get<query::ListAttributes::Answer>(answer);
+  QFS_CO_TRY(check_limits(subscription, watches.size()));
+  for (size_t index = 0; index < watches.size(); ++index) {
+    add_watch(subscriber, watches[index], files[index], replay_budget);
+  }
+  co_return {};
 }
 
 // `file` is the version at `txid_`.

@@ -40,7 +40,6 @@ class SubscriptionService {
   Result<std::shared_ptr<Subscription>> begin_request(const PeerIdentity& peer,
                                                       const UpdateSubscriptionRequest& request);
   Task<Status> add_watches(Subscription& subscription, std::vector<Watch> watches);
-  Task<Result<query::ListAttributes::Answer>> read_attributes(std::span<const Watch> watches);
   void add_watch(Subscriber& subscriber, const Watch& watch, const std::optional<Attributes>& file,
                  Txid& replay_budget);
   Status check_limits(Subscription& subscription, size_t added_count);

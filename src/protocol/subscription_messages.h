@@ -10,8 +10,7 @@
 
 namespace quorumfs {
 
-constexpr size_t kMaxWatchCount = 1 << 19;       // Of one subscription.
-constexpr size_t kMaxAddedWatchCount = 1 << 15;  // Of one request.
+constexpr size_t kMaxWatchCount = 1 << 19;  // Of one subscription.
 constexpr Duration kMaxSubscriptionWait = 5s;
 
 // Identifies one version of an inode. Each change of its attributes, entries, xattrs or data sets a
@@ -46,6 +45,9 @@ struct SubscriptionUpdate {
   // this request added with another fingerprint.
   std::vector<InodeChange> changes;
   Duration feed_wait{};  // See QueryResponse.
+  // See `lists_all_changes`. Unset if the node's feed lacks a transaction, or if there are too
+  // many.
+  std::optional<std::vector<InodeId>> changed_inodes;
 };
 
 // Edits the set of inodes that the node watches for this connection, and returns their changes. Any
@@ -63,9 +65,12 @@ struct UpdateSubscriptionRequest {
   Txid acknowledged_txid = 0;  // Of the last response that the client has processed.
   Txid minimum_txid = 0;
   std::vector<InodeId> removed;
-  std::vector<Watch> added;  // At most kMaxAddedWatchCount. Each replaces any watch of its inode.
+  std::vector<Watch> added;  // At most kMaxListedInodeCount. Each replaces any watch of its inode.
   // Without changes, the response waits this long for one, or until the next request arrives.
   Duration timeout{};
+  // Requests every inode, watched or not, that may have changed after `acknowledged_txid`. That
+  // covers the watches of an earlier subscription until the client has added them to this one.
+  bool lists_all_changes = false;
 };
 
 }  // namespace quorumfs

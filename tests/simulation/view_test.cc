@@ -323,6 +323,52 @@ TEST_P(ViewTest, CachedAnswersOutlastTheNode) {
   EXPECT_EQ(sum_metric("queries_total"), query_count);
 }
 
+TEST_P(ViewTest, CarriedWatchesAnswerAndMissNoChange) {
+  constexpr int kFileCount = 5000;
+  const InodeId first_file = create_file({directory, "0"});
+  for (int index = 1; index < kFileCount; ++index) create_file({directory, std::to_string(index)});
+  simulation.run_for(kMaxLag);
+  const auto handle = open_file(file);  // Its watch is among the last to be sent.
+  for (int index = 0; index < kFileCount; ++index) ASSERT_TRUE(look_up(std::to_string(index)));
+  simulation.run_for(kMaxLag);
+  get_node(GetParam()).get_machine().crash_process();
+  const double query_count = sum_metric("queries_total");
+  while (sum_metric("watched_inodes") == 0) simulation.run_for(1ms);
+
+  append_text(file, "er");
+  append_text(first_file, "text");
+  simulation.run_for(40ms);
+  EXPECT_EQ(cache->get_version(file).attributes.size, 5);
+  EXPECT_EQ(look_up("0").value().size, 4);
+  EXPECT_EQ(look_up("1").value().size, 0);
+  EXPECT_EQ(sum_metric("queries_total"), query_count);
+  EXPECT_LT(sum_metric("watched_inodes"), kFileCount / 2);
+}
+
+TEST_P(ViewTest, OnlyTheChangedFileWaitsForAnUnacknowledgedChange) {
+  start_reader({.preferred_node = GetParam(), .is_writable = true});
+  const auto handle = open_file(file);
+  ASSERT_TRUE(look_up("file"));
+  ASSERT_FALSE(look_up("absent"));
+  simulation.run_for(kMaxLag);
+  stall_feed(GetParam());
+  const Txid txid = run_task(reader->mutate({}, operation::SetAttributes{{file}, 0600}))->txid;
+  const auto is_cached = [&](std::string_view name) {
+    return reader->find_cached_entry({}, directory, name).has_value();
+  };
+  EXPECT_FALSE(is_cached("absent"));
+
+  const auto wait_for_view = [&]() -> Task<> { EXPECT_TRUE(co_await reader->wait_for_view(txid)); };
+  TaskScope tasks;
+  tasks.spawn(wait_for_view());
+  simulation.run_for(1ms);
+  EXPECT_TRUE(is_cached("absent"));
+  EXPECT_FALSE(is_cached("file"));
+  tasks.cancel_all();
+  EXPECT_FALSE(is_cached("absent"));
+  EXPECT_EQ(look_up("file").value().mode & ALLPERMS, 0600);
+}
+
 TEST_P(ViewTest, AnIdleClientGetsNoUpdatesForOtherFiles) {
   const InodeId busy_file = create_file({directory, "busy"});
   simulation.run_for(kMaxLag);
@@ -369,10 +415,10 @@ TEST_P(ViewTest, AConnectionCannotExceedItsLimits) {
   RpcChannel channel(reader_machine, reader_machine.get_network(),
                      get_node(GetParam()).get_descriptor(), TrafficClass::control);
   UpdateSubscriptionRequest request{.subscription = 1, .sequence = 1};
-  request.added.resize(kMaxAddedWatchCount + 1, {file});
+  request.added.resize(kMaxListedInodeCount + 1, {file});
   EXPECT_TRUE(run_task(channel.call(request, 10s)).has_error(ErrorCode::invalid_argument));
 
-  request.added.resize(kMaxAddedWatchCount);
+  request.added.resize(kMaxListedInodeCount);
   Result<SubscriptionUpdate> update;
   for (uint64_t inode = 1'000'000; update && inode < 1'000'000 + 2 * kMaxWatchCount;) {
     for (Watch& watch : request.added) watch = {InodeId{inode++}};

@@ -30,15 +30,6 @@ uint64_t InodeCache::ExtentRange::get_memory_size() const {
   return size;
 }
 
-std::vector<InodeId> InodeCache::list_recent_inodes(size_t max_count) const {
-  std::vector<InodeId> inodes;
-  for (auto entry = eviction_order_.rbegin();
-       entry != eviction_order_.rend() && inodes.size() < max_count; ++entry) {
-    inodes.push_back(entry->attributes.inode);
-  }
-  return inodes;
-}
-
 CachedInode* InodeCache::peek_inode(InodeId inode) {
   const auto entry = entries_.find(inode);
   return entry == entries_.end() ? nullptr : &entry->second;

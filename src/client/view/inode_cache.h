@@ -45,9 +45,6 @@ class InodeCache {
   uint64_t get_size() const { return size_; }
   uint64_t get_capacity() const { return capacity_; }
 
-  // Returns the most recently used first.
-  std::vector<InodeId> list_recent_inodes(size_t max_count) const;
-
   // Returns null if `inode` is not cached. It does not count as a use. Only `usage` may be
   // modified.
   CachedInode* peek_inode(InodeId inode);

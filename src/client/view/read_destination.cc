@@ -10,7 +10,7 @@ constexpr Duration kNormalFeedWait = 5ms;
 constexpr Duration kMaxExcessWait = 30ms;
 constexpr int kDrainDivisor = 10;
 constexpr Duration kOwnChangeWindow = 1s;
-constexpr Duration kMasterReadsDuration = 5s;
+constexpr Duration kMasterReadsDuration = 20s;
 
 }  // namespace
 

@@ -14,6 +14,9 @@ constexpr Duration kProbeInterval = 50ms;
 // A change of node sends the watches again.
 constexpr Duration kMinSubscriptionDuration = 5s;
 constexpr Duration kMaxRetryDelay = 200ms;
+// Each request carries twice as many watches as the last, up to 2 to this power. More would delay
+// the updates, and a node that takes over the clients of another.
+constexpr uint64_t kMaxCarriedCountExponent = 9;
 
 }  // namespace
 
@@ -35,13 +38,6 @@ void Subscription::remove_watch(InodeId inode) {
   if (link_ != nullptr) removed_inodes_.insert(inode);
 }
 
-std::vector<InodeId> Subscription::list_watched_inodes() const {
-  std::vector<InodeId> inodes;
-  inodes.reserve(watches_.size());
-  for (const auto& [inode, watch] : watches_) inodes.push_back(inode);
-  return inodes;
-}
-
 Txid Subscription::get_last_valid_txid(InodeId inode) const {
   const auto entry = watches_.find(inode);
   if (entry == watches_.end()) return 0;
@@ -55,7 +51,7 @@ bool Subscription::is_valid_at(InodeId inode, Txid txid) const {
 }
 
 Checksum Subscription::accept_change(const InodeChange& change) {
-  const WatchState next{compute_fingerprint(change.attributes), txid_, true, txid_};
+  const WatchState next{compute_fingerprint(change.attributes), txid_, true, true, txid_};
   return std::exchange(watches_.at(change.inode), next).fingerprint;
 }
 
@@ -69,9 +65,8 @@ void Subscription::request_update() {
 }
 
 bool Subscription::check_liveness() {
-  if (txid_ == 0) return false;
   const MonotonicTime now = runtime_.get_time();
-  if (now >= next_probe_time_) {
+  if (link_ != nullptr && now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
     router_.start_probe(*link_, now);
   }
@@ -98,6 +93,7 @@ Task<Result<SubscriptionUpdate>> Subscription::receive_update(
         link_->record_refused_query(runtime_.get_time());
       }
       reset_subscription();
+      if (update->has_error(ErrorCode::overloaded)) abandon_carried_watches();
     }
     co_return std::move(*update);
   }
@@ -130,15 +126,25 @@ UpdateSubscriptionRequest Subscription::make_request() {
   UpdateSubscriptionRequest request{.subscription = id_,
                                     .sequence = ++sequence_,
                                     .acknowledged_txid = txid_,
-                                    .minimum_txid = minimum_txid_,
+                                    .minimum_txid = std::max(minimum_txid_, txid_),
                                     .removed = {removed_inodes_.begin(), removed_inodes_.end()}};
-  while (!unsent_inodes_.empty() && request.added.size() < kMaxAddedWatchCount) {
+  const auto add_watch = [&](InodeId inode, WatchState& watch) {
+    watch.is_sent = true;
+    request.added.push_back({inode, watch.fingerprint, get_last_valid_txid(inode)});
+  };
+  while (!unsent_inodes_.empty() && request.added.size() < kMaxListedInodeCount) {
     const InodeId inode = unsent_inodes_.extract(unsent_inodes_.begin()).value();
-    const WatchState& watch = watches_.at(inode);
-    request.added.push_back({inode, watch.fingerprint, watch.txid});
+    add_watch(inode, watches_.at(inode));
   }
+  const size_t max_count = size_t{1} << std::min(sequence_, kMaxCarriedCountExponent);
+  for (; !carried_inodes_.empty() && request.added.size() < max_count; carried_inodes_.pop_back()) {
+    const auto entry = watches_.find(carried_inodes_.back());
+    if (entry != watches_.end() && entry->second.is_carried())
+      add_watch(entry->first, entry->second);
+  }
+  request.lists_all_changes = !carried_inodes_.empty();
   const bool is_urgent = std::exchange(is_urgent_, !unsent_inodes_.empty());
-  if (!is_urgent && request.added.empty() && txid_ != 0) request.timeout = kPollWait;
+  if (!is_urgent && request.added.empty() && sequence_ > 1) request.timeout = kPollWait;
   return request;
 }
 
@@ -160,6 +166,11 @@ Task<std::optional<Result<SubscriptionUpdate>>> Subscription::exchange_unless_su
 
 void Subscription::record_update(const UpdateSubscriptionRequest& request,
                                  SubscriptionUpdate& update) {
+  if (update.changed_inodes) {
+    for (const InodeId inode : *update.changed_inodes) suspend_watch(inode);
+  } else if (request.lists_all_changes) {
+    abandon_carried_watches();
+  }
   txid_ = update.txid;
   retry_delay_ = {};
   update_time_ = runtime_.get_time();
@@ -179,14 +190,39 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
                 [&](const InodeChange& change) { return !is_confirmed(change.inode); });
 }
 
-void Subscription::reset_subscription() {
-  for (auto& [inode, watch] : watches_) {
-    if (std::exchange(watch.is_confirmed, false)) watch.txid = std::max(watch.txid, txid_);
-    unsent_inodes_.insert(inode);
+// A carried watch is then valid only up to the last update, until a node has confirmed it again.
+void Subscription::suspend_watch(InodeId inode) {
+  const auto entry = watches_.find(inode);
+  if (entry == watches_.end() || !entry->second.is_carried()) return;
+  entry->second.txid = get_last_valid_txid(inode);
+  entry->second.is_confirmed = false;
+  unsent_inodes_.insert(inode);
+}
+
+// Each watch that remains will cost the node a read.
+void Subscription::abandon_carried_watches() {
+  for (const InodeId inode : std::exchange(carried_inodes_, {})) {
+    const auto entry = watches_.find(inode);
+    if (entry == watches_.end() || !entry->second.is_carried()) continue;
+    readers_.find_file(inode) ? suspend_watch(inode) : watches_.erase(entry);
   }
+}
+
+void Subscription::reset_subscription() {
+  carried_inodes_.clear();
+  for (auto& [inode, watch] : watches_) {
+    watch.is_sent = false;
+    if (watch.is_confirmed) {
+      carried_inodes_.push_back(inode);
+    } else {
+      unsent_inodes_.insert(inode);
+    }
+  }
+  std::ranges::sort(carried_inodes_);  // The newest inodes are the most likely to change.
   removed_inodes_.clear();
   link_ = nullptr;
-  sequence_ = txid_ = 0;
+  sequence_ = 0;
+  if (retry_delay_ > 0s) update_time_ = MonotonicTime::min();
   next_request_time_ = runtime_.get_time() + retry_delay_;
   retry_delay_ = std::min(2 * retry_delay_ + 1ms, kMaxRetryDelay);
 }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/routing/router.h"
+#include "client/view/reader_table.h"
 #include "protocol/subscription_messages.h"
 
 namespace quorumfs::client {
@@ -12,17 +13,20 @@ namespace quorumfs::client {
 // answer that showed the version. Once a node has confirmed the watch, it rises with each update
 // from that node, at no cost for the inode.
 //
-// Watches are sent in batches, apart from queries, so any node may answer a query.
+// Watches are sent in batches, apart from queries, so any node may answer a query. After a change
+// of node, the confirmed watches are carried over: they are sent a few at a time, and stay
+// confirmed meanwhile unless the node's list of all changes names them.
 class Subscription {
  public:
-  Subscription(Router& router, Txid minimum_txid) : router_(router), minimum_txid_(minimum_txid) {}
+  // It may drop the watch of any inode that is not in `readers`.
+  Subscription(Router& router, const ReaderTable& readers, Txid minimum_txid)
+      : router_(router), readers_(readers), minimum_txid_(minimum_txid) {}
 
   // Watches the version with `attributes`, in place of any other. It is valid up to `txid`, and
   // began at or before the minimum txid. `first_txid` must be that beginning unless the view has
   // reached it.
   void watch_version(const Attributes& attributes, Txid txid, Txid first_txid = 0);
   void remove_watch(InodeId inode);
-  std::vector<InodeId> list_watched_inodes() const;
 
   // Returns zero unless `inode` is watched.
   Txid get_last_valid_txid(InodeId inode) const;
@@ -44,7 +48,7 @@ class Subscription {
   void request_update();
 
   // Returns the next update, with the changes of confirmed watches. Pass each to accept_change
-  // before suspending. After an error no watch is confirmed, and the next call subscribes again.
+  // before suspending. After an error, the next call subscribes again.
   // Calls must not overlap. Within a few seconds, it moves to the best node for `destination`.
   Task<Result<SubscriptionUpdate>> receive_update(absl::FunctionRef<Destination()> get_destination);
 
@@ -53,10 +57,13 @@ class Subscription {
 
  private:
   struct WatchState {
+    bool is_carried() const { return is_confirmed && !is_sent; }
+
     Checksum fingerprint = 0;
     Txid txid = 0;
     bool is_confirmed = false;
-    Txid first_txid = 0;  // Set for a version that no call could show when it was watched.
+    bool is_sent = false;  // To the current subscription.
+    Txid first_txid = 0;   // Set for a version that no call could show when it was watched.
   };
 
   Status choose_node(Destination destination);
@@ -64,12 +71,16 @@ class Subscription {
   Task<std::optional<Result<SubscriptionUpdate>>> exchange_unless_superseded(
       const UpdateSubscriptionRequest& request);
   void record_update(const UpdateSubscriptionRequest& request, SubscriptionUpdate& update);
+  void suspend_watch(InodeId inode);
+  void abandon_carried_watches();
   void reset_subscription();
 
   Router& router_;
+  const ReaderTable& readers_;
   Runtime& runtime_ = router_.get_runtime();
   absl::flat_hash_map<InodeId, WatchState> watches_;
   absl::btree_set<InodeId> unsent_inodes_;
+  std::vector<InodeId> carried_inodes_;      // Includes each watch that is confirmed and not sent.
   absl::btree_set<InodeId> removed_inodes_;  // The node may still watch them.
   Txid minimum_txid_;
   bool is_urgent_ = false;
@@ -80,7 +91,7 @@ class Subscription {
   uint64_t sequence_ = 0;
   Txid txid_ = 0;  // Of the last update, or zero before the first.
   MonotonicTime start_time_;
-  MonotonicTime update_time_;
+  MonotonicTime update_time_ = MonotonicTime::min();  // Also after two failures in a row.
   MonotonicTime next_request_time_;
   MonotonicTime next_probe_time_;
   Duration retry_delay_{};

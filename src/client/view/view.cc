@@ -26,9 +26,7 @@ View::View(Router& router, const ClientOptions& options, ReaderTable& readers)
       txid_(options.minimum_txid),
       required_txid_(options.minimum_txid),
       minimum_txid_(options.minimum_txid) {
-  if (!router.is_lagging() || !options.uses_leases) return;
-  subscription_.emplace(router, txid_);
-  lost_watches_.emplace(*subscription_, cache_, readers);
+  if (router.is_lagging() && options.uses_leases) subscription_.emplace(router, readers, txid_);
 }
 
 void View::require_txid(Txid txid) {
@@ -292,9 +290,6 @@ Task<> View::follow_changes() {
   while (true) {
     const auto update = co_await subscription_->receive_update(get_destination);
     if (!update) {
-      lost_watches_->suspend_watches(txid_);
-      if (update.has_error(ErrorCode::overloaded)) lost_watches_->forget_watches();
-      if (update.has_error(ErrorCode::retry)) lost_watches_->restore_some_watches();
       view_changed_.notify_all();
       continue;
     }
@@ -310,7 +305,6 @@ Task<> View::follow_changes() {
       if (!changed_files_.empty()) co_await invalidate_changed_files(txid);
       move_to(txid);
     }
-    lost_watches_->restore_some_watches();
     view_changed_.notify_all();
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/view/inode_cache.h"
-#include "client/view/lost_watches.h"
 #include "client/view/query_sender.h"
 #include "client/view/read_destination.h"
 #include "client/view/reader_table.h"
@@ -123,7 +122,6 @@ class View {
   QuerySender sender_;
   InodeCache cache_;
   std::optional<Subscription> subscription_;
-  std::optional<LostWatches> lost_watches_;  // Set together with subscription_.
   DirectoryHandler directory_handler_;
   ChangeHandler change_handler_;
 
