@@ -1,5 +1,5 @@
 // Clients race to create the same names, move directories into each other, and rename one directory
-// through numbered names while others resolve it under leases.
+// through numbered names while others resolve it under leases, or as a part of a path.
 #include <sys/stat.h>
 
 #include <map>
@@ -28,7 +28,8 @@ class NamespaceWorkload : public Workload {
   Task<Status> run_step(Actor& actor) override {
     const uint64_t choice = actor.runtime.get_random().draw_index(10);
     if (choice < 2 || !actor.client.is_writable()) return list_version(actor);
-    if (choice < 5) return look_up_version(actor);
+    if (choice < 4) return look_up_version(actor);
+    if (choice < 5) return resolve_version_path(actor);
     if (choice < 6) return advance_version(actor);
     if (choice < 8) return race_to_create(actor);
     return move_directory(actor);
@@ -109,6 +110,28 @@ class NamespaceWorkload : public Workload {
       if (result.has_error(ErrorCode::not_found)) break;
       QFS_CO_TRY(result);
     }
+    co_return {};
+  }
+
+  // A master resolves the inner components of a path through a cache for queries, and another for
+  // mutations. Using the current name fills the former.
+  Task<Status> resolve_version_path(Actor& actor) {
+    const uint64_t version = committed_version_;
+    const auto locate_version = [this](uint64_t number) {
+      return Location{version_directory_, fmt::format("{}/.", number)};
+    };
+    const auto current =
+        co_await actor.client.query({}, query::GetAttributes{locate_version(version)});
+    if (!current.has_error(ErrorCode::not_found)) QFS_CO_TRY(current);
+    if (version == 0) co_return {};
+    const Location old_path = locate_version(version - 1);
+    if (!actor.client.is_lagging()) {
+      actor.violations.expect(!co_await actor.client.query({}, query::GetAttributes{old_path}),
+                              "P2: a query resolves an old path: version={}", version - 1);
+    }
+    actor.violations.expect(
+        !co_await actor.client.mutate({}, operation::SetAttributes{old_path, 0755}),
+        "P2: a mutation resolves an old path: version={}", version - 1);
     co_return {};
   }
 

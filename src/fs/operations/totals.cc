@@ -127,7 +127,10 @@ Totals read_totals_record(Reader& reader, InodeId directory) {
 // Moves each delta up to the first directory whose inode `transaction` has not written.
 void settle_in_written_inodes(Transaction& transaction, DeltaList& deltas) {
   for (auto& [directory, change] : deltas) {
-    while (Inode* const inode = transaction.find_written_directory(directory)) {
+    for (size_t depth = 0; Inode* const inode = transaction.find_written_directory(directory);
+         ++depth) {
+      QFS_ASSERT(depth < transaction.count_decoded_directories(), "directory cycle: inode={}",
+                 directory);
       Totals& totals = inode->directory->inline_totals;
       totals = to_stored_totals(transaction, totals += change);
       directory = inode->get_parent();

@@ -90,6 +90,9 @@ class Transaction final : public Reader {
   // changed in place only after the last command.
   Inode* find_written_directory(InodeId id) { return decoded_.directories.find_dirty_value(id); }
 
+  // At least the number of directories that find_written_directory finds.
+  size_t count_decoded_directories() const { return decoded_.directories.get_size(); }
+
   // Must accompany each change of the link or the permissions of a directory.
   void invalidate_binding(const Link& link, InodeId directory) {
     path_cache_.invalidate_binding(link, directory);
