@@ -5,6 +5,7 @@ import errno
 import functools
 import multiprocessing
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, run_command, wait_until
+from harness import Cluster, pause_daemon, run_command, wait_until
 from harness.mount import Mount
 from harness.upcalls import UpcallCounter
 from mount_support import expect_errno, open_descriptor, run_in_processes, switch_user
@@ -31,17 +32,16 @@ def is_cached(mount: Mount, *paths: Path) -> bool:
     """Returns true if the kernel resolves `paths` and knows their attributes without the daemon."""
     for path in paths * 4:
         path.exists()
-    daemon_pid = mount.get_daemon_pid()
-    source = f"input()\n{STAT_PATHS}"
-    with subprocess.Popen([sys.executable, "-c", source, *paths], stdin=subprocess.PIPE) as reader:
-        os.kill(daemon_pid, signal.SIGSTOP)
-        try:
-            reader.communicate(b"\n", timeout=1)
-        except subprocess.TimeoutExpired:
-            return False
-        finally:
-            os.kill(daemon_pid, signal.SIGCONT)
-    return True
+    # The timeout covers only the calls, and not the start and exit of the interpreter.
+    source = f"print()\ninput()\n{STAT_PATHS}\nprint()"
+    command = [sys.executable, "-u", "-c", source, *map(str, paths)]
+    with subprocess.Popen(command, 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        assert reader.stdin and reader.stdout and reader.stdout.readline()
+        with pause_daemon(mount):
+            reader.stdin.write(b"\n")
+            has_finished = bool(select.select([reader.stdout], [], [], 1)[0])
+        assert reader.stdout.readline()
+    return has_finished
 
 
 def wait_until_cached(mount: Mount, *paths: Path) -> None:
