@@ -25,6 +25,18 @@ After [the kernel's caches got one owner](kernel-cache-owner.md), the suites ran
 passed. fsx found no mismatch in 101,000 operations: three seeds of 30,000, 1,000 large ones, 5,000 with `O_DIRECT` and 5,000 with io_uring.
 fsstress exited 0, and `quorumfs scrub` was clean.
 
+They ran a third time at `11d8b54`, after subtree leases, fetching ahead and the kernel's cache of names, on Linux 7.3. This time a writable
+lagging mount of a cache took part too.
+
+| Command | Strict mount | Writable lagging mount |
+| --- | --- | --- |
+| `prove -r pjdfstest/tests` | All 8,798 checks pass | All 8,798 checks pass |
+| `fsx -N 30000 -S SEED FILE` | Seeds 1 and 2: no mismatch | Seed 3: no mismatch |
+| `fsx -N 5000 -S SEED -U FILE` (io_uring) | Seed 13: no mismatch | Seed 14: no mismatch |
+| `fsx -N 1000 -S 11 -l 16m -o 3m FILE` | No mismatch | Not run |
+| `fsx -N 5000 -S 12 -Z -r 4096 -w 4096 -t 4096 FILE` | No mismatch | Not run |
+| `fsstress -d DIRECTORY -n 3000 -p 4 -s SEED`, seeds 1 and 2 at once through two mounts | Both exit 0, and `quorumfs scrub` is clean | Not run |
+
 ## Faults found
 
 The suites found none. Tests aimed at the design found five:
