@@ -17,6 +17,11 @@ constexpr uint64_t kListedFactor = 8;
 constexpr int64_t kInitialCredit = 512 * kKiB;
 constexpr int64_t kMaxCredit = 8 * kMiB;
 constexpr int64_t kMinBatchCredit = 16 * kKiB;
+// Misses earn a fraction while this many prefetched inodes exceed a multiple of the used ones. That
+// is more than a walk keeps ahead of its caller.
+constexpr size_t kMaxWastedCount = 4 * kMaxFetchedInodeCount;
+constexpr size_t kFetchedCountPerUse = 4;
+constexpr uint64_t kWastefulMissDivisor = 16;
 // After this pause, the next caller may be of another kind.
 constexpr Duration kMaxUseInterval = 2s;
 
@@ -63,14 +68,14 @@ Prefetcher::Prefetcher(Runtime& runtime, InodeCache& cache, FileReader& reader, 
 void Prefetcher::record_lookup_hit(InodeId directory, InodeId child) {
   CachedInode* file = cache_.peek_inode(child);
   if (file == nullptr || !std::exchange(file->usage.has_unused_attributes, false)) return;
-  add_credit(kHitFactor * kQuerySize);
+  record_hit(kHitFactor * kQuerySize, 1);
   enter_directory(directory);
   count_hits(metadata_stream_, {directory, file->usage.offset}, 1);
 }
 
 uint32_t Prefetcher::record_lookup_miss(InodeId directory, std::string_view name) {
   if (!source_.may_fetch(directory)) return 0;
-  add_credit(kMissFactor * kQuerySize);
+  record_miss(kMissFactor * kQuerySize);
   enter_directory(directory);
   if (CachedInode* parent = cache_.peek_inode(directory); parent && count_miss(*parent)) {
     metadata_stream_.countdown = 0;
@@ -96,7 +101,7 @@ void Prefetcher::record_listing(InodeId directory, size_t entry_count, bool is_m
   usage.last_file_offset = usage.last_directory_offset = 0;
   if (!std::exchange(usage.has_unused_contents, false) && !is_miss) return;
   const uint64_t size = kQuerySize + entry_count * kEntrySize;
-  add_credit(is_miss ? kHitFactor * size : kListedFactor * size);
+  is_miss ? record_miss(kHitFactor * size) : record_hit(kListedFactor * size, entry_count + 1);
   enter_directory(directory);
   if (is_miss) metadata_stream_.countdown = 0;
   count_hits(metadata_stream_, {directory}, entry_count + 1);
@@ -124,8 +129,9 @@ void Prefetcher::record_read(const Attributes& file) {
 
   const uint64_t size = kQuerySize + std::min(file.size, kMaxPrefetchedFileSize);
   const uint64_t factor = is_miss ? kMissFactor : kHitFactor;
-  add_credit((directory->usage.was_listed && recent_read_count_ > 0 ? kListedFactor : factor) *
-             size);
+  const uint64_t credit =
+      (directory->usage.was_listed && recent_read_count_ > 0 ? kListedFactor : factor) * size;
+  is_miss ? record_miss(credit) : record_hit(credit, 1);
   ++recent_read_count_;
   unread_lookup_count_ = 0;
   const bool is_second_read = directory->usage.last_file_offset != 0;
@@ -154,11 +160,20 @@ Task<> Prefetcher::wait_for_arrival(InodeId inode) {
   }
 }
 
+void Prefetcher::record_hit(uint64_t credit, size_t inode_count) {
+  add_credit(credit);
+  wasted_count_ -= std::min(wasted_count_, inode_count * kFetchedCountPerUse);
+}
+
+void Prefetcher::record_miss(uint64_t credit) {
+  add_credit(wasted_count_ < kMaxWastedCount ? credit : credit / kWastefulMissDivisor);
+}
+
 void Prefetcher::add_credit(uint64_t size) {
   const MonotonicTime now = runtime_.get_time();
   if (now - std::exchange(last_use_time_, now) > kMaxUseInterval) {
     credit_ = std::min(credit_, kInitialCredit);
-    recent_read_count_ = 0;
+    recent_read_count_ = wasted_count_ = 0;
   }
   credit_ = std::min<int64_t>(credit_ + size, kMaxCredit);
 }
@@ -247,6 +262,7 @@ Task<> Prefetcher::run_batch(Stream& stream, query::FetchInodes query, int64_t r
   batch_finished_.notify_all();
   if (!inodes || inodes->empty()) co_return;
   credit_ += reserved_credit - static_cast<int64_t>(mark_unused(query, *inodes));
+  wasted_count_ = std::min(wasted_count_ + inodes->size(), 2 * kMaxWastedCount);
   if (!stream.includes_data) stream.countdown += std::ssize(*inodes) / kPlansPerWindow;
   // The new names may lead to files, and to further directories.
   if (!query.directories.empty() && ++stream.follow_up_count <= kMaxFollowUpCount) {

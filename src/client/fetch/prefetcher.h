@@ -69,6 +69,8 @@ class Prefetcher final : private PlanContext {
   bool is_in_flight(InodeId inode) const override { return pending_inodes_.contains(inode); }
   bool needs_data(const Attributes& file) override { return reader_.needs_data(file); }
 
+  void record_hit(uint64_t credit, size_t inode_count);
+  void record_miss(uint64_t credit);
   void add_credit(uint64_t size);
   void enter_directory(InodeId directory);
   void record_step(const CachedInode& directory, uint64_t& last_offset, uint64_t offset);
@@ -84,7 +86,8 @@ class Prefetcher final : private PlanContext {
   Source& source_;
   const PlanLimits limits_;
 
-  int64_t credit_;  // In bytes.
+  int64_t credit_;           // In bytes.
+  size_t wasted_count_ = 0;  // The fetched inodes that no hits have made up for.
   MonotonicTime last_use_time_;
   WalkOrder order_;
   Stream metadata_stream_{.includes_data = false};
