@@ -84,9 +84,13 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
                                          fuse_file_info info) {
   OpenDirectory& directory = request.mount.directories.get_object(info.fh);
   const bool is_plus = request.get_header().opcode == FUSE_READDIRPLUS;
+  if (offset == 0 && request.find_grants() != nullptr) {
+    directory.needs_attributes = request.mount.listings.record_listing(
+        request.context.pid, request.node.inode, request.mount.runtime.get_time());
+  }
   if (!has_page_for(directory, offset)) {
-    DirectoryPage page = QFS_CO_TRY(
-        convert_stale_directory(co_await fetch_page(request, directory, offset, is_plus)));
+    DirectoryPage page = QFS_CO_TRY(convert_stale_directory(
+        co_await fetch_page(request, directory, offset, is_plus && directory.needs_attributes)));
     page.entries.insert(page.entries.begin(), {{".", kDotOffset, page.directory, S_IFDIR},
                                                {"..", kDotDotOffset, page.parent, S_IFDIR}});
     directory.page = std::move(page);

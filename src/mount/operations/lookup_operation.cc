@@ -53,6 +53,8 @@ EntryTask look_up_file(Request& request, const char* name) {
   }
   const bool is_second_name = co_await is_second_rename_name(request, name, result);
   MetadataGrants* grants = request.find_grants();
+  if (grants != nullptr)
+    request.mount.listings.record_lookup(request.context.pid, request.node.inode);
   if (!result) {
     const bool is_granted = grants != nullptr && grants->grant_absence(request.get_minimal_caller(),
                                                                        request.node.inode, name);

@@ -14,6 +14,7 @@
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/restart_state.h"
+#include "mount/metadata/listing_policy.h"
 #include "mount/metadata/metadata_grants.h"
 #include "mount/operations/deferred_creates.h"
 #include "mount/operations/lookup_history.h"
@@ -24,7 +25,8 @@ namespace quorumfs::mount {
 struct OpenDirectory {
   client::ListingView view;
   std::optional<DirectoryPage> page;
-  uint64_t page_offset = 0;  // `page` holds the entries after this offset.
+  uint64_t page_offset = 0;      // `page` holds the entries after this offset.
+  bool needs_attributes = true;  // In a READDIRPLUS.
 };
 
 // Owns the objects behind the kernel's file handles. The kernel releases a handle only after every
@@ -65,6 +67,7 @@ struct MountState {
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};
   LookupHistory lookups;
+  ListingPolicy listings;
   DirectoryTable cached_directories;
   EntryTable assigned_entries;
   WorkingDirectories working_directories{client, walker, cached_directories, assigned_entries};
