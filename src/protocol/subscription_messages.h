@@ -45,8 +45,8 @@ struct SubscriptionUpdate {
   // this request added with another fingerprint.
   std::vector<InodeChange> changes;
   Duration feed_wait{};  // See QueryResponse.
-  // See `lists_all_changes`. Unset if the node's feed lacks a transaction, or if there are too
-  // many.
+  // Sorted. See `lists_all_changes`. Unset if the node's feed lacks a transaction, or if there are
+  // too many.
   std::optional<std::vector<InodeId>> changed_inodes;
 };
 
@@ -69,7 +69,7 @@ struct UpdateSubscriptionRequest {
   // Without changes, the response waits this long for one, or until the next request arrives.
   Duration timeout{};
   // Requests every inode, watched or not, that may have changed after `acknowledged_txid`. That
-  // covers the watches of an earlier subscription until the client has added them to this one.
+  // covers the watches that the client has not added yet, such as those of an earlier subscription.
   bool lists_all_changes = false;
 };
 

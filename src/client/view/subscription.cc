@@ -142,8 +142,12 @@ UpdateSubscriptionRequest Subscription::make_request() {
     if (entry != watches_.end() && entry->second.is_carried())
       add_watch(entry->first, entry->second);
   }
-  request.lists_all_changes = !carried_inodes_.empty();
   const bool is_urgent = std::exchange(is_urgent_, !unsent_inodes_.empty());
+  // The list also covers the watches that begin while the request is in flight. It is short if the
+  // last update is recent.
+  request.lists_all_changes =
+      !carried_inodes_.empty() ||
+      (is_urgent && sequence_ > 1 && runtime_.get_time() < update_time_ + kMinRequestInterval);
   if (!is_urgent && request.added.empty() && sequence_ > 1) request.timeout = kPollWait;
   return request;
 }
@@ -167,7 +171,10 @@ Task<std::optional<Result<SubscriptionUpdate>>> Subscription::exchange_unless_su
 void Subscription::record_update(const UpdateSubscriptionRequest& request,
                                  SubscriptionUpdate& update) {
   if (update.changed_inodes) {
-    for (const InodeId inode : *update.changed_inodes) suspend_watch(inode);
+    extend_unsent_watches(update);
+    if (!carried_inodes_.empty()) {
+      for (const InodeId inode : *update.changed_inodes) suspend_watch(inode);
+    }
   } else if (request.lists_all_changes) {
     abandon_carried_watches();
   }
@@ -188,6 +195,16 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
   }
   std::erase_if(update.changes,
                 [&](const InodeChange& change) { return !is_confirmed(change.inode); });
+}
+
+// Without this, a file that was opened during each update would make every move take two.
+void Subscription::extend_unsent_watches(const SubscriptionUpdate& update) {
+  for (const InodeId inode : unsent_inodes_) {
+    WatchState& watch = watches_.at(inode);
+    if (watch.txid >= txid_ && !std::ranges::binary_search(*update.changed_inodes, inode)) {
+      watch.txid = std::max(watch.txid, update.txid);
+    }
+  }
 }
 
 // A carried watch is then valid only up to the last update, until a node has confirmed it again.

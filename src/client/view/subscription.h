@@ -71,6 +71,7 @@ class Subscription {
   Task<std::optional<Result<SubscriptionUpdate>>> exchange_unless_superseded(
       const UpdateSubscriptionRequest& request);
   void record_update(const UpdateSubscriptionRequest& request, SubscriptionUpdate& update);
+  void extend_unsent_watches(const SubscriptionUpdate& update);
   void suspend_watch(InodeId inode);
   void abandon_carried_watches();
   void reset_subscription();

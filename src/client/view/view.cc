@@ -193,11 +193,9 @@ std::shared_ptr<ReaderTable::File> View::hold_version(const Attributes& attribut
                                   ? &file->attributes
                                   : cache_.find_watched_version(inode);
   if (watched != nullptr ? *watched != attributes : !is_leased) return nullptr;
-  // A new watch would cost a move that somebody awaits a second update.
+  // New watches could keep a blocked view from ever moving.
   const bool is_held = file && file->is_exposed();
-  if (!is_held && !subscription_->is_confirmed(inode) && (is_blocked_ || !is_current())) {
-    return nullptr;
-  }
+  if (!is_held && is_blocked_ && !subscription_->is_confirmed(inode)) return nullptr;
   if (watched == nullptr) subscription_->watch_version(attributes, txid_);
   if (!subscription_->is_valid_at(inode, txid_)) return nullptr;
   if (is_held) return file;
