@@ -1,4 +1,6 @@
 // A lagging client's view, against real nodes.
+#include "client/view/view.h"
+
 #include "protocol/acl.h"
 #include "protocol/subscription_messages.h"
 #include "simulation/client_fixture.h"
@@ -387,15 +389,20 @@ TEST_P(ViewTest, AnIdleClientGetsNoUpdatesForOtherFiles) {
 
 TEST_P(ViewTest, TheNodeWatchesNoMoreThanTheClientCaches) {
   constexpr size_t kFileCount = 2000;
+  std::vector inodes{directory, file};
   for (size_t index = 0; index < kFileCount; ++index) {
-    create_file({directory, std::to_string(index)});
+    inodes.push_back(create_file({directory, std::to_string(index)}));
   }
-  simulation.run_for(kMaxLag);
+  simulation.run_for(20s);  // The subscription from SetUp expires.
   start_reader({.preferred_node = GetParam(), .memory_limit = kMiB});
   for (size_t index = 0; index < kFileCount; ++index) ASSERT_TRUE(look_up(std::to_string(index)));
   simulation.run_for(3s);
-  EXPECT_GT(sum_metric("watched_inodes"), 0);
-  EXPECT_LT(sum_metric("watched_inodes"), kFileCount / 4);
+  const auto cached_count = std::ranges::count_if(inodes, [&](InodeId inode) {
+    return reader->get_view().get_cache().peek_inode(inode) != nullptr;
+  });
+  EXPECT_GT(cached_count, 0);
+  EXPECT_LT(cached_count, kFileCount / 3);
+  EXPECT_EQ(sum_metric("watched_inodes"), cached_count);
   cache.reset();
   reader.reset();
   simulation.run_for(20s);
