@@ -58,7 +58,9 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     const bool is_held = is_awaiting_callers();
     std::optional<ReadAttempt> attempt;
     if (is_held) {
-      attempt = co_await read_held_version(file, range);
+      // The truncation that blocks the round may wait for a caller that waits for this READ.
+      attempt = co_await run_until(read_held_version(file, range), wait_for_blocked_drop({}));
+      if (!attempt) QFS_CO_TRY(co_await wait_briefly_for_callers(start_time));
     } else {
       attempt = co_await run_until(read_current_version(file, range, reads_newest),
                                    wait_until_awaiting_callers());
