@@ -249,6 +249,33 @@ TEST_P(LateCallerTest, SeekThatEndsInAnOutageReturnsTheFileSize) {
   EXPECT_EQ(mount->get_kernel().get_inode(file.node_id).size, has_fence ? 3 : mount::kInflatedSize);
 }
 
+TEST_P(LateCallerTest, CopyThatBeganInAPauseIsDeniedHoweverLateItsEvent) {
+  if (!std::get<0>(GetParam())) GTEST_SKIP() << "it needs a fence";
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  mount->get_fence().set_event_delay(2s);
+  reader_machine.set_paused(true);
+  ASSERT_TRUE(wait_for_result(start_remote_append(file)));
+  const auto is_at_end = start_call(mount->is_copy_at_end(file, 3));
+  reader_machine.set_paused(false);
+  EXPECT_TRUE(wait_for_result(is_at_end).has_error(ErrorCode::not_permitted));
+  EXPECT_FALSE(run_task(mount->is_copy_at_end(file, 3)).value());
+}
+
+TEST_P(LateCallerTest, CopyIsDeniedIfAPauseHasInterruptedTheUpdate) {
+  if (!std::get<0>(GetParam())) GTEST_SKIP() << "it needs a fence";
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  mount->get_kernel().get_inode(file.node_id).drop_delay = 2 * kSettleTime;
+  const auto append = start_remote_append(file);
+  simulation.run_for(kSettleTime);
+  reader_machine.set_paused(true);
+  ASSERT_TRUE(wait_for_result(append));
+  const auto is_at_end = start_call(mount->is_copy_at_end(file, 3));
+  reader_machine.set_paused(false);
+  EXPECT_TRUE(wait_for_result(is_at_end).has_error(ErrorCode::not_permitted));
+}
+
 TEST_P(LateCallerTest, HeldVersionIncludesOwnStores) {
   start_mount();
   const Descriptor file = open_cached_file("file");

@@ -61,6 +61,7 @@ class MountModel {
   bool is_inflation_prevented(Descriptor file);
 
   KernelModel& get_kernel() { return kernel_; }
+  FenceModel& get_fence() { return fence_; }
 
   // Runs `task` as a process on the mount's host.
   void spawn_process(Task<> task) { kernel_tasks_.spawn(std::move(task)); }

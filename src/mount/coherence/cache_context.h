@@ -47,8 +47,7 @@ struct CacheContext {
   bool is_suspended = false;  // There is no fence, and `lease_deadline` is near or has passed.
   size_t fence_holder_count = 0;
   uint64_t ended_lapse_count = 0;
-  MonotonicTime lapse_end_time;  // Of the last one.
-  Notifier state_changed;        // For the lease, the suspension and room in `served_pages`.
+  Notifier state_changed;  // For the lease, the suspension and room in `served_pages`.
   Notifier pages_served;
 };
 

@@ -13,10 +13,7 @@ constexpr Duration kSuspensionTimePerFile = 2us;  // Adds up to as much again.
 void CacheOwner::set_lease_deadline(MonotonicTime deadline) {
   const bool had_lapsed = !context_.is_lease_valid();
   context_.lease_deadline = deadline;
-  if (had_lapsed && context_.is_lease_valid()) {
-    ++context_.ended_lapse_count;
-    context_.lapse_end_time = context_.runtime.get_time();
-  }
+  if (had_lapsed && context_.is_lease_valid()) ++context_.ended_lapse_count;
   context_.fence.set_deadline(deadline);
   context_.lower_unneeded_fence();
   context_.state_changed.notify_all();
@@ -53,7 +50,7 @@ Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, MonotonicTime arr
     }
     co_await inode->update_kernel();
   } while (!context_.is_lease_valid());
-  co_return !inode->must_deny_call(kind, arrival_time);
+  co_return !inode->must_deny_call(kind, call.get_number(), arrival_time);
 }
 
 // A thread for each file would take seconds, so only those that are busy get their own update.

@@ -91,11 +91,13 @@ void CachedInode::record_version(const client::FileVersion& version, ByteRange c
 }
 
 void CachedInode::adopt_version(const client::FileVersion& version) {
-  if (version.attributes.size > version_.attributes.size && !context_.is_lease_valid()) {
-    grown_lapse_number_ = context_.ended_lapse_count + 1;
+  const uint64_t size = version.attributes.size;
+  if (size > version_.attributes.size && !growth_lapse_count_ &&
+      (may_have_smaller_size(size) || !context_.is_lease_valid())) {
+    growth_lapse_count_ = context_.ended_lapse_count;
   }
   version_ = version;
-  requested_size_ = std::min(requested_size_, version.attributes.size);
+  requested_size_ = std::min(requested_size_, size);
   if (page_writer_) page_writer_->set_base_version(version_);
 }
 
@@ -225,6 +227,7 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
     const Semaphore::Permit permit = co_await round_mutex_.acquire();
     ++started_round_count_;
     shown_version_ = version_;
+    const std::optional<uint64_t> lapse_count = std::exchange(growth_lapse_count_, std::nullopt);
     const uint64_t size = get_round_size();
     if (size >= requested_size_) requested_size_ = 0;
     const bool raises_size =
@@ -238,6 +241,9 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
       co_await raise_size(size);
       --pending_raise_count_;
       if (is_newer(version_, shown_version_) && version_.attributes.size < size) start_reduction();
+    }
+    if (lapse_count && (*lapse_count != context_.ended_lapse_count || !context_.is_lease_valid())) {
+      outdated_size_ = {context_.runtime.get_time(), context_.fence.get_last_call_number()};
     }
     ++finished_round_count_;
     state_changed_.notify_all();

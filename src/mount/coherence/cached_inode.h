@@ -164,7 +164,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
 
   // True if a call of that `kind`, which the daemon learned of at `arrival_time`, must be denied
   // because it may have been shortened to an outdated size. The lease must be valid.
-  bool must_deny_call(ReadCall kind, MonotonicTime arrival_time) const;
+  bool must_deny_call(ReadCall kind, uint64_t call_number, MonotonicTime arrival_time) const;
 
   // cached_inode_replies.cc
 
@@ -201,6 +201,12 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // An unanswered READ, which holds the locks of its pages.
   struct PageRead : AutoUnlinkHook {
     ByteRange range;
+  };
+
+  // The end of a time in which the kernel's size may have been below an acknowledged one.
+  struct OutdatedSize {
+    MonotonicTime end_time;
+    uint64_t last_call_number = 0;  // Of the fence.
   };
 
   // Nullopt if the read must be repeated.
@@ -275,8 +281,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t release_count_ = 0;                  // Rises whenever no caller is awaited any more.
   std::optional<MonotonicTime> read_deadline_;  // Of the READs that wait for a caller.
   std::optional<pid_t> appender_thread_id_;
-  // The number of the lapse in which the kernel's size may have been below an acknowledged one.
-  std::optional<uint64_t> grown_lapse_number_;
+  // The context's `ended_lapse_count` at the first growth since the last round began.
+  std::optional<uint64_t> growth_lapse_count_;
+  std::optional<OutdatedSize> outdated_size_;  // The last one.
 
   ByteRange stale_range_;
   AutoUnlinkList<PageRead> page_reads_;

@@ -22,6 +22,7 @@ class BlockedCall {
 
   virtual uint64_t get_node_id() const = 0;  // Of the file, as in a FUSE request.
   virtual pid_t get_thread_id() const = 0;   // Zero outside the daemon's PID namespace.
+  virtual uint64_t get_number() const = 0;   // See Fence::get_last_call_number.
 
   virtual void allow_call() = 0;
 };
@@ -49,6 +50,9 @@ class Fence {
   virtual void lower_fence() = 0;
 
   virtual bool is_raised() const = 0;
+
+  // No call that has reached the fence so far has a higher number.
+  virtual uint64_t get_last_call_number() const = 0;
 
   // `handler` runs on the event loop. Calls wait while there is none. It is called only while the
   // fence is raised, for regular files, and up to twice for one system call.

@@ -24,6 +24,7 @@ class FanotifyFence::Call final : public BlockedCall {
         file_(std::make_shared<FileDescriptor>(std::move(file))),
         node_id_(node_id),
         thread_id_(thread_id),
+        number_(fence.round_number_),
         slot_(std::move(slot)) {}
 
   ~Call() override {
@@ -33,6 +34,7 @@ class FanotifyFence::Call final : public BlockedCall {
 
   uint64_t get_node_id() const override { return node_id_; }
   pid_t get_thread_id() const override { return thread_id_; }
+  uint64_t get_number() const override { return number_; }
 
   void allow_call() override { answer_event(/*is_allowed=*/true); }
 
@@ -55,6 +57,7 @@ class FanotifyFence::Call final : public BlockedCall {
   std::shared_ptr<FileDescriptor> file_;  // Its number identifies the event.
   const uint64_t node_id_;
   const pid_t thread_id_;
+  const uint64_t number_;
   Semaphore::Permit slot_;
   bool is_answered_ = false;
 };
@@ -104,6 +107,10 @@ void FanotifyFence::lower_fence() {
 // The event thread calls it too.
 bool FanotifyFence::is_raised() const { return has_expired() || is_raised_; }
 
+uint64_t FanotifyFence::get_last_call_number() const {
+  return round_number_ + (groups_.is_open() ? groups_.get_max_queue_length() : 0);
+}
+
 void FanotifyFence::set_call_handler(CallHandler handler) {
   handler_ = std::move(handler);
   state_changed_.notify_all();
@@ -135,6 +142,7 @@ Task<> FanotifyFence::receive_events() {
   while (true) {
     co_await wait_for_input(loop_, {groups_.groups[0].get(), groups_.groups[1].get()});
     is_in_round_ = true;
+    ++round_number_;
     for (const FileDescriptor& group : groups_.groups) {
       if (has_input(group.get())) co_await receive_event(group.get());
     }

@@ -20,6 +20,7 @@ class FanotifyFence final : public Fence {
   void raise_fence() override;
   void lower_fence() override;
   bool is_raised() const override;
+  uint64_t get_last_call_number() const override;
   void set_call_handler(CallHandler handler) override;
 
   // Call it for each OPEN. Returns true if reading an event has caused it, in which case it must
@@ -54,6 +55,7 @@ class FanotifyFence final : public Fence {
   std::optional<uint64_t> opened_node_id_;
   // A round receives one event from each group. The fence is lowered after this many more.
   size_t backlog_round_count_ = 0;
+  uint64_t round_number_ = 0;  // Of the last one that has begun, and of its calls.
   bool is_in_round_ = false;
   CallHandler handler_;
   Notifier state_changed_;
