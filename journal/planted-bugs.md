@@ -30,6 +30,33 @@ Two first attempts with real processes caught nothing:
   drops nothing that has reached it. Only the simulator catches a missing flush of the log.
 - Without the cycle check, the Stall scenario's recorded load passed twice. It takes the dedicated test.
 
+## How often each bug is caught
+
+The stage had stopped passing, for three reasons:
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A query cache that keeps renamed directories passed over 700 seeds | That cache serves only the inner components of a path, and no workload sent a path through a renamed directory | The namespace workload does |
+| A lease on a higher directory was missed | Every simulated volume has a quota, and volumes without one found their leases by other code | Both use one walk |
+| A bug could not be planted | A variable had been renamed | The lint stage checks the texts |
+
+A seed that took 30 s also counted as a catch, which a busy machine can cause without any bug. Now only a violation or a failed assertion counts.
+That exposed two bugs that were mostly caught as endless loops. Without the cycle check,
+apply looped while it added up the totals; it now asserts that the walk ends. A view that keeps changed inodes still loops in most seeds, but about
+one in seven reports a stale answer.
+
+`scripts/check-planted-bugs --failures 3` shows the margin. Of the 32 bugs, 25 failed three of at most 18 seeds. These took longer:
+
+| Bug | Seeds for three failures |
+| --- | --- |
+| `client-counts-any-term` | 97 |
+| `reserve-omits-the-tree`, which only every 20th seed can show | 55 |
+| `fence-has-no-deadline` | 47 |
+| `time-follows-one-clock` | 40 |
+| `torn-segment-counts`, `serves-without-acknowledged-chunks`, `view-keeps-changed-inodes` | 29, 27, 22 |
+
+Even at a tenth of the lowest rate, 2,000 seeds miss a bug in one run of 500.
+
 ## Untidy faults
 
 The first faults lost a whole disk or nothing, ended within 6 s, and waited for `data_complete` before the next loss. The simulator now
