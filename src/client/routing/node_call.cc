@@ -15,17 +15,4 @@ NodeLink* select_node(Router& router, Destination destination,
   return first_demoted;
 }
 
-void record_outcome(Router& router, NodeLink& link, const Status& status, MonotonicTime send_time) {
-  const MonotonicTime now = router.get_runtime().get_time();
-  if (status) {
-    router.record_response(link, now, now - send_time);
-  } else if (status.has_error(ErrorCode::unreachable) ||
-             status.has_error(ErrorCode::disconnected)) {
-    router.mark_silent(link, status.error());
-  } else if (!status.has_error(ErrorCode::not_found)) {
-    router.demote_node(link);
-    router.start_probe(link, now);
-  }
-}
-
 }  // namespace quorumfs::client

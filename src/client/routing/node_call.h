@@ -12,36 +12,17 @@ namespace quorumfs::client {
 NodeLink* select_node(Router& router, Destination destination,
                       absl::FunctionRef<bool(const NodeLink&)> is_acceptable);
 
-// Updates the health of `link` from the outcome of a request that was sent at `send_time`.
-void record_outcome(Router& router, NodeLink& link, const Status& status, MonotonicTime send_time);
-
-// Sends `request` to `link`, which may hold it for `wait` by design. Fails as soon as the node is
-// found silent. Such a long poll causes no probes until it is overdue, so that idle clients cost
-// the nodes nothing; any other request does.
+// As HealthMonitor::call_node. A node that refuses `request` is demoted.
 template <typename Request>
 Task<Result<typename Request::Response>> call_node(Router& router, NodeLink& link,
                                                    const Request& request, Duration wait) {
   constexpr Duration kResponseTimeout = 2s;
-  Router::Observer observer;
-  router.add_observer(observer);
-  std::optional<NodeLink::ChannelUse> monitored_use;
-  if (wait == 0s) {
-    monitored_use.emplace(link.get_control_channel());
-    router.start_monitoring(link, RequestClass::query);
+  auto response =
+      co_await router.call_node(link, link.get_control_channel(), request, wait, kResponseTimeout);
+  if (!response && !link.is_silent() && !response.has_error(ErrorCode::not_found)) {
+    router.demote_node(link);
   }
-
-  const MonotonicTime send_time = router.get_runtime().get_time();
-  std::optional<Result<typename Request::Response>> response;
-  const auto exchange = [&]() -> Task<> {
-    response = co_await link.get_control_channel().rpc.call(request, wait + kResponseTimeout);
-    observer.notifier.notify_all();
-  };
-  TaskScope scope;
-  scope.spawn(exchange());
-  while (!response && !link.is_silent()) co_await observer.notifier.wait();
-  if (!response) co_return link.get_silence_reason();
-  record_outcome(router, link, *response ? Status() : response->error(), send_time);
-  co_return std::move(*response);
+  co_return response;
 }
 
 }  // namespace quorumfs::client

@@ -64,8 +64,7 @@ NodeLink* RoutedCall::plan_copy() {
   const bool restarts_timeout = is_delayed_by_congestion();
   const Duration elapsed = timer_.update_elapsed();
   const MonotonicTime now = timer_.get_update_time();
-  wake_time_ =
-      now + std::max(router_.get_hedge_policy().get_delay(route_.request_class), elapsed / 2);
+  wake_time_ = now + std::max(router_.get_hedge_delay(route_.request_class), elapsed / 2);
   if (restarts_timeout) max_elapsed_ = elapsed + router_.get_timeout();
   if (has_awaited_slot_) max_elapsed_ -= route_.slot->get_stalled_duration();
   if (route_.has_timeout && elapsed >= max_elapsed_) {
@@ -104,9 +103,8 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   // that.
   Copy& last_copy = copies_.back();
   if (last_copy.is_viable() && !last_copy.channel->is_connected()) last_copy.send_time = now;
-  HedgePolicy& policy = router_.get_hedge_policy();
   const Duration delay = std::max(
-      {policy.get_delay(route_.request_class), route_.minimum_hedge_delay,
+      {router_.get_hedge_delay(route_.request_class), route_.minimum_hedge_delay,
        last_copy.link->is_master() ? last_copy.link->get_congestion_delay(now) : Duration()});
   MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
   // A read node hedges its own disk and sources, so if it answers probes, it is slow from load.
@@ -123,7 +121,7 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   const bool may_connect = timer_.get_elapsed() >= kMinConnectingHedgeTime;
   NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now, may_connect) : nullptr;
   if (link == nullptr || last_copy.is_read_node_transfer) return link;
-  return policy.take_token(now) ? link : nullptr;
+  return router_.get_hedge_budget().take_token(now) ? link : nullptr;
 }
 
 MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
@@ -138,8 +136,7 @@ MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
 // completes. So each further copy waits longer.
 MonotonicTime RoutedCall::get_earliest_failover_time() const {
   MonotonicTime time = next_send_time_;
-  Duration delay =
-      std::max(router_.get_hedge_policy().get_delay(route_.request_class), kMinBulkFailoverDelay);
+  Duration delay = std::max(router_.get_hedge_delay(route_.request_class), kMinBulkFailoverDelay);
   for (const Copy& copy : copies_) {
     if (!copy.is_in_flight || !copy.is_read_node_transfer) continue;
     time = std::max(time, copy.send_time + delay);
@@ -238,7 +235,7 @@ size_t RoutedCall::get_excess_call_count(NodeLink& link) const {
 NodeLink::ChannelUse RoutedCall::begin_copy(NodeLink& link) {
   const bool is_bulk = route_.request_class == RequestClass::bulk_read ||
                        route_.request_class == RequestClass::bulk_write;
-  router_.start_monitoring(link, route_.request_class);
+  router_.start_monitoring(link, router_.get_hedge_delay(route_.request_class));
   NodeLink::Channel& channel = is_bulk ? link.select_bulk_channel() : link.get_control_channel();
   copies_.back().channel = &channel.rpc;
   copies_.back().is_read_node_transfer = is_bulk && !link.is_master();
@@ -251,7 +248,7 @@ void RoutedCall::record_success(NodeLink& link) {
   router_.record_response(link, now, latency);
   if (route_.destination == Destination::reader) link.record_answered_query();
   if (route_.request_class == RequestClass::bulk_read) link.record_transfer(now);
-  router_.get_hedge_policy().record_latency(route_.request_class, latency);
+  router_.record_latency(route_.request_class, latency);
   for (const Copy& copy : copies_) {
     // After a takeover all copies finish together, which says nothing about their nodes.
     const bool is_much_slower = copy.is_viable() && now - copy.send_time > 3 * latency;

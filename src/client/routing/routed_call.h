@@ -23,7 +23,7 @@ struct Route {
 
 // Decides when and where the copies of one request go. A new copy is sent:
 // - at once if the nodes of all earlier ones refused it or were demoted (failover);
-// - within the budget of HedgePolicy if the earlier ones are merely slow;
+// - within the hedge budget if the earlier ones are merely slow;
 // - after a back-off if a node asked for that, or every node has refused it.
 // A request that read nodes can serve goes to a master only if Router::admit_to_masters agrees.
 class RoutedCall {

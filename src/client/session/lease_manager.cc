@@ -226,7 +226,10 @@ Task<Result<LeaseRecalls>> LeaseManager::poll_next_master() {
   polled_masters_.insert(link);
   const absl::Cleanup finish_poll = [&] { polled_masters_.erase(link); };
   const WaitForRecallsRequest request{session_.get_id(), recall_txid_, kPollTimeout};
-  co_return co_await call_node(router_, *link, request, request.timeout);
+  auto recalls = co_await call_node(router_, *link, request, request.timeout);
+  if (!recalls && link->is_silent())
+    co_return LeaseRecalls{};  // The next master is polled at once.
+  co_return recalls;
 }
 
 Task<> LeaseManager::poll_recalls() {

@@ -6,21 +6,15 @@ namespace quorumfs::replication {
 namespace {
 
 constexpr uint64_t kRequestOverhead = 4 * kKiB;
-constexpr int kLatencySampleCount = 16;
-constexpr int kHedgeLatencyFactor = 4;
-constexpr Duration kMaxHedgeDelay = 2s;
 constexpr Duration kTimeoutPenalty = 5s;
 
 }  // namespace
 
-Duration RequestMonitor::get_silent_duration() const {
-  return pending_size_ == 0 ? Duration::zero() : runtime_.get_time() - progress_time_;
-}
-
 Duration RequestMonitor::get_hedge_delay(Duration minimum) const {
-  const Duration delay =
-      std::clamp(average_latency_ * kHedgeLatencyFactor, minimum, kMaxHedgeDelay);
-  const bool is_stalled = get_silent_duration() > delay || runtime_.get_time() < stalled_until_;
+  const MonotonicTime now = runtime_.get_time();
+  const Duration delay = hedge_timer_.get_delay(minimum);
+  const bool is_stalled =
+      (pending_size_ > 0 && now - progress_time_ > delay) || now < stalled_until_;
   return is_stalled ? Duration::zero() : delay;
 }
 
@@ -38,13 +32,13 @@ void RequestMonitor::finish_request(uint64_t size, MonotonicTime start_time, boo
     return;
   }
   progress_time_ = runtime_.get_time();
-  average_latency_ += (progress_time_ - start_time - average_latency_) / kLatencySampleCount;
+  hedge_timer_.record_latency(progress_time_ - start_time);
 }
 
 std::shared_ptr<ChunkPeer> ChunkPeers::get_peer(const NodeDescriptor& node) {
   std::shared_ptr<ChunkPeer>& peer = peers_[node.id];
   if (peer == nullptr || peer->get_node() != node) {
-    peer = std::make_shared<ChunkPeer>(runtime_, network_, node);
+    peer = std::make_shared<ChunkPeer>(health_, node);
   }
   return peer;
 }
@@ -55,8 +49,9 @@ std::vector<std::shared_ptr<ChunkPeer>> ChunkPeers::rank_peers(
   size_t responsive_count = 0;
   for (const NodeDescriptor& node : nodes) {
     auto peer = get_peer(node);
-    const bool is_stalled =
-        peer->get_monitor().get_hedge_delay(minimum_hedge_delay) == Duration::zero();
+    NodeLink& link = health_.get_link(node);
+    if (link.is_silent()) health_.start_probe(link, health_.get_runtime().get_time());
+    const bool is_stalled = peer->get_hedge_delay(minimum_hedge_delay) == Duration::zero();
     peers.insert(is_stalled ? peers.end() : peers.begin() + responsive_count++, std::move(peer));
   }
   return peers;

@@ -2,7 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "protocol/rpc_channel.h"
+#include "protocol/health/health_monitor.h"
+#include "protocol/health/hedge_timer.h"
 
 namespace quorumfs::replication {
 
@@ -25,10 +26,7 @@ class RequestMonitor {
 
   bool has_capacity() const { return pending_size_ < max_pending_size_; }
 
-  Duration get_average_latency() const { return average_latency_; }
-
-  // Returns for how long requests have been pending without an answer.
-  Duration get_silent_duration() const;
+  Duration get_average_latency() const { return hedge_timer_.get_mean_latency(); }
 
   // Returns how long to wait for an answer before trying elsewhere: at least `minimum`, or zero if
   // the target has stalled.
@@ -43,7 +41,7 @@ class RequestMonitor {
   uint64_t pending_size_ = 0;
   MonotonicTime progress_time_;
   MonotonicTime stalled_until_;
-  Duration average_latency_{};
+  HedgeTimer hedge_timer_;
 };
 
 // A bulk connection with a bounded queue.
@@ -52,9 +50,11 @@ class ChunkPeer {
   static constexpr uint64_t kMaxPendingSize = RpcChannel::kMaxQueuedSize - 8 * kMiB;
   static constexpr Duration kCallTimeout = 5s;
 
-  ChunkPeer(Runtime& runtime, Network& network, NodeDescriptor node)
-      : channel_(runtime, network, std::move(node), TrafficClass::bulk),
-        monitor_(runtime, kMaxPendingSize) {}
+  ChunkPeer(HealthMonitor& health, const NodeDescriptor& node)
+      : health_(health),
+        link_(health.get_link(node)),
+        channel_(link_.select_bulk_channel()),
+        monitor_(health.get_runtime(), kMaxPendingSize) {}
 
   // `size` is the number of chunk bytes in the request or its response.
   template <typename Request>
@@ -63,23 +63,32 @@ class ChunkPeer {
     return monitor_.run_request(size, call_with_timeout(request, timeout));
   }
 
-  RpcChannel& get_channel() { return channel_; }
-  const NodeDescriptor& get_node() const { return channel_.get_node(); }
+  RpcChannel& get_channel() { return channel_.rpc; }
+  const NodeDescriptor& get_node() const { return link_.get_node(); }
   const RequestMonitor& get_monitor() const { return monitor_; }
+
+  // As RequestMonitor::get_hedge_delay, and also zero if the node is silent.
+  Duration get_hedge_delay(Duration minimum) const {
+    return link_.is_silent() ? Duration::zero() : monitor_.get_hedge_delay(minimum);
+  }
 
  private:
   template <typename Request>
   Task<Result<typename Request::Response>> call_with_timeout(const Request& request,
                                                              Duration timeout) {
-    auto response = co_await channel_.call(request, timeout);
-    if (response.has_error(ErrorCode::timeout) &&
-        monitor_.get_silent_duration() >= kCallTimeout / 2) {
-      channel_.reset_connection();
-    }
+    const MonotonicTime send_time = health_.get_runtime().get_time();
+    const NodeLink::ChannelUse channel(channel_);
+    health_.start_monitoring(link_, kMinProbeDelay);
+    auto response = co_await channel.get_rpc().call(request, timeout);
+    health_.record_outcome(link_, response ? Status() : response.error(), send_time);
     co_return response;
   }
 
-  RpcChannel channel_;
+  static constexpr Duration kMinProbeDelay = 20ms;
+
+  HealthMonitor& health_;
+  NodeLink& link_;
+  NodeLink::Channel& channel_;
   RequestMonitor monitor_;
 };
 
@@ -87,7 +96,7 @@ class ChunkPeer {
 // of traffic does not queue behind another.
 class ChunkPeers {
  public:
-  ChunkPeers(Runtime& runtime, Network& network) : runtime_(runtime), network_(network) {}
+  ChunkPeers(Runtime& runtime, Network& network) : health_(runtime, network, kNodePeerPolicy) {}
 
   std::shared_ptr<ChunkPeer> get_peer(const NodeDescriptor& node);
 
@@ -96,8 +105,7 @@ class ChunkPeers {
                                                      Duration minimum_hedge_delay);
 
  private:
-  Runtime& runtime_;
-  Network& network_;
+  HealthMonitor health_;
   absl::btree_map<NodeId, std::shared_ptr<ChunkPeer>> peers_;
 };
 

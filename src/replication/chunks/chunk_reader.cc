@@ -120,7 +120,7 @@ Task<Result<Buffer>> ChunkReader::read_any_copy(ChunkReference chunk) {
   if (read.has_succeeded()) co_return co_await read.take_result();
   const MonotonicTime start_time = runtime_.get_time();
   for (const auto& peer : peers_.rank_peers(options_.get_sources(), minimum_delay)) {
-    Duration delay = peer->get_monitor().get_hedge_delay(minimum_delay);
+    Duration delay = peer->get_hedge_delay(minimum_delay);
     // Many caches share their sources, so each further hedge must wait longer.
     if (options_.sources_may_forward) {
       delay = std::max(

@@ -14,8 +14,8 @@ constexpr Duration kUrgentPollInterval = 500us;
 // clients.
 constexpr Duration kMinHeartbeatInterval = 10ms;
 constexpr Duration kMaxHeartbeatInterval = 75ms;
-constexpr Duration kMaxResponseTimeout = 5s;
-constexpr int kTimeoutDecayDivisor = 16;
+// For a node that answers probes. On a slow link a full batch takes long.
+constexpr Duration kPollTimeout = 5s;
 constexpr Duration kProbeInterval = 1s;
 // How long a node without an upstream waits for a better candidate than one that has answered.
 constexpr Duration kFailoverProbeTime = 20ms;
@@ -27,17 +27,18 @@ constexpr Duration kDemotionDuration = 30s;
 }  // namespace
 
 // A bulk connection takes turns with all chunk transfers on its thread, which delays each poll.
-Upstream::Candidate::Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node,
-                               bool includes_chunks)
-    : feed_channel(runtime, network, node,
-                   includes_chunks ? TrafficClass::bulk : TrafficClass::control) {}
+Upstream::Candidate::Candidate(NodeLink& node_link, bool includes_chunks)
+    : link(node_link),
+      feed_channel(includes_chunks ? link.select_bulk_channel() : link.get_control_channel()) {}
 
 Upstream::Upstream(Runtime& runtime, Network& network, NodeId self, bool includes_chunks)
     : runtime_(runtime),
       network_(network),
       self_(self),
       includes_chunks_(includes_chunks),
+      health_(runtime, network, kNodePeerPolicy),
       heartbeat_interval_(kMaxHeartbeatInterval) {
+  health_.add_observer(observer_);
   adopt_route({});
   tasks_.spawn(run_selection());
 }
@@ -45,13 +46,12 @@ Upstream::Upstream(Runtime& runtime, Network& network, NodeId self, bool include
 void Upstream::set_candidates(const std::vector<NodeDescriptor>& nodes) {
   const auto previous = std::exchange(candidates_, {});
   for (const NodeDescriptor& node : nodes) {
-    const auto existing = std::ranges::find_if(previous, [&](const auto& candidate) {
-      return candidate->feed_channel.get_node() == node;
-    });
+    const auto existing = std::ranges::find_if(
+        previous, [&](const auto& candidate) { return candidate->link.get_node() == node; });
     candidates_.push_back(
         existing != previous.end()
             ? *existing
-            : std::make_shared<Candidate>(runtime_, network_, node, includes_chunks_));
+            : std::make_shared<Candidate>(health_.get_link(node), includes_chunks_));
   }
 }
 
@@ -69,23 +69,19 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool is_urgent) {
   const std::shared_ptr<Candidate> candidate = selected_;
   const MonotonicTime start_time = runtime_.get_time();
   next_poll_time_ = start_time + (is_urgent ? kUrgentPollInterval : kPollInterval);
-  Result<FeedBatch> batch = co_await candidate->feed_channel.call(
+  Result<FeedBatch> batch = co_await health_.call_node(
+      candidate->link, candidate->feed_channel,
       PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks_, is_urgent},
-      heartbeat_interval_ + response_timeout_);
+      heartbeat_interval_, kPollTimeout);
 
   if (batch) {
     record_position(batch->position);
     const Duration latency = runtime_.get_time() - start_time;
-    adapt_response_timeout(latency);
     demote_if_slow(*candidate, latency);
     if (batch->position.txid > after_txid + batch->transactions.size()) next_poll_time_ = {};
     heartbeat_interval_ = batch->transactions.empty()
                               ? std::min(2 * heartbeat_interval_, kMaxHeartbeatInterval)
                               : kMinHeartbeatInterval;
-  } else if (batch.has_error(ErrorCode::timeout)) {
-    // On a slow link a full batch may need longer than the minimum.
-    response_timeout_ = std::min(kMaxResponseTimeout, response_timeout_ * 2);
-    candidate->feed_channel.reset_connection();
   }
   if (candidate != selected_ || batch.has_error(ErrorCode::txid_not_covered)) co_return batch;
   if (batch && is_healthy(batch->position)) {
@@ -98,15 +94,9 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool is_urgent) {
   co_return batch;
 }
 
-// A slow response means that either end is busy, and a change of upstream would add handshakes to
-// that and move the load toward the masters. So the timeout rises at once, and falls over seconds.
-void Upstream::adapt_response_timeout(Duration poll_latency) {
-  // The limit keeps one pause of this process from disabling the timeout.
-  const Duration required_timeout = std::min(
-      kMinResponseTimeout + 3 * (poll_latency - heartbeat_interval_), 3 * response_timeout_);
-  response_timeout_ = std::clamp(
-      std::max(required_timeout, response_timeout_ - poll_latency / kTimeoutDecayDivisor),
-      kMinResponseTimeout, kMaxResponseTimeout);
+Duration Upstream::get_latency_allowance() const {
+  return selected_ == nullptr ? Duration()
+                              : selected_->link.get_probe_allowance(runtime_.get_time());
 }
 
 // A master can be up to date and still deliver too slowly. Read nodes are never demoted, because
@@ -114,7 +104,7 @@ void Upstream::adapt_response_timeout(Duration poll_latency) {
 void Upstream::demote_if_slow(Candidate& candidate, Duration poll_latency) {
   const MonotonicTime now = runtime_.get_time();
   if (poll_latency < heartbeat_interval_ + kSlowPollLatency || now < candidate.demotion_end_time ||
-      candidate.feed_channel.get_node().role != NodeRole::master) {
+      candidate.link.get_node().role != NodeRole::master) {
     slow_poll_count_ = 0;
   } else if (++slow_poll_count_ == kMaxSlowPollCount) {
     slow_poll_count_ = 0;
@@ -124,7 +114,7 @@ void Upstream::demote_if_slow(Candidate& candidate, Duration poll_latency) {
 }
 
 const NodeDescriptor* Upstream::get_node() const {
-  return selected_ == nullptr ? nullptr : &selected_->feed_channel.get_node();
+  return selected_ == nullptr ? nullptr : &selected_->link.get_node();
 }
 
 std::vector<NodeDescriptor> Upstream::list_nodes() const {
@@ -132,7 +122,7 @@ std::vector<NodeDescriptor> Upstream::list_nodes() const {
   if (selected_ != nullptr) nodes.push_back(*get_node());
   for (const bool has_answered : {true, false}) {
     for (const auto& candidate : candidates_) {
-      const NodeDescriptor& node = candidate->feed_channel.get_node();
+      const NodeDescriptor& node = candidate->link.get_node();
       if (candidate == selected_ || node.role == NodeRole::cache) continue;
       if (candidate->position.has_value() == has_answered) nodes.push_back(node);
     }
@@ -175,46 +165,51 @@ Task<> Upstream::run_selection() {
 
     co_await runtime_.sleep_for(kRetryInterval);
     while (!needs_selection_ && runtime_.get_time() < next_sample_time) {
-      co_await runtime_.wait_until(state_changed_, next_sample_time);
+      co_await runtime_.wait_until(observer_.notifier, next_sample_time);
     }
   }
 }
 
+// Returns when each candidate has answered or is silent.
 Task<> Upstream::probe_candidates() {
+  const MonotonicTime start_time = runtime_.get_time();
   for (const auto& candidate : candidates_) {
     if (candidate != selected_) candidate->position.reset();
     if (!std::exchange(candidate->is_probing, true)) tasks_.spawn(probe_candidate(candidate));
   }
-  const MonotonicTime start_time = runtime_.get_time();
+  const auto may_answer = [](const auto& candidate) {
+    return candidate->is_probing && !candidate->link.is_silent();
+  };
   while (std::ranges::any_of(candidates_, &Candidate::is_probing)) {
     const std::shared_ptr<Candidate> best = find_best_candidate();
     const bool has_healthy_candidate = best != nullptr && is_healthy(*best->position);
     const bool is_urgent = needs_selection_ && has_healthy_candidate;
-    const MonotonicTime deadline =
-        start_time + (is_urgent ? kFailoverProbeTime : response_timeout_);
+    // A silent candidate gets a short time too, since it may have returned.
+    const Duration timeout =
+        std::ranges::any_of(candidates_, may_answer) ? kProbeInterval : kRetryInterval;
+    const MonotonicTime deadline = start_time + (is_urgent ? kFailoverProbeTime : timeout);
     if (runtime_.get_time() >= deadline) break;
-    co_await runtime_.wait_until(state_changed_, deadline);
+    co_await runtime_.wait_until(observer_.notifier, deadline);
   }
 }
 
 Task<> Upstream::probe_candidate(std::shared_ptr<Candidate> candidate) {
+  NodeLink& link = candidate->link;
   const MonotonicTime start_time = runtime_.get_time();
-  Result<FeedPosition> position = co_await candidate->feed_channel.call(
-      GetFeedPositionRequest(), kProbeInterval + response_timeout_);
+  const NodeLink::ChannelUse channel(link.get_control_channel());
+  health_.start_monitoring(link, kMinHeartbeatInterval);
+  candidate->feed_channel.rpc.start_connecting();
+  Result<FeedPosition> position =
+      co_await channel.get_rpc().call(GetFeedPositionRequest(), kCallTimeout);
+  health_.record_outcome(link, position ? Status() : position.error(), start_time);
   if (position) {
     record_position(*position);
     candidate->position = position.take_value();
-    // If every answer arrives after its round, the timeout is too short for this network.
-    if (selected_ == nullptr) {
-      response_timeout_ = std::clamp(2 * (runtime_.get_time() - start_time), kMinResponseTimeout,
-                                     kMaxResponseTimeout);
-    }
   } else {
     candidate->position.reset();
-    if (position.has_error(ErrorCode::timeout)) candidate->feed_channel.reset_connection();
   }
   candidate->is_probing = false;
-  state_changed_.notify_all();
+  observer_.notifier.notify_all();
 }
 
 std::shared_ptr<Upstream::Candidate> Upstream::find_best_candidate() const {
@@ -260,7 +255,7 @@ void Upstream::adopt_route(FeedRoute route) {
 
 void Upstream::request_selection() {
   needs_selection_ = true;
-  state_changed_.notify_all();
+  observer_.notifier.notify_all();
 }
 
 }  // namespace quorumfs::replication

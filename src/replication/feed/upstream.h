@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/admin_messages.h"
-#include "protocol/rpc_channel.h"
+#include "protocol/health/health_monitor.h"
 #include "replication/feed/feed_messages.h"
 
 namespace quorumfs::replication {
@@ -51,7 +51,7 @@ class Upstream {
   std::vector<NodeDescriptor> list_nodes() const;
 
   // Returns how much longer than usual a poll may take at present, because of load or distance.
-  Duration get_latency_allowance() const { return response_timeout_ - kMinResponseTimeout; }
+  Duration get_latency_allowance() const;
 
   // The route of this node.
   const FeedRoute& get_route() const { return route_; }
@@ -64,12 +64,12 @@ class Upstream {
  private:
   static constexpr Duration kCallTimeout = 2s;
   static constexpr Duration kRetryInterval = 50ms;
-  static constexpr Duration kMinResponseTimeout = 50ms;
 
   struct Candidate {
-    Candidate(Runtime& runtime, Network& network, const NodeDescriptor& node, bool includes_chunks);
+    Candidate(NodeLink& node_link, bool includes_chunks);
 
-    RpcChannel feed_channel;
+    NodeLink& link;
+    NodeLink::Channel& feed_channel;
     std::optional<RpcChannel> request_channel;  // Set while it is selected.
     bool is_probing = false;
     MonotonicTime demotion_end_time;
@@ -77,7 +77,6 @@ class Upstream {
   };
 
   static bool is_transient(const Error& error);
-  void adapt_response_timeout(Duration poll_latency);
   void demote_if_slow(Candidate& candidate, Duration poll_latency);
   bool is_acyclic(const FeedPosition& position) const;
   bool is_healthy(const FeedPosition& position) const;
@@ -94,6 +93,7 @@ class Upstream {
   Network& network_;
   const NodeId self_;
   const bool includes_chunks_;
+  HealthMonitor health_;
   std::vector<std::shared_ptr<Candidate>> candidates_;
   std::shared_ptr<Candidate> selected_;
   FeedRoute route_;
@@ -101,11 +101,10 @@ class Upstream {
   Txid required_txid_ = 0;  // A candidate below it lags the others by a probe interval or more.
   bool needs_selection_ = true;
   Duration heartbeat_interval_;
-  Duration response_timeout_ = kMinResponseTimeout;
   MonotonicTime next_poll_time_;
   int slow_poll_count_ = 0;  // Consecutive ones.
   uint64_t change_count_ = 0;
-  Notifier state_changed_;
+  HealthMonitor::Observer observer_;  // Also notified by an answer or a request to select.
   Notifier selection_finished_;
   TaskScope tasks_;
 };

@@ -1,32 +1,22 @@
-#include "client/routing/node_link.h"
+#include "protocol/health/node_link.h"
 
 #include <algorithm>
 
-namespace quorumfs::client {
+namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxBulkChannelCount = 4;
 constexpr size_t kBusyChannelCallCount = 2;
 // Only a transfer of this many calls for each channel repays another handshake.
 constexpr size_t kMinCallsPerChannel = 32;
-// Also the time that a node gets to catch up after it was silent.
-constexpr Duration kDemotionDuration = 1s;
-constexpr Duration kMinOutageDuration = 1s;
-constexpr Duration kMinTransferOutageDuration = 3s;
-constexpr Duration kTransferSuspensionDuration = 30s;
-constexpr Duration kMasterAllowanceStep = 30ms;
-constexpr Duration kReadNodeAllowanceStep = 400ms;
-constexpr Duration kMaxProbeAllowance = 2s;
-constexpr Duration kAllowanceLifetime = 10s;
-constexpr Duration kSilentProbeInterval = 50ms;
-constexpr size_t kMaxLostHedgeCount = 3;
-constexpr Duration kLostHedgeWindow = 1s;
 
 }  // namespace
 
-NodeLink::NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node)
+NodeLink::NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node,
+                   const PeerPolicy& policy)
     : runtime_(runtime),
       network_(network),
+      policy_(policy),
       control_(runtime, network, node, TrafficClass::control) {}
 
 NodeLink::Channel& NodeLink::select_bulk_channel() {
@@ -52,7 +42,7 @@ void NodeLink::reset_connections() {
 }
 
 void NodeLink::record_response(MonotonicTime now) {
-  if (std::exchange(is_silent_, false)) demotion_end_time_ = now + kDemotionDuration;
+  if (std::exchange(is_silent_, false)) demotion_end_time_ = now + policy_.demotion_duration;
   is_handshake_overdue_ = false;
   ++response_count_;
 }
@@ -60,14 +50,14 @@ void NodeLink::record_response(MonotonicTime now) {
 bool NodeLink::record_lost_hedge(MonotonicTime now) {
   if (now >= lost_hedge_reset_time_) {
     lost_hedge_count_ = 0;
-    lost_hedge_reset_time_ = now + kLostHedgeWindow;
+    lost_hedge_reset_time_ = now + policy_.demotion_duration;
   }
-  return ++lost_hedge_count_ == kMaxLostHedgeCount;
+  return ++lost_hedge_count_ == policy_.max_lost_hedge_count;
 }
 
 void NodeLink::demote(MonotonicTime now) {
   ++demotion_count_;
-  demotion_end_time_ = now + kDemotionDuration;
+  demotion_end_time_ = now + policy_.demotion_duration;
 }
 
 void NodeLink::mark_silent(MonotonicTime now, Error reason) {
@@ -77,23 +67,26 @@ void NodeLink::mark_silent(MonotonicTime now, Error reason) {
 }
 
 Duration NodeLink::get_probe_allowance(MonotonicTime now) const {
-  const Duration age = std::min(now - probe_allowance_time_, kAllowanceLifetime);
-  return std::chrono::round<Duration>(probe_allowance_ *
-                                      (1 - to_seconds(age) / to_seconds(kAllowanceLifetime)));
+  const Duration age = std::min(now - probe_allowance_time_, policy_.allowance_lifetime);
+  return std::chrono::round<Duration>(
+      probe_allowance_ * (1 - to_seconds(age) / to_seconds(policy_.allowance_lifetime)));
+}
+
+Duration NodeLink::get_allowance_step() const {
+  return is_master() ? policy_.master_allowance_step : policy_.read_node_allowance_step;
 }
 
 // A request passes through the queues that delayed the probe several times.
 Duration NodeLink::get_congestion_delay(MonotonicTime now) const {
-  return 3 * std::max(get_probe_allowance(now) - kMasterAllowanceStep, Duration());
+  return 3 * std::max(get_probe_allowance(now) - get_allowance_step(), Duration());
 }
 
-void NodeLink::record_probe_latency(MonotonicTime now, Duration latency) {
-  // One pause of a master must add little to the time in which its next one is detected.
+void NodeLink::record_probe_latency(MonotonicTime now, Duration latency,
+                                    Duration common_allowance) {
   const Duration allowance = get_probe_allowance(now);
-  const Duration limit =
-      4 * allowance + (is_master() ? kMasterAllowanceStep : kReadNodeAllowanceStep);
+  const Duration limit = 4 * common_allowance + get_allowance_step();
   if (2 * latency <= allowance) return;
-  probe_allowance_ = std::min({2 * latency, limit, kMaxProbeAllowance});
+  probe_allowance_ = std::min({2 * latency, limit, policy_.max_allowance});
   probe_allowance_time_ = now;
 }
 
@@ -103,15 +96,15 @@ bool NodeLink::is_down(MonotonicTime now, Duration minimum_silence) const {
 }
 
 bool NodeLink::has_query_outage(MonotonicTime now) const {
-  return is_down(now, kMinOutageDuration) || now >= query_outage_time_;
+  return is_down(now, policy_.min_query_outage) || now >= query_outage_time_;
 }
 
 bool NodeLink::has_transfer_outage(MonotonicTime now) const {
-  return is_down(now, kMinTransferOutageDuration) || now < transfer_resume_time_;
+  return is_down(now, policy_.min_transfer_outage) || now < transfer_resume_time_;
 }
 
 void NodeLink::suspend_transfers(MonotonicTime now) {
-  transfer_resume_time_ = now + kTransferSuspensionDuration;
+  transfer_resume_time_ = now + policy_.transfer_suspension;
 }
 
 void NodeLink::record_transfer(MonotonicTime now) {
@@ -120,7 +113,7 @@ void NodeLink::record_transfer(MonotonicTime now) {
 }
 
 void NodeLink::record_refused_query(MonotonicTime now) {
-  query_outage_time_ = std::min(query_outage_time_, now + kMinOutageDuration);
+  query_outage_time_ = std::min(query_outage_time_, now + policy_.min_query_outage);
 }
 
 bool NodeLink::begin_probe(MonotonicTime now) {
@@ -130,7 +123,7 @@ bool NodeLink::begin_probe(MonotonicTime now) {
 }
 
 void NodeLink::end_probe(MonotonicTime now) {
-  next_probe_time_ = is_silent_ ? now + kSilentProbeInterval : now;
+  next_probe_time_ = is_silent_ ? now + policy_.silent_probe_interval : now;
 }
 
-}  // namespace quorumfs::client
+}  // namespace quorumfs

@@ -2,11 +2,12 @@
 
 #include <list>
 
+#include "protocol/health/peer_policy.h"
 #include "protocol/rpc_channel.h"
 
-namespace quorumfs::client {
+namespace quorumfs {
 
-// The connections to one node, and what this client has observed of the node's health.
+// The connections to one node, and what this process has observed of the node's health.
 class NodeLink {
  public:
   struct Channel {
@@ -33,7 +34,8 @@ class NodeLink {
     Channel* channel_;
   };
 
-  NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node);
+  NodeLink(Runtime& runtime, Network& network, const NodeDescriptor& node,
+           const PeerPolicy& policy);
 
   const NodeDescriptor& get_node() const { return control_.rpc.get_node(); }
   bool is_master() const { return get_node().role == NodeRole::master; }
@@ -73,7 +75,9 @@ class NodeLink {
 
   // Returns the extra time that a probe gets because the node has recently answered one late.
   Duration get_probe_allowance(MonotonicTime now) const;
-  void record_probe_latency(MonotonicTime now, Duration latency);
+  // A late probe shows an overload only if the node's alternatives are late too, so the allowance
+  // stays within a multiple of `common_allowance`, which all of them have.
+  void record_probe_latency(MonotonicTime now, Duration latency, Duration common_allowance);
 
   // Returns about how long a request waits on this node because it is overloaded, or zero.
   Duration get_congestion_delay(MonotonicTime now) const;
@@ -100,10 +104,12 @@ class NodeLink {
   void end_monitoring() { is_monitored_ = false; }
 
  private:
+  Duration get_allowance_step() const;
   bool is_down(MonotonicTime now, Duration minimum_silence) const;
 
   Runtime& runtime_;
   Network& network_;
+  const PeerPolicy& policy_;
   Channel control_;
   NodeId node_id_ = get_node().id;
   std::list<Channel> bulk_channels_;
@@ -127,4 +133,4 @@ class NodeLink {
   MonotonicTime lost_hedge_reset_time_;
 };
 
-}  // namespace quorumfs::client
+}  // namespace quorumfs
