@@ -83,6 +83,9 @@ Duration NodeLink::get_congestion_delay(MonotonicTime now) const {
 
 void NodeLink::record_probe_latency(MonotonicTime now, Duration latency,
                                     Duration common_allowance) {
+  // One very late probe shows an outage. Only an overload or the distance delays the next one too.
+  const bool is_very_late = latency >= policy_.max_probe_sample;
+  if (!std::exchange(was_probe_very_late_, is_very_late) && is_very_late) return;
   const Duration allowance = get_probe_allowance(now);
   const Duration limit = 4 * common_allowance + get_allowance_step();
   if (2 * latency <= allowance) return;

@@ -125,6 +125,7 @@ class NodeLink {
   MonotonicTime demotion_end_time_;
   uint64_t response_count_ = 0;
   MonotonicTime next_probe_time_;
+  bool was_probe_very_late_ = false;
   Duration probe_allowance_{};  // At probe_allowance_time_.
   MonotonicTime probe_allowance_time_;
   MonotonicTime transfer_time_;

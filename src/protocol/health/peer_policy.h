@@ -38,6 +38,6 @@ struct PeerPolicy {
 };
 
 // A node that changes its source moves the load of many clients, so it waits longer.
-constexpr PeerPolicy kNodePeerPolicy{.silence_timeout = 40ms};
+constexpr PeerPolicy kNodePeerPolicy{.silence_timeout = 40ms, .read_node_allowance_step = 30ms};
 
 }  // namespace quorumfs

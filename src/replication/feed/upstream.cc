@@ -219,7 +219,8 @@ std::shared_ptr<Upstream::Candidate> Upstream::find_best_candidate() const {
   for (const auto& candidate : candidates_) {
     if (!candidate->position || !is_acyclic(*candidate->position)) continue;
     if (is_healthy(*candidate->position)) {
-      if (runtime_.get_time() >= candidate->demotion_end_time) return candidate;
+      const MonotonicTime now = runtime_.get_time();
+      if (now >= candidate->demotion_end_time && !candidate->link.is_demoted(now)) return candidate;
       if (first_demoted == nullptr) first_demoted = candidate;
     }
     if (best == nullptr || candidate->position->txid > best->position->txid) best = candidate;
