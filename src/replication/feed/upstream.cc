@@ -150,6 +150,15 @@ bool Upstream::is_healthy(const FeedPosition& position) const {
   return position.route.is_live && position.txid >= required_txid_ && is_acyclic(position);
 }
 
+// A node that has just returned or answered late may be flapping, and its allowance would delay the
+// detection of its next outage.
+bool Upstream::is_demoted(const Candidate& candidate) const {
+  const MonotonicTime now = runtime_.get_time();
+  if (now < candidate.demotion_end_time) return true;
+  const Duration max_allowance = get_latency_allowance() + kNodePeerPolicy.read_node_allowance_step;
+  return candidate.link.is_demoted(now) || candidate.link.get_probe_allowance(now) > max_allowance;
+}
+
 Task<> Upstream::run_selection() {
   MonotonicTime next_sample_time;
   Txid sampled_txid = 0;
@@ -219,8 +228,7 @@ std::shared_ptr<Upstream::Candidate> Upstream::find_best_candidate() const {
   for (const auto& candidate : candidates_) {
     if (!candidate->position || !is_acyclic(*candidate->position)) continue;
     if (is_healthy(*candidate->position)) {
-      const MonotonicTime now = runtime_.get_time();
-      if (now >= candidate->demotion_end_time && !candidate->link.is_demoted(now)) return candidate;
+      if (!is_demoted(*candidate)) return candidate;
       if (first_demoted == nullptr) first_demoted = candidate;
     }
     if (best == nullptr || candidate->position->txid > best->position->txid) best = candidate;

@@ -80,6 +80,7 @@ class Upstream {
   void demote_if_slow(Candidate& candidate, Duration poll_latency);
   bool is_acyclic(const FeedPosition& position) const;
   bool is_healthy(const FeedPosition& position) const;
+  bool is_demoted(const Candidate& candidate) const;
   Task<> run_selection();
   Task<> probe_candidates();
   Task<> probe_candidate(std::shared_ptr<Candidate> candidate);
