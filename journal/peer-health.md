@@ -42,3 +42,13 @@ must catch up first. Counted from the election, calls took up to 468 ms. The tes
 
 `rack_loss_test.cc` cuts off the sequencer's rack. With 1,800 and 5,000 sessions the slowest call takes 44 and 42 ms, and a session
 sends fewer than three frames. The simulator charges no CPU time, so this shows only that the protocol has no such stall.
+
+## Not measured
+
+None of this has run on separate machines, so the stall of 4 s after the loss of two masters is neither explained nor shown to be gone:
+the simulator's slowest call for that fault was 343 ms before the change. Overload was not measured again either. A node that is
+overloaded alone now gets less allowance, and a read node's timeout for its source follows probes instead of polls. Both could
+add failovers under load ([read-overload.md](read-overload.md)).
+
+With the new timing, seed 54 of the random faults shows a stale `sendfile` on a strict mount without `CAP_SYS_ADMIN`, 8 ms after the last master
+has caught up from an outage of 2 s. That resembles the [known defect](../docs/posix.md#known-defect), but the cause was not traced.
