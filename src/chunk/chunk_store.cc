@@ -98,8 +98,9 @@ Task<Status> ChunkStore::write_new_chunk(ChunkReference chunk, ArrivingChunk& da
     for (size_t offset = 0; offset < chunk.stored_size;) {
       QFS_CO_TRY(co_await data.wait_for_part(offset));
       const Buffer prefix = data.get_prefix();
-      co_await files_.write_range({chunk.id.segment, chunk.id.offset + offset},
-                                  align_to_blocks(prefix.slice(offset, prefix.size() - offset)));
+      QFS_CO_TRY(co_await files_.write_new_range(
+          {chunk.id.segment, chunk.id.offset + offset},
+          align_to_blocks(prefix.slice(offset, prefix.size() - offset))));
       offset = prefix.size();
     }
     co_await files_.sync_segment(chunk.id.segment);

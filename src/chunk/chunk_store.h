@@ -27,11 +27,12 @@ class ChunkStore : public ChunkSource {
 
   // Like write_chunks for a chunk of an aligned segment that has no local copy yet. It writes the
   // parts as they arrive and verifies them meanwhile, so a failure may leave a damaged copy.
-  // Aligned memory is not copied.
+  // Fails with no_space if the disk is full. Aligned memory is not copied.
   Task<Status> write_new_chunk(ChunkReference chunk, ArrivingChunk& data);
 
   // Takes small chunks, which are readable at once and durable after sync_buffered_chunks.
   WriteBehindBuffer& get_buffer() { return buffer_; }
+  const WriteBehindBuffer& get_buffer() const { return buffer_; }
   Task<> sync_buffered_chunks();
 
   Task<Result<Buffer>> read_chunk(ChunkReference chunk) override;

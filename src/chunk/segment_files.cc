@@ -1,5 +1,6 @@
 #include "chunk/segment_files.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
 #include "base/log.h"
@@ -9,11 +10,6 @@
 
 namespace quorumfs::chunk {
 namespace {
-
-// Aligned segments leave this share of the disk free besides the reserved size, for the packed
-// segments and the filesystem's own metadata.
-constexpr uint64_t kReserveDivisor = 200;
-constexpr uint64_t kSpaceCheckInterval = 64 * kMiB;
 
 constexpr size_t kConcurrentStampReadCount = 32;
 
@@ -119,8 +115,18 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size, ReadPa
 
 Task<> SegmentFiles::write_range(ChunkId begin, BufferChain data) {
   const auto segment = acquire_segment(begin.segment);
-  co_await write_or_abort(runtime_, [&] { return try_write(begin, data); });
+  co_await write_or_abort(
+      runtime_, [&] { return try_write(begin, data, reserved_sizes_.for_missing_chunks); });
   ++segment->write_number;
+}
+
+Task<Status> SegmentFiles::write_new_range(ChunkId begin, BufferChain data) {
+  const auto segment = acquire_segment(begin.segment);
+  const Status status = co_await try_write(begin, std::move(data), reserved_sizes_.for_new_chunks);
+  if (status.has_error(ErrorCode::no_space)) co_return status;
+  if (!status) co_await runtime_.abort_process(status.error());
+  ++segment->write_number;
+  co_return {};
 }
 
 Task<> SegmentFiles::sync_segment(SegmentId id) {
@@ -163,8 +169,9 @@ Task<Status> SegmentFiles::remove_segment(SegmentId id) {
   co_return {};
 }
 
-void SegmentFiles::set_reserved_size(uint64_t size) {
-  if (size > std::exchange(reserved_size_, size)) writable_size_ = 0;
+void SegmentFiles::set_reserved_sizes(ReservedSizes sizes) {
+  reserved_sizes_ = sizes;
+  space_budget_.expire_measurement();
 }
 
 void SegmentFiles::close_file(SegmentId id) {
@@ -266,9 +273,16 @@ void SegmentFiles::record_loss(SegmentId id, std::string_view cause) {
   if (on_loss_) on_loss_();
 }
 
-Task<Status> SegmentFiles::try_write(ChunkId begin, BufferChain data) {
+Task<Status> SegmentFiles::try_write(ChunkId begin, BufferChain data, uint64_t reserved_size) {
+  if (!is_aligned_segment(begin.segment)) co_return co_await write_to_file(begin, std::move(data));
   const uint64_t size = get_total_size(data);
-  if (is_aligned_segment(begin.segment)) QFS_CO_TRY(co_await check_free_space(size));
+  QFS_CO_TRY(co_await space_budget_.admit_write(size, reserved_size));
+  const absl::Cleanup finish_write = [&] { space_budget_.finish_write(size); };
+  co_return co_await write_to_file(begin, std::move(data));
+}
+
+Task<Status> SegmentFiles::write_to_file(ChunkId begin, BufferChain data) {
+  const uint64_t size = get_total_size(data);
   const auto [file, layout] = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
   const uint64_t offset = get_data_offset(layout) + begin.offset;
   const Status status = co_await file->write(offset, data);
@@ -279,7 +293,7 @@ Task<Status> SegmentFiles::try_write(ChunkId begin, BufferChain data) {
     if (boundary % kDiskBlockSize == 0) continue;
     if (!co_await clear_unreadable_block(*file, align_down(boundary, kDiskBlockSize))) continue;
     record_loss(begin.segment, "one of its blocks is unreadable");
-    co_return co_await try_write(begin, std::move(data));
+    co_return co_await write_to_file(begin, std::move(data));
   }
   co_return status;
 }
@@ -289,21 +303,6 @@ Task<bool> SegmentFiles::clear_unreadable_block(File& file, uint64_t offset) {
   if (co_await read_with_retries(file, offset, kDiskBlockSize)) co_return false;
   const Buffer zeros = Buffer::copy_from(std::string(kDiskBlockSize, '\0'));
   co_return (co_await file.write(offset, {zeros})).has_value();
-}
-
-Task<Status> SegmentFiles::check_free_space(uint64_t write_size) {
-  if (writable_size_ < write_size) {
-    const DiskSpace space = QFS_CO_TRY(co_await disk_.get_space());
-    const uint64_t reserved_size =
-        std::min(reserved_size_ + space.total_bytes / kReserveDivisor, space.available_bytes);
-    writable_size_ = std::min(space.available_bytes - reserved_size, kSpaceCheckInterval);
-    if (writable_size_ < write_size) {
-      co_return make_error(ErrorCode::no_space, "only reserved space is left: available_bytes={}",
-                           space.available_bytes);
-    }
-  }
-  writable_size_ -= write_size;
-  co_return {};
 }
 
 }  // namespace quorumfs::chunk

@@ -8,6 +8,7 @@
 
 #include "base/semaphore.h"
 #include "chunk/segment_stamp.h"
+#include "chunk/space_budget.h"
 #include "io/runtime.h"
 
 namespace quorumfs::chunk {
@@ -23,8 +24,8 @@ enum class ReadPath : uint8_t {
   uncached,
 };
 
-// The segment files in one directory, of which a bounded number stays open. A write waits while the
-// disk is full. Any other failure of a write or a sync aborts the process.
+// The segment files in one directory, of which a bounded number stays open. A failure of a write or
+// a sync aborts the process, unless the disk is full.
 class SegmentFiles {
  public:
   // Files that are in use or have unsynced writes are not closed.
@@ -59,8 +60,13 @@ class SegmentFiles {
   // Fails with not_found if the file is missing or too short. The range need not be aligned.
   Task<Result<Buffer>> read_range(ChunkId begin, size_t size, ReadPath path);
 
-  // Creates the file if necessary. `begin` and `data` have the segment's alignment.
+  // Creates the file if necessary. `begin` and `data` have the segment's alignment. Waits while the
+  // disk is full.
   Task<> write_range(ChunkId begin, BufferChain data);
+
+  // The same for a chunk that no transaction refers to yet, but fails with no_space and never
+  // waits.
+  Task<Status> write_new_range(ChunkId begin, BufferChain data);
 
   // Makes the completed writes durable, those of an earlier process too. Concurrent calls share one
   // fdatasync.
@@ -74,9 +80,9 @@ class SegmentFiles {
   // Concurrent writes to the segment are discarded or create it again.
   Task<Status> remove_segment(SegmentId id);
 
-  // Writes to aligned segments leave `size` bytes of the disk free, so that checkpoints, and with
+  // Writes to aligned segments leave `sizes` of the disk free, so that checkpoints, and with
   // them the release of deleted data, still work on a full disk.
-  void set_reserved_size(uint64_t size);
+  void set_reserved_sizes(ReservedSizes sizes);
 
   // Makes later operations open the file by its name again.
   void close_file(SegmentId id);
@@ -109,9 +115,9 @@ class SegmentFiles {
   Task<Result<OpenFile>> create_file(SegmentId id);
   Task<> check_stamp(SegmentId id);
   void record_loss(SegmentId id, std::string_view cause);
-  Task<Status> try_write(ChunkId begin, BufferChain data);
+  Task<Status> try_write(ChunkId begin, BufferChain data, uint64_t reserved_size);
+  Task<Status> write_to_file(ChunkId begin, BufferChain data);
   Task<bool> clear_unreadable_block(File& file, uint64_t offset);
-  Task<Status> check_free_space(uint64_t write_size);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -122,8 +128,8 @@ class SegmentFiles {
   std::function<void()> on_loss_;
   uint64_t loss_count_ = 0;
   uint64_t use_count_ = 0;
-  uint64_t reserved_size_ = 0;
-  uint64_t writable_size_ = 0;  // Until the free space is measured again.
+  ReservedSizes reserved_sizes_;
+  SpaceBudget space_budget_{disk_};
 };
 
 }  // namespace quorumfs::chunk

@@ -32,17 +32,25 @@ constexpr uint64_t kMinCheckpointBytes = kMiB;
 ReserveLevels compute_reserve_levels(uint64_t disk_bytes, uint64_t tree_bytes) {
   const uint64_t margin = std::max(disk_bytes / 100, std::min(disk_bytes / 16, 32 * kMiB));
   const uint64_t tree_level = tree_bytes + std::min(2 * tree_bytes, kMaxTransientBytes);
-  return {tree_level + 2 * margin, tree_level + margin, tree_level};
+  return {tree_level + 2 * margin, tree_level + margin, tree_level, margin};
 }
 
 DiskReserve::DiskReserve(Runtime& runtime, Disk& disk, btree::Tree& tree,
-                         Checkpointer& checkpointer, std::function<void()> on_measurement)
+                         const replication::ChunkReplica& chunks, Checkpointer& checkpointer,
+                         std::function<void()> on_measurement)
     : runtime_(runtime),
       disk_(disk),
       tree_(tree),
+      chunks_(chunks),
       checkpointer_(checkpointer),
       on_measurement_(std::move(on_measurement)) {
   tasks_.spawn(measure_periodically());
+}
+
+chunk::ReservedSizes DiskReserve::get_chunk_levels() const {
+  return {.for_new_chunks = levels_.snapshot_level,
+          .for_missing_chunks =
+              is_in_use_ ? std::min(levels_.tree_level, levels_.margin) : levels_.tree_level};
 }
 
 bool DiskReserve::admit_transaction() {
@@ -70,12 +78,14 @@ Task<Status> DiskReserve::measure_space() {
   const Result<bool> is_in_use = co_await btree::run_read(
       source, [&]() -> Result<bool> { return fs::Reader(source).read_volume().is_reserve_in_use; });
   is_in_use_ = is_in_use.value_or(false);
+  // Taken first, so that a chunk that is written meanwhile counts twice rather than not at all.
+  const uint64_t unwritten_size = chunks_.get_unwritten_size();
   DiskSpace space = QFS_CO_TRY(co_await disk_.get_space());
   new_page_limit_ = space.available_bytes < kMinCheckpointBytes
                         ? UINT64_MAX
                         : space.available_bytes / kNewPageDivisor;
   const btree::TreeStatistics tree = tree_.get_statistics();
-  space.available_bytes -= std::min(space.available_bytes, tree.dirty_bytes);
+  space.available_bytes -= std::min(space.available_bytes, tree.dirty_bytes + unwritten_size);
   space_ = space;
   levels_ = compute_reserve_levels(space.total_bytes, tree.used_bytes);
   const uint64_t free_bytes =

@@ -10,27 +10,29 @@
 
 namespace quorumfs::node {
 
-// Each is a number of available bytes, from the highest to the lowest.
+// Each is a number of available bytes, with the levels from the highest to the lowest.
 struct ReserveLevels {
   uint64_t write_level = 0;     // Below it the volume is full.
   uint64_t snapshot_level = 0;  // Below it the tree may neither grow nor get another snapshot.
   uint64_t tree_level = 0;      // What is below it belongs to the tree's pages alone.
+  uint64_t margin = 0;          // The distance between two levels.
 };
 
 ReserveLevels compute_reserve_levels(uint64_t disk_bytes, uint64_t tree_bytes);
 
 class DiskReserve {
  public:
-  DiskReserve(Runtime& runtime, Disk& disk, btree::Tree& tree, Checkpointer& checkpointer,
+  DiskReserve(Runtime& runtime, Disk& disk, btree::Tree& tree,
+              const replication::ChunkReplica& chunks, Checkpointer& checkpointer,
               std::function<void()> on_measurement);
 
   // These are measured every second, and sooner if the tree grows by a part of the space that is
-  // left. The available bytes exclude the pages that are still to be written.
+  // left. The available bytes exclude the pages and chunks that are still to be written.
   const std::optional<DiskSpace>& get_space() const { return space_; }
   const ReserveLevels& get_levels() const { return levels_; }
-  // What large chunks must leave free. Once the volume uses its reserve, no new ones are accepted,
-  // and a node that lacks some may fill its disk as far as its peers have.
-  uint64_t get_chunk_level() const { return is_in_use_ ? 0 : levels_.tree_level; }
+  // What large chunks must leave free. Once the volume uses its reserve, a node that lacks some may
+  // fill its disk as far as its peers have.
+  chunk::ReservedSizes get_chunk_levels() const;
   auto wait_for_measurement() { return space_measured_.wait(); }
 
   // Call it before each transaction. If it returns false, await wait_for_checkpoint_start first.
@@ -47,6 +49,7 @@ class DiskReserve {
   Runtime& runtime_;
   Disk& disk_;
   btree::Tree& tree_;
+  const replication::ChunkReplica& chunks_;
   Checkpointer& checkpointer_;
   const std::function<void()> on_measurement_;
   std::optional<DiskSpace> space_;

@@ -21,7 +21,7 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
                 std::bind_front(&FullCopy::report_damage, this)),
       checkpointer_(runtime_, parts.tree, parts.chunks, checkpoint_interval,
                     std::bind_front(&FullCopy::record_checkpoint, this)),
-      reserve_(runtime_, environment.data_disk, parts.tree, checkpointer_,
+      reserve_(runtime_, environment.data_disk, parts.tree, parts.chunks, checkpointer_,
                std::bind_front(&FullCopy::record_measurement, this)) {
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
 }
@@ -95,7 +95,7 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
 
 void FullCopy::record_measurement() {
   pins_.record_available_bytes(reserve_.get_space()->available_bytes);
-  parts_.chunks.set_reserved_size(reserve_.get_chunk_level());
+  parts_.chunks.set_reserved_sizes(reserve_.get_chunk_levels());
 }
 
 void FullCopy::record_resync() {

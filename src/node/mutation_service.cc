@@ -16,6 +16,9 @@ constexpr size_t kMaxEmbeddedChunkSize = 33 * kKiB;
 // A client that needs longer sends the request again.
 constexpr Duration kRequestTimeout = 5s;
 
+constexpr Duration kCapacityUpdateTimeout = 2s;
+constexpr Duration kCapacityPollInterval = 20ms;
+
 // Between these utilizations of the sequencer, the share of the replies that invite a client to it
 // falls from all to none. A threshold would make all clients come and leave together.
 constexpr double kSpareUtilizationPercent = 70;
@@ -164,7 +167,7 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submissio
   if (log_.get_availability() == consensus::Availability::no_quorum) {
     co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
   }
-  // Full disks would stall the transfer until the deadline, which turns ENOSPC into EIO.
+  // Full disks would refuse the chunk, and only apply may answer ENOSPC.
   if (!volume_.check_space(data->get_size())) {
     std::get<fs::ClientMutation>(command.body).data =
         fs::UnstoredChunk{static_cast<uint32_t>(data->get_size())};
@@ -183,8 +186,21 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submissio
   QFS_CO_TRY(co_await chunk::process_bytes(
       runtime_, encoded.size(), [encoded] { return chunk::validate_chunk(encoded.view()); }));
   co_await transfer.join_all();
+  if (stored.has_error(ErrorCode::no_space)) {
+    co_await wait_for_lower_capacity(data->get_size());
+    co_return make_error(ErrorCode::retry, "the disks of a majority of the masters are full");
+  }
   std::get<fs::ClientMutation>(command.body).data = QFS_CO_TRY(stored);
   co_return co_await commit_command(submission);
+}
+
+// The disks can fill before the replicated capacity shows it. Another attempt before then would
+// only leave more unreferenced chunks on the masters that still have space.
+Task<> MutationService::wait_for_lower_capacity(uint64_t chunk_size) {
+  const MonotonicTime deadline = runtime_.get_time() + kCapacityUpdateTimeout;
+  while (volume_.check_space(chunk_size) && runtime_.get_time() < deadline) {
+    co_await runtime_.sleep_for(kCapacityPollInterval);
+  }
 }
 
 Task<Result<MutationResult>> MutationService::commit_command(Submission& submission) {

@@ -60,6 +60,7 @@ class MutationService {
                                               const LargeChunk& large_chunk, Responder responder);
   Task<Result<MutationResult>> commit_with_stored_chunk(Submission& submission,
                                                         const LargeChunk& data);
+  Task<> wait_for_lower_capacity(uint64_t chunk_size);
   Task<Result<MutationResult>> commit_command(Submission& submission);
   void add_routing_hints(Result<MutationResult>& result);
   Task<> forward_loss_notifications();

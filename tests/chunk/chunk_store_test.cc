@@ -182,6 +182,31 @@ TEST_F(ChunkStoreTest, WriteWaitsForSpaceOnFullDisk) {
   expect_readable({durable_chunks[1], durable_chunks[2]});
 }
 
+TEST_F(ChunkStoreTest, ConcurrentWritesLeaveReservedSpace) {
+  disk.set_capacity(16 * kMiB);
+  store->get_files().set_reserved_sizes(
+      {.for_new_chunks = 8 * kMiB, .for_missing_chunks = 4 * kMiB});
+  size_t refusal_count = 0;
+  const auto write_new_chunk = [&](EncodedChunk chunk) -> Task<> {
+    ArrivingChunk data(machine, chunk.encoded);
+    const Status status = co_await store->write_new_chunk(chunk.chunk, data);
+    refusal_count += status.has_error(ErrorCode::no_space) ? 1 : 0;
+  };
+  for (int index = 0; index < 20; ++index) {
+    machine.spawn_task(write_new_chunk(make_next_chunk(kAlignedSegment, kMiB)));
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(refusal_count, 13U);
+  EXPECT_LE(disk.get_allocated_size(), 8 * kMiB);
+
+  for (int index = 0; index < 20; ++index) {
+    machine.spawn_task(write_chunk(make_next_chunk(kAlignedSegment, kMiB)));
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(durable_chunks.size(), 4U);
+  EXPECT_LE(disk.get_allocated_size(), 12 * kMiB);
+}
+
 TEST_F(ChunkStoreTest, FailedWriteAbortsProcess) {
   disk.set_error_probability(1);
   machine.spawn_task(write_chunk(make_next_chunk(kAlignedSegment, 5000)));

@@ -91,6 +91,18 @@ TEST_F(ChunkWrites, FullDiskDelaysOnlyItsNode) {
   EXPECT_EQ(count_missing_chunks(nodes[0]), 0U);
 }
 
+TEST_F(ChunkWrites, MajorityOfFullDisksRefusesChunkAtOnce) {
+  write_chunk(nodes[0]);
+  for (size_t index = 0; index < 3; ++index) {
+    nodes[index].replica->set_reserved_sizes({.for_new_chunks = UINT64_MAX / 2});
+  }
+  const MonotonicTime start_time = simulation.get_time();
+  EXPECT_TRUE(store_chunk(nodes[4]).has_error(ErrorCode::no_space));
+  EXPECT_LT(simulation.get_time() - start_time, 100ms);
+  nodes[0].replica->set_reserved_sizes({});
+  EXPECT_TRUE(store_chunk(nodes[4]));
+}
+
 TEST_F(ChunkReads, DamagedCopyIsReadFromPeerAndRepaired) {
   const ChunkReference chunk = write_chunk(nodes[0]);
   simulation.run_for(10s);

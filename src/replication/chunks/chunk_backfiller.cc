@@ -100,6 +100,14 @@ ChunkBackfiller::Backlog ChunkBackfiller::get_backlog() const {
   return backlog;
 }
 
+uint64_t ChunkBackfiller::get_queued_size() const {
+  uint64_t size = round_ && !round_->is_diff ? round_->backlog.size : 0;
+  for (const fs::ChunkRecord& record : queue_) {
+    if (!inventory_.is_held(record)) size += record.chunk.stored_size;
+  }
+  return size;
+}
+
 bool ChunkBackfiller::was_recently_absent() const {
   const MonotonicTime now = runtime_.get_time();
   return !is_live_() || now > liveness_check_time_ + kMaxLivenessCheckGap ||
@@ -119,7 +127,7 @@ Task<> ChunkBackfiller::run_rounds() {
   while (true) {
     while (!has_new_births()) co_await birth_recorded_.wait();
     const bool is_diff = std::exchange(needs_diff_, false);
-    round_ = Round{recorded_txid_, is_diff ? runtime_.get_time() : queue_start_time_};
+    round_ = Round{recorded_txid_, is_diff, is_diff ? runtime_.get_time() : queue_start_time_};
     if (!is_diff) {
       co_await restore_queued_chunks();
     } else if (const Status status = co_await restore_changed_segments(); !status) {

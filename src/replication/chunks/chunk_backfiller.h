@@ -50,12 +50,17 @@ class ChunkBackfiller {
 
   Backlog get_backlog() const;
 
+  // Returns the size of the recorded births that are not here yet. Unlike the backlog, it never
+  // counts a segment that only awaits its examination.
+  uint64_t get_queued_size() const;
+
  private:
   using Records = std::vector<fs::ChunkRecord>;
   using Priority = ChunkRestorer::Priority;
 
   struct Round {
     Txid target_txid = 0;
+    bool is_diff = false;
     MonotonicTime start_time;  // For a queue: when its oldest chunk was recorded.
     Backlog backlog;
     uint64_t examined_size = 0;

@@ -106,7 +106,12 @@ class FullChunkReplica final : public MasterChunkReplica {
   Task<> wait_for_buffer_space() override { return store_.get_buffer().wait_for_space(); }
   Task<> sync_embedded_chunks() override { return store_.sync_buffered_chunks(); }
   void report_checkpoint(Txid txid) override { reclaimer_.report_checkpoint(txid); }
-  void set_reserved_size(uint64_t size) override { store_.get_files().set_reserved_size(size); }
+  void set_reserved_sizes(chunk::ReservedSizes sizes) override {
+    store_.get_files().set_reserved_sizes(sizes);
+  }
+  uint64_t get_unwritten_size() const override {
+    return backfiller_.get_queued_size() + store_.get_buffer().get_size();
+  }
   void retain_chunks(Txid txid) override { reclaimer_.retain_chunks(txid); }
 
   Task<> wait_for_data(Txid txid) override {

@@ -130,17 +130,22 @@ std::shared_ptr<ChunkReplicator::Transfer> ChunkReplicator::create_transfer(
 // Fails with `retry` if the epoch changes.
 Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(std::shared_ptr<Transfer> transfer,
                                                                MonotonicTime deadline) {
-  const auto is_available = [](const Copy& copy) { return copy.failure_count < kMaxFailureCount; };
+  const auto has_space = [](const Copy& copy) { return !copy.is_disk_full; };
+  const auto is_available = [](const Copy& copy) {
+    return !copy.is_disk_full && copy.failure_count < kMaxFailureCount;
+  };
   while (callbacks_.get_membership().epoch == transfer->membership_epoch) {
     const MonotonicTime now = runtime_.get_time();
     const bool is_stored = transfer->has_majority(Copy::is_durable);
+    if (!transfer->copies.empty() && !transfer->has_majority(has_space))
+      co_return ErrorCode::no_space;
     if (!is_stored && (now >= deadline || !transfer->has_majority(is_available))) {
       co_return make_error(
           ErrorCode::no_quorum, "no majority stored the chunk: durable_count={} member_count={}",
           std::ranges::count_if(transfer->copies, Copy::is_durable), transfer->copies.size());
     }
     for (Copy& copy : transfer->copies) {
-      if (copy.state == CopyState::absent && now >= copy.retry_time)
+      if (copy.state == CopyState::absent && !copy.is_disk_full && now >= copy.retry_time)
         start_copy(transfer, copy, /*sends_parts=*/false);
     }
     if (is_stored) co_return fs::StoredChunk{transfer->chunk, transfer->membership_epoch};
@@ -198,6 +203,7 @@ Task<> ChunkReplicator::send_copy(std::shared_ptr<Transfer> transfer, Copy& copy
   } else {
     copy.state = CopyState::absent;
     copy.retry_time = runtime_.get_time() + kRetransmitInterval / 2;
+    copy.is_disk_full = response.has_error(ErrorCode::no_space);
     if (!response.has_error(ErrorCode::overloaded)) ++copy.failure_count;
   }
   if (sends_parts || Copy::is_durable(copy)) transfer->copy_finished.notify_all();

@@ -49,6 +49,7 @@ class ChunkReplicator {
     uint64_t incarnation = 0;
     bool is_voter = false;
     CopyState state = CopyState::absent;
+    bool is_disk_full = false;  // It is not tried again.
     size_t failure_count = 0;
     MonotonicTime retry_time;
   };

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "chunk/arriving_chunk.h"
+#include "chunk/space_budget.h"
 #include "consensus/log_entry.h"
 #include "fs/operations/applied_entry.h"
 #include "fs/schema/command.h"
@@ -79,8 +80,12 @@ class ChunkReplica : public ChunkService {
   // Reports that a restart cannot return to a tree older than `txid`.
   virtual void report_checkpoint(Txid txid) = 0;
 
-  // Writes of large chunks wait rather than leave less than `size` bytes of the disk free.
-  virtual void set_reserved_size(uint64_t size) = 0;
+  // Writes of large chunks leave `sizes` of the disk free. A new chunk is refused, and a missing
+  // one waits.
+  virtual void set_reserved_sizes(chunk::ReservedSizes sizes) = 0;
+
+  // Returns the size of the chunks of recent transactions that have yet to reach the disk.
+  virtual uint64_t get_unwritten_size() const = 0;
 
   // Keeps the bytes of every chunk that the tree listed at `txid` or later, freed or not. Before
   // the first call nothing extra is kept.
@@ -107,8 +112,9 @@ class MasterChunkReplica : public ChunkReplica {
                                                               Buffer prefix) = 0;
 
   // Names `data`, and returns once a majority of the voters holds it durably. Fails with no_quorum
-  // after `timeout`, which restarts with each part. The chunk must pass chunk::validate_chunk
-  // before it is proposed. If apply answers `retry`, call it again.
+  // after `timeout`, which restarts with each part, and with no_space if the disks of a majority
+  // are full. The chunk must pass chunk::validate_chunk before it is proposed. If apply answers
+  // `retry`, call it again.
   virtual Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
                                                     Duration timeout) = 0;
 
