@@ -131,7 +131,7 @@ void HealthMonitor::record_response(NodeLink& link, MonotonicTime now, Duration 
   // Probes are rare, but no request is faster than one, so any response can lower the average.
   if (latency < probe_latency_) probe_latency_ -= (probe_latency_ - latency) / 4;
   if (link.is_silent()) {
-    QFS_LOG(info, "node responds again: node={}", link.get_node().name);
+    if (policy_.logs_silence) QFS_LOG(info, "node responds again: node={}", link.get_node().name);
     notify_observers();
   }
   link.record_response(now);
@@ -149,8 +149,10 @@ void HealthMonitor::mark_silent(NodeLink& link, Error reason) {
   const bool was_silent = link.is_silent();
   link.mark_silent(now, std::move(reason));
   if (was_silent) return;
-  QFS_LOG(info, "failing over: node={} reason=\"{}\"", link.get_node().name,
-          link.get_silence_reason());
+  if (policy_.logs_silence) {
+    QFS_LOG(info, "failing over: node={} reason=\"{}\"", link.get_node().name,
+            link.get_silence_reason());
+  }
   notify_observers();
   silence_detected_.notify_all();
   handle_silence(link, now);

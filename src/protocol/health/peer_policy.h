@@ -35,9 +35,13 @@ struct PeerPolicy {
   Duration min_query_outage = 1s;
   Duration min_transfer_outage = 3s;
   Duration transfer_suspension = 30s;
+
+  bool logs_silence = true;
 };
 
-// A node that changes its source moves the load of many clients, so it waits longer.
-constexpr PeerPolicy kNodePeerPolicy{.silence_timeout = 40ms, .read_node_allowance_step = 30ms};
+// A node that changes its source moves the load of many clients, so it waits longer. It has
+// several monitors for each peer, and logs only a change of its upstream.
+constexpr PeerPolicy kNodePeerPolicy{
+    .silence_timeout = 40ms, .read_node_allowance_step = 30ms, .logs_silence = false};
 
 }  // namespace quorumfs
