@@ -82,7 +82,11 @@ Status TlsConnection::send_batch() {
   while (writer_.get_queued_size() > 0 && stream_->can_encrypt()) {
     QFS_TRY(stream_->encrypt_record(writer_.take_block(scratch)));
   }
-  return stream_->send_records();
+  QFS_TRY(stream_->send_records());
+  if (stream_->get_traffic_class() == TrafficClass::bulk) {
+    window_.record_send(stream_->get_descriptor(), loop_->get_time(), get_queued_size() > 0);
+  }
+  return {};
 }
 
 void TlsConnection::flush_queue() {

@@ -2,6 +2,7 @@
 
 #include "io/event_loop.h"
 #include "io/frame_codec.h"
+#include "io/send_window.h"
 #include "io/tls_stream.h"
 
 namespace quorumfs {
@@ -40,6 +41,7 @@ class TlsConnection final : public Connection {
   bool has_send_failed_ = false;
   FrameReader reader_;
   FrameWriter writer_;
+  SendWindow window_;  // Only for bulk connections.
   std::optional<DeferredCall> flush_;
   std::optional<DescriptorWatch> watch_;
 };
