@@ -16,6 +16,19 @@ constexpr int kTimeoutFactor = 4;
 
 bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
 
+// With equal shares, the slowest link would set the rate of all. Only a source of the same role
+// as the first may replace it, so that fallbacks stay last.
+void prefer_least_busy_peer(std::vector<std::shared_ptr<ChunkPeer>>& peers) {
+  if (peers.empty()) return;
+  const NodeRole role = peers.front()->get_node().role;
+  const auto best = std::ranges::min_element(peers, {}, [role](const auto& peer) {
+    const bool is_usable =
+        peer->get_node().role == role && peer->get_hedge_delay(FetchWindow::kMinHedgeDelay) > 0s;
+    return is_usable ? peer->get_monitor().get_pending_size() : UINT64_MAX;
+  });
+  std::rotate(peers.begin(), best, best + 1);
+}
+
 }  // namespace
 
 std::vector<ChunkReference> list_references(std::span<const fs::ChunkRecord> records) {
@@ -58,7 +71,9 @@ Task<Result<std::vector<Buffer>>> ChunkFetcher::fetch_chunks(
   const absl::Cleanup finish_fetch = [&] { pending_size_ -= fetch->size; };
 
   HedgedRead<std::vector<Buffer>> read(runtime_, tasks_);
-  for (const auto& peer : peers_.rank_peers(sources, FetchWindow::kMinHedgeDelay)) {
+  auto peers = peers_.rank_peers(sources, FetchWindow::kMinHedgeDelay);
+  prefer_least_busy_peer(peers);
+  for (const auto& peer : peers) {
     const size_t failure_count = fetch->failure_count;
     co_await read.try_source(ask_source(peer, fetch), window_.get_hedge_delay(pending_size_));
     if (read.has_succeeded()) break;

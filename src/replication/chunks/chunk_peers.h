@@ -24,6 +24,7 @@ class RequestMonitor {
     co_return result;
   }
 
+  uint64_t get_pending_size() const { return pending_size_; }
   bool has_capacity() const { return pending_size_ < max_pending_size_; }
 
   Duration get_average_latency() const { return hedge_timer_.get_mean_latency(); }
