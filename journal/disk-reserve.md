@@ -45,6 +45,23 @@ The simulator's full-disk run fills disks of 16 to 32 MiB. It rejected four vers
   resynced four times in 1.5 s, each pin kept its own version of a tree of 1.3 MB, and all three masters stopped at 0 bytes. The
   allowance is now at most half of the available space.
 
+## Chunks that waited for the reserve
+
+On a loaded machine, one run in two or four of the test that fills disks of 128 MiB ended with `EIO` instead of `ENOSPC`, or with a node that
+never caught up. The logs showed `available_bytes=0` on every master. The capacity is up to a second old, and the disks also hold chunks that the
+usage does not count: those of hedged and refused writes, and deleted ones in an open segment. So chunk writes reached the reserve first, and waited there.
+The next measurement declared the reserve in use, which lifted their limit, and all of them ran. No checkpoint could finish after that.
+
+| Cause | Change |
+| --- | --- |
+| A chunk that no transaction refers to waited for space, and later took the reserve | It is refused, one margin above the tree's part. If that leaves no majority, the master waits for the capacity to fall and answers `retry`. The next attempt gets `ENOSPC` from apply |
+| While the reserve was in use, missing chunks could take the whole disk | They leave one margin. A peer that has used its whole reserve still has two |
+| Each concurrent write measured the disk without counting the others, and one measurement covered 64 MiB | `SpaceBudget` counts the writes in progress, and measures again after a quarter of the remaining space |
+| A master that lagged counted a chunk as used and its space as free, which raised the capacity | Chunks that have yet to reach the disk count as taken. The backlog of a restart does not, because it includes chunks that are there |
+
+Answering `ENOSPC` on the masters' refusals would have been simpler, but another copy of the request may commit, and only apply knows that.
+The four changes were not tested separately.
+
 ## What remains
 
 If another program takes the last bytes of a disk, that node stalls until it has space, as before. A master whose disk is smaller than
