@@ -51,4 +51,4 @@ overloaded alone now gets less allowance, and a read node's timeout for its sour
 add failovers under load ([read-overload.md](read-overload.md)).
 
 With the new timing, seed 54 of the random faults shows a stale `sendfile` on a strict mount without `CAP_SYS_ADMIN`, 8 ms after the last master
-has caught up from an outage of 2 s. That resembles the [known defect](../docs/posix.md#known-defect), but the cause was not traced.
+has caught up from an outage of 2 s. That resembles the [known defect](../docs/posix.md#known-defects), but the cause was not traced.
