@@ -15,8 +15,6 @@ constexpr Duration kMaxReplyAge = 250ms;
 constexpr size_t kMaxDirectCallCount = 32;
 // More large writes than this keep the links and disks busy without a pipeline.
 constexpr size_t kMaxSplitCallCount = 2;
-// The latencies of smaller writes would not be comparable.
-constexpr size_t kMinMeasuredWriteSize = kMaxChunkSize * 3 / 4;
 constexpr Duration kSubscriptionTimeout = SubscribeAcknowledgementsRequest::kLifetime + 2s;
 constexpr Duration kSubscriptionRetryDelay = 500ms;
 
@@ -40,11 +38,6 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
     is_measured = false;
   }
 
-  // Concurrent large writes spread over the masters instead.
-  const bool is_lone_write =
-      large_write_count_ == 0 && request.encoded_chunk.size() >= kMinMeasuredWriteSize;
-  if (is_lone_write) route.first_link = select_write_master(start_time);
-
   Result<MutationResult> result;
   if (path == CommitPath::direct) {
     request.subscriber = subscriber_;
@@ -57,8 +50,6 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
       return call_master(channel, request, [](const TentativeResult&) {});
     });
   }
-  if (is_lone_write && route.first_link != nullptr)
-    write_policy_.record_latency(runtime_.get_time() - start_time);
   if (result) {
     sequencer_ = result->sequencer;
     reply_time_ = runtime_.get_time();
@@ -80,17 +71,6 @@ NodeLink* MutationSender::find_sequencer(MonotonicTime now) const {
     if (!link->is_silent() && !link->is_demoted(now)) return link;
   }
   return nullptr;
-}
-
-// Returns null if no master is healthy.
-NodeLink* MutationSender::select_write_master(MonotonicTime now) {
-  const std::vector<NodeLink*>& links = router_.get_links(Destination::master);
-  std::vector<size_t> indexes;
-  for (size_t index = 0; index < links.size(); ++index) {
-    if (links[index]->is_silent()) router_.start_probe(*links[index], now);
-    if (!links[index]->is_silent() && !links[index]->is_demoted(now)) indexes.push_back(index);
-  }
-  return indexes.empty() ? nullptr : links[write_policy_.select_master(indexes)];
 }
 
 void MutationSender::subscribe_to_masters(MonotonicTime now) {

@@ -5,7 +5,6 @@
 #include "client/routing/acknowledgement_table.h"
 #include "client/routing/commit_path_policy.h"
 #include "client/routing/routed_call.h"
-#include "client/routing/write_master_policy.h"
 
 namespace quorumfs::client {
 
@@ -28,7 +27,6 @@ class MutationSender {
   };
 
   NodeLink* find_sequencer(MonotonicTime now) const;
-  NodeLink* select_write_master(MonotonicTime now);
   void subscribe_to_masters(MonotonicTime now);
   Task<> run_subscription(NodeLink& link, Subscription& subscription);
   Task<Result<MutationResult>> call_master(RpcChannel& channel, const MutateRequest& request,
@@ -41,7 +39,6 @@ class MutationSender {
   Runtime& runtime_;
   const SubscriberId subscriber_;
   CommitPathPolicy policy_;
-  WriteMasterPolicy write_policy_;
   NodeId sequencer_{};  // From the newest reply.
   MonotonicTime reply_time_;
   size_t direct_call_count_ = 0;
