@@ -30,10 +30,7 @@ uint64_t InodeCache::ExtentRange::get_memory_size() const {
   return size;
 }
 
-CachedInode* InodeCache::peek_inode(InodeId inode) {
-  const auto entry = entries_.find(inode);
-  return entry == entries_.end() ? nullptr : &entry->second;
-}
+CachedInode* InodeCache::peek_inode(InodeId inode) { return entries_.find(inode); }
 
 const Attributes* InodeCache::find_watched_version(InodeId inode) {
   const Entry* entry = find_entry(inode);
@@ -166,10 +163,9 @@ void InodeCache::remove_extents(const Attributes& file) {
 }
 
 InodeCache::Entry* InodeCache::find_entry(InodeId inode) {
-  const auto entry = entries_.find(inode);
-  if (entry == entries_.end()) return nullptr;
-  mark_used(entry->second);
-  return &entry->second;
+  Entry* entry = entries_.find(inode);
+  if (entry != nullptr) mark_used(*entry);
+  return entry;
 }
 
 InodeCache::Entry* InodeCache::find_version(const Attributes& attributes) {
@@ -178,8 +174,7 @@ InodeCache::Entry* InodeCache::find_version(const Attributes& attributes) {
 }
 
 InodeCache::Entry& InodeCache::add_entry(InodeId inode) {
-  const auto [position, is_new] = entries_.try_emplace(inode);
-  Entry& entry = position->second;
+  const auto [entry, is_new] = entries_.try_emplace(inode);
   if (is_new) size_ += kInodeOverhead;
   entry.attributes.inode = inode;
   mark_used(entry);

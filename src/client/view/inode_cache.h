@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/notifier.h"
+#include "base/sharded_map.h"
 #include "client/view/directory_names.h"
 #include "client/view/inode_usage.h"
 #include "client/view/leased_directory.h"
@@ -170,7 +171,7 @@ class InodeCache {
 
   const uint64_t capacity_;
   const std::function<void(InodeId)> on_eviction_;
-  absl::node_hash_map<InodeId, Entry> entries_;
+  ShardedMap<absl::node_hash_map<InodeId, Entry>> entries_;
   AutoUnlinkList<Entry> eviction_order_;
   std::vector<InodeId> uncovered_files_;
   uint64_t size_ = 0;

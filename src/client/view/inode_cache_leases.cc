@@ -124,9 +124,9 @@ void InodeCache::set_covering_entry(InodeId inode, const Location& location) {
 }
 
 void InodeCache::unlink_child(InodeId child, std::vector<InodeId>& uncovered) {
-  const auto position = entries_.find(child);
-  if (position == entries_.end() || !position->second.covering_entry) return;
-  reset_covering_entry(position->second);
+  Entry* found = entries_.find(child);
+  if (found == nullptr || !found->covering_entry) return;
+  reset_covering_entry(*found);
   uncovered.push_back(child);
 }
 
@@ -171,9 +171,9 @@ void InodeCache::lower_reach(Entry& entry, std::vector<InodeId>& uncovered) {
   if (reach == 0) return remove_leased_directory(entry, uncovered);
   directory.reach = reach;
   for (auto& [name, child] : directory.children) {
-    const auto position = child ? entries_.find(*child) : entries_.end();
-    if (position == entries_.end()) continue;
-    const bool is_directory = position->second.leased_directory != nullptr;
+    Entry* found = child ? entries_.find(*child) : nullptr;
+    if (found == nullptr) continue;
+    const bool is_directory = found->leased_directory != nullptr;
     if (is_directory ? reach <= kFilesReach : reach < kFilesReach) {
       unlink_child(*std::exchange(child, std::nullopt), uncovered);
     } else if (is_directory) {
@@ -186,10 +186,10 @@ void InodeCache::lower_reach(Entry& entry, std::vector<InodeId>& uncovered) {
 // of a version stay, since the next lease may cover the same one.
 void InodeCache::update_coverage(std::vector<InodeId> uncovered) {
   while (!uncovered.empty()) {
-    const auto position = entries_.find(uncovered.back());
+    Entry* found = entries_.find(uncovered.back());
     uncovered.pop_back();
-    if (position == entries_.end()) continue;
-    Entry& entry = position->second;
+    if (found == nullptr) continue;
+    Entry& entry = *found;
     if (entry.leased_directory) lower_reach(entry, uncovered);
     if (!entry.is_leased() && !entry.is_watched && !entry.details && !entry.names)
       remove_entry(entry);

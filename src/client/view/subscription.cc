@@ -22,32 +22,32 @@ constexpr uint64_t kMaxCarriedCountExponent = 9;
 
 void Subscription::watch_version(const Attributes& attributes, Txid txid, Txid first_txid) {
   const Checksum fingerprint = compute_fingerprint(attributes);
-  const auto [entry, is_new] = watches_.try_emplace(attributes.inode);
-  if (is_new || entry->second.fingerprint != fingerprint) {
-    entry->second = {fingerprint};
+  const auto [watch, is_new] = watches_.try_emplace(attributes.inode);
+  if (is_new || watch.fingerprint != fingerprint) {
+    watch = {fingerprint};
     if (unsent_inodes_.empty()) state_changed_.notify_all();
     unsent_inodes_.insert(attributes.inode);
   }
-  entry->second.txid = std::max(entry->second.txid, txid);
-  entry->second.first_txid = first_txid;
+  watch.txid = std::max(watch.txid, txid);
+  watch.first_txid = first_txid;
 }
 
 void Subscription::remove_watch(InodeId inode) {
-  if (watches_.erase(inode) == 0) return;
+  if (!watches_.erase(inode)) return;
   unsent_inodes_.erase(inode);
   if (link_ != nullptr) removed_inodes_.insert(inode);
 }
 
 Txid Subscription::get_last_valid_txid(InodeId inode) const {
-  const auto entry = watches_.find(inode);
-  if (entry == watches_.end()) return 0;
-  return std::max(entry->second.txid, entry->second.is_confirmed ? txid_ : 0);
+  const WatchState* watch = watches_.find(inode);
+  if (watch == nullptr) return 0;
+  return std::max(watch->txid, watch->is_confirmed ? txid_ : 0);
 }
 
 bool Subscription::is_valid_at(InodeId inode, Txid txid) const {
-  const auto entry = watches_.find(inode);
-  if (entry == watches_.end() || entry->second.first_txid > txid) return false;
-  return entry->second.txid >= txid || (entry->second.is_confirmed && txid_ >= txid);
+  const WatchState* watch = watches_.find(inode);
+  if (watch == nullptr || watch->first_txid > txid) return false;
+  return watch->txid >= txid || (watch->is_confirmed && txid_ >= txid);
 }
 
 Checksum Subscription::accept_change(const InodeChange& change) {
@@ -56,8 +56,8 @@ Checksum Subscription::accept_change(const InodeChange& change) {
 }
 
 bool Subscription::is_confirmed(InodeId inode) const {
-  const auto entry = watches_.find(inode);
-  return entry != watches_.end() && entry->second.is_confirmed;
+  const WatchState* watch = watches_.find(inode);
+  return watch != nullptr && watch->is_confirmed;
 }
 
 void Subscription::request_update() {
@@ -137,10 +137,11 @@ UpdateSubscriptionRequest Subscription::make_request() {
     add_watch(inode, watches_.at(inode));
   }
   const size_t max_count = size_t{1} << std::min(sequence_, kMaxCarriedCountExponent);
-  for (; !carried_inodes_.empty() && request.added.size() < max_count; carried_inodes_.pop_back()) {
-    const auto entry = watches_.find(carried_inodes_.back());
-    if (entry != watches_.end() && entry->second.is_carried())
-      add_watch(entry->first, entry->second);
+  while (!carried_inodes_.empty() && request.added.size() < max_count) {
+    std::ranges::pop_heap(carried_inodes_);  // The newest inodes are the most likely to change.
+    WatchState* watch = watches_.find(carried_inodes_.back());
+    if (watch != nullptr && watch->is_carried()) add_watch(carried_inodes_.back(), *watch);
+    carried_inodes_.pop_back();
   }
   const bool is_urgent = std::exchange(is_urgent_, !unsent_inodes_.empty());
   // The list also covers the watches that begin while the request is in flight. It is short if the
@@ -186,11 +187,11 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
   // An inode that was removed while it was being added must be removed by the next request.
   for (const InodeId inode : request.removed) removed_inodes_.erase(inode);
   for (const Watch& added : request.added) {
-    const auto entry = watches_.find(added.inode);
-    if (entry == watches_.end()) {
+    WatchState* watch = watches_.find(added.inode);
+    if (watch == nullptr) {
       removed_inodes_.insert(added.inode);
     } else {
-      entry->second.is_confirmed = !unsent_inodes_.contains(added.inode);
+      watch->is_confirmed = !unsent_inodes_.contains(added.inode);
     }
   }
   std::erase_if(update.changes,
@@ -209,33 +210,37 @@ void Subscription::extend_unsent_watches(const SubscriptionUpdate& update) {
 
 // A carried watch is then valid only up to the last update, until a node has confirmed it again.
 void Subscription::suspend_watch(InodeId inode) {
-  const auto entry = watches_.find(inode);
-  if (entry == watches_.end() || !entry->second.is_carried()) return;
-  entry->second.txid = get_last_valid_txid(inode);
-  entry->second.is_confirmed = false;
+  WatchState* watch = watches_.find(inode);
+  if (watch == nullptr || !watch->is_carried()) return;
+  watch->txid = get_last_valid_txid(inode);
+  watch->is_confirmed = false;
   unsent_inodes_.insert(inode);
 }
 
 // Each watch that remains will cost the node a read.
 void Subscription::abandon_carried_watches() {
   for (const InodeId inode : std::exchange(carried_inodes_, {})) {
-    const auto entry = watches_.find(inode);
-    if (entry == watches_.end() || !entry->second.is_carried()) continue;
-    readers_.find_file(inode) ? suspend_watch(inode) : watches_.erase(entry);
+    const WatchState* watch = watches_.find(inode);
+    if (watch == nullptr || !watch->is_carried()) continue;
+    if (readers_.find_file(inode)) {
+      suspend_watch(inode);
+    } else {
+      watches_.erase(inode);
+    }
   }
 }
 
 void Subscription::reset_subscription() {
   carried_inodes_.clear();
-  for (auto& [inode, watch] : watches_) {
+  watches_.visit_entries([this](InodeId inode, WatchState& watch) {
     watch.is_sent = false;
     if (watch.is_confirmed) {
       carried_inodes_.push_back(inode);
     } else {
       unsent_inodes_.insert(inode);
     }
-  }
-  std::ranges::sort(carried_inodes_);  // The newest inodes are the most likely to change.
+  });
+  std::ranges::make_heap(carried_inodes_);
   removed_inodes_.clear();
   link_ = nullptr;
   sequence_ = 0;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "base/sharded_map.h"
 #include "client/routing/router.h"
 #include "client/view/reader_table.h"
 #include "protocol/subscription_messages.h"
@@ -79,9 +80,9 @@ class Subscription {
   Router& router_;
   const ReaderTable& readers_;
   Runtime& runtime_ = router_.get_runtime();
-  absl::flat_hash_map<InodeId, WatchState> watches_;
+  ShardedMap<absl::flat_hash_map<InodeId, WatchState>> watches_;
   absl::btree_set<InodeId> unsent_inodes_;
-  std::vector<InodeId> carried_inodes_;      // Includes each watch that is confirmed and not sent.
+  std::vector<InodeId> carried_inodes_;  // A heap with each watch that is confirmed and not sent.
   absl::btree_set<InodeId> removed_inodes_;  // The node may still watch them.
   Txid minimum_txid_;
   bool is_urgent_ = false;

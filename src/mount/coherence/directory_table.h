@@ -3,8 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
-#include <array>
-
+#include "base/sharded_map.h"
 #include "mount/coherence/node_table.h"
 
 namespace quorumfs::mount {
@@ -28,7 +27,7 @@ class DirectoryTable {
   void add_reference(InodeId directory, const Node& parent);
   void remove_references(InodeId directory, uint64_t reference_count);
 
-  bool has_directory(InodeId directory) { return find_directory(directory) != nullptr; }
+  bool has_directory(InodeId directory) { return directories_.find(directory) != nullptr; }
   bool has_move(InodeId directory);
 
   // Records that a lookup found `directory` in `parent`. Returns its unconfirmed move or null. The
@@ -57,13 +56,9 @@ class DirectoryTable {
     Move move;
   };
 
-  using Shard = absl::flat_hash_map<InodeId, Directory>;
-
-  Shard& get_shard(InodeId directory) { return shards_[to_underlying(directory) % shards_.size()]; }
   static ParentKey make_key(const Node& parent) { return {parent.inode, parent.alias_number}; }
-  Directory* find_directory(InodeId directory);
 
-  std::array<Shard, 251> shards_;  // So that no rehash occupies the loop for long.
+  ShardedMap<absl::flat_hash_map<InodeId, Directory>> directories_;
   uint64_t rename_count_ = 0;
   uint32_t last_alias_number_ = 0;
 };

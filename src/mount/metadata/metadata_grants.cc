@@ -16,6 +16,9 @@ constexpr Duration kMinUnchangedTime = 10ms;
 // Each revoked entry stops the walks through its directory for a moment. So a directory that has
 // changed within this time gets no entries but those of directories, which most paths need.
 constexpr Duration kChangePeriod = 1s;
+// Most lookups of absent names precede their creation in a directory that has changed this
+// recently.
+constexpr Duration kAbsenceChangePeriod = 3s;
 // Where a barrier had to restart a call, it gets none at all.
 constexpr Duration kContendedChangePeriod = 10s;
 
@@ -154,8 +157,10 @@ MetadataGrants::Grant MetadataGrants::grant_listed_entry(Upcall& upcall, InodeId
 
 // The kernel looks an absent name up only under the directory's lock, so no reply can be late.
 bool MetadataGrants::grant_absence(const Caller& caller, InodeId parent, std::string_view name) {
-  if (name.size() > kMaxNameSize || !may_grant_entry(parent, /*is_directory=*/false) ||
-      !holder_.hold_version(records_.at(parent).attributes, /*is_first=*/false)) {
+  if (name.size() > kMaxNameSize || !may_grant_entry(parent, /*is_directory=*/false)) return false;
+  const Attributes& directory = records_.at(parent).attributes;
+  if (runtime_.get_wall_time() < directory.change_time + kAbsenceChangePeriod ||
+      !holder_.hold_version(directory, /*is_first=*/false)) {
     return false;
   }
   // The answer of a query may be older than the view by now, and that of the cache cannot.

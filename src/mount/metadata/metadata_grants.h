@@ -64,6 +64,9 @@ class MetadataGrants {
   std::optional<Result<Attributes>> find_cached_entry(const Caller& caller, InodeId parent,
                                                       std::string_view name);
 
+  // True if the follower will learn of a move of `directory`, or be asked for a scan first.
+  bool is_held(InodeId directory) const { return records_.contains(directory); }
+
   // True if the kernel's inode has had no other attributes, so that its size is right.
   bool is_only_version(const Attributes& file) const { return copies_.is_only_version(file); }
 

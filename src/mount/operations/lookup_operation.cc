@@ -36,9 +36,14 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   }
   // An answer from before an own rename would look like a move back to the old parent.
   DirectoryTable& directories = request.mount.cached_directories;
+  bool needs_groups = !request.is_access_certain(X_OK);
   while (true) {
     const uint64_t rename_count = directories.get_rename_count();
-    auto file = co_await client.lookup(request.get_caller(), parent.inode, name, parent.view_txid);
+    auto file =
+        co_await client.lookup(needs_groups ? request.get_caller() : request.get_minimal_caller(),
+                               parent.inode, name, parent.view_txid);
+    // The mode may have changed since.
+    if (file.has_error(ErrorCode::access_denied) && !std::exchange(needs_groups, true)) continue;
     if (!file || !parent.is_live() || directories.get_rename_count() == rename_count ||
         !directories.has_other_parent(file->inode, parent)) {
       co_return file;
