@@ -86,10 +86,9 @@ One run of `find -printf %s` over 61,879 files and directories, through a mount 
 | Growth of the daemon's memory | 20 MiB, or 330 bytes for each file. With a `memory_limit` of 32 MiB, 3.6 MiB |
 | CPU time of the idle daemon | 0.3 to 1 ms per second, for its heartbeat and its poll |
 
-## Not done
+## Later changes
 
-A node that misses one probe costs its mounts their subscriptions, and so one query for each inode that they use again. A saturated
-node soon gets more time for its probes, but whether that prevents a feedback loop at the peak was not measured.
+A node that missed one probe cost its mounts their subscriptions, which did cause a feedback loop. [Watches are now carried over](busy-mount.md), and most need no read.
 
 Strict clients share the cache; see [one-client-cache.md](one-client-cache.md).
 
