@@ -51,6 +51,9 @@ the rate twofold by itself. A trace of every upcall was more useful, since its c
 
 Making every own change invisible to other reads by default broke read-your-writes in the simulator, whose workloads do not wait for the view. So the caller that waits opts in, by passing its txid.
 
+**Huge pages were tried and reverted.** With jemalloc's `thp:always`, one run carried 25,000 ops/s with a median of 1.4 ms, where the run before it had a backlog of 540 ms. But the peak memory of a mount that walks
+250,000 files and then streams rose from 254 to 320 MiB, which is over its bound, and from 102 to 130 MiB with a `memory_limit` of 64 MiB. A shorter `dirty_decay_ms` recovered only 12 MiB.
+
 ## Results
 
 RESULTS

@@ -46,7 +46,7 @@ Commit `5be28a1`, reverted by the next one, selects each by environment variable
 | None | 80, 106, 97 | 371, 424, 370 | |
 | `RWF_DSYNC` instead of a shared flush | 87, 120, 83 | 406, 436, 413 | Within the range of nine unchanged runs, 353 to 427, but for one |
 | `fallocate` for each segment | 90, 101, 85 | 357, 456, 379 | No gain |
-| jemalloc with `thp:always` | 100, 118, 110 | 461, 465, 390 | Gains 13%. Adopted later, for [mounts](busy-mount.md) |
+| jemalloc with `thp:always` | 100, 118, 110 | 461, 465, 390 | Gains 13%. Not adopted: it also applies to mounts, and its cost in resident memory is not measured |
 | New chunks skip the memory cache | 95, 112, 101 | 316, 394, 347 | No gain |
 | Four concurrent mutations of 256 KiB | 91, 111, 108 | 317, 372, 312 | Not atomic, and four times the records |
 | Disk writes in pieces of 260 KiB, two at a time | 73, 97, 97 | 234, 271, 270 | Costs a third |

@@ -4,10 +4,9 @@
 // memory. The shards keep small allocations from contending. See journal/posix-conformance.md.
 // A thread's cache holds the coroutine frames of a whole batch of requests: see
 // journal/execution-thread.md.
-// The event loops wait mostly for memory, which huge pages shorten: see journal/busy-mount.md.
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" const char* const malloc_conf =
-    "narenas:1,bin_shards:1-14336:8,thp:always,metadata_thp:auto,"
+    "narenas:1,bin_shards:1-14336:8,"
     "tcache_nslots_small_min:256,tcache_nslots_small_max:512,tcache_gc_incr_bytes:1048576";
 
 int main(int argc, char** argv) { return quorumfs::cli::run_command_line({argv, argv + argc}); }

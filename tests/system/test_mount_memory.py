@@ -12,7 +12,9 @@ from harness.process import read_process_counter
 pytestmark = pytest.mark.slow
 
 MIB = 1 << 20
+FILE_COUNT = 250_000
 MEMORY_LIMIT = 64 * MIB
+DEFAULT_MEMORY_LIMIT = 256 * MIB
 MAX_FIXED_MEMORY = 64 * MIB  # Code, threads and connections; see docs/caching.md.
 
 
@@ -27,11 +29,14 @@ def get_peak_memory(mount: Mount) -> int:
     return read_process_counter(mount.daemon.pid, "status", "VmHWM") * 1024
 
 
-def test_memory_levels_off_under_repeated_find(cluster: Cluster, limited_mount: Mount) -> None:
-    file_count = 250_000
+def populate_volume(cluster: Cluster) -> None:
     cluster.run_client_command(
-        "bench", "studio", "--populate-only", "--files", file_count, "--size-divisor", 10_000
+        "bench", "studio", "--populate-only", "--files", FILE_COUNT, "--size-divisor", 10_000
     )
+
+
+def test_memory_levels_off_under_repeated_find(cluster: Cluster, limited_mount: Mount) -> None:
+    populate_volume(cluster)
     writer_root = cluster.mount_node("master-1").path
 
     def find_files(*tests: str) -> list[str]:
@@ -40,7 +45,7 @@ def test_memory_levels_off_under_repeated_find(cluster: Cluster, limited_mount: 
 
     # This fills the entry cache. During the later passes, its size depends on the recalls' timing.
     paths = find_files("(", "!", "-name", "*3.dat", "-o", "-links", "1", ")")
-    assert len(paths) >= file_count
+    assert len(paths) >= FILE_COUNT
     changed_paths = itertools.cycle(paths)
     peak_sizes = []
     with ThreadPoolExecutor(1) as pool:
@@ -49,18 +54,18 @@ def test_memory_levels_off_under_repeated_find(cluster: Cluster, limited_mount: 
             search = pool.submit(find_files, "-name", f"*{pass_index}.dat", "-links", "1")
             while not search.done():
                 (writer_root / next(changed_paths)).write_bytes(os.urandom(100))
-            assert len(search.result()) > file_count / 20
+            assert len(search.result()) > FILE_COUNT / 20
             peak_sizes.append(get_peak_memory(limited_mount))
     print(f"{peak_sizes=}")
     assert peak_sizes[-1] < min(peak_sizes[0] + 4 * MIB, MAX_FIXED_MEMORY)
 
 
-def test_file_data_stays_within_the_memory_limit(limited_mount: Mount) -> None:
+def stream_files(mount: Mount) -> None:
     block = os.urandom(MIB)
     thread_count, block_count = 32, 16
 
     def write_and_read(index: int) -> None:
-        with (limited_mount.path / str(index)).open("w+b", buffering=0) as file:
+        with (mount.path / str(index)).open("w+b", buffering=0) as file:
             for _ in range(block_count):
                 file.write(block)
             file.seek(0)
@@ -68,4 +73,16 @@ def test_file_data_stays_within_the_memory_limit(limited_mount: Mount) -> None:
 
     with ThreadPoolExecutor(thread_count) as pool:
         list(pool.map(write_and_read, range(thread_count)))
+
+
+def test_file_data_stays_within_the_memory_limit(limited_mount: Mount) -> None:
+    stream_files(limited_mount)
     assert get_peak_memory(limited_mount) < MEMORY_LIMIT + MAX_FIXED_MEMORY
+
+
+def test_names_and_file_data_together_stay_within_the_default_limit(cluster: Cluster) -> None:
+    populate_volume(cluster)
+    mount = cluster.mount_node("slave-1", "--writable")
+    assert run_command("find", mount.path, "-links", "1").stdout.count("\n") >= FILE_COUNT
+    stream_files(mount)
+    assert get_peak_memory(mount) < DEFAULT_MEMORY_LIMIT + MAX_FIXED_MEMORY
