@@ -347,6 +347,33 @@ TEST_P(ViewTest, CarriedWatchesAnswerAndMissNoChange) {
   EXPECT_LT(sum_metric("watched_inodes"), kFileCount / 2);
 }
 
+TEST_P(ViewTest, AnUpdateExtendsOnlyTheUnsentWatchesOfUnchangedInodes) {
+  const Attributes old_file = run_task(writer->get_attributes({}, file)).value();
+  const Attributes unchanged_directory = run_task(writer->get_attributes({}, directory)).value();
+  const client::ClientOptions options{.nodes = {get_node(GetParam()).get_descriptor()},
+                                      .preferred_node = GetParam()};
+  client::Router router(reader_machine, reader_machine.get_network(), options);
+  const client::ReaderTable readers(reader_machine, [](InodeId) {});
+  client::Subscription subscription(router, readers, 0);
+  const auto get_destination = [] { return client::Destination::reader; };
+  const Txid old_txid = run_task(subscription.receive_update(get_destination)).value().txid;
+
+  const Txid txid = mutate(operation::SetAttributes{{file}, 0600}).txid;
+  subscription.raise_minimum_txid(txid);
+  subscription.request_update();
+  const auto add_watches = [&]() -> Task<> {
+    co_await reader_machine.sleep_for(1us);  // The request is then in flight.
+    subscription.watch_version(old_file, old_txid);
+    subscription.watch_version(unchanged_directory, old_txid);
+  };
+  TaskScope tasks;
+  tasks.spawn(add_watches());
+  ASSERT_TRUE(run_task(subscription.receive_update(get_destination)));
+  ASSERT_EQ(subscription.get_unsent_watches().size(), 2);
+  EXPECT_TRUE(subscription.is_valid_at(directory, txid));
+  EXPECT_EQ(subscription.get_last_valid_txid(file), old_txid);
+}
+
 TEST_P(ViewTest, OnlyTheChangedFileWaitsForAnUnacknowledgedChange) {
   start_reader({.preferred_node = GetParam(), .is_writable = true});
   const auto handle = open_file(file);
