@@ -99,7 +99,7 @@ For `lseek` the daemon used to inflate the size after 100 ms, so the call return
 an end of file at a size that the file has had.
 
 The model used to starve no caller during a lapse. It now does, and its checker requires every `lseek` and every byte to be right. It accepts only an early end of that one file, from the lapse until 100 ms after
-the late caller has run (`MountModel::is_inflation_prevented`).
+the late caller has run (`MountModel::is_inflation_prevented`). A caller is late from 125 ms after its reply.
 
 A mount with a fence has [one such case](kernel-cache-owner.md#what-the-model-found) too: `vfs_copy_file_range` clamps its length in `generic_copy_file_checks` before `rw_verify_area` reaches the fence. The supervisor could also inflate
 the sizes when it raises the fence. That was not built, because it would bring the late replies above, and the `EINTR` of appends, to every mount.

@@ -12,6 +12,7 @@ using mount::Upcall;
 constexpr uint64_t kPageSize = KernelModel::kPageSize;
 constexpr uint64_t kMaxReadaheadSize = 3 * kPageSize;
 constexpr Duration kTransferDelay = 20us;
+constexpr Duration kMaxCallerDelay = 125ms;    // Exceeds two short waits for a core.
 constexpr Duration kMaxInflationTime = 100ms;  // From the end of a late caller.
 constexpr size_t kMaxServedSize = 4 * kKiB;    // Small enough to cause evictions.
 
@@ -96,6 +97,7 @@ Task<Result<MountModel::Descriptor>> MountModel::create_file(Location location) 
     const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
     QFS_CO_TRY(co_await cache_.add_created_handle(upcall, file, access_mask_, descriptor.handle));
     cache_.record_size_reply(upcall, upcall.node_id, 0, /*returns_entry=*/true);
+    size_reply_times_[upcall.node_id] = daemon_.get_time();
     co_return descriptor;
   };
   const Descriptor descriptor =
@@ -120,15 +122,24 @@ bool MountModel::has_unfenced_lapse(Duration delay) const {
   return !fence_.is_available() && daemon_.get_time() + delay >= fence_.get_deadline();
 }
 
+bool MountModel::has_late_caller(uint64_t node_id) const {
+  const auto reply = size_reply_times_.find(node_id);
+  return reply != size_reply_times_.end() && daemon_.get_time() > reply->second + kMaxCallerDelay;
+}
+
 void MountModel::record_assigned_size(uint64_t node_id, uint64_t size) {
-  if (size < mount::kInflatedSize && has_unfenced_lapse(kMaxInflationTime)) {
+  if (has_late_caller(node_id) && size < mount::kInflatedSize &&
+      has_unfenced_lapse(kMaxInflationTime)) {
     inflation_deadlines_[node_id] = daemon_.get_time() + kMaxInflationTime;
   }
+  size_reply_times_.erase(node_id);
 }
 
 bool MountModel::is_inflation_prevented(Descriptor file) {
-  return has_unfenced_lapse({}) && (answered_seeks_.contains(file.node_id) ||
-                                    daemon_.get_time() < inflation_deadlines_[file.node_id]);
+  const bool has_late_seek =
+      answered_seeks_.contains(file.node_id) && has_late_caller(file.node_id);
+  return has_unfenced_lapse({}) &&
+         (has_late_seek || daemon_.get_time() < inflation_deadlines_[file.node_id]);
 }
 
 Task<Result<uint64_t>> MountModel::get_size(KernelModel::Inode& inode, pid_t thread_id,
@@ -143,7 +154,10 @@ Task<Result<uint64_t>> MountModel::get_size(KernelModel::Inode& inode, pid_t thr
         co_await cache_.flush_writes(file);
         const Attributes attributes =
             QFS_CO_TRY(co_await cache_.get_attributes(upcall, file, seeks_end));
-        if (seeks_end) answered_seeks_.insert(inode.node_id);
+        if (seeks_end) {
+          answered_seeks_.insert(inode.node_id);
+          size_reply_times_[inode.node_id] = daemon_.get_time();
+        }
         co_return cache_.record_size_reply(upcall, inode.node_id, attributes.size,
                                            /*returns_entry=*/!seeks_end);
       });
@@ -292,6 +306,7 @@ Task<Status> MountModel::set_attributes(Descriptor file, std::optional<uint64_t>
         co_await cache_.change_attributes(upcall, update.location.base, size.has_value(),
                                           observe_mutation(client_.mutate({}, update), result));
     if (on_reply) on_reply(attributes ? result : attributes.error());
+    if (attributes) size_reply_times_[upcall.node_id] = daemon_.get_time();
     co_return attributes;
   };
   const auto attributes =

@@ -106,6 +106,7 @@ class MountModel {
   Task<Result<uint64_t>> get_size(KernelModel::Inode& inode, pid_t thread_id, bool seeks_end);
   Task<Status> fetch_attributes(KernelModel::Inode& inode, const Thread& thread, bool seeks_end);
   bool has_unfenced_lapse(Duration delay) const;
+  bool has_late_caller(uint64_t node_id) const;
   void record_assigned_size(uint64_t node_id, uint64_t size);
   Task<> write_page(KernelModel::Inode& inode, uint64_t offset, std::string data);
   Task<Status> load_page(Descriptor file, uint64_t offset);
@@ -120,6 +121,8 @@ class MountModel {
   std::map<uint64_t, mount::OpenFile> files_;    // By handle.
   std::map<uint64_t, uint64_t> mapped_handles_;  // By node ID.
   std::set<uint64_t> answered_seeks_;  // The node IDs whose lseek has yet to read the size.
+  // By node ID, for each lseek, create or change of attributes that has yet to apply its reply.
+  std::map<uint64_t, MonotonicTime> size_reply_times_;
   std::map<uint64_t, MonotonicTime> inflation_deadlines_;  // By node ID.
   uint64_t last_handle_ = 0;
   mount::CacheOwner cache_;
