@@ -47,7 +47,11 @@ the rate twofold by itself. A trace of every upcall was more useful, since its c
 | Every read waited for the view after any own change, and each write waited for later ones too | Only reads of the changed inode wait | No gain was measurable on the loaded machine |
 | A new directory was leased, although each change waits for the view anyway | No such lease on a mount with grants | Commits for each mutation stayed at 1.4, so these leases had cost little. A consumer no longer waits for their recall |
 | A rehash of the cache or of the watches took 10 to 12 ms | `ShardedMap` | Not measured alone |
-| `/proc` was read for each missed lookup, and for each GETATTR of a directory | Neither, if the mode bits decide or a grant holds the directory | They had taken 7.6% of the loop |
+| `/proc` was read for each missed lookup, and for each GETATTR of a directory | Neither, if the mode bits decide or grants hold the directory and its ancestors | They had taken 7.6% of the loop |
+
+The first version skipped `/proc` for any held directory. An `fchdir` into one whose ancestor was no longer held then went unnoticed, and `getcwd` missed that ancestor's rename.
+The same still happens if the directory's attributes are granted, because the `fchdir` then sends no request. Granting them only below held ancestors would fix that, but would add a GETATTR
+to each call that is relative to such a directory. That was not built.
 
 Making every own change invisible to other reads by default broke read-your-writes in the simulator, whose workloads do not wait for the view. So the caller that waits opts in, by passing its txid.
 

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -316,6 +317,27 @@ def test_working_directory_that_sent_no_request_is_followed(
         (writer / "directory").rename(writer / "other/directory")
         synchronize_view(writer, mount.path)
         assert Path.cwd() == mount.path / "other/directory/inner"
+
+
+@pytest.mark.slow
+def test_fchdir_is_followed_after_the_grant_of_an_ancestor_has_ended(cluster: Cluster) -> None:
+    writer = cluster.mount_node("master-1").path
+    create_tree(writer)
+    mount = cluster.mount_node("cache-1")
+    synchronize_view(writer, mount.path)
+    inner = mount.path / "directory/inner"
+    wait_until_cached(mount, inner)
+    with open_descriptor(inner, os.O_RDONLY) as descriptor, contextlib.chdir("/"):
+        (writer / "directory/first").touch()
+        (writer / "directory/inner/first").touch()  # The fchdir then sends a GETATTR.
+        time.sleep(11)  # Exceeds kMaxUnusedTime, so the next change ends the hold of "directory".
+        (writer / "directory/second").touch()
+        synchronize_view(writer, mount.path)
+        time.sleep(1)  # The resulting scan of the processes must precede the fchdir.
+        os.fchdir(descriptor)
+        (writer / "directory").rename(writer / "moved")
+        synchronize_view(writer, mount.path)
+        assert Path.cwd() == mount.path / "moved/inner"
 
 
 @pytest.mark.needs_root

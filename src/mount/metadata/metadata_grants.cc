@@ -21,6 +21,8 @@ constexpr Duration kChangePeriod = 1s;
 constexpr Duration kAbsenceChangePeriod = 3s;
 // Where a barrier had to restart a call, it gets none at all.
 constexpr Duration kContendedChangePeriod = 10s;
+// Checking more ancestors would cost more than a read of /proc.
+constexpr size_t kMaxHeldPathDepth = 64;
 
 // Returns the old and the new name of each entry that the kernel moves.
 std::vector<std::pair<const Location*, const Location*>> list_moves(
@@ -106,6 +108,15 @@ std::optional<Result<Attributes>> MetadataGrants::find_cached_entry(const Caller
   return record->attributes;
 }
 
+bool MetadataGrants::is_path_held(InodeId directory) const {
+  for (size_t depth = 0; depth < kMaxHeldPathDepth && directory != kRootInode; ++depth) {
+    const auto record = records_.find(directory);
+    if (record == records_.end() || !record->second.is_parent_current) return false;
+    directory = record->second.parent;
+  }
+  return directory == kRootInode;
+}
+
 bool MetadataGrants::grant_attributes(Upcall& upcall, const Attributes& file) {
   const bool is_directory = S_ISDIR(file.mode);
   Record* record = is_directory || copies_.is_only_version(file) ? hold_record(file) : nullptr;
@@ -133,6 +144,7 @@ MetadataGrants::Grant MetadataGrants::grant_entry(Upcall& upcall, InodeId parent
   Record* record = is_tracked || S_ISDIR(file.mode) ? hold_record(file) : nullptr;
   if (record == nullptr || !is_tracked) return {};
   record->parent = parent;
+  record->is_parent_current = true;
   callers_.add_reply(upcall, file.inode, ReplyKind::lookup);
   return {.has_entry = may_grant_entry(parent, file) && add_entry(parent, name, *record),
           .has_attributes = grant_held_attributes(*record)};
@@ -150,6 +162,7 @@ MetadataGrants::Grant MetadataGrants::grant_listed_entry(Upcall& upcall, InodeId
     return {};
   }
   record->parent = parent;
+  record->is_parent_current = true;
   add_reference(file);
   callers_.add_reply(upcall, parent, ReplyKind::listing);
   return {.has_entry = true, .has_attributes = grant_held_attributes(*record)};

@@ -64,8 +64,9 @@ class MetadataGrants {
   std::optional<Result<Attributes>> find_cached_entry(const Caller& caller, InodeId parent,
                                                       std::string_view name);
 
-  // True if the follower will learn of a move of `directory`, or be asked for a scan first.
-  bool is_held(InodeId directory) const { return records_.contains(directory); }
+  // True if the follower will learn of a move of `directory` or of any of its ancestors, or be
+  // asked for a scan first.
+  bool is_path_held(InodeId directory) const;
 
   // True if the kernel's inode has had no other attributes, so that its size is right.
   bool is_only_version(const Attributes& file) const { return copies_.is_only_version(file); }
@@ -103,8 +104,9 @@ class MetadataGrants {
     Attributes attributes;  // At the view.
     client::InodeHolder::Hold hold;
     SavedInode* saved = nullptr;
-    SavedEntry* entry = nullptr;  // Null unless its one name is granted.
-    InodeId parent{};             // Of the last LOOKUP or READDIRPLUS that has returned it.
+    SavedEntry* entry = nullptr;     // Null unless its one name is granted.
+    InodeId parent{};                // Of the last LOOKUP or READDIRPLUS that has returned it.
+    bool is_parent_current = false;  // It has not moved since.
 
     bool has_granted_attributes = false;  // Since they last changed.
 

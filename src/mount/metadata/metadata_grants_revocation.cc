@@ -118,6 +118,7 @@ bool MetadataGrants::try_apply_change(const Change& change) {
   }
   record_other_version(record, change.attributes, *is_invalidated);
   if (std::exchange(record.has_granted_attributes, false)) record.use_time = now;
+  record.is_parent_current &= record.attributes.move_count == change.attributes.move_count;
   record.attributes = change.attributes;
   record.change_time = now;
   return true;

@@ -18,8 +18,8 @@ Task<Status> detect_working_directory(Request& request) {
       node.alias_number != 0 || request.mount.cached_directories.has_directory(node.inode);
   if (!node.is_live() || !may_be_directory || directories.refresh_directory(node.inode))
     co_return {};
-  // The grants report its move, and must, since a chdir into it may send no request.
-  if (MetadataGrants* grants = request.find_grants(); grants && grants->is_held(node.inode))
+  // The grants report each move of its path, and must, since a chdir into it may send no request.
+  if (MetadataGrants* grants = request.find_grants(); grants && grants->is_path_held(node.inode))
     co_return {};
   const std::optional<bool> is_chdir =
       co_await is_changing_directory(request.mount.runtime, request.context.pid);
