@@ -71,6 +71,14 @@ chunks born while the node was live and running.
 `status` takes the number of complete masters for the number of copies of the least replicated chunk. That is a lower bound:
 it is too cautious when each master lacks something else, and it needs no scan.
 
+## A copy that was acknowledged but not yet referenced
+
+Seed 901996 at `16e8d3c` lost a chunk with three masters, one of them down. A master had acknowledged the chunk, and came back with an older data directory and its current log. It held every chunk
+of that log, and so reported `serving`. The write then committed after an election, still counting the lost copy, because the master's new incarnation was not committed yet. The
+simulator took `serving` as leave to wipe the other copy, 4 ms after that election. A master whose incarnation is being renewed now does not serve. It still votes, so the others keep their quorum.
+
+A master that loses only segment files in a process crash shows no sign of an unreferenced chunk, and renews nothing. Such a write has one copy fewer until that master has fetched it again, which begins when it applies the write.
+
 ## Failed syncs and unreadable sectors
 
 After a failed `fdatasync`, Linux keeps the pages, marks them clean and reports the error once. The next process then read

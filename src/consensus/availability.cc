@@ -93,6 +93,10 @@ std::optional<std::string_view> AvailabilityTracker::find_local_problem() const 
   if (get_disk_state() == DiskState::unverified) {
     return "its machine rebooted, and it has not caught up with a quorum yet";
   }
+  // Until then, a write can still commit that counts a copy from before its restart.
+  if (state_.hard_state.claim_id != 0) {
+    return "it may have lost file data, and has not obtained a new incarnation yet";
+  }
   if (!is_voter(state_.log.get_membership(), state_.self.id)) {
     return "it is joining or leaving the cluster";
   }

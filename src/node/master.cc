@@ -185,6 +185,7 @@ NodeStatus Master::get_status() {
   }
   status.metrics.emplace_back("clock_error_seconds", to_seconds(log.clock_error));
   status.metrics.emplace_back("term", log.term);
+  status.metrics.emplace_back("membership_epoch", applied_state_.membership.epoch);
   status.metrics.emplace_back("takeovers_total", log.takeover_count);
   status.metrics.emplace_back("offloaded_transactions_total", executions_.get_offloaded_count());
   status.metrics.emplace_back("log_write_seconds", to_seconds(log.disk_latency));

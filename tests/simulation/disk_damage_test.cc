@@ -88,6 +88,27 @@ INSTANTIATE_TEST_SUITE_P(Kinds, RollbackBehindBacklog,
                          testing::Values(Rollback::data_directory, Rollback::empty_data_directory,
                                          Rollback::whole_disk_after_reboot));
 
+// Until the epoch has changed, a write can commit that counts the copy that the master has lost.
+TEST_F(DiskDamage, MasterWithAnOlderTreeServesOnlyUnderANewIncarnation) {
+  const auto get_epoch = [&] {
+    const std::vector<Metric> metrics = victim.get_status().metrics;
+    return std::ranges::find(metrics, "membership_epoch", &Metric::name)->value;
+  };
+  const Image image = get_disk(victim).save_image();
+  create_files(2000, 2 * kKiB);  // The log no longer reaches back to the image.
+  const double epoch = get_epoch();
+  victim.get_machine().crash_process();
+  get_disk(victim).restore_files(image,
+                                 [](const std::string& path) { return path.starts_with("tree/"); });
+  // The renewal then has to wait for an election, and for a slow commit.
+  for (const size_t index : {3, 4}) masters[index]->get_machine().crash_process();
+  for (const size_t index : {1, 2}) get_disk(*masters[index]).set_latency({20ms, 20ms});
+  simulation.run_for(1s);
+  victim.start_process();
+  ASSERT_TRUE(serves_within(victim, 20s));
+  EXPECT_GT(get_epoch(), epoch);
+}
+
 TEST_F(DiskDamage, RebootedMasterBesideCompletePeersServesBeforeItHasBackfilled) {
   victim.get_machine().lose_power();
   create_files(20, 512 * kKiB);
