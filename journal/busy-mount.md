@@ -55,6 +55,10 @@ to each call that is relative to such a directory. That was not built.
 
 Making every own change invisible to other reads by default broke read-your-writes in the simulator, whose workloads do not wait for the view. So the caller that waits opts in, by passing its txid.
 
+**A restarted call stalled the mount for 56 to 62 ms.** It ends the attributes of every directory, of which a warm mount has 30,000, and their GETATTRs then took up to 600 ms to drain. One restart in a shared
+directory every 10 to 30 s was enough to spoil the p99. A daemon with `CAP_SYS_ADMIN` now reads the caller's kernel stack, which tells a walk from the check under the lock, and restarts neither.
+Ending only the attributes of the directories that the call looks up was not built: a walk can also begin at a descriptor or end in `..`, which send no request.
+
 **Huge pages were tried and reverted.** With jemalloc's `thp:always`, one run carried 25,000 ops/s with a median of 1.4 ms, where the run before it had a backlog of 540 ms. But the peak memory of a mount that walks
 250,000 files and then streams rose from 254 to 320 MiB, which is over its bound, and from 102 to 130 MiB with a `memory_limit` of 64 MiB. A shorter `dirty_decay_ms` recovered only 12 MiB.
 

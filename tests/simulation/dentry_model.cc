@@ -95,6 +95,7 @@ Task<Result<MutationResult>> DentryModel::create_file(Thread& thread, Path path)
         const DentryPointer dentry =
             QFS_CO_TRY(co_await look_up_locked(thread, parent, path.back(), /*revalidates=*/true));
         if (dentry->inode) co_return ErrorCode::already_exists;
+        thread.has_resolved_paths = true;
         QFS_CO_TRY(co_await check_permission(thread, *parent));
         const MutationResult result = QFS_CO_TRY(co_await wait_for_reply(
             daemon_.create_file(thread, {parent->attributes.inode, path.back()})));
@@ -123,6 +124,7 @@ Task<Result<MutationResult>> DentryModel::rename_file(Thread& thread, Path sourc
         const DentryPointer target = QFS_CO_TRY(
             co_await look_up_locked(thread, new_parent, destination.back(), /*revalidates=*/true));
         if (target->inode) co_return ErrorCode::already_exists;
+        thread.has_resolved_paths = true;
         QFS_CO_TRY(co_await check_permission(thread, *parent));
         QFS_CO_TRY(co_await check_permission(thread, *new_parent));
         const operation::Rename rename{{parent->attributes.inode, source.back()},
@@ -138,6 +140,7 @@ Task<Result<MutationResult>> DentryModel::rename_file(Thread& thread, Path sourc
 
 Task<Result<DentryModel::InodePointer>> DentryModel::walk_path(Thread& thread,
                                                                std::span<const std::string> path) {
+  thread.has_resolved_paths = false;
   InodePointer inode = root_;
   for (const std::string& name : path) {
     QFS_CO_TRY(co_await check_permission(thread, *inode));
@@ -365,7 +368,9 @@ std::optional<mount::ThreadState> DentryModel::read_caller_state(pid_t thread_id
 
 Task<DirectoryCall> DentryModel::classify_directory_call(pid_t thread_id) {
   const auto thread = threads_.find(thread_id);
-  co_return thread == threads_.end() ? DirectoryCall::unknown : thread->second->call;
+  if (thread == threads_.end()) co_return DirectoryCall::unknown;
+  if (!shows_stacks_) co_return thread->second->call;
+  co_return thread->second->has_resolved_paths ? DirectoryCall::resolved : DirectoryCall::query;
 }
 
 }  // namespace quorumfs

@@ -31,6 +31,7 @@ class DentryModel final : public mount::MetadataKernel {
     mount::ThreadActivity activity = mount::ThreadActivity::idle;
     mount::DirectoryCall call = mount::DirectoryCall::unknown;
     bool revalidates = false;
+    bool has_resolved_paths = false;
     Attributes checked_attributes;  // By its last permission check.
     // Are told what each call relies on. A child of zero is an absent name.
     std::function<void(InodeId parent, const std::string& name, InodeId child)> on_entry;
@@ -141,6 +142,7 @@ class DentryModel final : public mount::MetadataKernel {
   TaskScope& tasks_;
   SimulatedMachine& daemon_machine_;
   Daemon& daemon_;
+  const bool shows_stacks_ = runtime_.get_random().draw_bool(0.4);
   const InodePointer root_ = std::make_shared<Inode>();
   std::map<InodeId, InodePointer> inodes_;
   Semaphore rename_mutex_{1};

@@ -68,6 +68,10 @@ constexpr uint64_t kOpenAndNameCalls[] = {
     SYS_open,      SYS_creat,   SYS_mkdir,   SYS_unlink,   SYS_rename,   SYS_link,      SYS_symlink,
 #endif
 };
+// The kernel's functions that check a directory's permissions after the last lookup of their call.
+constexpr std::string_view kResolvedFunctions[] = {"lookup_open", "vfs_create",  "vfs_link",
+                                                   "vfs_mkdir",   "vfs_mknod",   "vfs_rename",
+                                                   "vfs_rmdir",   "vfs_symlink", "vfs_unlink"};
 constexpr uint64_t kRemoveXattrAtCall = 466;  // Since Linux 6.13.
 constexpr uint64_t kRemoveXattrCalls[] = {SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
                                           kRemoveXattrAtCall};
@@ -133,6 +137,30 @@ bool is_creating_open(const SystemCall& call) {
   if (call[0] == SYS_creat || (call[0] == SYS_open && (call[2] & O_CREAT) != 0)) return true;
 #endif
   return call[0] == SYS_openat && (call[3] & O_CREAT) != 0;
+}
+
+// It is empty without CAP_SYS_ADMIN.
+Buffer read_kernel_stack(pid_t thread_id) {
+  thread_local ProcFileCache stacks("stack");
+  return stacks.read_file(thread_id);
+}
+
+// Finds the function that has asked for the permission check, in lines like "[<0>] name+0x1/0x2".
+DirectoryCall classify_change(pid_t thread_id) {
+  const Buffer stack = read_kernel_stack(thread_id);
+  bool is_permission_check = false;
+  for (std::string_view rest = stack.view(); rest.find("] ") != std::string_view::npos;) {
+    rest.remove_prefix(rest.find("] ") + 2);
+    const std::string_view function = rest.substr(0, rest.find_first_of("+. \n"));
+    if (function == "fuse_permission" || function == "inode_permission") {
+      is_permission_check = true;
+    } else if (is_permission_check && !function.starts_with("may_")) {
+      if (function == "link_path_walk") return DirectoryCall::query;
+      if (absl::c_linear_search(kResolvedFunctions, function)) return DirectoryCall::resolved;
+      break;
+    }
+  }
+  return DirectoryCall::change;
 }
 
 Task<bool> is_in_system_call(Runtime& runtime, pid_t thread_id, std::span<const uint64_t> numbers) {
@@ -209,9 +237,9 @@ Task<DirectoryCall> find_directory_call(Runtime& runtime, pid_t thread_id) {
   if (call.empty() || call[0] == SYS_bind) co_return DirectoryCall::unknown;
   if (absl::c_linear_search(kDescriptorChangeCalls, call[0]) ||
       (call[0] == SYS_utimensat && call[2] == 0)) {
-    co_return DirectoryCall::descriptor;
+    co_return DirectoryCall::resolved;
   }
-  if (is_metadata_change(call[0]) || is_creating_open(call)) co_return DirectoryCall::change;
+  if (is_metadata_change(call[0]) || is_creating_open(call)) co_return classify_change(thread_id);
   const bool is_query = get_required_access(call) || call[0] == SYS_fstat ||
                         call[0] == SYS_fchdir || call[0] == SYS_execve;
   co_return is_query ? DirectoryCall::query : DirectoryCall::unknown;
@@ -260,8 +288,7 @@ Task<bool> is_looking_up_exclusive_name(Runtime& runtime, pid_t thread_id) {
       (call[3] & O_ACCMODE) == O_RDONLY) {
     co_return false;
   }
-  thread_local ProcFileCache stacks("stack");
-  co_return stacks.read_file(thread_id).view().find("] fuse_atomic_open+") !=
+  co_return read_kernel_stack(thread_id).view().find("] fuse_atomic_open+") !=
       std::string_view::npos;
 }
 

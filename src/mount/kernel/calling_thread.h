@@ -60,9 +60,9 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);
 // A call that waits for the GETATTR of a directory.
 enum class DirectoryCall : uint8_t {
   unknown,
-  query,       // It holds no directory's lock.
-  change,      // It may hold the lock, and the kernel repeats it once after ESTALE.
-  descriptor,  // It may hold the lock, and resolves no path.
+  query,     // It holds no directory's lock.
+  change,    // It may hold the lock, and the kernel repeats it once after ESTALE.
+  resolved,  // It may hold the lock, and uses no further entry.
 };
 
 Task<DirectoryCall> find_directory_call(Runtime& runtime, pid_t thread_id);

@@ -90,7 +90,7 @@ Task<Status> EntryBarriers::wait_as_suspect(pid_t thread_id, std::shared_ptr<Bar
   if (!barrier->is_obstructed) co_await runtime_.wait_for(barrier->lowered, kCheckInterval);
   if (barrier->is_lowered) co_return {};
   const DirectoryCall call = co_await kernel_.classify_directory_call(thread_id);
-  if (barrier->is_lowered || call == DirectoryCall::descriptor) co_return {};
+  if (barrier->is_lowered || call == DirectoryCall::resolved) co_return {};
   co_return co_await defer_request(thread_id, call, *barrier);
 }
 
