@@ -9,8 +9,7 @@
 namespace quorumfs::client {
 
 // Sends mutations along the faster CommitPath. The direct one is only a shortcut: the master's
-// reply still follows, and completes the call if acknowledgements are missing. See
-// journal/commit-path.md.
+// reply still follows, and completes the call if acknowledgements are missing.
 class MutationSender {
  public:
   explicit MutationSender(Router& router);
