@@ -61,8 +61,33 @@ With 30 ms between clients and masters, one write of 1 MiB took 89 to 118 ms ins
 cut short. But a socket stops being writable at two thirds of its buffer, so that seldom happened. The window now counts as full when half of it is
 in use while more data waits, and a new connection starts at 2 MiB.
 
+After that change it took 51 to 67 ms.
+
+## Against `c021cf0`
+
+Builds with the default options, in turn, three runs each. The network had become slower and erratic by then.
+
+| Build | Quiet p99, ms | p99 with 225 MiB/s offered | Saturated p99 | Saturated rate, MiB/s |
+| --- | --- | --- | --- | --- |
+| `c021cf0` | 23, 34; 17, 29; 20, 23 | 248, 201; 127, 103; 130, 98 | 231, 211; 147, 166; 215, 160 | 254; 269; 296 |
+| `dc6fa61` | 19, 16; 18, 14; 14, 15 | 55, 48; 36, 30; 35, 40 | 45, 45; 28, 31; 36, 41 | 209; 192; 215 |
+
+**Pacing cost a quarter of the saturated rate in these runs**, and two of them carried only 173 of the 225 MiB/s offered. The first guess, from the earlier tables, was a cost of 5%.
+A window at its minimum loses rate whenever the network's own round trip rises. Four further runs, one after another:
+
+| Smallest window | p99 with 225 MiB/s offered | Saturated p99 | Saturated rate |
+| --- | --- | --- | --- |
+| 400 KiB | 50, 56 | 52, 59 | 225 |
+| 600 KiB | 35, 37 | 33, 35 | 261 |
+| Seven segments, as in `dc6fa61` | 29, 24 | 22, 25 | 281 |
+| No pacing | 45, 42 | 84, 59 | 339 |
+
+The first and third rows have nearly the same window, so the network varies by more than the choice of a minimum does. Pacing stays on, because small mutations gain a factor of three to four, and eight behind
+a slow interface. The p99 is 2.0 to 3.0 times the quiet one in the alternating runs, which **misses** the aim of 2.
+
 ## What remains
 
+- It has not run with packets of 1,500 bytes, where the control law and not the minimum would set the window, nor with the cap of 416 KiB.
 - Each connection keeps its minimum, so many busy senders on one link still build a queue.
 - Like every sender that yields to delay, it falls to its minimum behind a program that fills the queue. The same happens for up to five minutes
   after a route has become more than twice as long, until the kernel forgets the old minimum.

@@ -43,12 +43,29 @@ must catch up first. Counted from the election, calls took up to 468 ms. The tes
 `rack_loss_test.cc` cuts off the sequencer's rack. With 1,800 and 5,000 sessions the slowest call takes 44 and 42 ms, and a session
 sends fewer than three frames. The simulator charges no CPU time, so this shows only that the protocol has no such stall.
 
-## Not measured
+## On separate machines
 
-None of this has run on separate machines, so the stall of 4 s after the loss of two masters is neither explained nor shown to be gone:
-the simulator's slowest call for that fault was 343 ms before the change. Overload was not measured again either. A node that is
-overloaded alone now gets less allowance, and a read node's timeout for its source follows probes instead of polls. Both could
-add failovers under load ([read-overload.md](read-overload.md)).
+Five 8-core masters in three sites, two 4-core caches and five 4-core clients, with a round trip of about 3 ms. Each client runs `studio` at 800 ops/s through a strict mount, and again through a
+writable lagging one. In 80 s the sequencer is paused, a site with two masters and a cache is cut off, two masters lose power, a cache is cut off, and a site's disks are limited to
+10 operations/s. Each row is one run, in which no operation failed.
 
-With the new timing, seed 54 of the random faults shows a stale `sendfile` on a strict mount without `CAP_SYS_ADMIN`, 8 ms after the last master
-has caught up from an outage of 2 s. That resembles the [known defect](../docs/posix.md#known-defects), but the cause was not traced.
+| Build | Slowest operation, strict | Lagging |
+| --- | --- | --- |
+| `c85e458`, without this design | 282 ms | 585 ms |
+| With it. Two sequencers were paused in this run | 141 ms | 373 ms |
+| `dc6fa61`, which also has the later changes to watches | 142 ms | 312 ms for one read while its cache's disk was stalled, and otherwise 159 ms |
+
+So the stall of 4 s was gone before this design. In the first two rows, lagging mounts stalled for 150 to 350 ms every 5 s without any fault. BBR's probing, the masters' checkpoints and
+the cache's saving of its ranges were suspected first. The period was that of a writer's moves between its cache and a master, each of which dropped its watches.
+The read of 312 ms was not traced; a cache waits 100 ms for its own disk, and as long for each source.
+
+With 1,800 strict library sessions at 50,000 ops/s, the paused sequencer, the lost site and the power loss cost 348 ms at worst in one run, and 280 ms at `dc6fa61`. Beside 225 MiB/s of streaming, small creates
+took at most 109 ms through the first two faults. The streams fell 4.6 s behind, because the remaining masters did not carry that rate.
+
+The same sessions completed 114,600 ops/s in a closed loop. With 260,000 offered for 25 s they completed 110,000, or 96%, and the less busy half had a p99 of 160 ms. That is one run.
+
+## What failed
+
+With the new timing, seed 54 of the random faults showed a stale `sendfile` on a strict mount without `CAP_SYS_ADMIN`. The design waited for the fix of that defect of the mount.
+
+A node has a monitor for each kind of transfer, and each logged every silence of every peer. Only clients log them now.

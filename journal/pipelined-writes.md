@@ -67,14 +67,30 @@ That is 75% of five synchronous writers. A trace of one write of 8.1 ms shows th
 
 A slave on the same disk fetches every 50 ms, which delays one write in seven by 6 ms.
 
+## The limit on separate machines
+
+On the machines of [bulk-pacing.md](bulk-pacing.md), a write of 64 KiB takes 11 ms: a round trip to the master, one to its peers, a flush, and a commit.
+A plain socket needs 6 to 19 ms for 1 MiB, depending on the pair of machines. The sum, 17 to 30 ms, is what one pipelined write can reach there. These are medians in ms, one for each of five clients:
+
+| Build | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| `c021cf0` | 34, 48, 28, 39, 46 | 35, 42, 27, 48, 39 | 35, 45, 26, 42, 39 |
+| `dc6fa61` | 32, 35, 22, 31, 40 | 34, 39, 25, 41, 32 | 34, 35, 23, 42, 34 |
+
+That is 0.82 to 0.91 of the old time, and **misses** the aim of 0.65. Two attempts gained nothing:
+
+- Parts of 64 KiB took 21 to 31 ms, and parts of 256 KiB 20 to 32.
+- One client was a third faster than the others, apparently through a better connected master. `e217441`, which `dc6fa61` reverts, therefore let a lone writer
+  measure all masters and use the fastest. It took 35, 32, 25, 31 and 31 ms in a build without the profile. The advantage stayed with that client.
+
+Four connections carried 1 MiB over a slow pair in 10 ms instead of 17. Striping the parts is not built, since that may reflect only the tunnels.
+
 ## Small writes beside a stream
 
-Bulk traffic is not paced. On seven machines at `4025581`, 500 creates of 4 KiB per second took these times, in ms:
+Before [pacing](bulk-pacing.md), on seven machines at `4025581`, 500 creates of 4 KiB per second took these times, in ms:
 
 | Streaming beside them | Median | p99 |
 | --- | --- | --- |
 | None | 4.8 | 14.8 |
 | 102 MB/s | 7.2 | 21.8 |
 | Saturated, at 193 to 197 MB/s | 12.4 to 14.2 | 33.8 to 52.2 |
-
-The aim is twice the quiet p99 at 80% of the limit. That rate was not run, and the saturated one misses it.

@@ -38,3 +38,15 @@ segment's txid to just below the oldest chunk that remains, and the [stamps](seg
 turns to enter the window; otherwise all eight would finish together, and progress would move in steps of 32 MiB.
 
 After a resync, the membership is unknown until the checkpoint. Backfill used to take that for "no source has it". It now waits.
+
+## Sources with unequal links
+
+Each fetch went to a random source, so the slowest link set the rate. It now goes to the source with the fewest bytes in flight. An empty master on the machines of
+[bulk-pacing.md](bulk-pacing.md) took 4 GB at these rates, counted from its start. Four plain sockets into it carry 614 MB/s, and its disk 1,800.
+
+| Source | Idle, MB/s | Beside 500 creates per second |
+| --- | --- | --- |
+| Random | 255, 246 | 224 |
+| Least busy, in a build without the profile | 241, 330 | 386 |
+
+The best run has 63% of the network's limit, which **misses** the aim of 80%. Why the idle runs were slower was not examined.
