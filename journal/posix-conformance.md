@@ -37,6 +37,23 @@ lagging mount of a cache took part too.
 | `fsx -N 5000 -S 12 -Z -r 4096 -w 4096 -t 4096 FILE` | No mismatch | Not run |
 | `fsstress -d DIRECTORY -n 3000 -p 4 -s SEED`, seeds 1 and 2 at once through two mounts | Both exit 0, and `quorumfs scrub` is clean | Not run |
 
+## Linux 6.1 and 6.12
+
+`scripts/test kernels` has 309 tests for each kernel, and **has not yet run to its end**. Without hardware virtualization a guest does about five
+tests a minute. On cores that other jobs had saturated, it was stopped after 64 tests on 6.1 and 55 on 6.12, of which 6 and 4 failed. Two tests at a
+time in each guest were no faster than one. Separate runs of `test_mount_failed_lookups.py` and `test_mount_lapsed_leases.py` passed on both kernels.
+No failure that was read showed a wrong answer.
+
+| Failure | Cause | State |
+| --- | --- | --- |
+| `wait_until_cached` timed out, twice | Its timeout of 1 s included the start of an interpreter | Fixed |
+| Mounting failed because no handshake finished, four times | Presumably the guest's wait for a core | Three passed with less load, and one was not repeated |
+| `test_creates_that_succeed_outlive_a_killed_daemon` on 6.12: too many creates got `EIO`, in three of four runs | Presumably the supervisor, which fails queued calls once a killed daemon has taken 250 ms to exit | Open |
+| `test_reads_show_scattered_buffered_writes` on both: 564 to 967 mutations, where it allows 400 | Presumably hedged copies and the buffers' age limit, which both grow with slow calls | Open |
+| `test_file_exists_everywhere_when_its_open_returns[strict]` on 6.1: no create was deferred in 60 s | Unknown | Open |
+| `test_view_never_goes_backward_for_starved_readers[read_only]` on 6.12, in one of three runs | Unknown: the run was stopped before pytest printed the reason. The stage now prints it at once | Open |
+| One 6.1 guest spun before it printed anything | Unknown | The boot now has a timeout |
+
 ## Faults found
 
 The suites found none. Tests aimed at the design found five:
