@@ -95,7 +95,7 @@ Task<Result<MountModel::Descriptor>> MountModel::create_file(Location location) 
     const client::FileHandle& file = *handle;
     upcall.node_id = to_underlying(file.get_inode());
     const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
-    QFS_CO_TRY(co_await cache_.add_created_handle(upcall, file, access_mask_, descriptor.handle));
+    QFS_CO_TRY(cache_.add_created_handle(upcall, file, access_mask_, descriptor.handle));
     cache_.record_size_reply(upcall, upcall.node_id, 0, /*returns_entry=*/true);
     size_reply_times_[upcall.node_id] = daemon_.get_time();
     co_return descriptor;

@@ -124,11 +124,11 @@ Task<> CacheOwner::finish_open(uint64_t node_id) {
   co_await inode->wait_for_refresh();
 }
 
-Task<Status> CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
-                                            uint32_t access_mask, uint64_t handle) {
+Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
+                                      uint32_t access_mask, uint64_t handle) {
   upcall.has_waited_for_view = true;  // In the client's create.
   old_nodes_.erase(upcall.node_id);
-  CachedInode& inode = *QFS_CO_TRY(add_handle(upcall.node_id, file, access_mask));
+  CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
   const uint64_t size = file.get_version().attributes.size;
   inode.add_handle(access_mask);
   inode.expect_size(size);
@@ -145,7 +145,7 @@ Task<Status> CacheOwner::add_created_handle(Upcall& upcall, const client::FileHa
     if (other.get() != &inode) other->record_version(file.get_version(), kWholeFile);
     other->start_update();
   }
-  co_return {};
+  return {};
 }
 
 void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask) {
@@ -277,7 +277,7 @@ Task<Result<Attributes>> CacheOwner::raise_to_current_size(CachedInode& inode, b
   if (seeks_end && inode.is_awaiting_callers())
     QFS_CO_TRY(co_await inode.wait_for_callers(deadline));
   if (inode.may_have_smaller_size(attributes.size)) co_await inode.update_kernel();
-  co_return needs_version&& seeks_end ? inode.get_version().attributes : attributes;
+  co_return (needs_version && seeks_end) ? inode.get_version().attributes : attributes;
 }
 
 // lseek returns the kernel's size, and the kernel may discard the reply.

@@ -46,8 +46,8 @@ class CacheOwner final : public client::ExternalCache {
   Status add_opened_handle(const Upcall& upcall, const client::FileHandle& file,
                            uint32_t access_mask);
   Task<> finish_open(uint64_t node_id);
-  Task<Status> add_created_handle(Upcall& upcall, const client::FileHandle& file,
-                                  uint32_t access_mask, uint64_t handle);
+  Status add_created_handle(Upcall& upcall, const client::FileHandle& file, uint32_t access_mask,
+                            uint64_t handle);
   void remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask);
 
   // True if all pages that the kernel has of an open file are of its version.

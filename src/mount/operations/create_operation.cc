@@ -31,7 +31,7 @@ Task<Result<CreateReply>> create_at_once(Request& request, operation::Create cre
   const fuse_open_out open = register_file(mount, node, std::move(handle), access_mask);
   request.upcall.node_id = to_underlying(node.inode);
   absl::Cleanup undo_open = [&] { mount.files.take_object(open.fh); };
-  QFS_CO_TRY(co_await mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh));
+  QFS_CO_TRY(mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh));
   std::move(undo_open).Cancel();
   co_return CreateReply{make_entry_reply(request, node, file.get_attributes_at_open()), open};
 }
@@ -73,8 +73,8 @@ Task<Result<Attributes>> open_deferred_file(MountState& mount, const DeferredCre
                 std::make_shared<WriteFlag>(true)};
   // The kernel's inode is empty, as the reply to the CREATE has said.
   if (file.get_attributes_at_open().size == 0) {
-    QFS_CO_TRY(co_await mount.cache.add_created_handle(upcall, file, operation.access_mask,
-                                                       create.handle_id));
+    QFS_CO_TRY(
+        mount.cache.add_created_handle(upcall, file, operation.access_mask, create.handle_id));
     open_file.handle = std::move(handle);
   } else {
     QFS_CO_TRY(mount.cache.add_opened_handle(upcall, file, operation.access_mask));
@@ -172,7 +172,7 @@ Task<Result<fuse_attr_out>> finish_deferred_open(Request& request,
   MountState& mount = request.mount;
   const uint64_t node_id = request.upcall.node_id;
   Attributes file = QFS_CO_TRY(co_await complete_create(request, std::move(create)));
-  request.upcall.has_waited_for_view = file.size == 0;  // In add_created_handle.
+  request.upcall.has_waited_for_view = file.size == 0;  // In the client's create.
   QFS_CO_TRY(co_await mount.cache.wait_for_view(request.upcall));
   file.size = mount.cache.record_size_reply(request.upcall, node_id, file.size,
                                             /*returns_entry=*/false);
