@@ -171,3 +171,28 @@ The guess that fewer grants would bound that stall was wrong. One run each, 12,0
 | None | 9,115 | 185,000 | 2,753 | 3,016 |
 
 Not tried: keeping the old subscription until the new one is complete, and validating a quiet subtree by one watch.
+
+## After the work on [busy mounts](busy-mount.md)
+
+An otherwise idle 32-core machine with Linux 6.18, where strict mounts have `default_permissions`. Three alternating rounds. The build is from just before `dfebff3`, with the older profile.
+The vCPUs waited for their host for 6, 120 and 3 s in its runs, and for 51, 178 and 16 s in those of the other two. The ratios are of medians.
+
+| Job | Now | `c021cf0` | MooseFS | Against MooseFS | Target |
+| --- | --- | --- | --- | --- | --- |
+| `cp -r` of 3,000 headers out, lagging, s | 0.76, 0.86, 0.73 | 5.22, 4.95, 5.56 | 4.33, 3.55, 3.28 | 4.7 | 3 |
+| The same again | 0.56, 0.63, 0.53 | 3.71, 3.64, 4.11 | 2.85, 2.49, 2.23 | 4.4 | 2 |
+| The first, writable lagging | 0.69, 0.81, 0.63 | 4.97, 5.19, 5.50 | 4.33, 3.55, 3.28 | 5.1 | 1.5 |
+| The first, strict | 2.79, 3.29, 2.85 | 5.13, 4.99, 4.99 | 4.33, 3.55, 3.28 | **1.2** | 1.5 |
+| `find`, lagging | 0.07, 0.07, 0.07 | 0.75, 0.93, 0.70 | 0.30, 0.25, 0.26 | 3.7 | 1.5 |
+| A deep tree, 1,000 ops/s | 110, 98, 112 | 40, 37, 47 | 16, 17, 18 | 6.5 | 6 |
+| A build cache, strict, 1,000 ops/s | 10.9, 7.0, 12.2 | 12.4, 10.9, 14.5 | 11.4, 9.4, 15.0 | **0.95** | 2 |
+| `cp -r` in, s | 6.15, 6.02, 5.61 | 5.88, 5.53, 6.68 | 8.95, 7.94, 6.62 | **1.3** | 2.5 |
+| `cp -a` in | 9.51, 10.65, 8.75 | 10.61, 10.06, 10.88 | 9.71, 7.86, 6.46 | **0.83** | 1.4 |
+| `tar x` | 11.54, 12.71, 11.06 | 13.73, 12.98, 14.14 | 10.56, 9.01, 7.68 | **0.78** | 1.4 |
+| `rm -rf` | 2.52, 2.50, 2.17 | 2.70, 2.93, 2.64 | 1.33, 1.25, 1.27 | **0.51** | 0.8 |
+| `cp` of 512 MiB in | 3.56, 4.44, 3.60 | 4.23, 4.54, 4.76 | 1.41, 1.37, 1.41 | **0.39** | 0.7 |
+| Publish, fetch and delete builds, 1,000 ops/s | 14.2, 7.5, 13.5 | 14.8, 10.8, 16.1 | 5.0, 5.8, 7.1 | **2.3** | 2.5 |
+| One shared directory, 1,000 ops/s | 4.6, 2.5, 4.6 | 3.3, 3.4, 3.5 | 4.8, 6.0, 7.4 | **0.76** | 1.5 |
+
+The build cache and the builds are 12% and 9% slower than in `c021cf0`. On this kernel a strict mount takes 29 upcalls for each file that `cp -r` reads, against 5.4 on a lagging one, and 18 with 2.1 commits for each
+file that it writes. Those upcalls are the likely cause, and were not profiled in these two workloads.
