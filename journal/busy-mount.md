@@ -64,7 +64,18 @@ Ending only the attributes of the directories that the call looks up was not bui
 
 ## Results
 
-RESULTS
+Three alternating runs of 12 s with both faults, 14 mounts and 100,000 files, on an idle machine with Linux 6.18. No operation failed. Times are in ms.
+
+| Rate | Measure | `dfebff3` | `c021cf0` |
+| --- | --- | --- | --- |
+| 10,000 ops/s | p99 of reads | 4.9, 4.3, 3.5 | 6.8, 4.9, 4.5 |
+| | p99 of mutations | 27, 25, 22 | 11, 7, 18 |
+| | Slowest operation | 156, 91, 107 | 92, 71, 87 |
+| 20,000 ops/s | p99 of reads | 6.0, 5.5, 5.1 | 7.0, 5.8, 5.9 |
+| | p99 of mutations | 34, 31, 20 | 11, 10, 11 |
+| | Slowest operation | 98, 138, 92 | 61, 58, 54 |
+
+Reads are faster than in `c021cf0`, with a median of 0.5 ms against 1.4 at the higher rate. Mutations are slower, at 3.9 against 2.9. With a million files, the busiest loop saturates at 25,000 to 29,000 ops/s.
 
 ## Not built
 
