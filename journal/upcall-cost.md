@@ -20,6 +20,12 @@ that makes most of the requests is followed, and only while the loop polls, so a
 A missed handover at first lowered the caller's score. A streaming reader then lost its dominance, its large replies went to the reply
 threads, and each paid for one more wake-up. Misses now only pause the following.
 
+A reply with a file's size was at first always written by the loop, because its writer records that the kernel has it, and the preempted thread
+would record that late. But those are a third of the replies of a walk, and each moved the caller to another core. A late record only delays another
+host's write, until the loop moves the thread after at most 4 ms. Following these replies too took a listing of 3,000 files over SMB from 0.75 to
+0.38 s on a strict mount, and a repeated `tar c` of 1,000 files from 0.30 to 0.19 s. Spinning without `sched_yield`, or waiting twice as long for a
+handover, gained nothing that repeated.
+
 ## `st_blksize`
 
 `cp` allocates a buffer of that size for each file, and a direct read faults in and pins all of it, however few bytes it returns. With

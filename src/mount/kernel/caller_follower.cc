@@ -56,8 +56,7 @@ void CallerFollower::record_caller(pid_t thread_id) {
 bool CallerFollower::has_dominant_caller() const { return caller_score_ >= kMinDominantScore; }
 
 void CallerFollower::write_reply(Reply reply) {
-  // The preempted thread would set `is_written` late.
-  if (reply.thread_id != caller_id_ || !has_dominant_caller() || reply.is_written ||
+  if (reply.thread_id != caller_id_ || !has_dominant_caller() ||
       (!is_following_ && !start_following())) {
     return ReplyMessage(std::move(reply)).write_to(device_);
   }
@@ -166,7 +165,7 @@ void CallerFollower::stop_following() {
   }
   if (state_ == State::sleeping || !core_) return;
   // The thread was preempted: after its write by the caller, or before or in it by another thread.
-  message_->write_to(device_);
+  message_->write_duplicate(device_);
   cpu_set_t cores = get_allowed_cores();
   CPU_CLR(*core_, &cores);
   core_.reset();

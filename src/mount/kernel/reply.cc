@@ -24,4 +24,9 @@ void ReplyMessage::write_to(FuseDevice& device) const {
   if (reply_.is_written) *reply_.is_written = true;
 }
 
+// After a refusal, the kernel may still be copying the other write.
+void ReplyMessage::write_duplicate(FuseDevice& device) const {
+  if (device.write_message(pieces_) >= 0 && reply_.is_written) *reply_.is_written = true;
+}
+
 }  // namespace quorumfs::mount

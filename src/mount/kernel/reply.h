@@ -23,9 +23,11 @@ class ReplyMessage {
   explicit ReplyMessage(Reply reply);
   ReplyMessage(ReplyMessage&&) = delete;
 
-  // Thread-safe. Unless it fails, it takes no lock and allocates nothing. The kernel ignores all
-  // but the first write.
+  // Thread-safe. Unless it fails, it takes no lock and allocates nothing.
   void write_to(FuseDevice& device) const;
+
+  // May overlap a call of write_to, since the kernel takes only the first write.
+  void write_duplicate(FuseDevice& device) const;
 
  private:
   Reply reply_;
