@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <new>
 
+#include "base/huge_page_pool.h"
+
 namespace quorumfs {
 
 Buffer Buffer::allocate(size_t size) {
@@ -10,6 +12,10 @@ Buffer Buffer::allocate(size_t size) {
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
+  HugePagePool* pool = find_huge_page_pool();
+  if (char* slot = pool != nullptr ? pool->allocate_slot(size) : nullptr) {
+    return {std::shared_ptr<char[]>(slot, [pool](char* data) { pool->release_slot(data); }), size};
+  }
   static constexpr std::align_val_t kAlignment{kDiskBlockSize};
   return {std::shared_ptr<char[]>(static_cast<char*>(operator new(size, kAlignment)),
                                   [](char* data) { operator delete(data, kAlignment); }),

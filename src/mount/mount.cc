@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "base/huge_page_pool.h"
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
 #include "mount/kernel/fuse_kernel.h"
@@ -68,6 +69,7 @@ Task<> finish_on_stop(EventLoop& loop, int stop_event, Future<Status> outcome) {
 Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOptions& options,
                         uint64_t memory_limit, MountResources& resources,
                         absl::AnyInvocable<Status()> attach, absl::AnyInvocable<void()> on_ready) {
+  enable_huge_page_buffers();
   TerminationSignal signal(loop);
   SupervisorLink supervisor(loop, resources, options.logs_to_stderr);
   std::optional<RequestRejecter> rejecter;  // Outlives every thread that uses the mount.
