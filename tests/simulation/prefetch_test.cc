@@ -125,11 +125,44 @@ class PrefetchTest : public ClientFixture, public testing::WithParamInterface<st
 };
 
 using LaggingPrefetchTest = PrefetchTest;
+using StrictPrefetchTest = PrefetchTest;
 
 TEST_P(PrefetchTest, CopyOfOneDirectoryTakesFewRequests) {
   publish_build(1, 1000);
   expect_few_requests([&] { copy_build(&DirectoryEntry::inode); });
 }
+
+// The cached listing still has the removed names, whose files are no longer cached.
+TEST_P(StrictPrefetchTest, RemovalRarelyRefetchesTheDirectory) {
+  publish_build(1, 300);
+  const InodeId directory = look_up(build, files.front().directory);
+  const double query_count = count_queries([&] {
+    for (const DirectoryEntry& entry : list_directory(directory).entries) {
+      look_up(directory, entry.name);
+      ASSERT_TRUE(run_task(reader->mutate({}, operation::Unlink{{directory, entry.name}})));
+    }
+  });
+  EXPECT_LE(query_count, 5);
+}
+
+// The root's subtree is never leased, so no fetch of the root keeps its subdirectories.
+TEST_P(StrictPrefetchTest, UncoveredSubdirectoriesCauseNoRefetch) {
+  constexpr int kDirectoryCount = 100;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    create_file({.path = std::to_string(index)}, {}, S_IFDIR | 0755);
+  }
+  create_file({.path = "file"});
+  start_reader({.preferred_node = GetParam()});
+  ASSERT_TRUE(run_task(reader->connect()));
+  for (int count = 0; count < 10; ++count) look_up(kRootInode, "file");
+  const double query_count = count_queries([&] {
+    for (int index = 0; index < kDirectoryCount; ++index)
+      look_up(kRootInode, std::to_string(index));
+  });
+  EXPECT_EQ(query_count, kDirectoryCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StrictPrefetchTest, testing::Values("master-2"));
 
 TEST_P(PrefetchTest, CopyOfManyDirectoriesTakesFewRequests) {
   publish_build(100, 10);

@@ -118,13 +118,19 @@ class Planner {
 
   // Returns where the listing of the directory should continue, if it should.
   std::optional<uint64_t> find_missing_page(DirectoryCursor position, const DirectoryNames* names) {
+    // Another fetch would add as little as the last one.
+    const LeasedDirectory* leased = cache_.find_leased_directory(position.directory);
+    if (leased != nullptr && leased->is_complete() && (names != nullptr || !includes_data()) &&
+        cache_.peek_inode(position.directory)->usage.is_skipped) {
+      return std::nullopt;
+    }
     if (names == nullptr || !context_.is_tracked(position.directory)) return 0;
     const uint64_t first_unknown_offset = names->find_unknown_offset(0);
     if (first_unknown_offset == 0) return context_.get_listing_offset(position.directory);
     const DirectoryNames::ChildMap& children = names->get_children();
     const uint64_t offset = children.size() > limits_.max_inode_count ? position.begin_offset : 0;
     const auto first_child = children.lower_bound(offset);
-    if (lacks_attributes(first_child, children.end())) return offset;
+    if (lacks_attributes(first_child, children.end(), leased)) return offset;
     if (first_unknown_offset == kEndOfDirectory) return std::nullopt;
 
     // The names of a huge directory do not all fit, so only those near the caller are fetched.
@@ -140,11 +146,19 @@ class Planner {
     return unknown_offset;
   }
 
+  // An own change may have removed the name since the listing.
+  static bool may_be_covered(const LeasedDirectory& directory, const Child& child) {
+    if (S_ISDIR(child.second.file_type) && directory.reach <= kFilesReach) return false;
+    return !directory.is_complete() || directory.children.contains(child.second.name);
+  }
+
   // The children may have been evicted, or have lost their watch or lease.
   bool lacks_attributes(DirectoryNames::ChildMap::const_iterator child,
-                        DirectoryNames::ChildMap::const_iterator end) {
+                        DirectoryNames::ChildMap::const_iterator end,
+                        const LeasedDirectory* leased) {
     size_t missing_count = 0;
     for (size_t index = 0; index < kSampleCount && child != end; ++index, ++child) {
+      if (leased != nullptr && !may_be_covered(*leased, *child)) continue;
       if (!context_.is_tracked(child->second.inode)) ++missing_count;
     }
     return missing_count >= kSampleCount / 2;

@@ -110,6 +110,7 @@ void Prefetcher::record_listing(InodeId directory, size_t entry_count, bool is_m
 void Prefetcher::record_coverage(InodeId directory, bool is_walked) {
   CachedInode* covered = cache_.peek_inode(directory);
   if (covered == nullptr) return;
+  covered->usage.is_skipped = false;
   covered->usage.was_listed |= is_walked;
   increment_count(covered->usage.miss_count);
   add_credit(kMinBatchCredit);
@@ -286,6 +287,14 @@ uint64_t Prefetcher::mark_unused(const query::FetchInodes& query,
       usage.is_skipped = needs_data(inode.attributes);
       usage.has_unused_contents = !usage.is_skipped;
     } else if (inode.entries) {
+      // Own changes may have overtaken the answer, as in `rm -r`, and no lease covers hard links.
+      const auto is_untracked_file = [this](const DirectoryEntry& entry) {
+        return !S_ISDIR(entry.file_type) && !source_.is_tracked(entry.inode);
+      };
+      const std::vector<DirectoryEntry>& entries = inode.entries->entries;
+      usage.is_skipped =
+          cached->attributes != inode.attributes ||
+          std::ranges::count_if(entries, is_untracked_file) > std::ssize(entries) / 4;
       usage.has_unused_contents = true;
     } else {
       usage.has_unused_attributes = true;

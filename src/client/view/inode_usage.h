@@ -14,7 +14,7 @@ struct InodeUsage {
   bool has_unused_attributes = false;
   bool has_unused_contents = false;
   bool has_requested_data = false;  // Its lookup brought its data, which was not read yet.
-  bool is_skipped = false;          // A prefetch did not return its data.
+  bool is_skipped = false;          // A prefetch did not bring its contents into the cache.
   uint8_t unused_change_count = 0;  // The changes that the view has applied since the last use.
 
   // The remaining fields are for a directory.
