@@ -67,7 +67,14 @@ and the gain on `c021cf0` is uncertain. A read still takes OPEN, READ, FLUSH and
 
 **A shared build cache gains nothing.** Its directories keep changing, so a strict mount gets no lease on them. A hit then waits for a lookup, for the commit of the
 open file's lease, and for the read's query. An operation takes 2.3 queries and 0.97 commits, against 2.5 and 0.93 for `c021cf0`. One run gave 8,678 per second,
-against 9,733 for `c021cf0` and 10,710 for MooseFS. Keeping file leases and answering reads from them was not tried.
+against 9,733 for `c021cf0` and 10,710 for MooseFS. [renamed-files.md](renamed-files.md) continues from here.
+
+## Fetches that added nothing
+
+A plan fetches a directory again if the cache has lost half of a sample of its children. Under a lease, three kinds of children are missing for good, so each plan
+fetched their directory again: subdirectories under a lease on files, hard links, and names that the mount itself has removed. In one run of `bench builds`,
+1,197 of 2,061 batches fetched the same parent of all builds. The sample now skips the first and third kinds, and a fetch that the cache could not keep is not repeated.
+In the simulator, removing 300 files takes 3 queries instead of 44, and looking up 100 subdirectories 100 instead of 136.
 
 ## The price
 

@@ -199,9 +199,15 @@ std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
   return components_->tree.find_attributes(caller, location.base, access_mask);
 }
 
-std::optional<Attributes> Client::find_changing_directory(InodeId directory) {
+bool Client::is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask) {
+  return components_->tree.find_permissions(caller, inode, access_mask).has_value();
+}
+
+std::optional<Attributes> Client::find_only_permissions(InodeId inode) {
   LeaseManager* leases = is_lagging() ? nullptr : components_->get_leases(0);
-  return leases != nullptr ? leases->find_changing_directory(directory) : std::nullopt;
+  if (leases == nullptr) return std::nullopt;
+  const auto file = leases->find_renamed_file({}, CallerDetail::partial, inode, F_OK);
+  return file ? file->attributes : leases->find_changing_directory(inode);
 }
 
 bool Client::skip_lookup(const Caller& caller, InodeId directory) {

@@ -120,10 +120,13 @@ class Client {
   std::optional<Attributes> find_cached_attributes(const Caller& caller, const Location& location,
                                                    uint32_t access_mask, Txid view_txid);
 
-  // For a strict client, if `directory` is changing too often for a lease on all its attributes:
-  // returns some of which only the Permissions are certain to be current, if a lease determines
-  // those.
-  std::optional<Attributes> find_changing_directory(InodeId directory);
+  // Returns true if the caches prove that `caller` has `access_mask`, whatever its other groups.
+  bool is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask);
+
+  // For a strict client, and a directory that is changing too often for a lease on all its
+  // attributes, or a renamed file in one: returns attributes of which only the Permissions and the
+  // size are certain to be current, if a lease determines those.
+  std::optional<Attributes> find_only_permissions(InodeId inode);
 
   // Returns true if a lease proves that `caller` may create a file in `directory`. The caller then
   // omits the lookup before that, which still counts toward a lease on the names.
@@ -210,7 +213,7 @@ class Client {
   Task<Result<std::unique_ptr<FileHandle>>> open_live_file(Caller caller,
                                                            query::GetAttributes check);
   Task<Result<FileVersion>> check_open(const Caller& caller, query::GetAttributes check,
-                                       bool needs_lease);
+                                       bool needs_lease, Txid minimum_txid);
   bool needs_external_cache(uint32_t access_mask) const;
   Task<Status> expose_file(FileHandle& file);
   Task<Result<FileData>> read_through_handle(FileHandle& file, uint64_t offset, uint64_t size,

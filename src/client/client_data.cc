@@ -26,11 +26,14 @@ Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset,
     const Txid minimum_txid = view.get_minimum_txid(file.get_inode());
     if (!view.has_reached(minimum_txid)) QFS_CO_TRY(co_await view.wait_for_txid(minimum_txid));
     std::optional<Attributes> current = tree.find_leased_file(file.caller_, file.get_inode(), F_OK);
-    options.is_leased = current.has_value();
     if (LeaseManager* leases = current ? nullptr : components_->get_leases(0)) {
-      leases->record_read_miss(file.caller_, file.get_inode());
+      options.known_version =
+          leases->find_renamed_file(file.caller_, CallerDetail::complete, file.get_inode(), F_OK);
+      if (!options.known_version)
+        leases->record_read_miss(file.caller_, file.get_attributes_at_open());
     }
-    if (!current)
+    options.is_leased = current || options.known_version;
+    if (!options.is_leased)
       current = QFS_CO_TRY(co_await tree.wait_for_attributes(file.caller_, file.get_inode(), F_OK));
     if (current) options.known_version = {view.get_txid(), *current};
   }

@@ -63,8 +63,8 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_live_file(Caller caller,
   const bool needs_lease = is_exposed && !is_lagging() && check.location.path.empty();
   // A recall that arrives from here on must not release the lease.
   const auto reader = needs_lease ? components_->readers.add_reader(check.location.base) : nullptr;
-  const FileVersion version =
-      QFS_CO_TRY(co_await check_open(caller, std::move(check), needs_lease));
+  const FileVersion version = QFS_CO_TRY(
+      co_await check_open(caller, std::move(check), needs_lease, pending_open.get_minimum_txid()));
   std::unique_ptr<FileHandle> file(
       new FileHandle(components_->open_set, std::move(caller), version));
   if (version.attributes.link_count == 0 && has_session) {
@@ -80,7 +80,7 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_live_file(Caller caller,
 
 // Checks the access in the cheapest way that is right, and requests the lease if that is one.
 Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAttributes check,
-                                             bool needs_lease) {
+                                             bool needs_lease, Txid minimum_txid) {
   View& view = components_->view;
   const bool is_strict = !is_lagging() || (check.access_mask & W_OK) != 0;
   CachedTree& tree = components_->tree;
@@ -101,6 +101,16 @@ Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAtt
     const FileVersion version{view.get_required_txid(), *cached};
     if (needs_lease) leases.cover_file(version);
     co_return version;
+  }
+  // Such a file may have been unlinked since its lookup, which the watermark must not have passed.
+  LeaseManager* directories = names_inode ? components_->get_leases(0) : nullptr;
+  const auto renamed = directories != nullptr
+                           ? directories->find_renamed_file(caller, CallerDetail::complete,
+                                                            check.location.base, check.access_mask)
+                           : std::nullopt;
+  if (renamed && renamed->txid >= minimum_txid) {
+    if (needs_lease) leases.cover_file(*renamed);
+    co_return *renamed;
   }
   if (needs_lease && !leases.is_held(check.location.base)) {
     co_return co_await leases.acquire_lease(check.location.base, caller, check.access_mask);

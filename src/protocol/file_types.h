@@ -111,7 +111,8 @@ struct Attributes {
   bool has_xattrs = false;
   bool has_access_acl = false;
   bool has_default_acl = false;
-  uint32_t move_count = 0;  // The renames of a directory, from semantics version 2 on.
+  uint32_t move_count = 0;   // The renames of a directory, from semantics version 2 on.
+  bool was_renamed = false;  // Only of a regular file. See LeaseScope::renamed_files.
 
   Permissions get_permissions() const { return {mode, uid, gid, has_access_acl}; }
   bool operator==(const Attributes&) const = default;
@@ -188,14 +189,18 @@ enum class LeaseScope : uint8_t {
   // the holder has confirmed that its caches show the change. See operation::ConfirmContents.
   contents,
   // These need semantics version 2. Each includes the binding and the one before it.
+  // The size, data and permissions of its regular files that have been renamed, and have one link
+  // or have lost their last one there. Such a file also gets no link and no other parent.
+  renamed_files,
   directory,  // All its attributes, and which inode each name in it refers to.
   files,      // The attributes and data of its files that have one link and are no directories.
   subtree,    // All that of each directory down to kMaxSubtreeDepth below it. Not on the root.
 };
 
 // From the narrowest to the widest, which is also the order of their values.
-constexpr LeaseScope kDirectoryLeaseScopes[] = {LeaseScope::binding, LeaseScope::directory,
-                                                LeaseScope::files, LeaseScope::subtree};
+constexpr LeaseScope kDirectoryLeaseScopes[] = {LeaseScope::binding, LeaseScope::renamed_files,
+                                                LeaseScope::directory, LeaseScope::files,
+                                                LeaseScope::subtree};
 
 // Bounds the ancestors whose leases a mutation has to check.
 constexpr size_t kMaxSubtreeDepth = 64;

@@ -130,10 +130,12 @@ namespace query {
 
 // stat, lookup, access and the permission check of open.
 struct GetAttributes {
+  static constexpr size_t kMinFieldCount = 2;
   using Answer = Attributes;
   Location location;
   uint32_t access_mask = 0;    // R_OK, W_OK and X_OK.
   uint32_t max_data_size = 0;  // Of the file's data in QueryResponse::inodes.
+  InodeId cached_file{};       // The client needs no data of this file.
 };
 
 // Returns `files` with their extents, then a page of each of `directories`, followed by the

@@ -131,7 +131,7 @@ TEST_F(LeaseTest, TheHolderLearnsTheDirectoriesThatItChanges) {
 TEST_F(LeaseTest, ARecallSuspendsTheGrantsThatTheChangeWouldRecallAgain) {
   acquire_lease(holder, top, LeaseScope::subtree);
   recall_by_change("new");
-  EXPECT_EQ(acquire_lease(holder, inner, LeaseScope::subtree), LeaseScope::binding);
+  EXPECT_EQ(acquire_lease(holder, inner, LeaseScope::subtree), LeaseScope::renamed_files);
   EXPECT_EQ(acquire_lease(holder, top, LeaseScope::subtree), LeaseScope::files);
   EXPECT_EQ(acquire_lease(holder, outer, LeaseScope::subtree), LeaseScope::files);
   EXPECT_EQ(acquire_lease(holder, other, LeaseScope::subtree), LeaseScope::subtree);
@@ -143,8 +143,8 @@ TEST_F(LeaseTest, OnlyASoleWriterMayLeaseWhatItHasRecalled) {
   EXPECT_EQ(acquire_lease(root, inner, LeaseScope::subtree), LeaseScope::subtree);
   EXPECT_OUTCOME(retry, run_mutation(holder, Create{{inner, "second"}, S_IFREG}));
   release_lease(root, inner);
-  EXPECT_EQ(acquire_lease(root, inner, LeaseScope::subtree), LeaseScope::binding);
-  EXPECT_EQ(acquire_lease(holder, inner, LeaseScope::subtree), LeaseScope::binding);
+  EXPECT_EQ(acquire_lease(root, inner, LeaseScope::subtree), LeaseScope::renamed_files);
+  EXPECT_EQ(acquire_lease(holder, inner, LeaseScope::subtree), LeaseScope::renamed_files);
 }
 
 TEST_F(LeaseTest, AContendedDirectoryIsRecalledEverMoreRarely) {

@@ -257,7 +257,7 @@ TEST(CommandTest, RolesLimitOperations) {
 TEST(CommandTest, ValidationRefusesMalformedOperations) {
   const Operation operations[] = {
       Create{.mode = 0644},
-      Create{.mode = S_IFDIR, .lease_scope = LeaseScope{7}},
+      Create{.mode = S_IFDIR, .lease_scope = LeaseScope{8}},
       operation::Rename{.mode = operation::RenameMode{3}},
       operation::SetLock{.lock = {.begin = 5, .end = 5}},
       operation::CreateSnapshot{"a/b"},

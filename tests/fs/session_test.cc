@@ -256,7 +256,7 @@ TEST_F(SessionTest, LeaseOnFilesBlocksOnlyOtherSessions) {
   EXPECT_OUTCOME(retry, run_mutation(operation::Unlink{{directory, "own"}}));
   apply_commands({ExpireLeases{client.session, 0}});
   EXPECT_EQ(run_mutation(client, RenewSession())->lease_epoch, 2U);
-  EXPECT_EQ(acquire_lease(client, LeaseScope::files), LeaseScope::binding);
+  EXPECT_EQ(acquire_lease(client, LeaseScope::files), LeaseScope::renamed_files);
   EXPECT_OUTCOME(success, run_mutation(operation::Unlink{{directory, "own"}}));
   EXPECT_OUTCOME(success,
                  run_mutation(client, operation::RemoveDirectory{locate_path("directory")}));

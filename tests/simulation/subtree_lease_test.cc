@@ -104,7 +104,7 @@ TEST_F(SubtreeLeaseTest, ABindingInAChangingDirectoryStaysLeasedAndDelaysNoWrite
               3 * free_time);
   }
   EXPECT_TRUE(reader->find_cached_entry({}, builds, "top"));
-  EXPECT_TRUE(reader->find_changing_directory(builds));
+  EXPECT_TRUE(reader->find_only_permissions(builds));
 }
 
 TEST_F(SubtreeLeaseTest, TwoWritersInOneDirectoryTakeFewLeases) {

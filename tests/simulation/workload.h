@@ -63,6 +63,8 @@ std::unique_ptr<Workload> create_file_workload();
 std::unique_ptr<Workload> create_overwrite_workload();
 // Names and attributes that are answered under leases: P3 and P4.
 std::unique_ptr<Workload> create_lease_workload();
+// Opens and reads of files that were renamed into changing directories: P3.
+std::unique_ptr<Workload> create_renamed_file_workload();
 // The calls that the kernel answers from the sizes and pages of open files: P3 and P4.
 std::unique_ptr<Workload> create_open_file_workload();
 // The entries and attributes that the kernel of a lagging mount caches: P4. Unless the run

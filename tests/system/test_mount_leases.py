@@ -118,3 +118,37 @@ def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusiv
     first.chmod(0o700)
     with switch_user(1000), expect_errno(errno.EACCES):
         os.open(second / "file-4", os.O_RDONLY)
+
+
+@in_both_modes
+def test_renamed_files_are_read_without_a_commit_and_stay_current(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    writer, reader = (mount / "cache" for mount in mount_two_masters(cluster, *options))
+    writer.mkdir()
+
+    def publish_and_read() -> None:
+        for index in range(FILE_COUNT):
+            (writer / "temporary").write_text(str(index))
+            (writer / "temporary").rename(writer / "entry")
+            assert (reader / "entry").read_text() == str(index)
+
+    publish_and_read()
+    # The writer takes three commits for each file.
+    assert count_requests(cluster, "mutations_total", publish_and_read) < 3.5 * FILE_COUNT
+    for directory in (reader, writer):
+        with (
+            (directory / "entry").open("ab", buffering=0) as output,
+            (reader / "entry").open("rb", buffering=0) as file,
+            open("/dev/null", "wb") as sink,
+        ):
+            expected = file.read() + b" and more"
+            (writer / "entry").unlink()
+            assert os.fstat(file.fileno()).st_nlink == 0
+            output.write(b" and more")
+            assert os.pread(file.fileno(), 100, 0) == expected
+            assert os.sendfile(sink.fileno(), file.fileno(), 0, 100) == len(expected)
+        publish_and_read()
+    (writer / "entry").chmod(0o600)
+    with switch_user(1000), expect_errno(errno.EACCES):
+        (reader / "entry").read_text()

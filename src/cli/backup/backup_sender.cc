@@ -159,6 +159,7 @@ class BackupSender {
       selection.symlink_target =
           QFS_CO_TRY(co_await query_target(query::ReadSymlink{{file.inode}}));
     }
+    selection.attributes.was_renamed = false;  // The stream's format does not have it.
     records.emplace_back(std::move(selection));
     co_return {};
   }

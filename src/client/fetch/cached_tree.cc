@@ -44,6 +44,16 @@ std::optional<Attributes> CachedTree::find_leased_file(const Caller& caller, Ino
                            : std::nullopt;
 }
 
+std::optional<Attributes> CachedTree::find_permissions(const Caller& caller, InodeId inode,
+                                                       uint32_t access_mask) {
+  if (auto file = find_attributes(caller, inode, access_mask)) return file;
+  LeaseManager* leases = find_usable_leases();
+  if (leases == nullptr) return std::nullopt;
+  const auto file = leases->find_renamed_file(caller, CallerDetail::partial, inode, access_mask);
+  if (file) return file->attributes;
+  return leases->find_permissions(caller, CallerDetail::partial, inode, access_mask);
+}
+
 Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location location) {
   const Access access = begin_access(caller, CallerDetail::complete);
   const auto& [parent, name] = location;
@@ -63,6 +73,13 @@ Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location locati
   }
   if (entry) co_return std::move(*entry);
 
+  if (!may_fetch(parent) && get_coverage(parent) >= LeaseScope::renamed_files) {
+    query::GetAttributes lookup{location};
+    attachments_.prepare_lookup(lookup);
+    const Attributes file = QFS_CO_TRY(co_await query_attributes(caller, std::move(lookup)));
+    attachments_.record_answer(location, file);
+    co_return file;
+  }
   const uint32_t max_data_size =
       is_plain_name(name) ? prefetcher_.record_lookup_miss(parent, name) : 0;
   co_return co_await query_attributes(caller, {std::move(location), F_OK, max_data_size});
@@ -114,6 +131,7 @@ Task<> CachedTree::prepare_read(const Attributes& file, bool may_wait) {
   if (may_wait && prefetcher_.is_arriving(file.inode)) {
     co_await prefetcher_.wait_for_arrival(file.inode);
   }
+  if (cache_.find_renamed_file(file.inode)) attachments_.record_read();
   prefetcher_.record_read(file);
 }
 
@@ -203,7 +221,8 @@ Task<Result<Attributes>> CachedTree::query_attributes(const Caller& caller,
   auto response =
       co_await send_and_store({.caller = caller,
                                .query = lookup,
-                               .includes_inodes = is_lookup && may_fetch(lookup.location.base)});
+                               .includes_inodes = lookup.max_data_size > 0 ||
+                                                  (is_lookup && may_fetch(lookup.location.base))});
   if (response && is_lookup) prefetcher_.record_lookup_answer(response->inodes);
   auto answer = take_answer<Attributes>(std::move(response));
   if (LeaseManager* leases = lease_source_.get_leases(0)) {
@@ -231,6 +250,9 @@ Task<Result<QueryResponse>> CachedTree::send_and_store(QueryRequest request) {
     const auto* file = std::get_if<Attributes>(answer);
     if (location && (file != nullptr || response.answer.has_error(ErrorCode::not_found))) {
       leases.record_attributes(*location, file, {version, response.txid});
+    }
+    if (location && file != nullptr && !view_.is_caching()) {
+      leases.record_renamed_file(*location, *file, {version, response.txid});
     }
     if (!view_.is_caching()) cache_.add_details(inodes);
   }

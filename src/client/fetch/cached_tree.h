@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/fetch/attachment_policy.h"
 #include "client/fetch/prefetcher.h"
 #include "client/session/lease_manager.h"
 
@@ -29,6 +30,8 @@ class CachedTree final : private Prefetcher::Source {
   std::optional<Attributes> find_attributes(const Caller& caller, InodeId inode,
                                             uint32_t access_mask);
   std::optional<Attributes> find_leased_file(const Caller& caller, InodeId inode,
+                                             uint32_t access_mask);
+  std::optional<Attributes> find_permissions(const Caller& caller, InodeId inode,
                                              uint32_t access_mask);
 
   Task<Result<Attributes>> look_up_name(Caller caller, Location location);
@@ -87,6 +90,7 @@ class CachedTree final : private Prefetcher::Source {
   FileReader& reader_;
   LeaseSource& lease_source_;
   Prefetcher prefetcher_;
+  AttachmentPolicy attachments_;
 };
 
 }  // namespace quorumfs::client

@@ -196,6 +196,7 @@ bool FileLeaseTable::may_end_coverage(const Operation& change) const {
   return std::holds_alternative<operation::Rename>(change) ||
          std::holds_alternative<operation::Link>(change) ||
          std::holds_alternative<operation::Unlink>(change) ||
+         std::holds_alternative<operation::RemoveDirectory>(change) ||
          std::holds_alternative<operation::InstallFile>(change) ||
          std::holds_alternative<operation::RemoveTree>(change);
 }
@@ -207,7 +208,7 @@ Task<Status> FileLeaseTable::prepare_change(const Operation& change) {
   InodeCache& inodes = view_.get_cache();
   std::vector<Task<Status>> requests;
   for (const InodeId file : std::vector(unproven_files_.begin(), unproven_files_.end())) {
-    if (inodes.find_covered_file(file) != nullptr) {
+    if (inodes.find_covered_file(file) != nullptr || inodes.find_renamed_file(file)) {
       unproven_files_.erase(file);
       inodes.watch_coverage(file);
       continue;

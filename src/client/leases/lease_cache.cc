@@ -80,10 +80,23 @@ std::optional<Attributes> LeaseCache::find_permissions(const Reader& reader, Ino
   return *permissions;
 }
 
+std::optional<FileVersion> LeaseCache::find_renamed_file(const Reader& reader, InodeId inode,
+                                                         uint32_t access_mask) {
+  const auto file = is_closed_ ? std::nullopt : inodes_.find_renamed_file(inode);
+  if (!file || !inodes_.is_access_granted(reader.caller, file->version.attributes, access_mask,
+                                          reader.detail)) {
+    return std::nullopt;
+  }
+  record_use(file->directory);
+  return file->version;
+}
+
 LeaseScope LeaseCache::get_coverage(InodeId directory) {
   const LeasedDirectory* leased = inodes_.find_leased_directory(directory);
   if (leased == nullptr) {
-    return trusted_leases_.contains(directory) ? LeaseScope::binding : LeaseScope::none;
+    const TrustedLease* lease = find_trusted_lease(directory);
+    if (lease == nullptr) return LeaseScope::none;
+    return lease->covers_renamed_files ? LeaseScope::renamed_files : LeaseScope::binding;
   }
   if (leased->reach > kFilesReach) return LeaseScope::subtree;
   return leased->reach == kFilesReach ? LeaseScope::files : LeaseScope::directory;

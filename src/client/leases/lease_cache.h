@@ -48,10 +48,17 @@ class LeaseCache {
   std::optional<Attributes> find_permissions(const Reader& reader, InodeId directory,
                                              uint32_t access_mask);
 
+  // Returns a version of `inode` whose size, data and permissions are current. The file may have
+  // been unlinked since.
+  std::optional<FileVersion> find_renamed_file(const Reader& reader, InodeId inode,
+                                               uint32_t access_mask);
+
   // Each stores the part of an answer that is covered. `file` is null if the name is absent.
   uint64_t get_version() const { return version_; }
   void record_attributes(const Location& location, const Attributes* file, AnswerOrigin origin);
   void record_inodes(std::span<const FetchedInode> inodes, AnswerOrigin origin);
+  // Only for a strict client, since no view can show such a version.
+  void record_renamed_file(const Location& location, const Attributes& file, AnswerOrigin origin);
 
   // Returns the widest scope that covers `directory`, by its own lease or by one above it.
   LeaseScope get_coverage(InodeId directory);
@@ -102,6 +109,7 @@ class LeaseCache {
   // A grant that no own mutation has put in doubt.
   struct TrustedLease {
     Reach reach = 0;
+    bool covers_renamed_files = false;
     Txid txid = 0;
     Attributes attributes;  // Only the permissions stay current.
     Location binding;       // The path is empty if the name is not known.
@@ -136,6 +144,8 @@ class LeaseCache {
   void distrust_all_leases();
   bool adopt_epoch(uint64_t epoch);
   Slot& get_slot(InodeId base, std::string_view name = {});
+  // For the mutations that may affect any renamed file in `directory`.
+  Slot& get_renamed_files_slot(InodeId directory) { return get_slot(directory, "/"); }
 
   InodeCache& inodes_;
   bool is_closed_ = false;

@@ -24,6 +24,18 @@ void LeaseCache::record_attributes(const Location& location, const Attributes* f
   if (file != nullptr && S_ISDIR(file->mode)) record_directory(*file, origin);
 }
 
+void LeaseCache::record_renamed_file(const Location& location, const Attributes& file,
+                                     AnswerOrigin origin) {
+  if (!file.was_renamed || file.link_count != 1 || !is_plain_name(location.path)) return;
+  const TrustedLease* lease = find_trusted_lease(location.base);
+  if (lease != nullptr && lease->covers_renamed_files && lease->txid <= origin.txid &&
+      get_coverage(location.base) < LeaseScope::files &&
+      get_renamed_files_slot(location.base).is_unchanged_since(origin.version) &&
+      get_slot(file.inode).is_unchanged_since(origin.version)) {
+    inodes_.add_renamed_file({location.base, {origin.txid, file}});
+  }
+}
+
 // A directory precedes its children, so it is covered by the time that its own entries follow.
 void LeaseCache::record_inodes(std::span<const FetchedInode> inodes, AnswerOrigin origin) {
   if (trusted_leases_.empty()) return;

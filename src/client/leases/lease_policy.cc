@@ -26,7 +26,7 @@ constexpr Duration kMinBackoff = 125ms;
 constexpr uint32_t kMaxBackoffExponent = 7;
 
 // A recall delays another client's mutation, which a lease with fewer uses has not made up for.
-// Only bindings are requested while more than a burst of such recalls has arrived beyond one for
+// No lease on names is requested while more than a burst of such recalls has arrived beyond one for
 // each interval.
 constexpr uint64_t kMinWorthwhileUseCount = 32;
 constexpr Duration kSustainedRecallInterval = 250ms;
@@ -71,6 +71,10 @@ LeaseScope LeasePolicy::record_attribute_miss(const Attributes& directory, Monot
 
 LeaseScope LeasePolicy::record_file_miss(InodeId directory, MonotonicTime now) {
   return record_miss(directory, LeaseScope::files, now, kMaxFileMissInterval);
+}
+
+LeaseScope LeasePolicy::record_renamed_file_miss(InodeId directory, MonotonicTime now) {
+  return record_miss(directory, LeaseScope::renamed_files, now, kMaxMissInterval);
 }
 
 LeaseScope LeasePolicy::record_listing(InodeId directory, MonotonicTime now) {
@@ -131,7 +135,7 @@ bool LeasePolicy::is_own_txid(Txid txid) const {
 
 bool LeasePolicy::may_request(InodeId directory, LeaseScope scope, MonotonicTime now) {
   return now >= get_candidate(directory).get_demand(scope).earliest_request_time &&
-         (scope == LeaseScope::binding || is_within_recall_budget(now));
+         (scope < LeaseScope::directory || is_within_recall_budget(now));
 }
 
 bool LeasePolicy::is_within_recall_budget(MonotonicTime now) const {

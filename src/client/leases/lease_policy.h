@@ -17,6 +17,8 @@ class LeasePolicy {
   LeaseScope record_attribute_miss(const Attributes& directory, MonotonicTime now);
   // The lookup of a file or of an absent name in it:
   LeaseScope record_file_miss(InodeId directory, MonotonicTime now);
+  // The read of a renamed file in it:
+  LeaseScope record_renamed_file_miss(InodeId directory, MonotonicTime now);
   // Its listing, which also makes lookups of its entries likely:
   LeaseScope record_listing(InodeId directory, MonotonicTime now);
 

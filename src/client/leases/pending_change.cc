@@ -32,6 +32,7 @@ bool has_changed_name(const Operation& change, const Location& location,
 PendingChange::PendingChange(LeaseCache& cache, const MutateRequest& request)
     : cache_(cache), request_(request), start_version_(cache.version_) {
   std::visit([this](const auto& change) { begin_change(change); }, request.operation);
+  std::visit([this](const auto& change) { hold_renamed_files(change); }, request.operation);
 }
 
 PendingChange::~PendingChange() {
@@ -79,6 +80,30 @@ void PendingChange::begin_change(const T& change) {
                        !kIsOneOf<T, operation::AcquireLease, operation::SetQuota>) {
     hold_everything();
   }
+}
+
+// Removing a file, or renaming it in its directory, changes nothing that is covered of it.
+template <typename T>
+void PendingChange::hold_renamed_files(const T& change) {
+  if constexpr (std::same_as<T, operation::Create>) {
+    if (!change.is_exclusive) hold_renamed_file(change.location);
+  } else if constexpr (std::same_as<T, operation::Link>) {
+    hold_renamed_file(change.source);
+  } else if constexpr (std::same_as<T, operation::Rename>) {
+    if (change.source.base == change.destination.base) return;
+    hold_renamed_file(change.source);
+    if (change.mode == operation::RenameMode::exchange) hold_renamed_file(change.destination);
+  } else if constexpr (!kIsOneOf<T, operation::Unlink, operation::RemoveDirectory,
+                                 operation::InstallFile>) {
+    for (const Location* location : locations_) hold_renamed_file(*location);
+  }
+}
+
+// The slot of an inode is already held. A name may refer to any file in its directory.
+void PendingChange::hold_renamed_file(const Location& location) {
+  if (location.path.empty()) return cache_.inodes_.uncover_renamed_file(location.base);
+  hold_slot(cache_.get_renamed_files_slot(location.base));
+  cache_.inodes_.uncover_renamed_files(location.base);
 }
 
 void PendingChange::hold_location(const Location& location) {
@@ -232,6 +257,7 @@ void PendingChange::record_grant(const Location& location, const MutationResult&
   // Without its name, an own rename or removal of the directory would go unnoticed.
   if (!lease.binding.path.empty() || directory == kRootInode) {
     lease.reach = std::max(lease.reach, to_reach(result.lease_scope));
+    lease.covers_renamed_files |= result.lease_scope >= LeaseScope::renamed_files;
   }
   cache_.store_directory(*result.attributes, nullptr, {start_version_, result.txid},
                          result.was_created);

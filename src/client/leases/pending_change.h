@@ -19,8 +19,11 @@ class PendingChange {
 
   template <typename T>
   void begin_change(const T& change);
+  template <typename T>
+  void hold_renamed_files(const T& change);
   void hold_location(const Location& location);
   void hold_and_uncover(const Location& location);
+  void hold_renamed_file(const Location& location);
   void hold_everything();
   void hold_slot(Slot& slot);
 

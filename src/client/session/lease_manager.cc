@@ -48,11 +48,18 @@ std::optional<Attributes> LeaseManager::find_permissions(const Caller& caller, C
   return file && confirm_lease_use() ? file : std::nullopt;
 }
 
+std::optional<FileVersion> LeaseManager::find_renamed_file(const Caller& caller,
+                                                           CallerDetail detail, InodeId inode,
+                                                           uint32_t access_mask) {
+  const auto file = cache_.find_renamed_file(make_reader(caller, detail), inode, access_mask);
+  return file && confirm_lease_use() ? file : std::nullopt;
+}
+
 // A directory that is covered changes only by own mutations in flight.
 std::optional<Attributes> LeaseManager::find_changing_directory(InodeId directory) {
   const LeaseScope scope = cache_.get_coverage(directory);
   if (scope == LeaseScope::none) return std::nullopt;
-  const bool is_changing = scope == LeaseScope::binding
+  const bool is_changing = scope < LeaseScope::directory
                                ? policy_.is_changing(directory, runtime_.get_time())
                                : cache_.has_pending_entries(directory);
   return is_changing ? find_permissions({}, CallerDetail::partial, directory, F_OK) : std::nullopt;
@@ -84,9 +91,13 @@ void LeaseManager::record_lookup(const Caller& caller, const Location& location,
   }
 }
 
-void LeaseManager::record_read_miss(const Caller& caller, InodeId file) {
-  const InodeId parent = policy_.find_parent(file);
-  if (parent != InodeId{}) record_file_miss(caller, parent);
+void LeaseManager::record_read_miss(const Caller& caller, const Attributes& file) {
+  const InodeId parent = policy_.find_parent(file.inode);
+  if (parent == InodeId{}) return;
+  record_file_miss(caller, parent);
+  if (!file.was_renamed) return;
+  request_lease(caller, {parent}, parent,
+                policy_.record_renamed_file_miss(parent, runtime_.get_time()));
 }
 
 void LeaseManager::record_file_miss(const Caller& caller, InodeId directory) {

@@ -26,8 +26,10 @@ class LeaseManager {
                                       uint32_t access_mask);
   std::optional<Attributes> find_permissions(const Caller& caller, CallerDetail detail,
                                              InodeId directory, uint32_t access_mask);
+  std::optional<FileVersion> find_renamed_file(const Caller& caller, CallerDetail detail,
+                                               InodeId inode, uint32_t access_mask);
 
-  // See Client.
+  // Returns the permissions of a directory whose other attributes keep changing.
   std::optional<Attributes> find_changing_directory(InodeId directory);
 
   // Records that a node had to answer a GetAttributes of `location`.
@@ -35,7 +37,7 @@ class LeaseManager {
                    const Result<Attributes>& answer);
 
   // The same for a read of `file`, and for anything about a file in `directory`.
-  void record_read_miss(const Caller& caller, InodeId file);
+  void record_read_miss(const Caller& caller, const Attributes& file);
   void record_file_miss(const Caller& caller, InodeId directory);
 
   LeaseCache& get_cache() { return cache_; }

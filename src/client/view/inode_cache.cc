@@ -189,6 +189,7 @@ InodeCache::Entry& InodeCache::add_version(const Attributes& attributes) {
     take_directory_names(entry);
     entry.is_watched = false;
     if (!entry.leased_directory) reset_covering_entry(entry);
+    reset_covering_directory(entry);
   }
   return entry;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
@@ -10,6 +11,7 @@
 #include "base/notifier.h"
 #include "base/sharded_map.h"
 #include "client/view/directory_names.h"
+#include "client/view/external_cache.h"
 #include "client/view/inode_usage.h"
 #include "client/view/leased_directory.h"
 #include "protocol/acl.h"
@@ -84,6 +86,17 @@ class InodeCache {
   void set_name_absent(const Location& location);
   void set_name_unknown(const Location& location);
 
+  // What LeaseScope::renamed_files covers, through no name. That ends with the directory's own
+  // lease, and when the cache gets another version of the file.
+  struct RenamedFile {
+    InodeId directory{};
+    FileVersion version;  // It was linked at that txid.
+  };
+  std::optional<RenamedFile> find_renamed_file(InodeId file);
+  void add_renamed_file(const RenamedFile& file);
+  void uncover_renamed_file(InodeId file);
+  void uncover_renamed_files(InodeId directory);
+
   // Holds that version of a leased directory, so that details can be added to it.
   void add_current_version(const Attributes& attributes);
 
@@ -137,13 +150,17 @@ class InodeCache {
   };
 
   struct Entry : AutoUnlinkHook, CachedInode {
-    bool is_leased() const { return covering_entry || leased_directory; }
+    bool is_leased() const {
+      return covering_entry || leased_directory || covering_directory != InodeId{};
+    }
 
     bool is_coverage_watched = false;
     std::unique_ptr<Details> details;
     uint64_t details_size = 0;
     std::unique_ptr<Location> covering_entry;  // A leased name that refers to this inode.
     std::unique_ptr<LeasedDirectory> leased_directory;
+    InodeId covering_directory{};  // Both are those of a RenamedFile.
+    Txid linked_txid = 0;
   };
 
   Entry* find_entry(InodeId inode);
@@ -163,6 +180,8 @@ class InodeCache {
   void set_covering_entry(InodeId inode, const Location& location);
   void unlink_child(InodeId child, std::vector<InodeId>& uncovered);
   void reset_covering_entry(Entry& entry);
+  void reset_covering_directory(Entry& entry);
+  void report_uncovered_file(Entry& entry);
   void clear_leased_names(LeasedDirectory& directory, std::vector<InodeId>& uncovered);
   void remove_leased_directory(Entry& entry, std::vector<InodeId>& uncovered);
   void remove_coverage(Entry& entry);
@@ -173,6 +192,7 @@ class InodeCache {
   const std::function<void(InodeId)> on_eviction_;
   ShardedMap<absl::node_hash_map<InodeId, Entry>> entries_;
   AutoUnlinkList<Entry> eviction_order_;
+  absl::btree_set<std::pair<InodeId, InodeId>> renamed_files_;  // Each after its directory.
   std::vector<InodeId> uncovered_files_;
   uint64_t size_ = 0;
   bool is_root_allowed_ = false;

@@ -55,6 +55,7 @@ void InodeCache::link_leased_directory(InodeId directory, const Location& coveri
 }
 
 void InodeCache::end_own_lease(InodeId directory) {
+  uncover_renamed_files(directory);
   LeasedDirectory* leased = find_leased_directory(directory);
   if (leased == nullptr) return;
   leased->own_reach = 0;
@@ -70,6 +71,35 @@ void InodeCache::set_leased_file(const Location& location, const Attributes& att
   add_version(attributes);
   set_covering_entry(attributes.inode, location);
   evict_entries();
+}
+
+std::optional<InodeCache::RenamedFile> InodeCache::find_renamed_file(InodeId file) {
+  const Entry* entry = renamed_files_.empty() ? nullptr : find_entry(file);
+  if (entry == nullptr || entry->covering_directory == InodeId{}) return std::nullopt;
+  return RenamedFile{entry->covering_directory, {entry->linked_txid, entry->attributes}};
+}
+
+void InodeCache::add_renamed_file(const RenamedFile& file) {
+  Entry& entry = add_version(file.version.attributes);
+  if (entry.covering_directory != file.directory) {
+    reset_covering_directory(entry);
+    entry.covering_directory = file.directory;
+    renamed_files_.emplace(file.directory, entry.attributes.inode);
+  }
+  entry.linked_txid = std::max(entry.linked_txid, file.version.txid);
+  evict_entries();
+}
+
+void InodeCache::uncover_renamed_file(InodeId file) {
+  if (Entry* entry = entries_.find(file)) reset_covering_directory(*entry);
+}
+
+void InodeCache::uncover_renamed_files(InodeId directory) {
+  while (true) {
+    const auto file = renamed_files_.lower_bound({directory, InodeId{}});
+    if (file == renamed_files_.end() || file->first != directory) return;
+    reset_covering_directory(entries_.at(file->second));
+  }
 }
 
 void InodeCache::add_current_version(const Attributes& attributes) {
@@ -132,6 +162,17 @@ void InodeCache::unlink_child(InodeId child, std::vector<InodeId>& uncovered) {
 
 void InodeCache::reset_covering_entry(Entry& entry) {
   entry.covering_entry.reset();
+  report_uncovered_file(entry);
+}
+
+void InodeCache::reset_covering_directory(Entry& entry) {
+  if (entry.covering_directory == InodeId{}) return;
+  renamed_files_.erase({std::exchange(entry.covering_directory, {}), entry.attributes.inode});
+  entry.linked_txid = 0;
+  report_uncovered_file(entry);
+}
+
+void InodeCache::report_uncovered_file(Entry& entry) {
   if (std::exchange(entry.is_coverage_watched, false)) {
     uncovered_files_.push_back(entry.attributes.inode);
   }
@@ -154,6 +195,7 @@ void InodeCache::remove_leased_directory(Entry& entry, std::vector<InodeId>& unc
 
 void InodeCache::remove_coverage(Entry& entry) {
   reset_covering_entry(entry);
+  reset_covering_directory(entry);
   if (!entry.leased_directory) return;
   std::vector<InodeId> uncovered;
   remove_leased_directory(entry, uncovered);

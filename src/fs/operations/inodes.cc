@@ -44,11 +44,21 @@ void note_file_change(Transaction& transaction, const Inode& file) {
   if (file.link_count == 1) transaction.add_change({NotedChangeKind::file, file.get_parent()});
 }
 
+void note_renamed_file_change(Transaction& transaction, const Inode& file) {
+  if (file.was_renamed && file.link_count <= 1) {
+    transaction.add_change({NotedChangeKind::renamed_file, file.get_parent()});
+  }
+}
+
 // An access ACL can change while the Permissions stay equal.
+bool may_change_access(const Inode& previous, const Inode& inode) {
+  return inode.has_access_acl || inode.get_permissions() != previous.get_permissions();
+}
+
 void note_directory_change(Transaction& transaction, const Inode& previous,
                            const Inode& directory) {
   transaction.add_change({NotedChangeKind::directory, directory.id});
-  if (directory.has_access_acl || directory.get_permissions() != previous.get_permissions()) {
+  if (may_change_access(previous, directory)) {
     transaction.add_change({NotedChangeKind::binding, directory.id});
   }
 }
@@ -155,6 +165,7 @@ Status create_root_directory(Transaction& transaction) {
 Status add_link(Transaction& transaction, const ResolvedName& name, Inode& inode) {
   if (inode.link_count >= kMaxLinkCount) return ErrorCode::too_many_links;
   const Link link = QFS_TRY(insert_entry(transaction, name, inode));
+  note_renamed_file_change(transaction, inode);
   if (inode.link_count == 0) {
     inode.primary_link = link;
     QFS_TRY(charge_directory(transaction, link.directory, get_own_totals(inode)));
@@ -206,6 +217,8 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
     transaction.add_change({NotedChangeKind::binding, inode.id});
     transaction.add_change({NotedChangeKind::position, inode.id});
   }
+  if (link.directory != old_link.directory) note_renamed_file_change(transaction, inode);
+  inode.was_renamed = inode.is_regular() && transaction.has_semantics(2);
   if (old_link == inode.primary_link) {
     QFS_TRY(change_primary_link(transaction, inode, link));
   } else {
@@ -219,6 +232,10 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
 Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
   store_changed_inode(transaction, inode);
   if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link, inode.id);
+  if (inode.content_version != previous.content_version || inode.size != previous.size ||
+      may_change_access(previous, inode)) {
+    note_renamed_file_change(transaction, inode);
+  }
   if (inode.is_orphan()) return {};
   if (inode.is_directory()) {
     note_directory_change(transaction, previous, inode);

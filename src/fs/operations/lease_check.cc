@@ -24,6 +24,8 @@ LeaseScope get_first_conflicting_scope(NotedChangeKind kind) {
   switch (kind) {
     case NotedChangeKind::file:
       return LeaseScope::files;
+    case NotedChangeKind::renamed_file:
+      return LeaseScope::renamed_files;
     case NotedChangeKind::directory:
       return LeaseScope::directory;
     case NotedChangeKind::binding:
@@ -42,10 +44,16 @@ Result<LeaseGroupList> list_covering_leases(Transaction& transaction, const Note
   if (first_scope == LeaseScope::none) return groups;
   if (first_scope == LeaseScope::binding) groups.push_back({change.inode, first_scope});
   LeaseSummary summary = transaction.read_lease_summary(change.inode);
-  for (const LeaseScope scope : {LeaseScope::directory, LeaseScope::files}) {
+  for (const LeaseScope scope :
+       {LeaseScope::renamed_files, LeaseScope::directory, LeaseScope::files}) {
     if (scope >= first_scope && summary.get_holders(scope).count != 0) {
       groups.push_back({change.inode, scope});
     }
+  }
+  // Leases further up cover no orphan, and the change of a linked file has a second note for them.
+  if (change.kind == NotedChangeKind::renamed_file) {
+    if (summary.subtree.count != 0) groups.push_back({change.inode, LeaseScope::subtree});
+    return groups;
   }
   for (const InodeId root : QFS_TRY(read_ancestry(transaction, change.inode)).leased_subtrees) {
     groups.push_back({root, LeaseScope::subtree});

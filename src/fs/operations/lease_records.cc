@@ -33,7 +33,7 @@ void count_lease(Transaction& transaction, const Lease& lease, int change, bool 
     if (is_recalled && !holder->is_revoking_leases()) holder->overdue_renewal_count = 0;
     transaction.put_session(lease.session, *holder);
   }
-  if (lease.scope >= LeaseScope::directory) {
+  if (lease.scope >= LeaseScope::renamed_files) {
     LeaseSummary summary = transaction.read_lease_summary(lease.inode);
     LeaseHolders& holders = summary.get_holders(lease.scope);
     holders.count += change;

@@ -5,7 +5,7 @@ namespace {
 
 // For each of kDirectoryLeaseScopes. A directory is needed again at once by every path through it,
 // while the recall of a subtree delays every writer below it.
-constexpr Duration kMinSuspensions[] = {100ms, 100ms, 400ms, 3s};
+constexpr Duration kMinSuspensions[] = {100ms, 100ms, 100ms, 400ms, 3s};
 constexpr Duration kMaxSuspension = 100s;
 // A suspension is this many times as long as the last, if it starts within that time after its end.
 // So new holders cannot starve a writer, however rarely that repeats its mutation.

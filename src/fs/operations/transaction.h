@@ -19,12 +19,13 @@ struct DecodedRecords {
 
 // What a command has changed, as far as a lease can depend on it.
 enum class NotedChangeKind : uint8_t {
-  file,       // The attributes or data of a file with one link, in the given directory.
-  directory,  // Its attributes or names.
-  binding,    // The parent, name or permissions of a directory.
-  removal,    // Of a directory.
-  contents,   // The size or data of a file.
-  position,   // The parent or name of a directory.
+  file,          // The attributes or data of a file with one link, in the given directory.
+  renamed_file,  // What LeaseScope::renamed_files covers in the given directory, which may be gone.
+  directory,     // Its attributes or names.
+  binding,       // The parent, name or permissions of a directory.
+  removal,       // Of a directory.
+  contents,      // The size or data of a file.
+  position,      // The parent or name of a directory.
 };
 
 struct NotedChange {

@@ -226,7 +226,10 @@ std::vector<FetchedInode> fetch_lookup_inodes(Reader& reader, const Caller& call
   if (is_plain_name(lookup.location.path) && (answer || answer.has_error(ErrorCode::not_found))) {
     fetcher.add_bucket(lookup.location.base, lookup.location.path);
   }
-  if (answer) fetcher.add_file(std::get<Attributes>(*answer).inode, lookup.max_data_size > 0);
+  if (answer) {
+    const InodeId file = std::get<Attributes>(*answer).inode;
+    fetcher.add_file(file, lookup.max_data_size > 0 && file != lookup.cached_file);
+  }
   return fetcher.take_inodes();
 }
 

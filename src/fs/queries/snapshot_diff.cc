@@ -321,6 +321,7 @@ class PageBuilder {
     attributes.link_count = file.target.attributes.link_count;
     attributes.change_time = file.target.attributes.change_time;
     attributes.move_count = file.target.attributes.move_count;
+    attributes.was_renamed = file.target.attributes.was_renamed;
     if (attributes != file.target.attributes) co_return true;
     if (file.base.content_version != file.target.content_version) co_return true;
     const Key prefix = make_key(file.inode, InodePart::xattr);

@@ -43,7 +43,8 @@ Attributes Inode::get_attributes() const {
           .has_xattrs = xattr_bytes != 0,
           .has_access_acl = has_access_acl,
           .has_default_acl = has_default_acl,
-          .move_count = move_count};
+          .move_count = move_count,
+          .was_renamed = was_renamed};
 }
 
 Txid Inode::get_revocation_txid(uint32_t access_mask) const {

@@ -113,12 +113,17 @@ struct LeaseHolders {
 // The leases on one directory, void ones included, so that most mutations need not read their
 // records. Leases on its binding are not counted, since few mutations conflict with those.
 struct LeaseSummary {
+  LeaseHolders renamed_files;
   LeaseHolders directory;
   LeaseHolders files;
   LeaseHolders subtree;
 
-  bool is_empty() const { return directory.count == 0 && files.count == 0 && subtree.count == 0; }
+  bool is_empty() const {
+    return renamed_files.count == 0 && directory.count == 0 && files.count == 0 &&
+           subtree.count == 0;
+  }
   LeaseHolders& get_holders(LeaseScope scope) {
+    if (scope == LeaseScope::renamed_files) return renamed_files;
     if (scope == LeaseScope::directory) return directory;
     return scope == LeaseScope::files ? files : subtree;
   }
@@ -159,7 +164,8 @@ struct Inode {
   // the credentials that do not allow root. See check_open_access.
   Txid read_revocation_txid = 0;
   Txid write_revocation_txid = 0;
-  uint32_t move_count = 0;  // See Attributes.
+  uint32_t move_count = 0;  // See Attributes for both.
+  bool was_renamed = false;
 
   bool is_directory() const { return directory.has_value(); }
   bool is_regular() const { return S_ISREG(mode); }

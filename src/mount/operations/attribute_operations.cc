@@ -41,10 +41,16 @@ Task<Result<MutationResult>> confirm_size(client::Client& client, client::FileHa
 
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
-  if (const auto directory = co_await find_checked_permissions(request)) {
-    co_return make_attribute_reply(request, *directory);
-  }
   CacheOwner& cache = request.mount.cache;
+  const auto record_size = [&](Attributes& file) {
+    if (!node.is_live() || !S_ISREG(file.mode)) return;
+    file.size = cache.record_size_reply(request.upcall, request.upcall.node_id, file.size,
+                                        /*returns_entry=*/false);
+  };
+  if (auto file = co_await find_checked_permissions(request)) {
+    record_size(*file);
+    co_return make_attribute_reply(request, *file);
+  }
   MetadataGrants* grants = info.fh == 0 ? request.find_grants() : nullptr;
   if (grants != nullptr && !grants->get_barriers().allows_attributes(node.inode)) {
     QFS_CO_TRY(co_await grants->get_barriers().pass_barrier(request.activity, node.inode));
@@ -57,10 +63,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   if (S_ISDIR(result->mode) && request.mount.kernel_checks_permissions) {
     QFS_CO_TRY(co_await detect_working_directory(request));
   }
-  if (node.is_live() && S_ISREG(result->mode)) {
-    result->size = cache.record_size_reply(request.upcall, request.upcall.node_id, result->size,
-                                           /*returns_entry=*/false);
-  }
+  record_size(*result);
   fuse_attr_out reply = make_attribute_reply(
       request, node.is_snapshot_list() ? make_snapshot_list_attributes(*result) : *result);
   if (grants != nullptr && grants->grant_attributes(request.upcall, *result)) {

@@ -27,10 +27,8 @@ struct Request {
   // Returns true if the cached attributes of `node` grant `access_mask`, whatever groups and
   // capabilities the caller has.
   bool is_access_certain(uint32_t access_mask) const {
-    return mount.client
-        .find_cached_attributes(get_minimal_caller(), node.get_location(), access_mask,
-                                node.view_txid)
-        .has_value();
+    return node.is_live() &&
+           mount.client.is_access_certain(get_minimal_caller(), node.inode, access_mask);
   }
 
   // Runs a query in the view of `node`.

@@ -7,11 +7,11 @@ namespace quorumfs::mount {
 Task<std::optional<Attributes>> find_checked_permissions(Request& request) {
   MountState& mount = request.mount;
   if (!mount.kernel_checks_permissions || !request.node.is_live() ||
-      !mount.client.find_changing_directory(request.node.inode) ||
+      !mount.client.find_only_permissions(request.node.inode) ||
       !co_await is_opening_or_changing_name(mount.runtime, request.context.pid)) {
     co_return std::nullopt;
   }
-  co_return mount.client.find_changing_directory(request.node.inode);
+  co_return mount.client.find_only_permissions(request.node.inode);
 }
 
 // Without write permission, the kernel would report EACCES for a name that exists.

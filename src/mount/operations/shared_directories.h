@@ -8,8 +8,8 @@
 
 namespace quorumfs::mount {
 
-// For a GETATTR. Returns attributes of which only the permissions are current, if the kernel needs
-// no more.
+// For a GETATTR. Returns attributes of which only the permissions and the size are current, if the
+// kernel needs no more. It also serves the renamed files in such a directory.
 Task<std::optional<Attributes>> find_checked_permissions(Request& request);
 
 // For a LOOKUP that the caches cannot answer. Returns true if it may report the name as absent,
