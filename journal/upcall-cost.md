@@ -26,6 +26,20 @@ host's write, until the loop moves the thread after at most 4 ms. Following thes
 0.38 s on a strict mount, and a repeated `tar c` of 1,000 files from 0.30 to 0.19 s. Spinning without `sched_yield`, or waiting twice as long for a
 handover, gained nothing that repeated.
 
+## A few callers
+
+Four to eight processes dominate nothing, and mostly leave one or two replies for each iteration of the loop. The loop wrote those itself, at 15 µs for each wake-up, and so
+limited them to about 85,000 upcalls/s. Waking a reply thread cost as much. Those threads now share one queue, and poll it for 50 µs while the loop polls too.
+
+These are medians of five alternating runs of `xargs -P N -n 20 cksum` over 1,392 cached files on a strict mount, as seconds / the daemon's CPU seconds.
+
+| Processes | 2 | 4 | 8 | 32 |
+| --- | --- | --- | --- | --- |
+| Sleeping threads | 0.30 / 0.31 | 0.24 / 0.30 | 0.17 / 0.29 | 0.10 / 0.28 |
+| Polling threads | 0.29 / 0.42 | 0.16 / 0.60 | 0.11 / 0.48 | 0.10 / 0.37 |
+
+Polling for 150 µs, and handing over each pair of replies, only used more CPU time. The build cache, the deep tree and the headline at 10,000 ops/s stayed within their noise.
+
 ## `st_blksize`
 
 `cp` allocates a buffer of that size for each file, and a direct read faults in and pins all of it, however few bytes it returns. With

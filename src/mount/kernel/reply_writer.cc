@@ -3,9 +3,8 @@
 namespace quorumfs::mount {
 namespace {
 
-constexpr size_t kMaxThreadCount = 4;
-// Handing over a job costs one wake-up, as does each reply.
-constexpr size_t kJobReplyCount = 8;
+// Waking a thread takes as long as writing one reply, and it starts about two replies later.
+constexpr size_t kRepliesPerThread = 4;
 constexpr size_t kMaxInlineReplyCount = 2;
 // Copying a larger reply to the caller takes longer than waking another thread.
 constexpr size_t kMaxInlineReplySize = 256 * kKiB;
@@ -13,17 +12,15 @@ constexpr size_t kMaxInlineReplySize = 256 * kKiB;
 }  // namespace
 
 ReplyWriter::ReplyWriter(EventLoop& loop, FuseDevice& device)
-    : device_(device),
+    : loop_(loop),
       follower_(loop, device),
       batch_write_(loop, [this] { write_batch(); }),
-      threads_("fuse-reply", kMaxThreadCount) {}
+      threads_(device) {}
 
 void ReplyWriter::send_reply(Reply reply) {
   follower_.record_caller(reply.thread_id);
   if (get_total_size(reply.body) > kMaxInlineReplySize && !has_dominant_caller()) {
-    threads_.submit_job([this, reply = std::move(reply)]() mutable {
-      ReplyMessage(std::move(reply)).write_to(device_);
-    });
+    threads_.queue_replies({&reply, 1}, /*replies_per_thread=*/1, loop_.is_polling());
   } else {
     batch_.push_back(std::move(reply));
     batch_write_.schedule();
@@ -31,16 +28,13 @@ void ReplyWriter::send_reply(Reply reply) {
 }
 
 void ReplyWriter::write_batch() {
-  while (batch_.size() > kMaxInlineReplyCount) {
-    const auto end =
-        batch_.size() < 2 * kJobReplyCount ? batch_.end() : batch_.begin() + kJobReplyCount;
-    std::vector<Reply> replies(std::move_iterator(batch_.begin()), std::move_iterator{end});
-    batch_.erase(batch_.begin(), end);
-    threads_.submit_job([this, replies = std::move(replies)]() mutable {
-      for (Reply& reply : replies) ReplyMessage(std::move(reply)).write_to(device_);
-    });
+  const bool is_polling = loop_.is_polling();
+  if (batch_.size() > kMaxInlineReplyCount ||
+      (is_polling && threads_.is_awake() && !has_dominant_caller())) {
+    threads_.queue_replies(batch_, kRepliesPerThread, is_polling);
+  } else {
+    for (Reply& reply : batch_) follower_.write_reply(std::move(reply));
   }
-  for (Reply& reply : batch_) follower_.write_reply(std::move(reply));
   batch_.clear();
 }
 

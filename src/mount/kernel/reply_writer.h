@@ -4,6 +4,7 @@
 
 #include "io/event_loop.h"
 #include "mount/kernel/caller_follower.h"
+#include "mount/kernel/reply_threads.h"
 
 namespace quorumfs::mount {
 
@@ -24,11 +25,11 @@ class ReplyWriter {
  private:
   void write_batch();
 
-  FuseDevice& device_;
+  EventLoop& loop_;
   CallerFollower follower_;
   std::vector<Reply> batch_;  // The replies of this iteration of the loop.
   DeferredCall batch_write_;
-  WorkerPool threads_;
+  ReplyThreads threads_;
 };
 
 }  // namespace quorumfs::mount
