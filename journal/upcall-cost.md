@@ -26,6 +26,10 @@ host's write, until the loop moves the thread after at most 4 ms. Following thes
 0.38 s on a strict mount, and a repeated `tar c` of 1,000 files from 0.30 to 0.19 s. Spinning without `sched_yield`, or waiting twice as long for a
 handover, gained nothing that repeated.
 
+A script's next process needed 192 upcalls to outvote the last one, and most make fewer. A thread now inherits the score after four replies in a row. That took
+`xargs -n 20 cksum` over 1,392 files from 0.66 to 0.43 s, and from 0.83 to 0.54 s with `default_permissions` (medians of five alternating runs). Processes that read
+three files each gain nothing, and cost the daemon twice the CPU time. Those that read one are not followed.
+
 ## A few callers
 
 Four to eight processes dominate nothing, and mostly leave one or two replies for each iteration of the loop. The loop wrote those itself, at 15 µs for each wake-up, and so

@@ -11,6 +11,9 @@ namespace {
 // More than the upcalls of one system call, so that a thread of a busy pool is not followed.
 constexpr int kMinDominantScore = 64;
 constexpr int kMaxScore = 2 * kMinDominantScore;
+// After this many replies in a row, another thread inherits the score, less the cost of moving.
+constexpr int kTakeoverReplyCount = 4;
+constexpr int kTakeoverPenalty = 16;
 // A miss delays the reply by about as much as two handovers save.
 constexpr int kMissPenalty = 4;
 constexpr int kMaxMissScore = 8 * kMissPenalty;
@@ -45,12 +48,18 @@ CallerFollower::~CallerFollower() {
   thread_.join();
 }
 
-// The majority vote algorithm of Boyer and Moore.
+// The majority vote algorithm of Boyer and Moore, with takeovers for the successive processes of a
+// script.
 void CallerFollower::record_caller(pid_t thread_id) {
   if (thread_id == kAnonymousThreadId) return;  // Also that of a RELEASE, for which nobody waits.
   if (caller_score_ == 0) caller_id_ = thread_id;
   caller_score_ =
       thread_id == caller_id_ ? std::min(caller_score_ + 1, kMaxScore) : caller_score_ - 1;
+  if (std::exchange(last_thread_id_, thread_id) != thread_id) run_length_ = 0;
+  if (thread_id == caller_id_ || ++run_length_ < kTakeoverReplyCount) return;
+  caller_id_ = thread_id;
+  caller_score_ = std::max(caller_score_ - kTakeoverPenalty, 0);
+  if (is_following_ && (!has_dominant_caller() || !move_to_caller())) stop_following();
 }
 
 bool CallerFollower::has_dominant_caller() const { return caller_score_ >= kMinDominantScore; }

@@ -57,6 +57,8 @@ class CallerFollower {
 
   pid_t caller_id_ = kAnonymousThreadId;
   int caller_score_ = 0;  // Its replies less those of other threads, within limits.
+  pid_t last_thread_id_ = kAnonymousThreadId;
+  int run_length_ = 0;  // The replies in a row to `last_thread_id_`, unless it is `caller_id_`.
   bool is_following_ = false;
   MonotonicTime earliest_start_time_;
   int miss_score_ = 0;  // Rises with each reply that the thread was not there to take.
