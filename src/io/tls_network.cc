@@ -1,10 +1,9 @@
 #include "io/tls_network.h"
 
-#include <sys/resource.h>
-
 #include "base/log.h"
 #include "base/semaphore.h"
 #include "base/text.h"
+#include "io/descriptor_table.h"
 #include "io/io_threads.h"
 #include "io/movable_connection.h"
 #include "io/tcp_socket.h"
@@ -25,13 +24,6 @@ constexpr size_t kMaxIncomingHandshakeCount = 1024;  // That have received a mes
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr size_t kMaxResolverThreadCount = 8;
 constexpr size_t kMaxBulkThreadCount = 8;
-
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 Task<Status> wait_until_ready(EventLoop& loop, int descriptor, uint32_t events,
                               MonotonicTime deadline) {
@@ -316,7 +308,7 @@ Result<std::unique_ptr<Listener>> TlsNetwork::listen(const std::string& address,
 }  // namespace
 
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential) {
-  raise_open_file_limit();
+  raise_descriptor_limit();
   return std::make_unique<TlsNetwork>(loop, QFS_TRY(create_identity(credential)));
 }
 

@@ -6,6 +6,7 @@
 #include "cli/commands/remote_command.h"
 #include "cli/daemon.h"
 #include "cli/mount_arguments.h"
+#include "io/descriptor_table.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/supervisor/supervisor.h"
 
@@ -23,6 +24,7 @@ void start_logging(bool logs_to_stderr) {
 }
 
 Status run_daemon(const MountArguments& arguments, const std::function<void()>& report_ready) {
+  reserve_descriptors();
   client::ClientConfig config = QFS_TRY(client::load_client_config(arguments.config_path));
   if (!arguments.node_name.empty()) config.options.preferred_node = arguments.node_name;
   if (arguments.is_writable) config.options.is_writable = true;

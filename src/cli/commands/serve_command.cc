@@ -6,6 +6,7 @@
 #include "cli/deployment/listen_address.h"
 #include "cli/deployment/node_config.h"
 #include "cli/http/status_server.h"
+#include "io/descriptor_table.h"
 #include "io/local_disk.h"
 #include "io/mapped_counter.h"
 #include "io/termination_signal.h"
@@ -104,6 +105,7 @@ Status serve_node(const ServeOptions& options) {
                       config.options.self.name);
   }
 
+  reserve_descriptors();
   start_stderr_logging(options.is_verbose ? LogLevel::debug : LogLevel::info);
   if (node::NodeOptions& node = config.options; node.listen_address == node.self.address) {
     node.listen_address = choose_listen_address(node.self, node.nodes);
