@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -19,7 +20,7 @@ import pytest
 from harness import Cluster, pause_daemon, run_command, wait_until
 from harness.mount import Mount
 from harness.upcalls import UpcallCounter
-from mount_support import expect_errno, open_descriptor, run_in_processes, switch_user
+from mount_support import expect_errno, open_descriptor, run_in_processes, sum_metrics, switch_user
 from permission_support import ACCESS_ACL, encode_acl, get_outcome
 
 USER = 1001
@@ -127,6 +128,25 @@ def test_each_change_ends_what_the_kernel_has_cached(cluster: Cluster, author: s
         synchronize_view(writer, mount.path)
     for name in CHANGES:
         assert describe_tree(mount.path / name) == describe_tree(writer / name), name
+
+
+def test_own_rename_of_a_cached_directory_is_not_followed_like_another_hosts(
+    cluster: Cluster,
+) -> None:
+    mount = cluster.mount_node("cache-1", "--writable")
+
+    def count_rename_queries(directory: Path, has_failed_lookup: bool) -> int:
+        with ThreadPoolExecutor(1) as renamer:
+            if has_failed_lookup:
+                assert not renamer.submit(directory.exists).result()
+            directory.mkdir()
+            wait_until_cached(mount, directory)
+            first_count = sum_metrics(cluster, "queries_total")
+            renamer.submit(directory.rename, directory.with_suffix(".new")).result()
+        return sum_metrics(cluster, "queries_total") - first_count
+
+    count_rename_queries(mount.path / "first", has_failed_lookup=False)  # Caches the root.
+    assert count_rename_queries(mount.path / "second", has_failed_lookup=True) == 0
 
 
 def test_open_keeps_cached_attributes_and_updates_an_old_size(cluster: Cluster) -> None:

@@ -50,6 +50,12 @@ const SavedEntry* EntryBarriers::find_other_entry(InodeId inode, InodeId parent,
   return nullptr;
 }
 
+bool EntryBarriers::has_mutation(InodeId directory) const {
+  return std::ranges::any_of(active_requests_, [directory](const ActiveRequest& request) {
+    return request.is_mutation && request.node_id == to_underlying(directory);
+  });
+}
+
 Error EntryBarriers::restart_call(pid_t thread_id, InodeId directory) {
   callbacks_.record_restart(directory, restarted_calls_.is_empty());
   restarted_calls_.add_call(thread_id);

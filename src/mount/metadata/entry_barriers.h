@@ -64,6 +64,7 @@ class EntryBarriers {
   const SavedEntry* find_other_entry(InodeId inode, InodeId parent, std::string_view name) const;
 
   void add_request(ActiveRequest& request) { active_requests_.push_back(request); }
+  bool has_mutation(InodeId directory) const;
   RestartedCalls& get_restarted_calls() { return restarted_calls_; }
 
   // Returns the error for a request in `directory` that makes the kernel repeat the thread's call.

@@ -71,9 +71,9 @@ void MetadataGrants::record_request(ActiveRequest& request, RequestKind kind) {
   barriers_.add_request(request);
   if (kind == RequestKind::background) return;
   callers_.record_request(request.thread_id);
-  const bool is_mutation = kind == RequestKind::mutation;
-  barriers_.get_restarted_calls().record_request(request.thread_id, is_mutation);
-  if (is_mutation && request.thread_id == kAnonymousThreadId) stop_entry_grants();
+  request.is_mutation = kind == RequestKind::mutation;
+  barriers_.get_restarted_calls().record_request(request.thread_id, request.is_mutation);
+  if (request.is_mutation && request.thread_id == kAnonymousThreadId) stop_entry_grants();
 }
 
 void MetadataGrants::add_reference(const Attributes& attributes) {
@@ -186,11 +186,11 @@ bool MetadataGrants::grant_absence(const Caller& caller, InodeId parent, std::st
   return true;
 }
 
-InodeId MetadataGrants::find_cached_inode(InodeId parent, std::string_view name) const {
-  const auto granted = entries_.find({parent, name});
-  const SavedEntry* entry =
-      granted != entries_.end() ? granted->second : barriers_.find_entry(parent, name);
-  return entry != nullptr ? entry->inode : InodeId{};
+InodeId MetadataGrants::find_cached_inode(const Location& location, InodeId last_lookup) const {
+  const auto granted = entries_.find({location.base, location.path});
+  if (granted != entries_.end()) return granted->second->inode;
+  const SavedEntry* revoked = barriers_.find_entry(location.base, location.path);
+  return last_lookup == InodeId{} && revoked != nullptr ? revoked->inode : last_lookup;
 }
 
 // An entry with a timeout must not move into a closed directory, where it would need a barrier.

@@ -85,8 +85,10 @@ class MetadataGrants {
 
   EntryBarriers& get_barriers() { return barriers_; }
 
-  // Returns the inode that a rename may have found under `name` without a lookup, or zero.
-  InodeId find_cached_inode(InodeId parent, std::string_view name) const;
+  // Returns the inode that a rename has found at `location`, or zero. `last_lookup` is the result
+  // of its thread's last LOOKUP of that name, which belongs to an earlier call if the entry is
+  // granted.
+  InodeId find_cached_inode(const Location& location, InodeId last_lookup) const;
 
   // Fails with stale_inode to restart the thread's call. Otherwise run_rename must follow at once.
   Status admit_rename(pid_t thread_id, const operation::Rename& rename);
@@ -150,6 +152,7 @@ class MetadataGrants {
   Task<> prepare_view(std::vector<Attributes> versions);
   std::vector<Change> plan_changes(std::span<const Attributes> versions);
   Task<> finish_changes(std::vector<Change> changes, std::vector<InodeId> moved_directories);
+  Task<> follow_in_background(InodeId directory);
   bool try_apply_change(const Change& change);
   std::optional<bool> try_end_attributes(Record& record);  // The result of invalidate_attributes.
   bool try_revoke_entry(Record& record);

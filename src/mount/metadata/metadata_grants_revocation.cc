@@ -91,10 +91,22 @@ Task<> MetadataGrants::finish_changes(std::vector<Change> changes,
   }
   std::vector<Task<Status>> moves;
   moves.reserve(moved_directories.size());
-  for (const InodeId inode : moved_directories) moves.push_back(follower_->add_directory(inode));
+  for (const InodeId inode : moved_directories) {
+    // The kernel cannot move the entry while the old parent is locked.
+    if (const Record* record = find_record(inode);
+        record && barriers_.has_mutation(record->parent)) {
+      tasks_.spawn(follow_in_background(inode));
+    } else {
+      moves.push_back(follower_->add_directory(inode));
+    }
+  }
   // After a failure the follower keeps trying.
   std::ignore = co_await run_concurrently(std::move(moves));
   view_prepared_.set_value({});
+}
+
+Task<> MetadataGrants::follow_in_background(InodeId directory) {
+  std::ignore = co_await follower_->add_directory(directory);
 }
 
 bool MetadataGrants::try_apply_change(const Change& change) {

@@ -47,13 +47,14 @@ Result<operation::RenameMode> to_rename_mode(unsigned flags) {
 // Returns the inode that the kernel has found at `location` for a rename, or zero.
 InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups& lookups,
                            const Location& location) {
-  for (const LookupHistory::Lookup* lookup : {&lookups.current, &lookups.previous}) {
+  InodeId inode{};
+  for (const LookupHistory::Lookup* lookup : {&lookups.previous, &lookups.current}) {
     if (lookup->entry.parent == location.base && lookup->entry.name == location.path) {
-      return lookup->inode;
+      inode = lookup->inode;
     }
   }
   const MetadataGrants* grants = request.mount.grants;
-  return grants != nullptr ? grants->find_cached_inode(location.base, location.path) : InodeId{};
+  return grants != nullptr ? grants->find_cached_inode(location, inode) : inode;
 }
 
 }  // namespace
