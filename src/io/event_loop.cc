@@ -24,16 +24,15 @@ uint64_t generate_seed() {
   return seed;
 }
 
-// Returns the integer at `index` in a short /proc file whose fields end with a space or a slash.
-std::optional<int64_t> read_integer_field(const FileDescriptor& file, size_t index) {
+// Returns the second of the numbers in a short /proc file.
+std::optional<double> read_second_number(const FileDescriptor& file) {
   std::array<char, 80> text{};
   const ssize_t size = pread(file.get(), text.data(), text.size(), 0);
   if (size <= 0) return std::nullopt;
-  const std::vector<absl::string_view> fields =
-      absl::StrSplit(absl::string_view(text.data(), size), absl::ByAnyChar(" /"));
-  int64_t value = 0;
-  if (index >= fields.size() || !absl::SimpleAtoi(fields[index], &value)) return std::nullopt;
-  return value;
+  const std::pair<absl::string_view, absl::string_view> fields =
+      absl::StrSplit(absl::string_view(text.data(), size), ' ');
+  double value = 0;
+  return absl::SimpleAtod(fields.second, &value) ? std::optional(value) : std::nullopt;
 }
 
 class WorkerStageThread final : public StageThread {
@@ -105,7 +104,7 @@ EventLoop::EventLoop(Descriptors descriptors)
       workers_("worker", std::clamp<size_t>(get_core_count(), 2, kMaxWorkerCount)) {}
 
 void EventLoop::run() {
-  load_average_ = FileDescriptor(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  uptime_ = FileDescriptor(open("/proc/uptime", O_RDONLY | O_CLOEXEC));
   scheduler_statistics_ = FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
   while (true) {
     run_coroutines(timer_expiry_time_);
@@ -176,11 +175,15 @@ void EventLoop::wait_for_events() {
 // Returns true if there is something to do.
 bool EventLoop::poll_briefly(MonotonicTime start_time, std::optional<MonotonicTime> deadline) {
   if (polling_policy_.should_poll(start_time) && polling_policy_.is_sample_due(start_time)) {
-    const std::optional<int64_t> run_delay = read_integer_field(scheduler_statistics_, 1);
-    const std::optional<int64_t> runnable_count = read_integer_field(load_average_, 3);
-    if (!run_delay || !runnable_count) return false;
+    const std::optional<double> run_delay_ns = read_second_number(scheduler_statistics_);
+    const std::optional<double> idle_seconds = read_second_number(uptime_);
+    if (!run_delay_ns || !idle_seconds) return false;
     static const double core_count = std::thread::hardware_concurrency();
-    polling_policy_.record_load(start_time, Duration(*run_delay), *runnable_count / core_count);
+    polling_policy_.record_load(
+        start_time,
+        {.total_run_delay = std::chrono::round<Duration>(*run_delay_ns * 1ns),
+         .total_idle_time = std::chrono::round<Duration>(*idle_seconds / core_count * 1s),
+         .utilization = get_utilization()});
   }
   if (!polling_policy_.should_poll(start_time)) return false;
   const MonotonicTime end_time = std::min(start_time + PollingPolicy::kMaxPollDuration,

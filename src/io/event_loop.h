@@ -180,7 +180,7 @@ class EventLoop final : public Runtime {
   bool allows_polling_ = true;
   PollingPolicy polling_policy_;
   FileDescriptor scheduler_statistics_;
-  FileDescriptor load_average_;
+  FileDescriptor uptime_;
 
   std::mutex post_mutex_;
   std::vector<Callback> posted_callbacks_;  // Guarded by post_mutex_.

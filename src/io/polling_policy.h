@@ -20,9 +20,12 @@ class PollingPolicy {
 
   bool is_sample_due(MonotonicTime now) const { return now >= sample_time_ + kSampleInterval; }
 
-  // Reports the total time that the thread has spent waiting for a core, and the machine's
-  // current number of runnable threads per core.
-  void record_load(MonotonicTime now, Duration total_run_delay, double runnable_ratio);
+  struct Load {
+    Duration total_run_delay{};  // The time that the thread has spent waiting for a core.
+    Duration total_idle_time{};  // Of the machine's average core.
+    double utilization = 0;      // Of the loop.
+  };
+  void record_load(MonotonicTime now, const Load& load);
 
  private:
   static constexpr int kMinScore = 8;
@@ -30,7 +33,8 @@ class PollingPolicy {
 
   int score_ = 0;  // Rises with each short idle period and falls with each long one.
   MonotonicTime sample_time_;
-  Duration total_run_delay_{};
+  Load last_load_;
+  double idle_ratio_ = 1;  // Of the machine, as a moving average.
   Duration suspension_{};
   MonotonicTime suspended_until_;
 };

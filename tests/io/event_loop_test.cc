@@ -126,6 +126,24 @@ TEST(EventLoopTest, ReportsATerminationSignalThatPrecededTheWait) {
   loop.run_task(signal.wait());
 }
 
+TEST(LoadMeterTest, OnlyLongIterationsMakeALoopBusy) {
+  MonotonicTime now;
+  LoadMeter meter(now);
+  const auto is_busy_with = [&](Duration work_time, Duration idle_time) {
+    for (const MonotonicTime end_time = now + 2s; now < end_time;) {
+      now += work_time + idle_time;
+      meter.record_idle_period(now, idle_time);
+    }
+    return meter.is_busy();
+  };
+  EXPECT_FALSE(is_busy_with(90us, 10us));
+  EXPECT_NEAR(meter.get_utilization(), 0.9, 0.01);
+  EXPECT_FALSE(is_busy_with(5ms, 45ms));
+  EXPECT_TRUE(is_busy_with(900us, 100us));
+  EXPECT_TRUE(is_busy_with(500us, 500us)) << "the other threads must keep their work";
+  EXPECT_FALSE(is_busy_with(90us, 10us));
+}
+
 TEST(PollingPolicyTest, PollsOnlyWhileIdlePeriodsAreShort) {
   PollingPolicy policy;
   const MonotonicTime now(1s);
@@ -139,10 +157,12 @@ TEST(PollingPolicyTest, PollsOnlyWhileIdlePeriodsAreShort) {
 TEST(PollingPolicyTest, StopsWhenFewCoresAreIdle) {
   PollingPolicy policy;
   for (int index = 0; index < 100; ++index) policy.record_idle_period(20us);
-  policy.record_load(MonotonicTime(1s), 0s, 0.5);
+  policy.record_load(MonotonicTime(1s), {.total_idle_time = 600ms});
   EXPECT_TRUE(policy.should_poll(MonotonicTime(1s)));
-  policy.record_load(MonotonicTime(2s), 0s, 0.9);
-  EXPECT_FALSE(policy.should_poll(MonotonicTime(2s)));
+  policy.record_load(MonotonicTime(2s), {.total_idle_time = 1s, .utilization = 0.8});
+  EXPECT_TRUE(policy.should_poll(MonotonicTime(2s))) << "a busy loop stops later";
+  policy.record_load(MonotonicTime(3s), {.total_idle_time = 1400ms, .utilization = 0.1});
+  EXPECT_FALSE(policy.should_poll(MonotonicTime(3s)));
 }
 
 TEST(PollingPolicyTest, RarelyPollsWhileCoresAreOversubscribed) {
@@ -151,7 +171,8 @@ TEST(PollingPolicyTest, RarelyPollsWhileCoresAreOversubscribed) {
   Duration polled_duration{};
   for (MonotonicTime now; now < MonotonicTime(10s); now += 1ms) {
     if (!policy.should_poll(now)) continue;
-    if (policy.is_sample_due(now)) policy.record_load(now, now.time_since_epoch() / 2, 0);
+    if (policy.is_sample_due(now))
+      policy.record_load(now, {now.time_since_epoch() / 2, now.time_since_epoch()});
     polled_duration += 1ms;
   }
   EXPECT_LT(polled_duration, 200ms);
