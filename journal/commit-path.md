@@ -34,6 +34,7 @@ Beyond this many uncommitted entries, commands wait for a commit unless they fil
 
 Each transaction also costs an apply on every master and a change set for every read node, so the depth is
 low. On a slow network that would add up to half a round trip, so one more entry may start each millisecond.
+On a real disk, a depth of 1 [later proved faster](loaded-commits.md).
 
 ## Read barrier
 

@@ -9,7 +9,7 @@ saturated cache's. [busy-master.md](busy-master.md) had rejected threads because
 ## Design
 
 The loop stays the only writer of the tree. Work leaves it only while it is over 70% busy and the process has four cores,
-so a lone request waits for no further wake-up.
+so a lone request waits for no further wake-up. That condition was [later narrowed](loaded-commits.md).
 
 | Work | Thread | Why the answers stay the same |
 | --- | --- | --- |

@@ -7,10 +7,9 @@ constexpr size_t kMaxQueuedSize = 32 * kMiB;
 constexpr size_t kMaxQueuedCount = 256 * 1024;
 constexpr Duration kRejectionBackoff = 50ms;
 
-// Each entry costs messages and disk writes on all masters. Beyond kEagerEntryCount uncommitted
-// entries, commands therefore wait for a commit, unless they fill an entry or commits are so slow
-// that one entry per kSlowEntryInterval is cheap.
-constexpr size_t kEagerEntryCount = 2;
+// Each entry costs messages and disk writes on all masters. So commands wait for the previous entry
+// to commit, unless they fill an entry or commits are so slow that one entry per kSlowEntryInterval
+// is cheap. See journal/loaded-commits.md.
 constexpr Duration kSlowEntryInterval = 1ms;
 constexpr size_t kMaxUncommittedCount = 128;
 
@@ -83,7 +82,7 @@ bool CommandQueue::can_create_entry() {
       log.get_size_after(log.get_commit_txid()) >= state_.limits.uncommitted_size) {
     return false;
   }
-  if (uncommitted_count < kEagerEntryCount || commands_.size() >= kMaxEntryCommandCount ||
+  if (uncommitted_count == 0 || commands_.size() >= kMaxEntryCommandCount ||
       queued_size_ >= state_.limits.batch_size || state_.now >= entry_time_ + kSlowEntryInterval) {
     return true;
   }

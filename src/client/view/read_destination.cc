@@ -9,6 +9,8 @@ constexpr Duration kNormalFeedWait = 5ms;
 // The client leaves once the waits beyond that have taken this long, on top of a tenth of its time.
 constexpr Duration kMaxExcessWait = 30ms;
 constexpr int kDrainDivisor = 10;
+// A single wait may be for a failover of the read node's upstream, which has then ended.
+constexpr Duration kMaxCountedWait = 20ms;
 constexpr Duration kOwnChangeWindow = 1s;
 constexpr Duration kMasterReadsDuration = 20s;
 
@@ -22,7 +24,8 @@ void ReadDestination::record_feed_wait(MonotonicTime now, Duration feed_wait) {
   // Concurrent waits count once.
   const Duration elapsed = now - std::exchange(wait_end_time_, now);
   const Duration excess = std::min(feed_wait - kNormalFeedWait, elapsed);
-  excess_wait_ = std::max(excess_wait_ - (elapsed - excess) / kDrainDivisor, Duration()) + excess;
+  excess_wait_ = std::max(excess_wait_ - (elapsed - excess) / kDrainDivisor, Duration()) +
+                 std::min(excess, kMaxCountedWait);
   if (excess_wait_ > kMaxExcessWait) master_reads_end_time_ = now + kMasterReadsDuration;
 }
 

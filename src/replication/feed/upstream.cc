@@ -7,9 +7,8 @@
 namespace quorumfs::replication {
 namespace {
 
-// Bounds what one follower costs its upstream node, however high the transaction rate is.
+// Bounds what one follower costs its upstream node, while no request waits for the feed.
 constexpr Duration kPollInterval = 3ms;
-constexpr Duration kUrgentPollInterval = 500us;
 // The interval is shortest while transactions arrive, which is when a frozen upstream delays
 // clients.
 constexpr Duration kMinHeartbeatInterval = 10ms;
@@ -68,7 +67,7 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool is_urgent) {
   while (needs_selection_) co_await selection_finished_.wait();
   const std::shared_ptr<Candidate> candidate = selected_;
   const MonotonicTime start_time = runtime_.get_time();
-  next_poll_time_ = start_time + (is_urgent ? kUrgentPollInterval : kPollInterval);
+  next_poll_time_ = is_urgent ? start_time : start_time + kPollInterval;
   Result<FeedBatch> batch = co_await health_.call_node(
       candidate->link, candidate->feed_channel,
       PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks_, is_urgent},
