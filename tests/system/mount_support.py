@@ -11,6 +11,10 @@ import pytest
 
 from harness import Cluster, run_command
 
+in_both_modes = pytest.mark.parametrize(
+    "options", [(), ("-o", "default_permissions")], ids=["daemon-checks", "kernel-checks"]
+)
+
 
 def mount_two_masters(cluster: Cluster, *options: str) -> tuple[Path, Path]:
     first, second = (cluster.mount_node(name, *options) for name in ("master-1", "master-2"))
@@ -29,6 +33,12 @@ def sum_metrics(cluster: Cluster, *names: str) -> int:
     """Sums the metrics `names` over all nodes."""
     nodes = cluster.get_statuses().values()
     return int(sum(node.metrics.get(name, 0) for node in nodes for name in names))
+
+
+def count_requests(cluster: Cluster, metric: str, function: Callable[[], object]) -> int:
+    before = sum_metrics(cluster, metric)
+    function()
+    return sum_metrics(cluster, metric) - before
 
 
 def kill_sequencer_and_first_master(cluster: Cluster) -> set[str]:

@@ -7,27 +7,21 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster
-from mount_support import expect_errno, mount_two_masters, sum_metrics, switch_user
+from mount_support import (
+    count_requests,
+    expect_errno,
+    in_both_modes,
+    mount_two_masters,
+    switch_user,
+)
 
 FILE_COUNT = 200
 EXCLUSIVE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
-in_both_modes = pytest.mark.parametrize(
-    "options", [(), ("-o", "default_permissions")], ids=["daemon-checks", "kernel-checks"]
-)
-
 
 def kernel_checks_permissions(path: Path) -> bool:
     return b"default_permissions" in subprocess.check_output(["findmnt", "--target", path])
-
-
-def count_requests(cluster: Cluster, metric: str, function: Callable[[], object]) -> int:
-    before = sum_metrics(cluster, metric)
-    function()
-    return sum_metrics(cluster, metric) - before
 
 
 def write_tree(root: Path) -> None:

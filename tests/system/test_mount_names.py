@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
+from harness.history.system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, rename_with_flags
 from mount_support import (
     expect_errno,
     kill_sequencer_and_first_master,
@@ -18,16 +19,6 @@ from mount_support import (
     open_descriptor,
     run_in_processes,
 )
-
-AT_FDCWD = -100
-RENAME_NOREPLACE = 1
-RENAME_EXCHANGE = 2
-
-
-def rename_with_flags(source: Path, destination: Path, flags: int) -> None:
-    libc = ctypes.CDLL(None, use_errno=True)
-    if libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(destination), flags) != 0:
-        raise OSError(ctypes.get_errno(), "renameat2 failed")
 
 
 def read_entries(descriptor: int) -> Iterator[tuple[str, int]]:

@@ -1,7 +1,6 @@
 """Partitions and lost replies between network namespaces."""
 
 import concurrent.futures
-import ctypes
 import errno
 import itertools
 import os
@@ -14,14 +13,12 @@ import pytest
 
 from harness import wait_until
 from harness.disk import erase_runtime_directories, restore_disk, save_disk
+from harness.history.system_calls import RENAME_EXCHANGE, rename_with_flags
 from harness.load import run_checked_load
-from harness.network import LIBC, MASTERS, NODES, RoutedCluster, get_client_host
+from harness.network import MASTERS, NODES, RoutedCluster, get_client_host
 from mount_support import open_descriptor
 
 pytestmark = pytest.mark.slow
-
-AT_FDCWD = -100
-RENAME_EXCHANGE = 2
 
 
 def list_tree(root: Path) -> set[str]:
@@ -155,11 +152,6 @@ def test_replies_are_lost_under_load(routed_cluster: RoutedCluster) -> None:
         routed_cluster.heal_network()
 
 
-def exchange_paths(first: Path, second: Path) -> None:
-    if LIBC.renameat2(AT_FDCWD, bytes(first), AT_FDCWD, bytes(second), RENAME_EXCHANGE) != 0:
-        raise OSError(ctypes.get_errno(), f"cannot exchange {first} and {second}")
-
-
 @pytest.mark.parametrize("kind", ["mkdir", "rename", "append", "exchange"])
 def test_retry_after_a_lost_reply_runs_once(routed_cluster: RoutedCluster, kind: str) -> None:
     """Replies stop until one step has committed unacknowledged. Then its master is killed."""
@@ -183,7 +175,7 @@ def test_retry_after_a_lost_reply_runs_once(routed_cluster: RoutedCluster, kind:
             "mkdir": lambda: os.mkdir(root / f"directory-{step_count}"),
             "rename": lambda: os.rename(root / str(step_count), root / str(step_count + 1)),
             "append": lambda: os.write(log, b"x"),
-            "exchange": lambda: exchange_paths(root / "even", root / "odd"),
+            "exchange": lambda: rename_with_flags(root / "even", root / "odd", RENAME_EXCHANGE),
         }
         while not is_stopped:
             steps[kind]()

@@ -15,14 +15,19 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.syscall.restype = ctypes.c_long
 SYS_MMAP, SYS_MUNMAP, SYS_MSYNC = 9, 11, 26
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
+SYS_FALLOCATE = 285
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
 IORING_OP_READ, IORING_OP_WRITE, IORING_OP_RENAMEAT = 22, 23, 35
 IORING_OFF_SQES = 0x10000000
 IORING_ENTER_GETEVENTS = 1
 AT_FDCWD = -100
+RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 MS_SYNC = 4
 
 THREAD_STATE = threading.local()
+# A child process must not share its parent's ring.
+os.register_at_fork(after_in_child=lambda: THREAD_STATE.__dict__.clear())
 
 
 def check_status(status: int) -> int:
@@ -111,6 +116,16 @@ def rename_with_io_uring(source: Path, destination: Path) -> None:
     buffers = [ctypes.create_string_buffer(bytes(path)) for path in (destination, source)]
     new_path, old_path = map(ctypes.addressof, buffers)
     get_ring().run_request(IORING_OP_RENAMEAT, AT_FDCWD, new_path, old_path, AT_FDCWD)
+
+
+def rename_with_flags(source: Path, destination: Path, flags: int) -> None:
+    if LIBC.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(destination), flags) != 0:
+        raise OSError(ctypes.get_errno(), f"cannot rename {source} to {destination}")
+
+
+def punch_hole(descriptor: int, offset: int, size: int) -> None:
+    mode = FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+    make_system_call(SYS_FALLOCATE, descriptor, mode, offset, size)
 
 
 def read_with_aio(descriptor: int, size: int, offset: int) -> bytes:
