@@ -68,6 +68,12 @@ TEST_F(RenamedFileLeaseTest, AReclaimedFileCannotBeOpened) {
   EXPECT_TRUE(run_task(cache->open_file(inode)).has_error(ErrorCode::stale_inode));
 }
 
+TEST_F(RenamedFileLeaseTest, ChangesAreSeenAfterTheSessionHasExpired) {
+  pause_reader(20s);
+  simulation.run_for(1s);
+  expect_visible_append();
+}
+
 TEST_F(RenamedFileLeaseTest, AnIsolatedHolderStopsAnswering) {
   simulation.isolate_machines({&reader_machine});
   append_text(file->get_inode(), "+new");
@@ -94,6 +100,24 @@ TEST_P(RenamedFileNameChangeTest, AWriteAfterAnUnlinkIsSeen) {
 TEST_P(RenamedFileNameChangeTest, AWriteAfterTheRemovalOfTheDirectoryIsSeen) {
   change_names(operation::Unlink{entry});
   change_names(operation::RemoveDirectory{{.path = "cache"}});
+  expect_visible_append();
+}
+
+TEST_P(RenamedFileNameChangeTest, AWriteAfterTheReplacementOfTheDirectoryIsSeen) {
+  change_names(operation::Unlink{entry});
+  create_file(outside, {}, S_IFDIR | 0755);
+  change_names(operation::Rename{outside, {.path = "cache"}});
+  expect_visible_append();
+}
+
+TEST_P(RenamedFileNameChangeTest, AWriteAfterARecursiveDeleteIsSeen) {
+  const Location root{.path = "cache"};
+  change_names(operation::RemoveTree{.root = root, .root_inode = directory, .location = root});
+  expect_visible_append();
+}
+
+TEST_P(RenamedFileNameChangeTest, AWriteAfterAnInstallationIsSeen) {
+  change_names(operation::InstallFile{.location = entry, .mode = S_IFREG, .replaces = true});
   expect_visible_append();
 }
 
