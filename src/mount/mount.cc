@@ -87,15 +87,18 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
     grants.emplace(client, metadata_kernel, resources.state->metadata_grants,
                    MetadataGrants::get_max_count(memory_limit));
   }
+  MoveBarriers moves(loop, metadata_kernel);
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,
                     options.mount_point);
   MountState state{loop,
                    client,
                    cache,
                    grants ? &*grants : nullptr,
+                   moves,
                    walker,
                    restart_state,
                    NodeTable(resources.state->root, &resources.state->node_slots),
+                   DirectoryTable(resources.state->metadata_grants.directories),
                    options.flags.has_parameter("default_permissions") || grants ||
                        !can_identify_all_callers() || !keeps_entry_after_error(),
                    options.buffers_writes};

@@ -23,6 +23,7 @@ DentryModel::DentryModel(Runtime& runtime, TaskScope& tasks, SimulatedMachine& d
 
 std::shared_ptr<DentryModel::Thread> DentryModel::start_thread(bool is_anonymous) {
   const auto thread = std::make_shared<Thread>();
+  has_anonymous_threads_ |= is_anonymous;
   if (!is_anonymous) threads_[thread->id = ++last_thread_id_] = thread;
   return thread;
 }
@@ -202,8 +203,11 @@ Task<Result<DentryModel::DentryPointer>> DentryModel::find_valid_dentry(Thread& 
     const uint64_t sampled_version = attribute_version_;
     EntryReply reply;
     if (dentry->inode) {
-      reply = QFS_CO_TRY(
-          co_await wait_for_reply(daemon_.look_up_name(thread, parent->attributes.inode, name)));
+      // A real daemon answers anonymous callers with aliases, which the model lacks.
+      if (!has_anonymous_threads_) co_await wait_for_core();
+      const InodePointer current_parent = dentry->parent.expired() ? parent : dentry->parent.lock();
+      reply = QFS_CO_TRY(co_await wait_for_reply(
+          daemon_.look_up_name(thread, current_parent->attributes.inode, dentry->name)));
     }
     if (!dentry->inode || reply.attributes.inode != inode) {
       if (reply.attributes.inode != InodeId{}) daemon_.forget_inode(reply.attributes.inode, 1);
@@ -357,6 +361,14 @@ Task<> DentryModel::expire_entries(std::shared_ptr<Thread> thread, InodeId direc
     parent->has_timeout = parent->children.at(name)->has_timeout = false;
   }
   daemon_machine_.post_event(kMaxWakeUpTime, std::move(on_finished));
+}
+
+Task<std::vector<pid_t>> DentryModel::list_busy_threads() {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, thread] : threads_) {
+    if (thread->activity != ThreadActivity::idle) thread_ids.push_back(thread_id);
+  }
+  co_return thread_ids;
 }
 
 std::optional<mount::ThreadState> DentryModel::read_caller_state(pid_t thread_id) {

@@ -19,7 +19,8 @@ namespace quorumfs {
 // - A change holds that lock exclusively, and checks the permissions again under it.
 // - Each reply is applied by its caller, after a delay without a bound. Its attributes are ignored
 //   if the inode exists, and anything has touched them since the request began.
-// - A directory has one entry, which a lookup under another name moves.
+// - A directory has one entry, which a lookup under another name moves. A revalidation sends the
+//   name that its entry has by then, as before Linux 6.14.
 // - A call that gets ESTALE is repeated once, and then revalidates every entry. If it gets ESTALE
 //   in the walk to a parent, only that walk is repeated first.
 class DentryModel final : public mount::MetadataKernel {
@@ -55,6 +56,7 @@ class DentryModel final : public mount::MetadataKernel {
     virtual Task<Result<MutationResult>> create_file(Thread&, Location location) = 0;
     virtual Task<Result<MutationResult>> rename_file(Thread&, operation::Rename, InodeId inode) = 0;
     virtual void forget_inode(InodeId inode, uint64_t reference_count) = 0;
+    virtual bool has_queued_requests() const = 0;
   };
 
   // The kernel's own work runs on `runtime`, and in `tasks`.
@@ -80,6 +82,8 @@ class DentryModel final : public mount::MetadataKernel {
   bool can_expire_entries() const override { return true; }
   LockProbe start_entry_expiry(InodeId directory, std::vector<std::string> names,
                                Callback on_finished) override;
+  bool has_queued_requests() const override { return daemon_.has_queued_requests(); }
+  Task<std::vector<pid_t>> list_busy_threads() override;
   std::optional<mount::ThreadState> read_caller_state(pid_t thread_id) override;
   Task<mount::DirectoryCall> classify_directory_call(pid_t thread_id) override;
 
@@ -149,6 +153,7 @@ class DentryModel final : public mount::MetadataKernel {
   uint64_t attribute_version_ = 0;
   std::map<pid_t, std::shared_ptr<Thread>> threads_;
   pid_t last_thread_id_ = 0;
+  bool has_anonymous_threads_ = false;
   size_t torn_update_count_ = 0;
 };
 

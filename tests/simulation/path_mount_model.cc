@@ -37,7 +37,9 @@ Task<Result<T>> PathMountModel::send_request(Thread& thread, InodeId inode, Requ
                                              Handler<T> handler) {
   const Future<Result<T>> reply;
   thread.activity = mount::ThreadActivity::idle;
+  ++queued_request_count_;
   daemon_.post_event(kTransferDelay, [=, &thread, this] {
+    --queued_request_count_;
     auto request =
         std::make_unique<Request>(thread, [reply] { reply.set_value(ErrorCode::timeout); });
     request->activity.thread_id = request->upcall.thread_id = thread.id;
@@ -51,6 +53,8 @@ template <typename T>
 Task<> PathMountModel::answer_request(std::unique_ptr<Request> request, RequestKind kind,
                                       Handler<T> handler, Future<Result<T>> reply) {
   grants_->record_request(request->activity, kind);
+  moves_.record_request(request->thread.id);
+  directories_.confirm_move({InodeId{request->activity.node_id}}, request->thread.id);
   co_await grants_->wait_until_ready();
   reply.set_value(co_await handler(*request));
   request.reset();
@@ -60,6 +64,21 @@ PathMountModel::Request::~Request() {
   fail_if_unanswered();
   thread.activity = mount::ThreadActivity::runnable;
   if (upcall.is_reply_written) *upcall.is_reply_written = true;
+}
+
+Task<> PathMountModel::prepare_directory_entry(Request& request, InodeId directory,
+                                               Location location) {
+  if (auto* move = directories_.record_lookup(directory, {location.base})) {
+    move->thread_id = request.thread.id;
+  }
+  if (directories_.may_move_entry(directory, {location.base}, location.path)) {
+    const auto parents = directories_.list_parents(directory);
+    const bool had_timeout = max_grant_count_ > 0 && grants_->prepare_move(directory, parents);
+    co_await moves_.prepare_move(request.upcall, directory, parents, had_timeout);
+  } else {
+    moves_.record_lookup_reply(request.upcall, directory);
+  }
+  directories_.add_reference(directory, {location.base}, location.path);
 }
 
 PathMountModel::EntryReply PathMountModel::make_reply(std::string name, const Attributes& file,
@@ -78,6 +97,9 @@ Task<Result<PathMountModel::EntryReply>> PathMountModel::look_up_name(Thread& th
           co_return EntryReply{name, {}, grants_->grant_absence({}, parent, name)};
         }
         const Attributes attributes = QFS_CO_TRY(*file);
+        if (S_ISDIR(attributes.mode)) {
+          co_await prepare_directory_entry(request, attributes.inode, {parent, name});
+        }
         grants_->add_reference(attributes);
         co_return make_reply(name, attributes,
                              grants_->grant_entry(request.upcall, parent, name, attributes));
@@ -95,6 +117,7 @@ Task<Result<PathMountModel::EntryReply>> PathMountModel::get_attributes(Thread& 
         }
         QFS_CO_TRY(status);
         const Attributes file = QFS_CO_TRY(co_await client_.get_attributes({}, inode));
+        if (S_ISDIR(file.mode)) co_await moves_.pass_barrier(request.upcall, inode);
         grants_->record_attributes(file);
         co_return make_reply("", file,
                              {.has_attributes = grants_->grant_attributes(request.upcall, file)});
@@ -115,10 +138,14 @@ Task<Result<std::vector<PathMountModel::EntryReply>>> PathMountModel::read_direc
         }
         Replies replies;
         for (const DirectoryEntry& entry : page.entries) {
-          if (!entry.attributes) continue;
+          if (!entry.attributes ||
+              directories_.may_move_entry(entry.inode, {directory}, entry.name))
+            continue;
           const MetadataGrants::Grant grant =
               grants_->grant_listed_entry(request.upcall, directory, entry.name, *entry.attributes);
           if (!grant.has_entry) continue;
+          if (S_ISDIR(entry.file_type))
+            directories_.add_reference(entry.inode, {directory}, entry.name);
           replies.push_back(make_reply(entry.name, *entry.attributes, grant));
         }
         co_return replies;
@@ -141,18 +168,23 @@ Task<Result<MutationResult>> PathMountModel::rename_file(Thread& thread, operati
                                                          InodeId inode) {
   co_return co_await send_request<MutationResult>(
       thread, rename.source.base, RequestKind::mutation,
-      [&](Request&) -> Task<Result<MutationResult>> {
+      [&](Request& request) -> Task<Result<MutationResult>> {
         QFS_CO_TRY(grants_->admit_rename(thread.id, rename));
         const MutationResult result =
             QFS_CO_TRY(co_await grants_->run_rename(rename, {inode}, client_.mutate({}, rename)));
+        co_await moves_.prepare_rename(request.upcall, {rename.source.base},
+                                       request.activity.arrival_time);
+        directories_.record_rename(inode, {rename.destination.base}, rename.destination.path);
         shown_txid_ = std::max(shown_txid_, result.txid);
         co_return result;
       });
 }
 
 void PathMountModel::forget_inode(InodeId inode, uint64_t reference_count) {
-  daemon_.post_event(kTransferDelay,
-                     [=, this] { grants_->remove_references(inode, reference_count); });
+  daemon_.post_event(kTransferDelay, [=, this] {
+    grants_->remove_references(inode, reference_count);
+    directories_.remove_references(inode, reference_count);
+  });
 }
 
 }  // namespace quorumfs

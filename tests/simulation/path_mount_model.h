@@ -1,6 +1,8 @@
 #pragma once
 
+#include "mount/coherence/directory_table.h"
 #include "mount/metadata/metadata_grants.h"
+#include "mount/metadata/move_barriers.h"
 #include "simulation/dentry_model.h"
 
 namespace quorumfs {
@@ -49,6 +51,7 @@ class PathMountModel final : private DentryModel::Daemon {
   template <typename T>
   Task<> answer_request(std::unique_ptr<Request> request, RequestKind kind, Handler<T> handler,
                         Future<Result<T>> reply);
+  Task<> prepare_directory_entry(Request& request, InodeId directory, Location location);
   static EntryReply make_reply(std::string name, const Attributes& file,
                                mount::MetadataGrants::Grant grant);
 
@@ -59,6 +62,7 @@ class PathMountModel final : private DentryModel::Daemon {
   Task<Result<MutationResult>> rename_file(Thread& thread, operation::Rename rename,
                                            InodeId inode) override;
   void forget_inode(InodeId inode, uint64_t reference_count) override;
+  bool has_queued_requests() const override { return queued_request_count_ > 0; }
 
   SimulatedMachine& daemon_;
   client::Client& client_;
@@ -67,6 +71,9 @@ class PathMountModel final : private DentryModel::Daemon {
   // From calloc, which touches none of its pages.
   const std::unique_ptr<mount::SavedGrants, decltype(&std::free)> saved_grants_;
   std::optional<mount::MetadataGrants> grants_;
+  mount::DirectoryTable directories_{saved_grants_->directories};
+  mount::MoveBarriers moves_{daemon_, kernel_};
+  size_t queued_request_count_ = 0;
   Txid shown_txid_ = 0;
   size_t failed_restart_count_ = 0;
   TaskScope kernel_tasks_;

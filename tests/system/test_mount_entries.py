@@ -2,6 +2,8 @@
 
 import contextlib
 import errno
+import functools
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -12,7 +14,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.mount import Mount
-from mount_support import expect_errno, open_descriptor, switch_user
+from mount_support import expect_errno, open_descriptor, run_in_processes, switch_user
 
 # O_PATH sends no request after the last lookup.
 OPEN_PATH = "os.close(os.open(sys.argv[1], os.O_PATH))"
@@ -73,6 +75,38 @@ def test_view_after_a_rename_lacks_the_old_name(cluster: Cluster, pauses_daemon:
                     (writer / name).rename(writer / f"moved-{name}")
                 os.write(marker, b"x")  # The view includes this write, and so the rename.
                 assert not can_resolve(reader.path / name)
+
+
+@pytest.mark.parametrize("node_name", ["master-2", "cache-1"])
+def test_old_name_of_a_directory_is_absent_while_its_entry_moves(
+    cluster: Cluster, node_name: str
+) -> None:
+    """Before Linux 6.14, a revalidation sends the name that its entry has by then."""
+    round_count, reader_count = 60, 6
+    writer = cluster.mount_node("master-1").path
+    reader = cluster.mount_node(node_name).path
+    (writer / "0").mkdir()
+    barrier = multiprocessing.get_context("fork").Barrier(reader_count + 1, timeout=60)
+
+    def rename_directory() -> None:
+        for index in range(round_count):
+            os.getxattr(reader, "quorumfs.newest_txid")
+            assert (reader / str(index)).exists()
+            (writer / str(index)).rename(writer / str(index + 1))
+            os.getxattr(reader, "quorumfs.newest_txid")
+            barrier.wait()
+            barrier.wait()
+
+    def check_names(is_new_name: bool) -> None:
+        results = []
+        for index in range(round_count):
+            barrier.wait()
+            results.append((reader / str(index + is_new_name)).exists())
+            barrier.wait()
+        assert results.count(not is_new_name) == 0
+
+    readers = [functools.partial(check_names, index % 2 == 0) for index in range(reader_count)]
+    run_in_processes(rename_directory, *readers)
 
 
 def test_own_changes_of_entries_in_use_succeed(cluster: Cluster) -> None:

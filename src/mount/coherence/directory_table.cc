@@ -5,10 +5,32 @@
 
 namespace quorumfs::mount {
 
-void DirectoryTable::add_reference(InodeId directory, const Node& parent) {
+DirectoryTable::DirectoryTable(SavedSlots<SavedDirectory>& saved) : slots_(saved) {
+  for (SavedDirectory* slot : slots_.list_slots()) {
+    directories_.try_emplace(slot->key).first = {.parent = {slot->parent, 0},
+                                                 .name_hash = slot->name_hash,
+                                                 .reference_count = slot->reference_count,
+                                                 .saved = slot};
+  }
+}
+
+// The next daemon repeats a move that is not confirmed.
+void DirectoryTable::save_directory(InodeId directory, Directory& entry) {
+  if (entry.saved == nullptr && slots_.is_full()) return;
+  if (entry.saved == nullptr) entry.saved = &slots_.acquire_slot();
+  entry.saved->parent = entry.move.alias_number != 0 ? entry.move.old_parent : entry.parent.first;
+  entry.saved->name_hash = entry.name_hash;
+  entry.saved->reference_count = entry.reference_count;
+  entry.saved->key = directory;
+}
+
+void DirectoryTable::add_reference(InodeId directory, const Node& parent, std::string_view name) {
   const auto [entry, is_new] = directories_.try_emplace(directory);
   if (is_new) entry.parent = make_key(parent);
+  if (entry.parent != make_key(parent)) record_lookup(directory, parent);
+  entry.name_hash = absl::HashOf(name);
   ++entry.reference_count;
+  save_directory(directory, entry);
 }
 
 void DirectoryTable::remove_references(InodeId directory, uint64_t reference_count) {
@@ -16,7 +38,9 @@ void DirectoryTable::remove_references(InodeId directory, uint64_t reference_cou
   if (entry == nullptr) return;
   // The kernel also returns the references that it got from a dead daemon.
   entry->reference_count -= std::min<uint64_t>(reference_count, entry->reference_count);
-  if (entry->reference_count == 0) directories_.erase(directory);
+  if (entry->reference_count > 0) return save_directory(directory, *entry);
+  if (entry->saved != nullptr) slots_.release_slot(*entry->saved);
+  directories_.erase(directory);
 }
 
 bool DirectoryTable::has_move(InodeId directory) {
@@ -27,18 +51,33 @@ bool DirectoryTable::has_move(InodeId directory) {
 DirectoryTable::Move* DirectoryTable::record_lookup(InodeId directory, const Node& parent) {
   Directory* entry = directories_.find(directory);
   if (entry == nullptr) return nullptr;
-  if (std::exchange(entry->parent, make_key(parent)) != make_key(parent)) {
-    entry->move = {allocate_alias_number()};
+  if (entry->parent != make_key(parent)) {
+    entry->move = {.alias_number = allocate_alias_number(), .old_parent = entry->parent.first};
+    entry->parent = make_key(parent);
   }
   return entry->move.alias_number != 0 ? &entry->move : nullptr;
 }
 
-void DirectoryTable::record_rename(InodeId directory, const Node& parent) {
+void DirectoryTable::record_rename(InodeId directory, const Node& parent, std::string_view name) {
   Directory* entry = directories_.find(directory);
   if (entry == nullptr) return;
   entry->parent = make_key(parent);
+  entry->name_hash = absl::HashOf(name);
   entry->move.thread_id = 0;  // Its lookup was in the old parent.
+  save_directory(directory, *entry);
   ++rename_count_;
+}
+
+bool DirectoryTable::may_move_entry(InodeId directory, const Node& parent, std::string_view name) {
+  const Directory* entry = directories_.find(directory);
+  return entry != nullptr && (entry->move.alias_number != 0 || entry->parent != make_key(parent) ||
+                              entry->name_hash != absl::HashOf(name));
+}
+
+std::array<InodeId, 2> DirectoryTable::list_parents(InodeId directory) {
+  const Directory* entry = directories_.find(directory);
+  if (entry == nullptr) return {};
+  return {entry->parent.first, entry->move.old_parent};
 }
 
 bool DirectoryTable::has_other_parent(InodeId directory, const Node& parent) {
@@ -49,7 +88,9 @@ bool DirectoryTable::has_other_parent(InodeId directory, const Node& parent) {
 void DirectoryTable::confirm_move(const Node& node, pid_t thread_id) {
   if (!node.is_live() || node.alias_number != 0) return;
   Directory* entry = directories_.find(node.inode);
-  if (entry != nullptr && entry->move.thread_id == thread_id) entry->move = {};
+  if (entry == nullptr || entry->move.thread_id != thread_id) return;
+  entry->move = {};
+  save_directory(node.inode, *entry);
 }
 
 uint32_t DirectoryTable::allocate_alias_number() {

@@ -5,11 +5,12 @@
 
 #include "base/sharded_map.h"
 #include "mount/coherence/node_table.h"
+#include "mount/metadata/saved_grants.h"
 
 namespace quorumfs::mount {
 
-// The parent under which the kernel caches each live directory. It holds only the directories that
-// the kernel references.
+// The parent and name under which the kernel caches each live directory. It holds only the
+// directories that the kernel references.
 //
 // When a lookup finds a cached directory under another parent, the kernel tries to move its entry.
 // That fails with ESTALE while any thread, the caller included, renames across directories or has
@@ -21,10 +22,14 @@ class DirectoryTable {
     uint32_t alias_number = 0;  // Unique to this move, or zero if there is none.
     pid_t thread_id = 0;        // The thread that last received the directory's own node ID.
     bool was_alias_last = false;
+    InodeId old_parent{};
   };
 
+  // Takes over the directories in `saved`, and keeps as many there as fit.
+  explicit DirectoryTable(SavedSlots<SavedDirectory>& saved);
+
   // Count the kernel's references to the directory's own node ID.
-  void add_reference(InodeId directory, const Node& parent);
+  void add_reference(InodeId directory, const Node& parent, std::string_view name);
   void remove_references(InodeId directory, uint64_t reference_count);
 
   bool has_directory(InodeId directory) { return directories_.find(directory) != nullptr; }
@@ -35,7 +40,14 @@ class DirectoryTable {
   Move* record_lookup(InodeId directory, const Node& parent);
 
   // Records a rename through this mount, which the kernel applies by itself.
-  void record_rename(InodeId directory, const Node& parent);
+  void record_rename(InodeId directory, const Node& parent, std::string_view name);
+
+  // True if a lookup that returns `directory` as `name` in `parent` may move its entry.
+  bool may_move_entry(InodeId directory, const Node& parent, std::string_view name);
+
+  // Returns the directories that may have the entry of `directory`, and zero for each that is
+  // unused.
+  std::array<InodeId, 2> list_parents(InodeId directory);
 
   // A request about `node` from the thread that attempted its move proves that the move succeeded.
   void confirm_move(const Node& node, pid_t thread_id);
@@ -52,12 +64,16 @@ class DirectoryTable {
 
   struct Directory {
     ParentKey parent;
+    size_t name_hash = 0;
     uint64_t reference_count = 0;
     Move move;
+    SavedDirectory* saved = nullptr;
   };
 
   static ParentKey make_key(const Node& parent) { return {parent.inode, parent.alias_number}; }
+  void save_directory(InodeId directory, Directory& entry);
 
+  SlotPool<SavedDirectory> slots_;
   ShardedMap<absl::flat_hash_map<InodeId, Directory>> directories_;
   uint64_t rename_count_ = 0;
   uint32_t last_alias_number_ = 0;

@@ -86,7 +86,7 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
   auto request = std::make_unique<Request>(
       session.state_, session.state_.nodes.get_node(node_id), *fuse_req_ctx(handle),
       std::move(session.current_message_), handle, Upcall{node_id, fuse_req_ctx(handle)->pid});
-  if (session.state_.grants != nullptr) record_request(*request);
+  if (session.state_.kernel_checks_permissions) record_request(*request);
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
   if (session.state_.walker.is_walking_thread(request->context.pid)) {
     auto answer = answer_walk_request(*request);

@@ -1,11 +1,13 @@
 #include "mount/kernel/fuse_metadata_kernel.h"
 
+#include <poll.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <future>
 
+#include "mount/kernel/busy_threads.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/own_filesystem.h"
 
@@ -82,6 +84,15 @@ MetadataKernel::LockProbe FuseMetadataKernel::start_entry_expiry(InodeId directo
     const std::optional<ThreadState> state = read_caller_state(*thread_id);
     return !state || state->activity == ThreadActivity::blocked;
   };
+}
+
+bool FuseMetadataKernel::has_queued_requests() const {
+  pollfd event{.fd = device_, .events = POLLIN};
+  return poll(&event, 1, 0) != 0;
+}
+
+Task<std::vector<pid_t>> FuseMetadataKernel::list_busy_threads() {
+  co_return co_await loop_.offload(read_busy_threads);
 }
 
 std::optional<ThreadState> FuseMetadataKernel::read_caller_state(pid_t thread_id) {

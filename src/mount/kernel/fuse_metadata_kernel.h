@@ -16,6 +16,8 @@ class FuseMetadataKernel final : public MetadataKernel {
   bool can_expire_entries() const override;
   LockProbe start_entry_expiry(InodeId directory, std::vector<std::string> names,
                                Callback on_finished) override;
+  bool has_queued_requests() const override;
+  Task<std::vector<pid_t>> list_busy_threads() override;
   std::optional<ThreadState> read_caller_state(pid_t thread_id) override;
   Task<DirectoryCall> classify_directory_call(pid_t thread_id) override;
 

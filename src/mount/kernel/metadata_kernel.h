@@ -31,6 +31,12 @@ class MetadataKernel {
   virtual LockProbe start_entry_expiry(InodeId directory, std::vector<std::string> names,
                                        Callback on_finished) = 0;
 
+  // True if the daemon has yet to receive a request that the kernel has made.
+  virtual bool has_queued_requests() const = 0;
+
+  // See read_busy_threads.
+  virtual Task<std::vector<pid_t>> list_busy_threads() = 0;
+
   // Returns nullopt if the thread cannot be observed. One that has exited is idle.
   virtual std::optional<ThreadState> read_caller_state(pid_t thread_id) = 0;
 

@@ -10,6 +10,21 @@ constexpr uint64_t kMinProgressTicks = 2;
 
 }  // namespace
 
+// Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
+// interruptibly nor runs in user mode. It becomes unobservable only by a call of its own.
+ReplyProgress ObservedReply::check_progress(MetadataKernel& kernel, pid_t thread_id) {
+  if (!*is_written) return ReplyProgress::pending;
+  const ThreadState state = kernel.read_caller_state(thread_id).value_or(ThreadState());
+  if (!first_state) first_state = state;
+  if (state.activity == ThreadActivity::idle ||
+      state.user_ticks >= first_state->user_ticks + kMinProgressTicks) {
+    return ReplyProgress::applied;
+  }
+  const bool has_run = state.activity == ThreadActivity::blocked ||
+                       state.system_ticks >= first_state->system_ticks + kMinProgressTicks;
+  return has_run ? ReplyProgress::resumed : ReplyProgress::pending;
+}
+
 CallerTable::CallerTable(MetadataKernel& kernel, SavedGrants& saved,
                          std::function<void(const Reply&)> on_applied)
     : kernel_(kernel),
@@ -19,8 +34,7 @@ CallerTable::CallerTable(MetadataKernel& kernel, SavedGrants& saved,
   for (size_t index = 0; index < callers_.size(); ++index) {
     const pid_t thread_id = saved.granted_threads[index];
     if (thread_id == kAnonymousThreadId) continue;
-    callers_[index] = {.thread_id = thread_id,
-                       .is_reply_written = std::make_shared<WriteFlag>(true)};
+    callers_[index] = {.thread_id = thread_id, .progress = {std::make_shared<WriteFlag>(true)}};
     replies_.emplace(InodeId{}, ReplyKind::lookup, index);
   }
 }
@@ -30,9 +44,9 @@ void CallerTable::record_request(pid_t thread_id) {
   const size_t index = get_index(thread_id);
   Caller& caller = callers_[index];
   if (caller.thread_id != thread_id) {
-    if (caller.is_reply_written && check_reply(index) != ReplyProgress::applied) return;
+    if (caller.progress.is_written && check_reply(index) != ReplyProgress::applied) return;
     caller = {.thread_id = thread_id};
-  } else if (caller.is_reply_written) {
+  } else if (caller.progress.is_written) {
     remove_reply(index);
   }
   caller.previous_arrival_number = std::exchange(caller.arrival_number, take_sequence_number());
@@ -50,13 +64,12 @@ void CallerTable::add_reply(Upcall& upcall, InodeId inode, ReplyKind kind) {
   QFS_ASSERT(has_thread(thread_id), "thread_id={}", thread_id);
   const size_t index = get_index(thread_id);
   Caller& caller = callers_[index];
-  if (caller.is_reply_written) return;
+  if (caller.progress.is_written) return;
   caller.reply = {inode, kind, caller.previous_arrival_number};
-  caller.first_state.reset();
   replies_.emplace(inode, kind, index);
   saved_.granted_threads[index] = thread_id;
   if (!upcall.is_reply_written) upcall.is_reply_written = std::make_shared<WriteFlag>();
-  caller.is_reply_written = upcall.is_reply_written;
+  caller.progress = {upcall.is_reply_written};
 }
 
 ReplyProgress CallerTable::check_replies(InodeId inode, ReplyKind kind) {
@@ -74,26 +87,16 @@ bool CallerTable::has_thread(pid_t thread_id) const {
   return thread_id != kAnonymousThreadId && callers_[get_index(thread_id)].thread_id == thread_id;
 }
 
-// Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
-// interruptibly nor runs in user mode. It becomes unobservable only by a call of its own.
 ReplyProgress CallerTable::check_reply(size_t index) {
   Caller& caller = callers_[index];
-  if (!*caller.is_reply_written) return ReplyProgress::pending;
-  const ThreadState state = kernel_.read_caller_state(caller.thread_id).value_or(ThreadState());
-  if (!caller.first_state) caller.first_state = state;
-  if (state.activity == ThreadActivity::idle ||
-      state.user_ticks >= caller.first_state->user_ticks + kMinProgressTicks) {
-    remove_reply(index);
-    return ReplyProgress::applied;
-  }
-  const bool has_run = state.activity == ThreadActivity::blocked ||
-                       state.system_ticks >= caller.first_state->system_ticks + kMinProgressTicks;
-  return has_run ? ReplyProgress::resumed : ReplyProgress::pending;
+  const ReplyProgress progress = caller.progress.check_progress(kernel_, caller.thread_id);
+  if (progress == ReplyProgress::applied) remove_reply(index);
+  return progress;
 }
 
 void CallerTable::remove_reply(size_t index) {
   Caller& caller = callers_[index];
-  caller.is_reply_written = nullptr;
+  caller.progress = {};
   replies_.erase({caller.reply.inode, caller.reply.kind, index});
   saved_.granted_threads[index] = kAnonymousThreadId;
   on_applied_(caller.reply);

@@ -23,6 +23,14 @@ enum class ReplyKind : uint8_t {
   attributes,  // Of a GETATTR.
 };
 
+// A reply whose caller is observed in /proc.
+struct ObservedReply {
+  ReplyProgress check_progress(MetadataKernel& kernel, pid_t thread_id);
+
+  std::shared_ptr<WriteFlag> is_written;
+  std::optional<ThreadState> first_state;  // After the reply was written.
+};
+
 // Learns when the kernel has applied a reply, which happens whenever its caller next runs. The
 // usual proof is that thread's next request, and otherwise its state in /proc. Each thread has at
 // most one reply on record.
@@ -62,8 +70,7 @@ class CallerTable {
     uint64_t previous_arrival_number = 0;
     uint64_t arrival_number = 0;
     Reply reply;
-    std::shared_ptr<WriteFlag> is_reply_written;  // Null unless `reply` is on record.
-    std::optional<ThreadState> first_state;       // After the reply was written.
+    ObservedReply progress;  // Its flag is null unless `reply` is on record.
   };
 
   static size_t get_index(pid_t thread_id) { return thread_id % kCallerSlotCount; }

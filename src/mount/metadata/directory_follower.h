@@ -14,6 +14,10 @@ class DirectoryFollower {
   // Returns once the kernel has `directory`, which was moved, under its new name.
   virtual Task<Status> add_directory(InodeId directory) = 0;
 
+  // True while `parent` may have an entry that has yet to be moved. MoveBarriers must see each walk
+  // through it.
+  virtual bool has_pending_move(InodeId parent) const = 0;
+
   // Reports that a process may have entered a directory unnoticed.
   virtual void request_scan() = 0;
 };

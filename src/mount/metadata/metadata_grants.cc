@@ -262,11 +262,18 @@ bool MetadataGrants::grant_held_attributes(Record& record) {
     record.permissions.mark_applied();
   }
   const Attributes& file = record.attributes;
-  if (!record.version.is_applied() ||
-      (S_ISDIR(file.mode) && !barriers_.allows_attributes(file.inode)))
+  if (!record.version.is_applied() || (S_ISDIR(file.mode) && !may_skip_checks(file.inode))) {
     return false;
+  }
   record.has_granted_attributes = true;
   return true;
+}
+
+// False if the daemon needs the GETATTR of each walk through `directory`.
+bool MetadataGrants::may_skip_checks(InodeId directory) {
+  return barriers_.allows_attributes(directory) &&
+         !has_rename(&PendingRename::parents, directory) &&
+         (follower_ == nullptr || !follower_->has_pending_move(directory));
 }
 
 // Only the kernel checks the search permission for a granted entry. It uses the mode that its inode

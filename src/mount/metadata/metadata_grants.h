@@ -83,6 +83,9 @@ class MetadataGrants {
   // Makes the next walk through `directory` send a GETATTR.
   void end_attribute_grant(InodeId directory);
 
+  // The same for the `parents` of MoveBarriers::prepare_move. Returns its `had_timeout`.
+  bool prepare_move(InodeId directory, std::span<const InodeId> parents);
+
   EntryBarriers& get_barriers() { return barriers_; }
 
   // Returns the inode that a rename has found at `location`, or zero. `last_lookup` is the result
@@ -138,6 +141,7 @@ class MetadataGrants {
   Record* find_record(InodeId inode);
   Record* hold_record(const Attributes& attributes);
   bool grant_held_attributes(Record& record);
+  bool may_skip_checks(InodeId directory);
   bool may_grant_entry(InodeId parent, bool is_directory);
   bool may_grant_entry(InodeId parent, const Attributes& file);
   bool add_entry(InodeId parent, std::string_view name, Record& record);

@@ -220,6 +220,13 @@ void MetadataGrants::end_attribute_grant(InodeId directory) {
   if (record != nullptr && record->has_granted_attributes) invalidate_attributes(*record);
 }
 
+// The move of a held directory is pending from before the view shows it.
+bool MetadataGrants::prepare_move(InodeId directory, std::span<const InodeId> parents) {
+  for (const InodeId parent : parents) end_attribute_grant(parent);
+  return follower_ == nullptr || !records_.contains(directory) ||
+         !follower_->has_pending_move(parents.front());
+}
+
 // The directory's lock proves that each fresh LOOKUP and READDIRPLUS was applied.
 void MetadataGrants::record_expiry(const SavedEntry& entry) {
   if (late_inodes_.erase(entry.inode) > 0) kernel_.invalidate_attributes(entry.inode);

@@ -33,6 +33,14 @@ struct SavedEntry {
   std::array<char, kMaxNameSize> name;
 };
 
+// A copy of an entry of the DirectoryTable.
+struct SavedDirectory {
+  std::atomic<InodeId> key;
+  InodeId parent;
+  size_t name_hash;
+  uint64_t reference_count;
+};
+
 // A slot is free while its `key` is zero, so that is written last.
 template <typename Slot>
 struct SavedSlots {
@@ -49,6 +57,7 @@ struct SavedCopies {
 struct SavedGrants {
   SavedSlots<SavedInode> inodes;
   SavedSlots<SavedEntry> entries;
+  SavedSlots<SavedDirectory> directories;
   std::array<SavedCopies, 1 << 20> copies;
   // The threads that may not have applied a reply with a timeout yet, or zeros.
   std::array<std::atomic<pid_t>, kCallerSlotCount> granted_threads;
@@ -68,6 +77,8 @@ class SlotPool {
   }
 
   size_t get_slot_count() const { return saved_.used_count - free_slots_.size(); }
+
+  bool is_full() const { return get_slot_count() == saved_.slots.size(); }
 
   std::vector<Slot*> list_slots() const {
     std::vector<Slot*> slots;

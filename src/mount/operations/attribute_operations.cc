@@ -48,6 +48,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
                                         /*returns_entry=*/false);
   };
   if (auto file = co_await find_checked_permissions(request)) {
+    if (S_ISDIR(file->mode)) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
     record_size(*file);
     co_return make_attribute_reply(request, *file);
   }
@@ -62,6 +63,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   if (!result) co_return co_await convert_attribute_error(request, result.error());
   if (S_ISDIR(result->mode) && request.mount.kernel_checks_permissions) {
     QFS_CO_TRY(co_await detect_working_directory(request));
+    if (node.is_live()) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
   }
   record_size(*result);
   fuse_attr_out reply = make_attribute_reply(

@@ -41,14 +41,13 @@ fuse_entry_out describe_entry(Request& request, const DirectoryEntry& entry) {
   MountState& mount = request.mount;
   if (request.find_grants() == nullptr || mount.assigned_entries.find_any_node(entry.inode) ||
       (S_ISDIR(entry.file_type) &&
-       (mount.cached_directories.has_move(entry.inode) ||
-        mount.cached_directories.has_other_parent(entry.inode, request.node)))) {
+       mount.cached_directories.may_move_entry(entry.inode, request.node, entry.name))) {
     return {};
   }
   const MetadataGrants::Grant grant = mount.grants->grant_listed_entry(
       request.upcall, request.node.inode, entry.name, *entry.attributes);
   if (!grant.has_entry) return {};
-  fuse_entry_out reply = make_counted_entry_reply(request, child, *entry.attributes);
+  fuse_entry_out reply = make_counted_entry_reply(request, child, *entry.attributes, entry.name);
   if (reply.attr.size == entry.attributes->size) apply_grant(grant, reply);
   return reply;
 }

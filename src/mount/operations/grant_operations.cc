@@ -34,10 +34,14 @@ MetadataGrants::RequestKind classify_request(uint32_t opcode) {
 }  // namespace
 
 void record_request(Request& request) {
+  const MetadataGrants::RequestKind kind = classify_request(request.get_header().opcode);
+  if (kind != MetadataGrants::RequestKind::background) {
+    request.mount.moves.record_request(request.context.pid);
+  }
+  if (request.mount.grants == nullptr) return;
   request.activity.thread_id = request.context.pid;
   request.activity.node_id = request.upcall.node_id;
-  request.mount.grants->record_request(request.activity,
-                                       classify_request(request.get_header().opcode));
+  request.mount.grants->record_request(request.activity, kind);
 }
 
 }  // namespace quorumfs::mount

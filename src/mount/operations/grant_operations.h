@@ -1,11 +1,11 @@
-// The requests that concern MetadataGrants.
+// The requests that concern MetadataGrants and MoveBarriers.
 #pragma once
 
 #include "mount/operations/request.h"
 
 namespace quorumfs::mount {
 
-// Call it when a request arrives on a mount with MetadataGrants.
+// Call it when a request arrives on a mount whose kernel checks permissions.
 void record_request(Request& request);
 
 }  // namespace quorumfs::mount

@@ -3,6 +3,7 @@
 #include "mount/operations/path_errors.h"
 #include "mount/operations/shared_directories.h"
 #include "mount/operations/snapshot_list.h"
+#include "mount/operations/walk_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -72,7 +73,8 @@ EntryTask look_up_file(Request& request, const char* name) {
     QFS_CO_TRY(co_await check_special_file_access(request, attributes));
   }
   const Node node = co_await choose_node(request, name, attributes, is_second_name);
-  fuse_entry_out reply = make_entry_reply(request, node, attributes);
+  if (S_ISDIR(attributes.mode)) co_await prepare_directory_entry(request, node, name);
+  fuse_entry_out reply = make_entry_reply(request, node, attributes, name);
   if (grants != nullptr && node.has_own_id()) {
     apply_grant(grants->grant_entry(request.upcall, request.node.inode, name, attributes), reply);
   }

@@ -16,6 +16,7 @@
 #include "mount/kernel/restart_state.h"
 #include "mount/metadata/listing_policy.h"
 #include "mount/metadata/metadata_grants.h"
+#include "mount/metadata/move_barriers.h"
 #include "mount/operations/deferred_creates.h"
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/working_directories.h"
@@ -58,9 +59,11 @@ struct MountState {
   client::Client& client;
   CacheOwner& cache;
   MetadataGrants* grants;  // Null unless the mount is lagging.
+  MoveBarriers& moves;
   PathWalker& walker;
   RestartState& restart_state;
   NodeTable nodes;
+  DirectoryTable cached_directories;
   bool kernel_checks_permissions = false;  // As with default_permissions.
   bool buffers_writes = false;             // See MountOptions.
   CallerReader callers{kernel_checks_permissions};
@@ -68,7 +71,6 @@ struct MountState {
   SystemSetting protected_regular{"fs/protected_regular", 2};
   LookupHistory lookups;
   ListingPolicy listings;
-  DirectoryTable cached_directories;
   EntryTable assigned_entries;
   WorkingDirectories working_directories{client, walker, cached_directories, assigned_entries};
   HandleTable<OpenFile> files{restart_state.get_generation()};

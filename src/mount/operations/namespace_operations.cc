@@ -5,10 +5,10 @@
 namespace quorumfs::mount {
 namespace {
 
-EntryTask add_entry(Request& request, Operation change) {
+EntryTask add_entry(Request& request, std::string_view name, Operation change) {
   const Attributes attributes = QFS_CO_TRY(client::get_result_attributes(
       convert_stale_directory(co_await request.run_mutation(std::move(change)))));
-  co_return make_entry_reply(request, {attributes.inode}, attributes);
+  co_return make_entry_reply(request, {attributes.inode}, attributes, name);
 }
 
 // The kernel holds the lock of the file that it has under `name`. The view may be waiting for that
@@ -60,22 +60,25 @@ InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups&
 }  // namespace
 
 EntryTask create_special_file(Request& request, const char* name, mode_t mode, dev_t device) {
-  return add_entry(request, operation::Create{.location = {request.node.inode, name},
-                                              .mode = mode,
-                                              .device = device,
-                                              .umask = request.context.umask});
+  return add_entry(request, name,
+                   operation::Create{.location = {request.node.inode, name},
+                                     .mode = mode,
+                                     .device = device,
+                                     .umask = request.context.umask});
 }
 
 EntryTask create_directory(Request& request, const char* name, mode_t mode) {
-  return add_entry(request, operation::Create{.location = {request.node.inode, name},
-                                              .mode = S_IFDIR | mode,
-                                              .umask = request.context.umask});
+  return add_entry(request, name,
+                   operation::Create{.location = {request.node.inode, name},
+                                     .mode = S_IFDIR | mode,
+                                     .umask = request.context.umask});
 }
 
 EntryTask create_symlink(Request& request, const char* name, const char* target) {
-  return add_entry(request, operation::Create{.location = {request.node.inode, name},
-                                              .mode = S_IFLNK | ACCESSPERMS,
-                                              .symlink_target = target});
+  return add_entry(request, name,
+                   operation::Create{.location = {request.node.inode, name},
+                                     .mode = S_IFLNK | ACCESSPERMS,
+                                     .symlink_target = target});
 }
 
 EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id) {
@@ -118,14 +121,19 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   auto mutation = request.mount.working_directories.run_rename(request.run_mutation(rename));
   auto change = grants != nullptr ? grants->run_rename(rename, moved_inodes, std::move(mutation))
                                   : std::move(mutation);
+  const MonotonicTime start_time = request.mount.runtime.get_time();
   QFS_CO_TRY(convert_stale_directory(co_await change));
+  if (request.mount.kernel_checks_permissions) {
+    const std::array parents{request.node.inode, exchanges ? new_parent.inode : InodeId{}};
+    co_await request.mount.moves.prepare_rename(request.upcall, parents, start_time);
+  }
   request.upcall.has_waited_for_view = grants != nullptr;
   request.upcall.own_txid = 0;  // No lookup may show the old names once they are recorded as moved.
   // The kernel moves the entries that it looked up, even if the names have changed since.
   request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name, exchanges);
   DirectoryTable& directories = request.mount.cached_directories;
-  directories.record_rename(moved_inodes[0], new_parent);
-  directories.record_rename(moved_inodes[1], request.node);
+  directories.record_rename(moved_inodes[0], new_parent, new_name);
+  directories.record_rename(moved_inodes[1], request.node, name);
   co_return {};
 }
 

@@ -23,11 +23,12 @@ Task<bool> are_hard_links(Request& request, const std::vector<EntryTable::Entry>
   co_return true;
 }
 
-// Returns true if the kernel may have to move the directory `node` from another parent.
-bool needs_move(Request& request, const Node& node, bool is_assigned) {
+// Returns true if the kernel may have to move the entry of the directory `node` to `name`.
+bool needs_move(Request& request, const Node& node, const char* name, bool is_assigned) {
   if (is_assigned) return !request.mount.assigned_entries.has_parent_alias(node, request.node);
-  return node.alias_number != 0 ||
-         request.mount.cached_directories.record_lookup(node.inode, request.node) != nullptr;
+  DirectoryTable& directories = request.mount.cached_directories;
+  return node.alias_number != 0 || directories.record_lookup(node.inode, request.node) != nullptr ||
+         directories.may_move_entry(node.inode, request.node, name);
 }
 
 // Any two anonymous lookups may belong to one rename. So a kernel inode keeps the name under which
@@ -48,7 +49,7 @@ Task<Node> assign_node(Request& request, const char* name, const Attributes& fil
       continue;  // The table may have changed meanwhile.
     }
     if (!may_share_node ||
-        (S_ISDIR(file.mode) && needs_move(request, node, assigned.has_value()))) {
+        (S_ISDIR(file.mode) && needs_move(request, node, name, assigned.has_value()))) {
       node.alias_number = request.mount.cached_directories.allocate_alias_number();
     }
     table.assign_node(request.node, entry.name, node);

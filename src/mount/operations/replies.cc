@@ -55,17 +55,18 @@ fuse_attr_out make_attribute_reply(Request& request, const Attributes& attribute
           .attr = convert_attributes(request.node, attributes)};
 }
 
-fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes) {
+fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes,
+                                std::string_view name) {
   if (request.mount.grants != nullptr && child.has_own_id()) {
     request.mount.grants->add_reference(attributes);
   }
-  return make_counted_entry_reply(request, child, attributes);
+  return make_counted_entry_reply(request, child, attributes, name);
 }
 
 fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
-                                        const Attributes& attributes) {
+                                        const Attributes& attributes, std::string_view name) {
   if (S_ISDIR(attributes.mode) && child.is_live() && child.alias_number == 0) {
-    request.mount.cached_directories.add_reference(child.inode, request.node);
+    request.mount.cached_directories.add_reference(child.inode, request.node, name);
   }
   request.mount.assigned_entries.add_reference(child);
   const uint64_t node_id = request.mount.nodes.acquire_id(child);

@@ -13,11 +13,13 @@ Node make_node(const Node& relative, const Attributes& attributes);
 fuse_attr_out make_attribute_reply(Request& request, const Attributes& attributes);
 
 // Describes `child`, an entry of the request's directory, and counts the kernel's reference to it.
-fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes);
+// Only a live directory needs its `name`.
+fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes,
+                                std::string_view name = {});
 
 // The same for a `child` whose reference the MetadataGrants have counted, or need not count.
 fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
-                                        const Attributes& attributes);
+                                        const Attributes& attributes, std::string_view name);
 
 // Gives `reply` the timeouts that `grant` allows.
 void apply_grant(MetadataGrants::Grant grant, fuse_entry_out& reply);

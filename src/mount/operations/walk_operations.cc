@@ -30,16 +30,29 @@ Task<Status> detect_working_directory(Request& request) {
   co_return {};
 }
 
+Task<> prepare_directory_entry(Request& request, Node directory, std::string_view name) {
+  MountState& mount = request.mount;
+  if (!mount.kernel_checks_permissions || !directory.has_own_id()) co_return;
+  if (!mount.cached_directories.may_move_entry(directory.inode, request.node, name)) {
+    co_return mount.moves.record_lookup_reply(request.upcall, directory.inode);
+  }
+  const MoveBarriers::Parents parents = mount.cached_directories.list_parents(directory.inode);
+  const bool had_timeout =
+      mount.grants != nullptr && mount.grants->prepare_move(directory.inode, parents);
+  co_await mount.moves.prepare_move(request.upcall, directory.inode, parents, had_timeout);
+}
+
 // EINTR is the error after which every kernel keeps its entry.
 Task<Result<std::string>> answer_walk_request(Request& request) {
   WorkingDirectories& directories = request.mount.working_directories;
   const uint32_t opcode = request.get_header().opcode;
   if (opcode == FUSE_LOOKUP) {
-    const auto entry =
-        directories.look_up_entry(request.node, request.message.data() + sizeof(fuse_in_header));
+    const char* name = request.message.data() + sizeof(fuse_in_header);
+    const auto entry = directories.look_up_entry(request.node, name);
     if (!entry) co_return ErrorCode::interrupted;
+    co_await prepare_directory_entry(request, entry->node, name);
     co_return std::string(
-        get_reply_bytes(make_entry_reply(request, entry->node, entry->attributes)));
+        get_reply_bytes(make_entry_reply(request, entry->node, entry->attributes, name)));
   }
   // The walk must not use a revoked entry, and the view may be waiting for it.
   if (MetadataGrants* grants = request.find_grants()) {

@@ -69,6 +69,12 @@ bool WorkingDirectories::has_room() const {
          watcher_.get_directory_count() < kMaxWatchedCount;
 }
 
+bool WorkingDirectories::has_pending_move(InodeId parent) const {
+  return std::ranges::any_of(pending_moves_, [&](const auto& move) {
+    return std::ranges::count(cached_directories_.list_parents(move.first), parent) > 0;
+  });
+}
+
 void WorkingDirectories::request_scan() {
   if (!std::exchange(is_scan_requested_, true) || directories_.size() > kMaxRetainedCount) {
     scan_requested_.notify_all();

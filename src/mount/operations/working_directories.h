@@ -34,6 +34,8 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   // Returns true if add_directory would not wait, and then has the same effect.
   bool refresh_directory(InodeId directory);
 
+  bool has_pending_move(InodeId parent) const override;
+
   // Reports that a process may have entered a directory unnoticed.
   void request_scan() override;
 

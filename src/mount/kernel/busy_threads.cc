@@ -1,0 +1,65 @@
+#include "mount/kernel/busy_threads.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "mount/kernel/calling_thread.h"
+#include "mount/kernel/proc_files.h"
+
+namespace quorumfs::mount {
+namespace {
+
+constexpr uint64_t kKernelThreadFlag = 0x200000;  // PF_KTHREAD.
+constexpr size_t kMaxListingCount = 100;
+
+bool has_exited(pid_t thread_id) { return sched_getscheduler(thread_id) < 0 && errno == ESRCH; }
+
+std::optional<std::vector<pid_t>> list_ids(const std::string& directory) {
+  std::vector<pid_t> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (pid_t id = 0; absl::SimpleAtoi(entry->path().filename().native(), &id)) ids.push_back(id);
+  }
+  return error ? std::nullopt : std::optional(ids);
+}
+
+// A listing can skip threads if one that it has returned exits meanwhile.
+std::vector<pid_t> list_threads(pid_t process_id) {
+  for (size_t count = 0; count < kMaxListingCount; ++count) {
+    const auto ids = list_ids(fmt::format("/proc/{}/task", process_id));
+    if (ids && std::ranges::none_of(*ids, has_exited)) return *ids;
+    if (has_exited(process_id)) return {};
+  }
+  return {kAnonymousThreadId};
+}
+
+}  // namespace
+
+// Whatever hides a process also hides the kernel's own threads.
+std::vector<pid_t> read_busy_threads() {
+  const auto process_ids = list_ids("/proc");
+  if (!process_ids || !has_own_proc_filesystem()) return {kAnonymousThreadId};
+  absl::flat_hash_set<pid_t> busy_ids;
+  bool shows_kernel_threads = false;
+  for (const pid_t process_id : *process_ids) {
+    if (process_id == getpid()) continue;
+    const Buffer stat = read_proc_file(open_proc_file(process_id, "stat"));
+    if ((parse_stat_field(stat, StatField::flags).value_or(0) & kKernelThreadFlag) != 0) {
+      shows_kernel_threads = true;
+      continue;
+    }
+    for (const pid_t thread_id : list_threads(process_id)) {
+      const std::optional<ThreadState> state = read_thread_state(thread_id);
+      if (!state || state->activity != ThreadActivity::idle) busy_ids.insert(thread_id);
+    }
+  }
+  if (!shows_kernel_threads) busy_ids.insert(kAnonymousThreadId);
+  return {busy_ids.begin(), busy_ids.end()};
+}
+
+}  // namespace quorumfs::mount

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+namespace quorumfs::mount {
+
+// Returns the threads of all programs that may be in the middle of a step of a system call, because
+// they are runnable or sleep uninterruptibly. It includes kAnonymousThreadId if /proc hides any
+// thread, as outside the first PID namespace. It reads a file for each thread of the machine.
+std::vector<pid_t> read_busy_threads();
+
+}  // namespace quorumfs::mount
