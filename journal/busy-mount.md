@@ -50,8 +50,7 @@ the rate twofold by itself. A trace of every upcall was more useful, since its c
 | `/proc` was read for each missed lookup, and for each GETATTR of a directory | Neither, if the mode bits decide or grants hold the directory and its ancestors | They had taken 7.6% of the loop |
 
 The first version skipped `/proc` for any held directory. An `fchdir` into one whose ancestor was no longer held then went unnoticed, and `getcwd` missed that ancestor's rename.
-The same still happens if the directory's attributes are granted, because the `fchdir` then sends no request. Granting them only below held ancestors would fix that, but would add a GETATTR
-to each call that is relative to such a directory. That was not built.
+Granted attributes had the same effect, because the `fchdir` then sends no request. They now need [a held path](working-directories.md#directories-with-granted-attributes).
 
 Making every own change invisible to other reads by default broke read-your-writes in the simulator, whose workloads do not wait for the view. So the caller that waits opts in, by passing its txid.
 

@@ -52,6 +52,20 @@ background. A lagging mount does so after 15, because there the obstruction is u
 `/proc/PID/syscall` for each GETATTR of a directory that is not a working directory already. Nothing reports that a process has left, so
 while it holds any, the daemon scans `/proc/*/task/*/cwd` every 5 s. The same scan finds the working directories after a restart.
 
+## Directories with granted attributes
+
+On a lagging mount, a `chdir` into a directory with [granted attributes](metadata-grants.md) sends no request. So the mount follows each held directory that moves. But an
+ancestor's hold could end, by eviction or after 10 s without use, while a descriptor still led below it. An `fchdir` then went unnoticed, and `getcwd` missed that ancestor's rename.
+
+| Option | Result |
+| --- | --- |
+| A held directory keeps its ancestors held | Used only for eviction. An idle mount below a busy directory would get its updates for ever. And after a move or a restart, the ancestors are unknown |
+| Grant attributes only below held ancestors, and end them for the whole subtree when one goes | Chosen. A walk from the root holds them anyway, so it sends no further request |
+
+Calls that are relative to a descriptor look no ancestor up, and would send a GETATTR each. So after 16 refused grants, the mount follows the highest held directory like a working directory, which holds its path too.
+
+There was a second gap. The end of a hold only requested a scan of the processes, which could take 5 s, and a rename in that time was missed. The directory now stays in the view until that scan has ended.
+
 ## Cost
 
 The first `chdir` into a directory takes one commit, one query and a walk, and one more commit and query if its ancestors are new. For

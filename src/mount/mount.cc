@@ -102,7 +102,6 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    options.flags.has_parameter("default_permissions") || grants ||
                        !can_identify_all_callers() || !keeps_entry_after_error(),
                    options.buffers_writes};
-  if (grants) grants->set_follower(&state.working_directories);
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
 

@@ -340,7 +340,10 @@ def test_working_directory_that_sent_no_request_is_followed(
 
 
 @pytest.mark.slow
-def test_fchdir_is_followed_after_the_grant_of_an_ancestor_has_ended(cluster: Cluster) -> None:
+@pytest.mark.parametrize("is_granted", [False, True])
+def test_fchdir_is_followed_after_the_grant_of_an_ancestor_has_ended(
+    cluster: Cluster, is_granted: bool
+) -> None:
     writer = cluster.mount_node("master-1").path
     create_tree(writer)
     mount = cluster.mount_node("cache-1")
@@ -349,7 +352,8 @@ def test_fchdir_is_followed_after_the_grant_of_an_ancestor_has_ended(cluster: Cl
     wait_until_cached(mount, inner)
     with open_descriptor(inner, os.O_RDONLY) as descriptor, contextlib.chdir("/"):
         (writer / "directory/first").touch()
-        (writer / "directory/inner/first").touch()  # The fchdir then sends a GETATTR.
+        if not is_granted:
+            (writer / "directory/inner/first").touch()  # The fchdir then sends a GETATTR.
         time.sleep(11)  # Exceeds kMaxUnusedTime, so the next change ends the hold of "directory".
         (writer / "directory/second").touch()
         synchronize_view(writer, mount.path)
@@ -358,6 +362,27 @@ def test_fchdir_is_followed_after_the_grant_of_an_ancestor_has_ended(cluster: Cl
         (writer / "directory").rename(writer / "moved")
         synchronize_view(writer, mount.path)
         assert Path.cwd() == mount.path / "moved/inner"
+
+
+@pytest.mark.slow
+def test_directory_of_a_descriptor_is_cached_and_followed_without_a_lookup(
+    cluster: Cluster,
+) -> None:
+    """A restarted daemon has had no lookup of the directory or of its ancestor."""
+    writer = cluster.mount_node("master-1").path
+    create_tree(writer)
+    mount = cluster.mount_node("cache-1")
+    synchronize_view(writer, mount.path)
+    with open_descriptor(mount.path / "directory/inner", os.O_PATH) as descriptor:
+        for old_name, new_name, delay in (("directory", "first", 1), ("first", "second", 22)):
+            mount.kill_daemon()
+            wait_until_cached(mount, Path(f"/proc/{os.getpid()}/fd/{descriptor}"))
+            time.sleep(delay)  # The second exceeds the retention of a followed directory.
+            with contextlib.chdir("/"):
+                os.fchdir(descriptor)
+                (writer / old_name).rename(writer / new_name)
+                synchronize_view(writer, mount.path)
+                assert Path.cwd() == mount.path / new_name / "inner"
 
 
 @pytest.mark.needs_root

@@ -14,6 +14,10 @@ class DirectoryFollower {
   // Returns once the kernel has `directory`, which was moved, under its new name.
   virtual Task<Status> add_directory(InodeId directory) = 0;
 
+  // Returns true if `directory` is followed. It then stays so until
+  // MetadataGrants::try_release_path has succeeded, and a scan has followed that.
+  virtual bool hold_path(InodeId directory) = 0;
+
   // True while `parent` may have an entry that has yet to be moved. MoveBarriers must see each walk
   // through it.
   virtual bool has_pending_move(InodeId parent) const = 0;

@@ -21,8 +21,6 @@ constexpr Duration kChangePeriod = 1s;
 constexpr Duration kAbsenceChangePeriod = 3s;
 // Where a barrier had to restart a call, it gets none at all.
 constexpr Duration kContendedChangePeriod = 10s;
-// Checking more ancestors would cost more than a read of /proc.
-constexpr size_t kMaxHeldPathDepth = 64;
 
 // Returns the old and the new name of each entry that the kernel moves.
 std::vector<std::pair<const Location*, const Location*>> list_moves(
@@ -108,15 +106,6 @@ std::optional<Result<Attributes>> MetadataGrants::find_cached_entry(const Caller
   return record->attributes;
 }
 
-bool MetadataGrants::is_path_held(InodeId directory) const {
-  for (size_t depth = 0; depth < kMaxHeldPathDepth && directory != kRootInode; ++depth) {
-    const auto record = records_.find(directory);
-    if (record == records_.end() || !record->second.is_parent_current) return false;
-    directory = record->second.parent;
-  }
-  return directory == kRootInode;
-}
-
 bool MetadataGrants::grant_attributes(Upcall& upcall, const Attributes& file) {
   const bool is_directory = S_ISDIR(file.mode);
   Record* record = is_directory || copies_.is_only_version(file) ? hold_record(file) : nullptr;
@@ -142,9 +131,9 @@ MetadataGrants::Grant MetadataGrants::grant_entry(Upcall& upcall, InodeId parent
   // A directory is held in any case, because it may be the ancestor of a working directory.
   const bool is_tracked = callers_.can_track_thread(upcall.thread_id);
   Record* record = is_tracked || S_ISDIR(file.mode) ? hold_record(file) : nullptr;
-  if (record == nullptr || !is_tracked) return {};
-  record->parent = parent;
-  record->is_parent_current = true;
+  if (record == nullptr) return {};
+  set_parent(*record, parent);
+  if (!is_tracked) return {};
   callers_.add_reply(upcall, file.inode, ReplyKind::lookup);
   return {.has_entry = may_grant_entry(parent, file) && add_entry(parent, name, *record),
           .has_attributes = grant_held_attributes(*record)};
@@ -161,8 +150,7 @@ MetadataGrants::Grant MetadataGrants::grant_listed_entry(Upcall& upcall, InodeId
   if (record == nullptr || !may_grant_entry(parent, file) || !add_entry(parent, name, *record)) {
     return {};
   }
-  record->parent = parent;
-  record->is_parent_current = true;
+  set_parent(*record, parent);
   add_reference(file);
   callers_.add_reply(upcall, parent, ReplyKind::listing);
   return {.has_entry = true, .has_attributes = grant_held_attributes(*record)};
@@ -273,7 +261,8 @@ bool MetadataGrants::grant_held_attributes(Record& record) {
 bool MetadataGrants::may_skip_checks(InodeId directory) {
   return barriers_.allows_attributes(directory) &&
          !has_rename(&PendingRename::parents, directory) &&
-         (follower_ == nullptr || !follower_->has_pending_move(directory));
+         (follower_ == nullptr || !follower_->has_pending_move(directory)) &&
+         try_hold_path(directory);
 }
 
 // Only the kernel checks the search permission for a granted entry. It uses the mode that its inode

@@ -64,9 +64,16 @@ class MetadataGrants {
   std::optional<Result<Attributes>> find_cached_entry(const Caller& caller, InodeId parent,
                                                       std::string_view name);
 
-  // True if the follower will learn of a move of `directory` or of any of its ancestors, or be
-  // asked for a scan first.
-  bool is_path_held(InodeId directory) const;
+  // True if the follower will learn of a move of `directory` or of any of its ancestors, at least
+  // until it has scanned the processes.
+  bool is_path_held(InodeId directory);
+
+  // Ends what rests on DirectoryFollower::hold_path. Returns false if it has to be called again.
+  bool try_release_path(InodeId directory);
+
+  // Each directory stays held after its grants, until a scan of the processes has begun and ended.
+  size_t get_unscanned_count() const { return unscanned_directories_.size(); }
+  void record_scan(MonotonicTime start_time);
 
   // True if the kernel's inode has had no other attributes, so that its size is right.
   bool is_only_version(const Attributes& file) const { return copies_.is_only_version(file); }
@@ -125,6 +132,12 @@ class MetadataGrants {
     bool is_contended = false;  // A call in it was restarted, and it has kept changing since.
   };
 
+  struct UnscannedDirectory {
+    client::InodeHolder::Hold hold;
+    uint64_t move_count = 0;
+    MonotonicTime end_time;  // Of its grants.
+  };
+
   struct PendingRename : AutoUnlinkHook {
     std::array<InodeId, 2> parents{};
     std::array<InodeId, 2> inodes{};
@@ -151,6 +164,16 @@ class MetadataGrants {
   bool invalidate_attributes(Record& record);
   void record_other_version(Record& record, const Attributes& other, bool is_invalidated);
   static bool has_same_permissions(const Attributes& file, const Attributes& other);
+
+  // metadata_grants_paths.cc
+  InodeId find_held_top(InodeId directory);
+  bool try_hold_path(InodeId directory);
+  void set_parent(Record& record, InodeId parent);
+  void clear_parent(Record& record);
+  bool has_subdirectory(InodeId directory) const;
+  bool try_end_tree_attributes(InodeId top);
+  void hold_until_scan(Record& directory);
+  bool record_move(const Attributes& version);
 
   // metadata_grants_revocation.cc. Each try_ function fails while a reply is pending.
   Task<> prepare_view(std::vector<Attributes> versions);
@@ -187,6 +210,9 @@ class MetadataGrants {
   AutoUnlinkList<Record> eviction_order_;
   EntryMap entries_;
   EntryMap absent_names_;
+  absl::btree_set<std::pair<InodeId, InodeId>> subdirectories_;  // Held ones, by current parent.
+  absl::btree_map<InodeId, UnscannedDirectory> unscanned_directories_;
+  uint64_t refusal_count_ = 0;  // Of try_hold_path.
   AutoUnlinkList<PendingRename> renames_;
   // Those that a reply may still create with revoked attributes, until a barrier ends.
   absl::flat_hash_set<InodeId> late_inodes_;

@@ -33,15 +33,15 @@ std::vector<SavedEntry*> list_entries(const EntryMap& entries, InodeId parent) {
 
 // The view shows `versions` once this returns. Nothing is granted meanwhile.
 Task<> MetadataGrants::prepare_view(std::vector<Attributes> versions) {
-  std::erase_if(versions,
-                [this](const Attributes& file) { return !records_.contains(file.inode); });
   std::vector<InodeId> moved_directories;
   for (const Attributes& file : versions) {
-    if (!is_deleted(file) && file.move_count != records_.at(file.inode).attributes.move_count &&
-        !has_rename(&PendingRename::inodes, file.inode) && follower_ != nullptr) {
+    if (!is_deleted(file) && record_move(file) && !has_rename(&PendingRename::inodes, file.inode) &&
+        follower_ != nullptr) {
       moved_directories.push_back(file.inode);
     }
   }
+  std::erase_if(versions,
+                [this](const Attributes& file) { return !records_.contains(file.inode); });
   std::vector<Change> changes = plan_changes(versions);
   std::erase_if(changes, std::bind_front(&MetadataGrants::try_apply_change, this));
   if (changes.empty() && moved_directories.empty()) co_return;
@@ -118,19 +118,23 @@ bool MetadataGrants::try_apply_change(const Change& change) {
     if (!try_revoke_entry(record)) return false;
   }
   if (change.ends_inner_entries && !try_revoke_inner_entries(inode)) return false;
+  const bool has_moved = record.attributes.move_count != change.attributes.move_count;
+  const bool is_linked_directory =
+      S_ISDIR(change.attributes.mode) && !is_deleted(change.attributes);
+  if (is_linked_directory && (has_moved || change.ends_record) && !try_end_tree_attributes(inode)) {
+    return false;
+  }
   const std::optional<bool> is_invalidated = try_end_attributes(record);
   if (!is_invalidated.has_value()) return false;
   revoke_absent_names(inode, change.ends_inner_entries ? nullptr : &change.attributes);
   if (change.ends_record) {
-    if (S_ISDIR(change.attributes.mode) && !is_deleted(change.attributes) && follower_ != nullptr) {
-      follower_->request_scan();
-    }
+    if (is_linked_directory) hold_until_scan(record);
     remove_record(record);
     return true;
   }
   record_other_version(record, change.attributes, *is_invalidated);
   if (std::exchange(record.has_granted_attributes, false)) record.use_time = now;
-  record.is_parent_current &= record.attributes.move_count == change.attributes.move_count;
+  if (has_moved) clear_parent(record);
   record.attributes = change.attributes;
   record.change_time = now;
   return true;
@@ -189,12 +193,13 @@ void MetadataGrants::revoke_absent_names(InodeId directory, const Attributes* ne
 }
 
 void MetadataGrants::remove_record(Record& record) {
+  clear_parent(record);
   inode_slots_.release_slot(*record.saved);
   records_.erase(InodeId(record.attributes.inode));
 }
 
 // The kernel's use of a grant is invisible, so the oldest goes first. A directory outlasts the
-// entries in it.
+// entries and directories in it.
 bool MetadataGrants::make_room() {
   if (get_grant_count() < max_count_) return entry_slots_.get_slot_count() < kMaxGrantCount;
   const size_t target_count = max_count_ - std::min(kEvictionBatchSize, (max_count_ + 3) / 4);
@@ -208,8 +213,9 @@ bool MetadataGrants::make_room() {
     revoke_absent_names(inode);
     const auto child = entries_.lower_bound({inode, {}});
     if (child != entries_.end() && child->first.first == inode) continue;
+    if (has_subdirectory(inode)) continue;
     if (!try_revoke_entry(record) || !try_end_attributes(record).has_value()) continue;
-    if (S_ISDIR(record.attributes.mode) && follower_ != nullptr) follower_->request_scan();
+    if (S_ISDIR(record.attributes.mode)) hold_until_scan(record);
     remove_record(record);
   }
   return get_grant_count() < max_count_ && entry_slots_.get_slot_count() < kMaxGrantCount;

@@ -72,7 +72,8 @@ struct MountState {
   LookupHistory lookups;
   ListingPolicy listings;
   EntryTable assigned_entries;
-  WorkingDirectories working_directories{client, walker, cached_directories, assigned_entries};
+  WorkingDirectories working_directories{client, grants, walker, cached_directories,
+                                         assigned_entries};
   HandleTable<OpenFile> files{restart_state.get_generation()};
   HandleTable<OpenDirectory> directories{restart_state.get_generation()};
 

@@ -27,17 +27,19 @@ constexpr size_t kMaxWatchedCount = 16384;  // With their ancestors.
 
 }  // namespace
 
-WorkingDirectories::WorkingDirectories(client::Client& client, PathWalker& walker,
-                                       DirectoryTable& cached_directories,
+WorkingDirectories::WorkingDirectories(client::Client& client, MetadataGrants* grants,
+                                       PathWalker& walker, DirectoryTable& cached_directories,
                                        EntryTable& assigned_entries)
     : runtime_(client.get_runtime()),
       watcher_(client.get_directory_watcher()),
+      grants_(grants),
       walker_(walker),
       cached_directories_(cached_directories),
       assigned_entries_(assigned_entries),
       max_obstruction_count_(client.is_lagging() ? kMaxLaggingObstructionCount
                                                  : kMaxStrictObstructionCount) {
   watcher_.start_watching(*this);
+  if (grants != nullptr) grants->set_follower(this);
   tasks_.spawn(run_walks());
   tasks_.spawn(run_scans());
 }
@@ -54,14 +56,30 @@ Task<Status> WorkingDirectories::add_directory(InodeId directory) {
   request_scan();
   if (!has_room()) co_return {};
   directories_[directory].use_time = runtime_.get_time();
+  const auto loading = loading_directories_.insert(directory);
+  const absl::Cleanup finish_loading = [&] { loading_directories_.erase(loading); };
   QFS_CO_TRY(co_await watcher_.add_directories({directory}));
   co_await wait_until_shown();
   if (const auto entry = directories_.find(directory); entry != directories_.end()) {
-    entry->second = {runtime_.get_time(), /*is_shown=*/true};
+    entry->second.use_time = runtime_.get_time();
+    entry->second.is_shown = true;
   } else {
     request_scan();  // The wait outlasted the retention.
   }
   co_return {};
+}
+
+bool WorkingDirectories::hold_path(InodeId directory) {
+  const auto entry = directories_.find(directory);
+  if (entry == directories_.end() || !entry->second.is_shown) return false;
+  entry->second.use_time = runtime_.get_time();
+  entry->second.has_grants = true;
+  return true;
+}
+
+bool WorkingDirectories::is_scan_urgent() const {
+  return directories_.size() > kMaxRetainedCount ||
+         (grants_ != nullptr && grants_->get_unscanned_count() > kMaxRetainedCount);
 }
 
 bool WorkingDirectories::has_room() const {
@@ -70,13 +88,15 @@ bool WorkingDirectories::has_room() const {
 }
 
 bool WorkingDirectories::has_pending_move(InodeId parent) const {
-  return std::ranges::any_of(pending_moves_, [&](const auto& move) {
-    return std::ranges::count(cached_directories_.list_parents(move.first), parent) > 0;
-  });
+  const auto is_in_parent = [&](InodeId directory) {
+    return std::ranges::count(cached_directories_.list_parents(directory), parent) > 0;
+  };
+  return std::ranges::any_of(loading_directories_, is_in_parent) ||
+         std::ranges::any_of(pending_moves_, [&](auto& move) { return is_in_parent(move.first); });
 }
 
 void WorkingDirectories::request_scan() {
-  if (!std::exchange(is_scan_requested_, true) || directories_.size() > kMaxRetainedCount) {
+  if (!std::exchange(is_scan_requested_, true) || is_scan_urgent()) {
     scan_requested_.notify_all();
   }
 }
@@ -247,7 +267,7 @@ Task<> WorkingDirectories::run_scans() {
     co_await scan_processes();
     const MonotonicTime next_time = runtime_.get_time() + kScanInterval;
     co_await runtime_.sleep_for(kMinScanInterval);
-    while (directories_.size() <= kMaxRetainedCount && runtime_.get_time() < next_time) {
+    while (!is_scan_urgent() && runtime_.get_time() < next_time) {
       co_await runtime_.wait_until(scan_requested_, next_time);
     }
   }
@@ -268,12 +288,18 @@ Task<> WorkingDirectories::scan_processes() {
   const Duration retention =
       directories_.size() > kMaxRetainedCount ? kMinScanInterval : kRetention;
   std::vector<InodeId> unused_directories;
-  for (const auto& [inode, directory] : directories_) {
-    if (directory.use_time + retention < start_time) unused_directories.push_back(inode);
+  for (auto& [inode, directory] : directories_) {
+    if (directory.use_time + retention >= start_time) continue;
+    if (directory.has_grants) {
+      directory.has_grants = !grants_->try_release_path(inode);
+    } else {
+      unused_directories.push_back(inode);
+    }
   }
   for (const InodeId inode : unused_directories) directories_.erase(inode);
   watcher_.remove_directories(unused_directories);
   if (!new_directories.empty()) std::ignore = co_await watcher_.add_directories(new_directories);
+  if (grants_ != nullptr) grants_->record_scan(start_time);
 }
 
 }  // namespace quorumfs::mount

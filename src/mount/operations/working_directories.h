@@ -3,13 +3,15 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "base/task_scope.h"
 #include "client/client.h"
 #include "client/session/directory_watcher.h"
 #include "mount/coherence/directory_table.h"
 #include "mount/coherence/entry_table.h"
 #include "mount/kernel/path_walker.h"
-#include "mount/metadata/directory_follower.h"
+#include "mount/metadata/metadata_grants.h"
 
 namespace quorumfs::mount {
 
@@ -23,8 +25,8 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
     Attributes attributes;
   };
 
-  WorkingDirectories(client::Client& client, PathWalker& walker, DirectoryTable& cached_directories,
-                     EntryTable& assigned_entries);
+  WorkingDirectories(client::Client& client, MetadataGrants* grants, PathWalker& walker,
+                     DirectoryTable& cached_directories, EntryTable& assigned_entries);
   WorkingDirectories(WorkingDirectories&&) = delete;
   ~WorkingDirectories() override { watcher_.stop_watching(); }
 
@@ -34,6 +36,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   // Returns true if add_directory would not wait, and then has the same effect.
   bool refresh_directory(InodeId directory);
 
+  bool hold_path(InodeId directory) override;
   bool has_pending_move(InodeId parent) const override;
 
   // Reports that a process may have entered a directory unnoticed.
@@ -54,6 +57,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   struct WorkingDirectory {
     MonotonicTime use_time;
     bool is_shown = false;
+    bool has_grants = false;  // See hold_path.
   };
 
   // A position that the kernel may not have.
@@ -64,6 +68,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   };
 
   bool has_room() const;
+  bool is_scan_urgent() const;
   Node choose_node(const EntryTable::Entry& entry, InodeId directory) const;
   MonotonicTime get_last_deadline(uint64_t last_number) const;
   Task<> run_walks();
@@ -76,12 +81,14 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
 
   Runtime& runtime_;
   client::DirectoryWatcher& watcher_;
+  MetadataGrants* const grants_;  // Null unless the mount is lagging.
   PathWalker& walker_;
   DirectoryTable& cached_directories_;
   EntryTable& assigned_entries_;
   const size_t max_obstruction_count_;
 
   absl::flat_hash_map<InodeId, WorkingDirectory> directories_;
+  std::multiset<InodeId> loading_directories_;  // Whose positions add_directory waits for.
   absl::btree_map<InodeId, PendingMove> pending_moves_;
   absl::btree_map<EntryTable::Entry, InodeId> walked_entries_;  // Of the walk in progress.
   uint64_t last_move_number_ = 0;
