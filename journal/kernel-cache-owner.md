@@ -109,7 +109,7 @@ replacement of its inode. That reply now invalidates the inode.
 **That half second was too short.** On an overloaded machine, 3 of 7 histories had a copy that had waited through a pause of 17 s, and returned 0 at the old size. The daemon opens the file of each event in turn,
 so a long queue can outlast any fixed time. The events are now numbered, and a file denies each copy that was queued before its size was raised. The growth also used to count only if the daemon learned of it during the
 lapse, which missed an update that the pause had interrupted. The half second remains for a copy that has read the size and has yet to reach the fence. One that gets no CPU between
-those two steps for longer, or until the fence is lowered, returns 0 at the old size. This follows from `vfs_copy_file_range` and was never observed. The daemon is paused at the first step, and learns of neither.
+those two steps for longer, or until the fence is lowered, returns 0 at the old size. This follows from `vfs_copy_file_range` and was never observed. The daemon is paused at the first step, and learns of neither. [A proof](late-copies.md) has since replaced both the numbers and the half second.
 
 ## Three late callers
 

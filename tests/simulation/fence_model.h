@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "mount/kernel/fence.h"
 #include "support/simulated_machine.h"
 
@@ -11,7 +13,8 @@ class FenceModel final : public mount::Fence {
   FenceModel(SimulatedMachine& daemon, bool is_available)
       : daemon_(daemon), is_available_(is_available) {}
 
-  // Returns at once unless the fence is raised. Fails with not_permitted if the call is denied.
+  // Returns at once unless the fence is raised or holds the file. Fails with not_permitted if the
+  // call is denied.
   Task<Status> pass_fence(uint64_t node_id, pid_t thread_id);
 
   // Makes the daemon learn of each later call only after `delay`, as behind a long queue.
@@ -19,12 +22,15 @@ class FenceModel final : public mount::Fence {
 
   MonotonicTime get_deadline() const { return deadline_; }
 
+  bool is_held(uint64_t node_id) const { return held_node_ids_.contains(node_id); }
+
   bool is_available() const override { return is_available_; }
   void set_deadline(MonotonicTime deadline) override;
   void raise_fence() override { is_raised_ = is_available_; }
-  void lower_fence() override;
+  void lower_fence() override { is_raised_ = false; }
   bool is_raised() const override;
-  uint64_t get_last_call_number() const override { return last_call_number_; }
+  void hold_node(uint64_t node_id) override { held_node_ids_.insert(node_id); }
+  void release_node(uint64_t node_id) override { held_node_ids_.erase(node_id); }
   void set_call_handler(CallHandler handler) override { handler_ = std::move(handler); }
 
  private:
@@ -33,8 +39,7 @@ class FenceModel final : public mount::Fence {
   bool is_raised_ = false;
   MonotonicTime deadline_ = MonotonicTime::max();
   Duration event_delay_ = 50us;
-  size_t queued_call_count_ = 0;
-  uint64_t last_call_number_ = 0;
+  std::set<uint64_t> held_node_ids_;
   CallHandler handler_;
 };
 

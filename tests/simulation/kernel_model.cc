@@ -250,6 +250,16 @@ mount::ReplyState KernelModel::check_reply(mount::SentReply& reply) {
   return is_idle ? mount::ReplyState::applied : mount::ReplyState::pending;
 }
 
+Task<std::vector<pid_t>> KernelModel::list_busy_threads() {
+  std::vector<pid_t> thread_ids;
+  if (!options_.shows_callers) thread_ids.push_back(mount::kAnonymousThreadId);
+  for (const auto& [thread_id, call] : threads_) {
+    if (!waiting_threads_.contains(thread_id)) thread_ids.push_back(thread_id);
+  }
+  co_await daemon_.sleep_for(kBlockedThreadTime);
+  co_return thread_ids;
+}
+
 Task<mount::ReadCall> KernelModel::classify_call(pid_t thread_id) {
   const auto thread = threads_.find(thread_id);
   co_return thread == threads_.end() ? mount::ReadCall::unknown : thread->second;

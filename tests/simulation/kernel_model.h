@@ -112,6 +112,7 @@ class KernelModel final : public mount::Kernel {
   Task<Result<uint64_t>> read_size(uint64_t node_id, mount::FileUser user) override;
   void start_seek(uint64_t node_id, mount::FileUser user, Callback on_finished) override;
   mount::ReplyState check_reply(mount::SentReply& reply) override;
+  Task<std::vector<pid_t>> list_busy_threads() override;
   mount::ThreadRole get_thread_role(pid_t thread_id) const override;
   Task<mount::ReadCall> classify_call(pid_t thread_id) override;
 

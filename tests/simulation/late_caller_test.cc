@@ -259,7 +259,44 @@ TEST_P(LateCallerTest, CopyThatBeganInAPauseIsDeniedHoweverLateItsEvent) {
   const auto is_at_end = start_call(mount->is_copy_at_end(file, 3));
   reader_machine.set_paused(false);
   EXPECT_TRUE(wait_for_result(is_at_end).has_error(ErrorCode::not_permitted));
-  EXPECT_FALSE(run_task(mount->is_copy_at_end(file, 3)).value());
+  Descriptor usable_file = file;
+  if (!std::get<1>(GetParam())) {  // Only a close proves that no anonymous copy remains.
+    run_task(mount->close_file(file));
+    usable_file = run_task(mount->open_file(InodeId{file.node_id})).value();
+  }
+  EXPECT_FALSE(run_task(mount->is_copy_at_end(usable_file, 3)).value());
+  simulation.run_for(2s);
+  EXPECT_FALSE(mount->get_fence().is_held(file.node_id));
+}
+
+TEST_P(LateCallerTest, CopyThatBeganInAPauseIsDeniedHoweverLateItReachesTheFence) {
+  if (!std::get<0>(GetParam())) GTEST_SKIP() << "it needs a fence";
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  const Descriptor other_file = open_cached_file("other");
+  reader_machine.set_paused(true);
+  ASSERT_TRUE(wait_for_result(start_remote_append(file)));
+  mount->get_kernel().delay_next_wake_up(kStarvationTime);
+  const auto is_at_end = start_call(mount->is_copy_at_end(file, 3));
+  simulation.run_for(kSettleTime);
+  reader_machine.set_paused(false);
+  simulation.run_for(kStarvationTime / 2);
+  EXPECT_FALSE(mount->get_fence().is_raised());
+  EXPECT_TRUE(run_task(mount->is_copy_at_end(other_file, 3)).value());
+  EXPECT_TRUE(wait_for_result(is_at_end).has_error(ErrorCode::not_permitted));
+}
+
+TEST_P(LateCallerTest, CopyThatBeganInAPauseIsDeniedIfTheFileWasLostWithTheSession) {
+  if (!std::get<0>(GetParam())) GTEST_SKIP() << "it needs a fence";
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  reader_machine.set_paused(true);
+  append_text(InodeId{file.node_id}, "new");
+  mutate(operation::Unlink{{.path = "file"}});
+  simulation.run_for(4 * fs::kSessionTimeout);
+  const auto is_at_end = start_call(mount->is_copy_at_end(file, 3));
+  reader_machine.set_paused(false);
+  EXPECT_TRUE(wait_for_result(is_at_end).has_error(ErrorCode::not_permitted));
 }
 
 TEST_P(LateCallerTest, CopyIsDeniedIfAPauseHasInterruptedTheUpdate) {
@@ -372,6 +409,8 @@ TEST_P(LateCallerTest, AppendThatBeginsInAnOutageHasTheRightOffset) {
   for (SimulatedNode* node : cluster.get_nodes()) node->get_machine().set_paused(false);
   EXPECT_EQ(wait_for_result(offset).value(), 6);
   EXPECT_EQ(read_stored_text(file), "oldnew");
+  simulation.run_for(2s);
+  EXPECT_EQ(splice_text(file), "oldnew");
 }
 
 // Without a fence, the reply has the inflated size.
@@ -407,8 +446,10 @@ TEST_P(LateCallerTest, CallsAtTheEndOfAFileThatWasDeletedWithTheSessionFail) {
   simulation.run_for(4 * fs::kSessionTimeout);
   reader_machine.set_paused(false);
   simulation.run_for(2s);
-  EXPECT_EQ(splice_text(file, 3), "stale_inode");
-  EXPECT_FALSE(run_task(mount->is_copy_at_end(file, 3)).value());
+  const bool is_denied = GetParam() == std::tuple(true, false);  // Each call may be a late copy.
+  EXPECT_EQ(splice_text(file, 3), is_denied ? "not_permitted" : "stale_inode");
+  const Result<bool> is_at_end = run_task(mount->is_copy_at_end(file, 3));
+  EXPECT_TRUE(is_denied ? is_at_end.has_error(ErrorCode::not_permitted) : !is_at_end.value());
 }
 
 INSTANTIATE_TEST_SUITE_P(Mounts, LateCallerTest, testing::Combine(testing::Bool(), testing::Bool()),

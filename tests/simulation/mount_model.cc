@@ -256,6 +256,7 @@ Task<Result<std::string>> MountModel::splice_page(Descriptor file, uint64_t offs
 Task<Result<bool>> MountModel::is_copy_at_end(Descriptor file, uint64_t offset) {
   const Thread thread(kernel_, mount::ReadCall::copy);
   const bool is_at_end = offset >= kernel_.get_inode(file.node_id).size;
+  co_await kernel_.wait_for_core();
   QFS_CO_TRY(co_await fence_.pass_fence(file.node_id, thread.get_id()));
   co_return is_at_end;
 }

@@ -326,8 +326,9 @@ class OpenFileWorkload : public Workload {
       expect_exact(size == file.contents.size(), "lseek");
     } else if (kind < 5 && !file.contents.empty()) {
       const uint64_t offset = file.contents.size() - 1;
+      const bool may_end_early = host.mount.is_inflation_prevented(descriptor);
       const bool is_at_end = QFS_CO_TRY(co_await host.mount.is_copy_at_end(descriptor, offset));
-      expect_exact(!is_at_end || host.mount.is_inflation_prevented(descriptor), "copy_file_range");
+      expect_exact(!is_at_end || may_end_early, "copy_file_range");
     } else {
       const std::string bytes = QFS_CO_TRY(co_await splice_file(host, descriptor));
       if (host.mount.is_inflation_prevented(descriptor)) {

@@ -28,7 +28,7 @@ from kernel_cache_support import (
     start_call,
     start_read,
 )
-from mount_support import open_descriptor
+from mount_support import mount_in_pid_namespace, open_descriptor
 
 pytestmark = pytest.mark.needs_root
 
@@ -91,6 +91,28 @@ def test_reads_wait_for_a_paused_daemon(cluster: Cluster) -> None:
     writer, mount = cluster.mount_node("master-1").path, cluster.mount_node("master-2")
     with open_cached_files(writer, mount.path) as files:
         check_reads_wait(mount, files, pause_daemon(mount))
+
+
+def test_fence_holds_only_a_grown_file_for_callers_that_it_cannot_see(cluster: Cluster) -> None:
+    """Such a caller may be in a copy that has read the old size, for as long as the file is open."""
+    writer, root = cluster.mount_node("master-1").path, mount_in_pid_namespace(cluster, "master-2")
+    with open_cached_files(writer, root) as files:
+        grown_reader, (same_writer, same_reader) = files[1][1], files[2]
+        with pause_daemon(cluster.mounts[1]):
+            rewrite_files(files)
+        assert read_with_sendfile(same_reader) == NEW_CONTENTS
+        time.sleep(1)
+        with open_descriptor(root / "grown") as reopened:
+            assert read_with_sendfile(reopened) == read_with_sendfile(same_reader) == NEW_CONTENTS
+        with open_descriptor(root / "output") as output, pytest.raises(PermissionError):
+            make_copier(output)(grown_reader)
+
+        # The fence is now lowered for single files, and must rise for those too.
+        with pause_daemon(cluster.mounts[1]):
+            os.pwrite(same_writer, b"!", len(NEW_CONTENTS))
+            with open(os.devnull, "wb") as sink:
+                read = start_read(partial(os.sendfile, sink.fileno(), same_reader, 5, 1))
+        assert isinstance(read.exception(), PermissionError)
 
 
 @pytest.mark.parametrize("has_fence", [True, False])
@@ -213,7 +235,8 @@ def test_outage_costs_no_request_for_each_open_file(
     file_count = min(100_000 if is_full_size else 2000, hard_limit - 200)
     writer = cluster.mount_node("master-1").path
     mount = mount_reader(cluster, "master-2", has_fence=has_fence)
-    count_requests = partial(read_process_counter, mount.daemon.pid, "io", "syscr")
+    pid = mount.daemon.pid  # Its main thread reads each request and each caller's state.
+    count_requests = partial(read_process_counter, pid, f"task/{pid}/io", "syscr")
     with contextlib.ExitStack() as stack:
         readers = [
             stack.enter_context(open_descriptor(mount.path / str(index)))

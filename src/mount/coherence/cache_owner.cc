@@ -36,7 +36,7 @@ CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
   }
   context_.lower_unneeded_fence();
   fence.set_call_handler([this](std::unique_ptr<BlockedCall> call) {
-    tasks_.spawn(answer_blocked_call(std::move(call), context_.runtime.get_time()));
+    tasks_.spawn(answer_blocked_call(std::move(call)));
   });
   if (!fence.is_available()) tasks_.spawn(suspend_during_lapses());
   tasks_.spawn(evict_served_pages());
@@ -94,6 +94,7 @@ Result<CachedInode*> CacheOwner::add_handle(uint64_t node_id, const client::File
   if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
     if (!old->second) return ErrorCode::stale_inode;
     old_nodes_.erase(old);
+    context_.late_copies.remove_node(node_id);
   }
   std::optional<size_t> grant_index;
   if (const auto inode = find_inode(node_id);
@@ -127,7 +128,7 @@ Task<> CacheOwner::finish_open(uint64_t node_id) {
 Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
                                       uint32_t access_mask, uint64_t handle) {
   upcall.has_waited_for_view = true;  // In the client's create.
-  old_nodes_.erase(upcall.node_id);
+  if (old_nodes_.erase(upcall.node_id) > 0) context_.late_copies.remove_node(upcall.node_id);
   CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
   const uint64_t size = file.get_version().attributes.size;
   inode.add_handle(access_mask);

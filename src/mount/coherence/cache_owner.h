@@ -55,6 +55,9 @@ class CacheOwner final : public client::ExternalCache {
     return find_inode(node_id)->has_current_pages();
   }
 
+  // True if the fence may deny all reads of anonymous callers until the file is closed.
+  bool has_late_copies(uint64_t node_id) const { return context_.late_copies.has_node(node_id); }
+
   // Call it just before the reply to an OPEN. Returns true if the kernel may keep the pages, which
   // only the handle of a program or library does.
   bool keep_pages(uint64_t node_id, bool is_program);
@@ -177,8 +180,8 @@ class CacheOwner final : public client::ExternalCache {
   Task<> evict_served_pages();
 
   // cache_owner_fence.cc
-  Task<> answer_blocked_call(std::unique_ptr<BlockedCall> call, MonotonicTime arrival_time);
-  Task<bool> prepare_blocked_call(BlockedCall& call, MonotonicTime arrival_time);
+  Task<> answer_blocked_call(std::unique_ptr<BlockedCall> call);
+  Task<bool> prepare_blocked_call(BlockedCall& call);
   Task<> suspend_files();
   Task<> suspend_during_lapses();
   Task<> end_old_grants();

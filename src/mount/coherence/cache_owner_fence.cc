@@ -26,14 +26,13 @@ void CacheOwner::set_lease_lost(InodeId file, bool is_lost) {
   }
 }
 
-Task<> CacheOwner::answer_blocked_call(std::unique_ptr<BlockedCall> call,
-                                       MonotonicTime arrival_time) {
-  if (co_await prepare_blocked_call(*call, arrival_time)) call->allow_call();
+Task<> CacheOwner::answer_blocked_call(std::unique_ptr<BlockedCall> call) {
+  if (co_await prepare_blocked_call(*call)) call->allow_call();
   context_.lower_unneeded_fence();  // The supervisor may have raised it during an extension.
 }
 
 // Returns false if the call must be denied.
-Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, MonotonicTime arrival_time) {
+Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call) {
   const bool is_old_node = old_nodes_.contains(call.get_node_id());
   const ReadCall kind = co_await context_.kernel.classify_call(call.get_thread_id());
   if (kind == ReadCall::direct) co_return true;
@@ -50,7 +49,9 @@ Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call, MonotonicTime arr
     }
     co_await inode->update_kernel();
   } while (!context_.is_lease_valid());
-  co_return !inode->must_deny_call(kind, call.get_number(), arrival_time);
+  // An unknown call counts as a copy.
+  co_return kind == ReadCall::cached ||
+      !co_await context_.late_copies.take_copy(call.get_node_id(), call.get_thread_id());
 }
 
 // A thread for each file would take seconds, so only those that are busy get their own update.
@@ -107,6 +108,10 @@ Task<> CacheOwner::end_old_grants() {
   const std::vector<RestartState::Grant> grants = restart_state_.list_grants();
   co_await visit_concurrently(grants.size(),
                               [&](size_t index) { return end_old_grant(grants[index]); });
+  if (!context_.client.is_lagging()) {
+    context_.late_copies.add_node(LateCopies::kReplacedNodeId);
+    for (const RestartState::Grant& grant : grants) context_.late_copies.add_node(grant.node_id);
+  }
   is_ready_ = true;
   context_.remove_fence_holder();
   context_.state_changed.notify_all();

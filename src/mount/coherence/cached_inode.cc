@@ -43,7 +43,10 @@ void CachedInode::remove_handle(uint32_t access_mask) {
   if ((access_mask & R_OK) != 0) --reader_count_;
   if (access_mask == X_OK) --executor_count_;
   if (reader_count_ + executor_count_ == 0) has_pages_ = false;  // The next open drops them.
-  if (!is_readable()) is_lease_lost_ = false;
+  if (!is_readable()) {
+    is_lease_lost_ = false;
+    context_.late_copies.remove_node(node_id_);
+  }
   if (access_mask == (R_OK | W_OK) && --mapper_count_ == 0) {
     context_.served_pages.remove_span({node_id_, kWholeFile});
     context_.state_changed.notify_all();
@@ -109,6 +112,12 @@ void CachedInode::request_size(uint64_t size) {
   if (size <= std::max(requested_size_, get_target_size())) return;
   requested_size_ = size;
   check_conflicting_replies();
+}
+
+// The file may have grown before it was deleted.
+void CachedInode::set_lease_lost(bool is_lost) {
+  is_lease_lost_ = is_lost;
+  if (is_lost && !growth_lapse_count_) growth_lapse_count_ = context_.ended_lapse_count;
 }
 
 uint64_t CachedInode::get_target_size() const {
@@ -243,7 +252,7 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
       if (is_newer(version_, shown_version_) && version_.attributes.size < size) start_reduction();
     }
     if (lapse_count && (*lapse_count != context_.ended_lapse_count || !context_.is_lease_valid())) {
-      outdated_size_ = {context_.runtime.get_time(), context_.fence.get_last_call_number()};
+      if (is_readable()) context_.late_copies.add_node(node_id_);
     }
     ++finished_round_count_;
     state_changed_.notify_all();

@@ -68,7 +68,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
 
   // While the lease is lost, the size stays inflated, so that each call reaches the daemon.
   bool is_lease_lost() const { return is_lease_lost_; }
-  void set_lease_lost(bool is_lost) { is_lease_lost_ = is_lost; }
+  void set_lease_lost(bool is_lost);
 
   // Establishes the invariant for all that was recorded. It waits for the callers that hold the
   // version, for no other host, and for no unanswered request but a truncation, which holds back
@@ -162,10 +162,6 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   std::optional<pid_t> get_appender() const { return appender_thread_id_; }
   void set_appender(pid_t thread_id) { appender_thread_id_ = thread_id; }
 
-  // True if a call of that `kind`, which the daemon learned of at `arrival_time`, must be denied
-  // because it may have been shortened to an outdated size. The lease must be valid.
-  bool must_deny_call(ReadCall kind, uint64_t call_number, MonotonicTime arrival_time) const;
-
   // cached_inode_replies.cc
 
   void record_late_reply(LateReply reply, bool truncates = false);
@@ -201,12 +197,6 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // An unanswered READ, which holds the locks of its pages.
   struct PageRead : AutoUnlinkHook {
     ByteRange range;
-  };
-
-  // The end of a time in which the kernel's size may have been below an acknowledged one.
-  struct OutdatedSize {
-    MonotonicTime end_time;
-    uint64_t last_call_number = 0;  // Of the fence.
   };
 
   // Nullopt if the read must be repeated.
@@ -283,7 +273,6 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   std::optional<pid_t> appender_thread_id_;
   // The context's `ended_lapse_count` at the first growth since the last round began.
   std::optional<uint64_t> growth_lapse_count_;
-  std::optional<OutdatedSize> outdated_size_;  // The last one.
 
   ByteRange stale_range_;
   AutoUnlinkList<PageRead> page_reads_;

@@ -11,8 +11,6 @@ namespace {
 constexpr size_t kMaxRefreshCount = 8;
 // An own truncation makes the kernel ignore a refresh, and may itself wait for another host.
 constexpr Duration kReductionTimeout = 100ms;
-// For a copy that has read the kernel's size, and has yet to reach the fence.
-constexpr Duration kCopyArrivalTime = 500ms;
 
 }  // namespace
 
@@ -232,14 +230,6 @@ Task<> CachedInode::run_reduction(std::shared_ptr<CachedInode> /*self*/, pid_t t
   }
   is_reducing_ = false;
   state_changed_.notify_all();
-}
-
-// An unknown call counts as a copy.
-bool CachedInode::must_deny_call(ReadCall kind, uint64_t call_number,
-                                 MonotonicTime arrival_time) const {
-  return kind != ReadCall::cached && outdated_size_ &&
-         (call_number <= outdated_size_->last_call_number ||
-          arrival_time <= outdated_size_->end_time + kCopyArrivalTime);
 }
 
 }  // namespace quorumfs::mount

@@ -30,12 +30,14 @@ std::optional<std::vector<pid_t>> list_ids(const std::string& directory) {
 
 // A listing can skip threads if one that it has returned exits meanwhile.
 std::vector<pid_t> list_threads(pid_t process_id) {
+  absl::flat_hash_set<pid_t> seen_ids{kAnonymousThreadId};
   for (size_t count = 0; count < kMaxListingCount; ++count) {
     const auto ids = list_ids(fmt::format("/proc/{}/task", process_id));
     if (ids && std::ranges::none_of(*ids, has_exited)) return *ids;
     if (has_exited(process_id)) return {};
+    if (ids) seen_ids.insert(ids->begin(), ids->end());
   }
-  return {kAnonymousThreadId};
+  return {seen_ids.begin(), seen_ids.end()};
 }
 
 }  // namespace

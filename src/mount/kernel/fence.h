@@ -22,7 +22,6 @@ class BlockedCall {
 
   virtual uint64_t get_node_id() const = 0;  // Of the file, as in a FUSE request.
   virtual pid_t get_thread_id() const = 0;   // Zero outside the daemon's PID namespace.
-  virtual uint64_t get_number() const = 0;   // See Fence::get_last_call_number.
 
   virtual void allow_call() = 0;
 };
@@ -45,17 +44,18 @@ class Fence {
 
   virtual void raise_fence() = 0;
 
-  // Takes effect once the calls that are waiting now have reached the handler, unless the fence is
-  // raised again before that. Has no effect once the deadline has passed.
+  // Has no effect once the deadline has passed.
   virtual void lower_fence() = 0;
 
   virtual bool is_raised() const = 0;
 
-  // No call that has reached the fence so far has a higher number.
-  virtual uint64_t get_last_call_number() const = 0;
+  // The calls on a held file reach the handler while the fence is lowered too. While any is held,
+  // the kernel denies those on an inode that a lookup has replaced.
+  virtual void hold_node(uint64_t node_id) = 0;
+  virtual void release_node(uint64_t node_id) = 0;
 
   // `handler` runs on the event loop. Calls wait while there is none. It is called only while the
-  // fence is raised, for regular files, and up to twice for one system call.
+  // fence is raised or holds the file, for regular files, and up to twice for one system call.
   virtual void set_call_handler(CallHandler handler) = 0;
 };
 

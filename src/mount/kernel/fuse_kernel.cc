@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/task_scope.h"
+#include "mount/kernel/busy_threads.h"
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/kernel/libfuse.h"
@@ -309,6 +310,10 @@ ReplyState FuseKernel::check_reply(SentReply& reply) {
   const bool has_progressed = thread->user_ticks >= *reply.initial_user_ticks + kMinProgressTicks;
   if (has_progressed || thread->activity == ThreadActivity::idle) return ReplyState::applied;
   return thread->activity == ThreadActivity::blocked ? ReplyState::blocked : ReplyState::pending;
+}
+
+Task<std::vector<pid_t>> FuseKernel::list_busy_threads() {
+  co_return co_await loop_.offload(read_busy_threads);
 }
 
 Task<ReadCall> FuseKernel::classify_call(pid_t thread_id) {

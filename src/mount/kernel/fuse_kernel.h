@@ -32,6 +32,7 @@ class FuseKernel final : public Kernel {
   Task<Result<uint64_t>> read_size(uint64_t node_id, FileUser user) override;
   void start_seek(uint64_t node_id, FileUser user, Callback on_finished) override;
   ReplyState check_reply(SentReply& reply) override;
+  Task<std::vector<pid_t>> list_busy_threads() override;
   ThreadRole get_thread_role(pid_t thread_id) const override;
   Task<ReadCall> classify_call(pid_t thread_id) override;
 

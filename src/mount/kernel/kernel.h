@@ -115,6 +115,9 @@ class Kernel {
 
   virtual ReplyState check_reply(SentReply& reply) = 0;
 
+  // See read_busy_threads.
+  virtual Task<std::vector<pid_t>> list_busy_threads() = 0;
+
   virtual ThreadRole get_thread_role(pid_t thread_id) const = 0;
 
   // Classifies the call in which `thread_id` waits at the fence.

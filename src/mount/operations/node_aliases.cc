@@ -31,6 +31,13 @@ bool needs_move(Request& request, const Node& node, const char* name, bool is_as
          directories.may_move_entry(node.inode, request.node, name);
 }
 
+// A new descriptor of such a node would not be readable either.
+bool has_late_copies(MountState& mount, const Node& node) {
+  const uint64_t node_id = mount.nodes.acquire_id(node);
+  mount.nodes.release_id(node_id, 1);
+  return mount.cache.has_late_copies(node_id);
+}
+
 // Any two anonymous lookups may belong to one rename. So a kernel inode keeps the name under which
 // it was found, and a name that another client has given the file since gets an alias.
 Task<Node> assign_node(Request& request, const char* name, const Attributes& file) {
@@ -48,7 +55,7 @@ Task<Node> assign_node(Request& request, const char* name, const Attributes& fil
           checked_entries.empty() || co_await are_hard_links(request, checked_entries, file);
       continue;  // The table may have changed meanwhile.
     }
-    if (!may_share_node ||
+    if (!may_share_node || has_late_copies(request.mount, node) ||
         (S_ISDIR(file.mode) && needs_move(request, node, name, assigned.has_value()))) {
       node.alias_number = request.mount.cached_directories.allocate_alias_number();
     }

@@ -12,6 +12,8 @@ namespace {
 
 // How long before the deadline the timers expire. A process has this long to be scheduled.
 constexpr Duration kRaiseMargin = 150ms;
+// Raising the fence removes them, and must be quick.
+constexpr size_t kMaxInodeMarkCount = 4096;
 
 }  // namespace
 
@@ -24,7 +26,6 @@ class FanotifyFence::Call final : public BlockedCall {
         file_(std::make_shared<FileDescriptor>(std::move(file))),
         node_id_(node_id),
         thread_id_(thread_id),
-        number_(fence.round_number_),
         slot_(std::move(slot)) {}
 
   ~Call() override {
@@ -34,18 +35,10 @@ class FanotifyFence::Call final : public BlockedCall {
 
   uint64_t get_node_id() const override { return node_id_; }
   pid_t get_thread_id() const override { return thread_id_; }
-  uint64_t get_number() const override { return number_; }
 
   void allow_call() override { answer_event(/*is_allowed=*/true); }
 
-  // Later reads through the same mount cause no event.
-  Future<bool> lower_for_mount() {
-    return fence_.loop_.offload_to(fence_.event_thread_, [&fence = fence_, file = file_]() mutable {
-      fence.groups_.lower_for_mount(*std::exchange(file, {}), nullptr,
-                                    [&] { return !fence.is_raised(); });
-      return true;
-    });
-  }
+  const std::shared_ptr<FileDescriptor>& get_file() const { return file_; }
 
  private:
   void answer_event(bool is_allowed) {
@@ -57,7 +50,6 @@ class FanotifyFence::Call final : public BlockedCall {
   std::shared_ptr<FileDescriptor> file_;  // Its number identifies the event.
   const uint64_t node_id_;
   const pid_t thread_id_;
-  const uint64_t number_;
   Semaphore::Permit slot_;
   bool is_answered_ = false;
 };
@@ -92,14 +84,11 @@ void FanotifyFence::set_deadline(MonotonicTime deadline) {
 }
 
 void FanotifyFence::raise_fence() {
-  backlog_round_count_ = 0;
   if (groups_.is_open() && !is_raised_.exchange(true)) groups_.raise_fence();
 }
 
 void FanotifyFence::lower_fence() {
-  if (!is_raised_ || has_expired() || backlog_round_count_ > 0) return;
-  if (handler_) backlog_round_count_ = groups_.get_max_queue_length() + (is_in_round_ ? 1 : 0);
-  if (backlog_round_count_ > 0) return;
+  if (!is_raised_ || has_expired()) return;
   is_raised_ = false;
   state_changed_.notify_all();
 }
@@ -107,8 +96,15 @@ void FanotifyFence::lower_fence() {
 // The event thread calls it too.
 bool FanotifyFence::is_raised() const { return has_expired() || is_raised_; }
 
-uint64_t FanotifyFence::get_last_call_number() const {
-  return round_number_ + (groups_.is_open() ? groups_.get_max_queue_length() : 0);
+void FanotifyFence::hold_node(uint64_t node_id) {
+  held_node_ids_.insert(node_id);
+  ++hold_count_;
+  if (!is_raised_) groups_.raise_fence();
+}
+
+void FanotifyFence::release_node(uint64_t node_id) {
+  held_node_ids_.erase(node_id);
+  state_changed_.notify_all();
 }
 
 void FanotifyFence::set_call_handler(CallHandler handler) {
@@ -123,11 +119,35 @@ bool FanotifyFence::claim_open(pid_t thread_id, uint64_t node_id) {
 }
 
 Task<> FanotifyFence::lower_for_mount_point(std::string mount_point, dev_t device_number) {
-  while (is_raised()) co_await state_changed_.wait();
-  event_thread_.submit_job([this, mount_point = std::move(mount_point), device_number] {
+  while (is_raised() || !held_node_ids_.empty()) co_await state_changed_.wait();
+  event_thread_.submit_job([this, mount_point = std::move(mount_point), device_number,
+                            may_lower = make_lowering_check()] {
     const FileDescriptor root = open_mount_root(mount_point, device_number);
-    if (root.is_open()) groups_.lower_for_mount(root, ".", [this] { return !is_raised(); });
+    if (root.is_open()) groups_.lower_fence(FenceGroups::Scope::mount, root, ".", may_lower);
   });
+}
+
+bool FanotifyFence::must_judge_call() const {
+  return is_raised() || (opened_node_id_ && held_node_ids_.contains(*opened_node_id_));
+}
+
+// Later reads of `file` cause no event, and unless a file is held, neither do others of its mount.
+Future<bool> FanotifyFence::lower_for_file(std::shared_ptr<FileDescriptor> file) {
+  using Scope = FenceGroups::Scope;
+  const Scope scope = held_node_ids_.empty() ? Scope::mount : Scope::inode;
+  const bool removes_marks = scope == Scope::inode && ++inode_mark_count_ % kMaxInodeMarkCount == 0;
+  return loop_.offload_to(event_thread_, [=, this, file = std::move(file),
+                                          may_lower = make_lowering_check()]() mutable {
+    if (removes_marks) groups_.raise_fence();
+    groups_.lower_fence(scope, *std::exchange(file, {}), nullptr, may_lower);
+    return true;
+  });
+}
+
+// The result runs on the event thread.
+absl::AnyInvocable<bool() const> FanotifyFence::make_lowering_check() const {
+  return
+      [this, hold_count = hold_count_.load()] { return !is_raised() && hold_count_ == hold_count; };
 }
 
 bool FanotifyFence::has_expired() const {
@@ -141,18 +161,9 @@ void FanotifyFence::raise_if_expired() {
 Task<> FanotifyFence::receive_events() {
   while (true) {
     co_await wait_for_input(loop_, {groups_.groups[0].get(), groups_.groups[1].get()});
-    is_in_round_ = true;
-    ++round_number_;
     for (const FileDescriptor& group : groups_.groups) {
       if (has_input(group.get())) co_await receive_event(group.get());
     }
-    is_in_round_ = false;
-    if (backlog_round_count_ == 0) continue;
-    // A killed caller takes its event out of the queue.
-    backlog_round_count_ = std::min(backlog_round_count_ - 1, groups_.get_max_queue_length());
-    if (backlog_round_count_ > 0) continue;
-    is_raised_ = false;
-    state_changed_.notify_all();
   }
 }
 
@@ -165,9 +176,9 @@ Task<> FanotifyFence::receive_event(int group) {
   if (!file.is_open()) co_return;
   auto call = std::make_unique<Call>(*this, group, std::move(file), opened_node_id_.value_or(0),
                                      pending_events_.last_event.pid, std::move(slot));
-  if (!is_raised()) co_await call->lower_for_mount();
+  if (!must_judge_call()) co_await lower_for_file(call->get_file());
   // FIFOs and devices are opened without a request, and have no cached contents.
-  while (opened_node_id_ && is_raised()) {
+  while (opened_node_id_ && must_judge_call()) {
     if (handler_) co_return handler_(std::move(call));
     co_await state_changed_.wait();
   }

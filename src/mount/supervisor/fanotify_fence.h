@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 
 #include "base/semaphore.h"
@@ -20,7 +22,8 @@ class FanotifyFence final : public Fence {
   void raise_fence() override;
   void lower_fence() override;
   bool is_raised() const override;
-  uint64_t get_last_call_number() const override;
+  void hold_node(uint64_t node_id) override;
+  void release_node(uint64_t node_id) override;
   void set_call_handler(CallHandler handler) override;
 
   // Call it for each OPEN. Returns true if reading an event has caused it, in which case it must
@@ -38,6 +41,9 @@ class FanotifyFence final : public Fence {
   Task<> receive_events();
   Task<> receive_event(int group);
   FileDescriptor read_event(int group);
+  bool must_judge_call() const;
+  Future<bool> lower_for_file(std::shared_ptr<FileDescriptor> file);
+  absl::AnyInvocable<bool() const> make_lowering_check() const;
   bool has_expired() const;
   void raise_if_expired();
 
@@ -53,10 +59,9 @@ class FanotifyFence final : public Fence {
   std::atomic<bool> is_raised_;
   std::atomic<pid_t> event_thread_id_ = 0;
   std::optional<uint64_t> opened_node_id_;
-  // A round receives one event from each group. The fence is lowered after this many more.
-  size_t backlog_round_count_ = 0;
-  uint64_t round_number_ = 0;  // Of the last one that has begun, and of its calls.
-  bool is_in_round_ = false;
+  absl::flat_hash_set<uint64_t> held_node_ids_;
+  std::atomic<uint64_t> hold_count_ = 0;  // Of the calls of hold_node.
+  size_t inode_mark_count_ = 0;
   CallHandler handler_;
   Notifier state_changed_;
 

@@ -65,19 +65,22 @@ size_t FenceGroups::get_max_queue_length() const {
 void FenceGroups::raise_fence() const {
   if (!is_open()) return;
   for (const FileDescriptor& group : groups) {
-    QFS_ASSERT(fanotify_mark(group.get(), FAN_MARK_FLUSH | FAN_MARK_MOUNT, 0, -1, nullptr) == 0,
-               "errno={}", errno);
+    for (const unsigned type : {FAN_MARK_MOUNT, FAN_MARK_INODE}) {
+      QFS_ASSERT(fanotify_mark(group.get(), FAN_MARK_FLUSH | type, 0, -1, nullptr) == 0, "errno={}",
+                 errno);
+    }
   }
 }
 
-void FenceGroups::lower_for_mount(const FileDescriptor& file, const char* path,
-                                  absl::FunctionRef<bool()> may_lower) const {
-  constexpr unsigned kFlags =
-      FAN_MARK_ADD | FAN_MARK_MOUNT | FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY;
+void FenceGroups::lower_fence(Scope scope, const FileDescriptor& file, const char* path,
+                              absl::FunctionRef<bool()> may_lower) const {
+  const unsigned type =
+      scope == Scope::mount ? FAN_MARK_MOUNT : FAN_MARK_INODE | FAN_MARK_EVICTABLE;
+  const unsigned flags = FAN_MARK_ADD | type | FAN_MARK_IGNORED_MASK | FAN_MARK_IGNORED_SURV_MODIFY;
   if (!may_lower()) return;
   for (const FileDescriptor& group : groups) {
     // After a failure, the next read through this mount tries again.
-    std::ignore = fanotify_mark(group.get(), kFlags, FAN_ACCESS_PERM, file.get(), path);
+    std::ignore = fanotify_mark(group.get(), flags, FAN_ACCESS_PERM, file.get(), path);
     if (!may_lower()) return raise_fence();
   }
 }
