@@ -39,8 +39,9 @@ holds a robust mutex, which the kernel releases when that thread alone exits. A 
 no thread exits before the core is dumped, and the dump waits for the blocked thread. The handler of the
 fatal signals therefore reports the death first.
 
-The supervisor fails the requests in flight at once. If the process has not exited 250 ms later, it also
-fails queued requests, since the lock's holder may be among them. The next daemon starts only after the
+The supervisor fails the requests in flight at once. If a thread of the process has been blocked for 250 ms, it also
+fails queued requests, since the lock's holder may be among them. At first it did so after any 250 ms, and an exit that was only slow failed calls.
+The next daemon starts only after the
 exit, so that no notification of the old one can arrive late.
 
 ## What a restarted daemon inherits

@@ -1,6 +1,7 @@
 """A mount outlives its daemon and its supervisor, and ends without leaving either behind."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import os
@@ -21,6 +22,9 @@ from kernel_cache_support import read_with_sendfile
 from mount_support import expect_errno, open_descriptor
 
 pytestmark = pytest.mark.needs_root
+
+PTRACE_SEIZE = 0x4206
+WAIT_ALL = 0x40000000  # __WALL
 
 
 @pytest.fixture
@@ -181,6 +185,23 @@ def test_acknowledged_writes_survive_kills_under_load(cluster: Cluster) -> None:
         for writer in writers:
             writer.result()
     assert all((mount.path / name).read_text() == name for name in acknowledged_names)
+
+
+def test_call_waits_for_a_killed_daemon_that_is_slow_to_exit(cluster: Cluster) -> None:
+    mount = cluster.mount_node()
+    # A traced thread outlasts its process until the tracer reaps it.
+    thread_id = sorted(
+        map(int, os.listdir(f"/proc/{mount.daemon.pid}/task")), key=mount.daemon.pid.__eq__
+    )[0]
+    if ctypes.CDLL(None).ptrace(PTRACE_SEIZE, thread_id, None, None) != 0:
+        pytest.skip("ptrace cannot attach to the daemon")
+    mount.daemon.kill()
+    with ThreadPoolExecutor() as executor:
+        time.sleep(0.5)
+        call = executor.submit((mount.path / "directory").mkdir)
+        time.sleep(0.5)
+        os.waitpid(thread_id, WAIT_ALL)
+        call.result()
 
 
 def test_crash_loop_backs_off_and_fails_calls_until_it_ends(cluster: Cluster) -> None:

@@ -64,4 +64,14 @@ std::vector<pid_t> read_busy_threads() {
   return {busy_ids.begin(), busy_ids.end()};
 }
 
+bool may_have_blocked_thread(int pidfd) {
+  const Buffer info = read_proc_file(open_proc_file(getpid(), fmt::format("fdinfo/{}", pidfd)));
+  const std::vector<uint64_t> process_id = parse_status_field(info, "\nPid:", 10);
+  if (process_id.empty() || !has_own_proc_filesystem()) return true;
+  return std::ranges::any_of(list_threads(static_cast<pid_t>(process_id[0])), [](pid_t thread_id) {
+    const std::optional<ThreadState> state = read_thread_state(thread_id);
+    return !state || state->activity == ThreadActivity::blocked;
+  });
+}
+
 }  // namespace quorumfs::mount

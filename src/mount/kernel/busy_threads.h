@@ -11,4 +11,8 @@ namespace quorumfs::mount {
 // thread, as outside the first PID namespace. It reads a file for each thread of the machine.
 std::vector<pid_t> read_busy_threads();
 
+// Returns false if no thread of the process with `pidfd` sleeps uninterruptibly, and /proc shows
+// all.
+bool may_have_blocked_thread(int pidfd);
+
 }  // namespace quorumfs::mount

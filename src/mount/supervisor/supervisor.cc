@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "io/posix_time.h"
+#include "mount/kernel/busy_threads.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/supervisor/descriptor_events.h"
 #include "mount/supervisor/mount_resources.h"
@@ -19,8 +20,9 @@ namespace {
 
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 1s;
-// Calls wait for the next daemon, unless the last one takes this long to exit or to be replaced.
-constexpr Duration kMaxExitTime = 250ms;
+// Calls wait for the next daemon, unless the last one is blocked in its exit for this long, or
+// takes this long to be replaced.
+constexpr Duration kMaxBlockedTime = 250ms;
 constexpr Duration kMaxRestartDelay = 1s;
 
 Duration get_uptime() { return read_clock(CLOCK_BOOTTIME); }
@@ -83,12 +85,16 @@ class Supervisor {
     }
     // A thread that waits in the kernel for a caller's lock keeps the process from exiting, until
     // that caller has its reply.
-    const Duration death_time = get_uptime();
+    Duration unblocked_time = get_uptime();
     for (bool has_exited = false; !has_exited;) {
       has_exited = has_input(daemon.get());
       resources_.fence.raise_fence();
       device_.fail_pending_requests();
-      if (!has_exited && get_uptime() - death_time > kMaxExitTime) device_.fail_queued_requests();
+      if (!may_have_blocked_thread(daemon.get()) || has_input(daemon.get())) {
+        unblocked_time = get_uptime();
+      } else if (get_uptime() - unblocked_time > kMaxBlockedTime) {
+        device_.fail_queued_requests();
+      }
       wait_for_input({daemon.get()}, kPollInterval);
     }
     const PendingEvents& events = resources_.state->pending_events;
