@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import signal
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -142,25 +143,45 @@ def test_buffered_writes_keep_their_order_in_many_files(cluster: Cluster) -> Non
     assert {path.read_bytes() for path in paths} == {b"abbcc"}
 
 
+def count_buffered_ranges(writes: list[tuple[float, range]], max_buffer_age: float) -> int:
+    """Counts the separate ranges of all buffers. `writes` has each write's time and offsets."""
+    range_count = 0
+    while writes:
+        end_time = writes[0][0] + max_buffer_age
+        buffer = [offsets for write_time, offsets in writes if write_time < end_time]
+        writes = writes[len(buffer) :]
+        end_offset = -1
+        for offsets in sorted(buffer, key=lambda each: each.start):
+            range_count += offsets.start > end_offset
+            end_offset = max(end_offset, offsets.stop)
+    return range_count
+
+
 @pytest.mark.parametrize("options", [("master-1",), ("cache-1", "--writable")])
 def test_reads_show_scattered_buffered_writes(cluster: Cluster, options: tuple[str, ...]) -> None:
     path = cluster.mount_node(*options, "--writeback").path / "file"
     remote_path = cluster.mount_node("master-2").path / "file"
     generator = random.Random(1)
     expected = bytearray()
+    max_mutation_count = 400
     with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
         for max_offset, max_size in ((300, 8), (50_000, 600), (3_000_000, 120_000)):
+            writes = []
             for _ in range(200):
                 offset = generator.randrange(max_offset)
                 data = generator.randbytes(generator.randint(1, max_size))
                 os.pwrite(descriptor, data, offset)
+                writes.append((time.monotonic(), range(offset, offset + len(data))))
                 expected.extend(bytes(max(offset - len(expected), 0)))
                 expected[offset : offset + len(data)] = data
                 offset, size = generator.randrange(max_offset + max_size), 3 * max_size
                 assert os.pread(descriptor, size, offset) == expected[offset : offset + size]
             os.fsync(descriptor)
             assert remote_path.read_bytes() == expected
-    assert sum_metrics(cluster, "mutations_total") < 400
+            # A buffer is written after 1 s, so writes that take longer are joined less.
+            max_mutation_count += count_buffered_ranges(writes, 1)
+            max_mutation_count -= count_buffered_ranges(writes, float("inf"))
+    assert sum_metrics(cluster, "mutations_total") < max_mutation_count
 
 
 def test_fsync_and_close_report_a_failed_buffered_write(cluster: Cluster) -> None:
