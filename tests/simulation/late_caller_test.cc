@@ -313,6 +313,19 @@ TEST_P(LateCallerTest, CopyIsDeniedIfAPauseHasInterruptedTheUpdate) {
   EXPECT_TRUE(wait_for_result(is_at_end).has_error(ErrorCode::not_permitted));
 }
 
+// A shorter term would raise the fence, or fail an append, without any outage.
+TEST_P(LateCallerTest, FirstOpenOfAnIdleMountLeavesTimeToRenewTheLease) {
+  start_mount();
+  const Descriptor first_file = open_cached_file("file");
+  run_task(mount->close_file(first_file));
+  for (Duration idle_time = 2s; idle_time < 7s; idle_time += 130ms) {
+    simulation.run_for(idle_time);
+    const Descriptor file = run_task(mount->open_file(InodeId{first_file.node_id})).value();
+    EXPECT_GT(mount->get_fence().get_deadline() - reader_machine.get_time(), 400ms);
+    run_task(mount->close_file(file));
+  }
+}
+
 TEST_P(LateCallerTest, HeldVersionIncludesOwnStores) {
   start_mount();
   const Descriptor file = open_cached_file("file");

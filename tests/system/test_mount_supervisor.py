@@ -74,13 +74,18 @@ def test_dead_daemon_is_replaced_under_the_same_mount(
     assert mount.daemon.wait() == -signal_number
 
 
-def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(cluster: Cluster) -> None:
+# After the second delay, the new daemon opens its first file just before its first lease term ends.
+@pytest.mark.parametrize("open_delay", [0, 0.87])
+def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(
+    cluster: Cluster, open_delay: float
+) -> None:
     mount = cluster.mount_node()
     old_file = os.open(mount.path / "old", os.O_RDWR | os.O_CREAT)
     old_directory = os.open(mount.path, os.O_RDONLY)
     os.write(old_file, b"old")
     mount.kill_daemon()
     assert (mount.path / "old").stat().st_size == 3
+    open_time = time.monotonic() + open_delay
 
     def read_fails_with_eio() -> bool:
         with pytest.raises(OSError) as failure:
@@ -88,6 +93,7 @@ def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(cluster: Cluster)
         return failure.value.errno == errno.EIO
 
     wait_until(read_fails_with_eio, "the fence is lowered, so that it causes no EPERM")
+    time.sleep(max(0, open_time - time.monotonic()))
     with open_descriptor(mount.path / "new") as new_file, os.scandir(mount.path):
         os.write(new_file, b"new")
         calls: list[Callable[[], object]] = [

@@ -127,6 +127,11 @@ Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
                                                       FileVersion version) {
   const InodeId inode = file.get_inode();
   WaitTimer timer(runtime_);
+  // An idle client renews no term, and the ExternalCache stops answering well before its deadline.
+  if (!readers_.has_exposed_files() &&
+      !directories_->is_term_valid(runtime_.get_time() + kLeaseTerm / 2)) {
+    QFS_CO_TRY(co_await session_.report_open_set());
+  }
   for (update_deadline(); !is_cache_valid() || !is_held(inode) || file.is_lease_lost;
        update_deadline()) {
     if (timer.update_elapsed() >= router_.get_timeout()) {

@@ -66,7 +66,9 @@ FanotifyFence::FanotifyFence(EventLoop& loop, const MountResources& resources)
                          raise_if_expired();
                        }),
       is_raised_(groups_.is_open() && resources.state->generation > 0) {
-  if (groups_.is_open()) tasks_.spawn(receive_events());
+  if (!groups_.is_open()) return;
+  set_timer(supervisor_timer_, raise_time_);  // A dead daemon may have set it.
+  tasks_.spawn(receive_events());
 }
 
 void FanotifyFence::set_deadline(MonotonicTime deadline) {
