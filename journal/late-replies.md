@@ -79,7 +79,17 @@ With blocked callers in the model, 2 of 1,200 seeds of `KernelCacheTest` showed 
 while it was still dropping pages, so a `stat` in that time seemed to change nothing and was not recorded. It did change the size, and zeroed the page much later. A raise now counts from the start of its round.
 The next 1,500 seeds had no wrong answer.
 
-Four of those failed a truncation on a lagging mount without a fence. Two truncations of dirty files each hold back the drop that the other needs, and the kernel blocks that drop before it sends the request. One has to fail.
+Four of those failed a truncation on a lagging mount without a fence. Two truncations of dirty files each hold back the drop that the other needs, and the kernel blocks that drop before it sends the request.
+
+## Two truncations of dirty files
+
+That was taken for a rare case in which one has to fail. Both were wrong: three processes that each repeat a store and an `ftruncate` of their own file got `EIO` within a second.
+
+- The earlier truncation needs the other file only as it was at its own txid. The daemon now asks for that version, and leaves a mapped file alone if the kernel has nothing older. Such truncations commit one at a time, so that one is earlier.
+- Then 9 of 45 runs still hung. The daemon's own refresher had lowered a size, and waited for a page whose write-back the next truncation held back. That truncation waited for the view, and the view for the refresher. Its hold now ends like that of a blocked `stat`.
+
+A cycle remains if the second file has another change that the view lacks. Each caller then must not return before the other's pages are gone, and its last step is to drop its own. The daemon could stop both after that step, by keeping
+a READ of its own unanswered in each file. But both replies would need the inflated size, so the kernel would write back stores beyond each truncation, which the daemon would have to discard. That risk to data was not worth one rare `EIO`, so it was not built.
 
 ## What no daemon can prevent
 
@@ -101,5 +111,14 @@ an end of file at a size that the file has had.
 The model used to starve no caller during a lapse. It now does, and its checker requires every `lseek` and every byte to be right. It accepts only an early end of that one file, from the lapse until 100 ms after
 the late caller has run (`MountModel::is_inflation_prevented`). A caller is late from 125 ms after its reply.
 
-A mount with a fence has [one such case](kernel-cache-owner.md#what-the-model-found) too: `vfs_copy_file_range` clamps its length in `generic_copy_file_checks` before `rw_verify_area` reaches the fence. The supervisor could also inflate
-the sizes when it raises the fence. That was not built, because it would bring the late replies above, and the `EINTR` of appends, to every mount.
+A second search of the source of 6.1 and 6.12 found no other means.
+
+| Idea | Why it fails |
+| --- | --- |
+| A size at which `lseek` fails but a copy goes on | `vfs_setpos` accepts every offset up to `s_maxbytes`, which is `LLONG_MAX` and so the largest size. `fuse_valid_size` and `fuse_notify_store` allow no negative one |
+| Make the copy fail before the size matters | It checks only the file's type and the descriptor's mode, which nothing can change. `rw_verify_area` has only the security modules and fanotify, and mandatory locks are gone |
+| `FUSE_WRITEBACK_CACHE`, under which most replies leave the size alone | Then nothing but an own truncation lowers it, and `lseek` still reads it |
+| One kernel inode for each descriptor | Two threads can share a descriptor, and mappings would no longer share pages |
+| Record each such call in the cluster, so that writers wait for it | A commit for each `lseek`, and a dead mount would stop the writers for ever. Any timeout brings the defect back |
+
+So only a fence closes it. A mount with one had [a similar case](late-copies.md).

@@ -74,7 +74,7 @@ class Client {
   void set_external_cache(ExternalCache* cache);
 
   DirectoryWatcher& get_directory_watcher();
-  View& get_view();  // For an InodeHolder.
+  View& get_view();  // For an InodeHolder or an ExternalCache.
 
   // A mutation of a lagging client does not wait until the ExternalCache shows its transaction, as
   // reads do. wait_for_view does, and need not be called while is_view_current. Given the

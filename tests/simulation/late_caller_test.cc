@@ -412,6 +412,22 @@ TEST_P(LateCallerTest, LaggingTruncationOfADirtyFileShowsAllEarlierChanges) {
   EXPECT_EQ(splice_text(file), "XNE");
 }
 
+TEST_P(LateCallerTest, LaggingTruncationsOfTwoDirtyFilesSucceed) {
+  start_mount("slave-1");
+  for (Duration delay = 0ms; delay < 30ms; delay += 1ms) {
+    const Descriptor first_file = open_cached_file(fmt::format("first-{}", delay.count()));
+    const Descriptor second_file = open_cached_file(fmt::format("second-{}", delay.count()));
+    ASSERT_TRUE(run_task(mount->store_byte(first_file, 0, 'X')));
+    ASSERT_TRUE(run_task(mount->store_byte(second_file, 0, 'Y')));
+    const auto first_call = start_call(mount->set_attributes(first_file, 2, nullptr));
+    simulation.run_for(delay);
+    ASSERT_TRUE(run_task(mount->set_attributes(second_file, 2, nullptr)));
+    EXPECT_EQ(splice_text(second_file), "Yl");
+    ASSERT_TRUE(wait_for_result(first_call));
+    EXPECT_EQ(splice_text(first_file), "Xl");
+  }
+}
+
 TEST_P(LateCallerTest, AppendThatBeginsInAnOutageHasTheRightOffset) {
   start_mount();
   const Descriptor file = open_cached_file("file");

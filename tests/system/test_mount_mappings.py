@@ -15,7 +15,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.process import read_process_counter
-from kernel_cache_support import read_with_sendfile, supports_shared_mappings
+from kernel_cache_support import mount_reader, read_with_sendfile, supports_shared_mappings
 from mount_support import (
     mount_two_masters,
     open_descriptor,
@@ -204,3 +204,17 @@ def test_mapping_larger_than_the_served_pages_loses_nothing(cluster: Cluster) ->
         assert all(os.pread(descriptor, MIB, offset) == b"y" + block[1:] for offset in offsets)
     peak_size = 1024 * read_process_counter(mount.daemon.pid, "status", "VmHWM")
     assert peak_size < 2 * MAX_SERVED_SIZE + 32 * MIB
+
+
+def test_lagging_mount_without_a_fence_truncates_dirty_files_at_once(cluster: Cluster) -> None:
+    root = mount_reader(cluster, "cache-1", "--writable", has_fence=False).path
+
+    def store_and_truncate(path: Path) -> None:
+        path.write_bytes(bytes(100))
+        with map_file(path) as (descriptor, mapping):
+            for size in range(99, 79, -1):
+                mapping[0] = size
+                os.ftruncate(descriptor, size)
+                assert read_with_sendfile(descriptor) == bytes([size]) + bytes(size - 1)
+
+    run_in_processes(*(partial(store_and_truncate, root / name) for name in "abc"))

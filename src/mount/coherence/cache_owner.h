@@ -175,7 +175,8 @@ class CacheOwner final : public client::ExternalCache {
   Task<Result<MutationResult>> commit_attributes(uint64_t node_id, InodeId file, bool truncates,
                                                  Task<Result<MutationResult>> mutation);
   Task<Status> pass_blocked_view(Upcall& upcall, CachedInode& truncated_inode, uint64_t size);
-  Task<Status> hide_other_files(const CachedInode& truncated_inode);
+  Task<Status> hide_other_files(const CachedInode& truncated_inode, Txid txid);
+  Task<bool> is_shown_at(const CachedInode& inode, Txid txid);
   bool has_page_writes(InodeId file) const;
   Task<> evict_served_pages();
 
@@ -199,6 +200,7 @@ class CacheOwner final : public client::ExternalCache {
   // The ended grants whose file was not opened since. True once a lookup may have given the node ID
   // to a new kernel inode.
   absl::flat_hash_map<uint64_t, bool> old_nodes_;
+  Semaphore truncation_mutex_{1};
   bool is_ready_ = false;
   TaskScope tasks_;
 };

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "client/routing/query_answer.h"
+#include "client/view/view.h"
 #include "mount/coherence/cache_owner.h"
 #include "mount/coherence/run_until.h"
 
@@ -15,6 +16,12 @@ constexpr Duration kBlockedDropTimeout = 8s;
 
 client::FileVersion get_result_version(const MutationResult& result) {
   return {result.txid, result.attributes.value_or(Attributes())};
+}
+
+Task<Result<MutationResult>> run_exclusively(Semaphore& mutex,
+                                             Task<Result<MutationResult>> mutation) {
+  const Semaphore::Permit permit = co_await mutex.acquire();
+  co_return co_await mutation;
 }
 
 }  // namespace
@@ -185,7 +192,12 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
     if (truncated_inode) truncated_inode->set_truncating(false);
   };
   const bool may_block_drop = truncated_inode && !context_.fence.is_available();
-  auto commit = commit_attributes(upcall.node_id, file, truncates, std::move(mutation));
+  // Of two in one transaction, neither could return before the other.
+  const bool is_exclusive =
+      may_block_drop && context_.client.is_lagging() && truncated_inode->is_mappable();
+  auto commit = commit_attributes(
+      upcall.node_id, file, truncates,
+      is_exclusive ? run_exclusively(truncation_mutex_, std::move(mutation)) : std::move(mutation));
   std::optional<Result<MutationResult>> outcome;
   if (may_block_drop && !context_.client.is_lagging()) {
     // Two hosts can wait for each other. The first to give up releases the other.
@@ -218,13 +230,13 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
 }
 
 // Waits for the view, unless that waits for this truncation. Then no other file may show anything
-// until the view is current, and the caller must drop this file's pages before it returns.
+// older until the view is current, and the caller must drop this file's pages before it returns.
 Task<Status> CacheOwner::pass_blocked_view(Upcall& upcall, CachedInode& truncated_inode,
                                            uint64_t size) {
   std::optional<Status> status =
       co_await run_until(wait_for_view(upcall), truncated_inode.wait_for_blocked_drop({}));
   if (status) co_return *status;
-  status = co_await run_until(hide_other_files(truncated_inode),
+  status = co_await run_until(hide_other_files(truncated_inode, upcall.own_txid),
                               truncated_inode.wait_for_blocked_drop(kBlockedDropTimeout));
   if (!status) {
     co_return make_error(ErrorCode::timeout, "the truncation ran, but held back the view");
@@ -235,7 +247,18 @@ Task<Status> CacheOwner::pass_blocked_view(Upcall& upcall, CachedInode& truncate
   co_return {};
 }
 
-Task<Status> CacheOwner::hide_other_files(const CachedInode& truncated_inode) {
+// Returns true if the kernel can show nothing of `inode` that had changed by `txid`.
+Task<bool> CacheOwner::is_shown_at(const CachedInode& inode, Txid txid) {
+  if (inode.get_oldest_version().txid >= txid) co_return true;
+  const Attributes oldest = inode.get_oldest_version().attributes;
+  const query::GetAttributes query{{inode.get_version().attributes.inode}};
+  const Result<Attributes> attributes = client::take_answer<Attributes>(
+      co_await context_.client.get_view().fetch_answer({.query = query, .view_txid = txid}));
+  co_return attributes && *attributes == oldest;
+}
+
+// A mapped file is hidden only if it must be, since a second truncation can hold back its drop.
+Task<Status> CacheOwner::hide_other_files(const CachedInode& truncated_inode, Txid txid) {
   Inodes inodes;
   for (const auto& [file, node_id] : node_ids_) {
     if (node_id != truncated_inode.get_node_id()) inodes.push_back(find_inode(node_id));
@@ -245,6 +268,7 @@ Task<Status> CacheOwner::hide_other_files(const CachedInode& truncated_inode) {
   };
   co_await visit_concurrently(inodes.size(), [&](size_t index) -> Task<> {
     CachedInode& inode = *inodes[index];
+    if (inode.is_mappable() && co_await is_shown_at(inode, txid)) co_return;
     while (inode.is_readable() && inode.may_have_smaller_size(kInflatedSize)) {
       inode.request_size(kInflatedSize);
       co_await inode.update_kernel();

@@ -235,7 +235,7 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
   while (needs_update()) {
     const Semaphore::Permit permit = co_await round_mutex_.acquire();
     ++started_round_count_;
-    shown_version_ = version_;
+    replaced_version_ = std::exchange(shown_version_, version_);
     const std::optional<uint64_t> lapse_count = std::exchange(growth_lapse_count_, std::nullopt);
     const uint64_t size = get_round_size();
     if (size >= requested_size_) requested_size_ = 0;

@@ -41,6 +41,10 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
 
   uint64_t get_node_id() const { return node_id_; }
   const client::FileVersion& get_version() const { return version_; }  // Never a deferred one.
+  // The oldest version that the kernel may still show.
+  const client::FileVersion& get_oldest_version() const {
+    return is_updating_ ? replaced_version_ : shown_version_;
+  }
   bool may_have_smaller_size(uint64_t size) const { return min_size_ < size || is_raising(); }
   bool is_open() const { return handle_count_ > 0; }
   bool is_readable() const { return reader_count_ > 0; }
@@ -251,8 +255,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint32_t executor_count_ = 0;
   uint32_t mapper_count_ = 0;  // Of the handles that allow a writable shared mapping.
 
-  client::FileVersion version_;        // The newest that no reply holds back.
-  client::FileVersion shown_version_;  // The one for which the last round ran.
+  client::FileVersion version_;           // The newest that no reply holds back.
+  client::FileVersion shown_version_;     // The one for which the last round ran.
+  client::FileVersion replaced_version_;  // By the last round.
   std::unique_ptr<client::FileVersion> deferred_version_;
   uint64_t requested_size_ = 0;
 

@@ -178,11 +178,15 @@ void CachedInode::retire_replies(absl::FunctionRef<bool(LateReply&)> has_finishe
   check_conflicting_replies();
 }
 
-// Returns true if the caller has finished. Otherwise it may end the hold of a `status`. A READ
+// Returns true if the caller has finished. Otherwise it may end the hold of a fetch. A READ
 // whose page the caller waits for must then fail, so the held version answers the READs first.
 bool CachedInode::check_caller(LateReply& reply) {
   const ReplyState state = context_.replies.check_reply(reply);
-  if (reply.kind != Kind::status || state != ReplyState::blocked) {
+  // A refresher may wait for a write-back that a truncation holds back.
+  const bool may_be_blocked = reply.kind == Kind::refresh
+                                  ? is_truncating_ && state != ReplyState::applied
+                                  : reply.kind == Kind::status && state == ReplyState::blocked;
+  if (!may_be_blocked) {
     reply.blocked_time.reset();
     return state == ReplyState::applied;
   }

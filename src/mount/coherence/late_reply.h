@@ -19,14 +19,15 @@ struct LateReply {
     create,   // It sets the size.
     status,   // Of a LOOKUP or GETATTR that may change the size, and then acts like `attributes`.
     refresh,  // The same for a thread of the Kernel.
-    // A discarded `status` whose caller is blocked in the kernel. It may yet zero or remove the
-    // pages beyond `size`, so the kernel gets none of them.
+    // A discarded `status` or `refresh` whose caller is blocked in the kernel. It may yet zero or
+    // remove the pages beyond `size`, so the kernel gets none of them.
     blocked_status,
   };
 
   bool is_fetch() const {
     return kind == Kind::status || kind == Kind::refresh || kind == Kind::blocked_status;
   }
+  bool is_own() const { return !progress.is_written; }  // It is or was a `refresh`.
   bool holds_version() const { return kind != Kind::write && kind != Kind::blocked_status; }
 
   Kind kind = Kind::attributes;

@@ -25,7 +25,7 @@ void ReplyTracker::record_request(pid_t thread_id, std::shared_ptr<WriteFlag> is
 
 bool ReplyTracker::is_superseded(const LateReply& reply) const {
   const pid_t thread_id = reply.progress.thread_id;
-  if (reply.kind == LateReply::Kind::refresh) {
+  if (reply.is_own()) {
     return kernel_.get_thread_role(thread_id) == ThreadRole::caller;
   }
   if (thread_id == kAnonymousThreadId) return false;
@@ -35,7 +35,7 @@ bool ReplyTracker::is_superseded(const LateReply& reply) const {
 
 ReplyState ReplyTracker::check_reply(LateReply& reply) {
   if (is_superseded(reply)) return ReplyState::applied;
-  if (reply.kind == LateReply::Kind::refresh) return ReplyState::pending;
+  if (reply.is_own()) return ReplyState::pending;
   return kernel_.check_reply(reply.progress);
 }
 
