@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mount/coherence/directory_table.h"
+#include "mount/metadata/directory_table.h"
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"
 #include "simulation/dentry_model.h"

@@ -94,7 +94,7 @@ def test_reads_wait_for_a_paused_daemon(cluster: Cluster) -> None:
 
 
 def test_fence_holds_only_a_grown_file_for_callers_that_it_cannot_see(cluster: Cluster) -> None:
-    """Such a caller may be in a copy that has read the old size, for as long as the file is open."""
+    """Such a caller may be in a copy that has read the old size, until the file is closed."""
     writer, root = cluster.mount_node("master-1").path, mount_in_pid_namespace(cluster, "master-2")
     with open_cached_files(writer, root) as files:
         grown_reader, (same_writer, same_reader) = files[1][1], files[2]

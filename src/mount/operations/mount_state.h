@@ -6,7 +6,6 @@
 
 #include "client/client.h"
 #include "mount/coherence/cache_owner.h"
-#include "mount/coherence/directory_table.h"
 #include "mount/coherence/entry_table.h"
 #include "mount/coherence/node_table.h"
 #include "mount/coherence/open_file.h"
@@ -14,6 +13,7 @@
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/restart_state.h"
+#include "mount/metadata/directory_table.h"
 #include "mount/metadata/listing_policy.h"
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"

@@ -8,9 +8,9 @@
 #include "base/task_scope.h"
 #include "client/client.h"
 #include "client/session/directory_watcher.h"
-#include "mount/coherence/directory_table.h"
 #include "mount/coherence/entry_table.h"
 #include "mount/kernel/path_walker.h"
+#include "mount/metadata/directory_table.h"
 #include "mount/metadata/metadata_grants.h"
 
 namespace quorumfs::mount {

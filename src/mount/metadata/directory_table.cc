@@ -1,4 +1,4 @@
-#include "mount/coherence/directory_table.h"
+#include "mount/metadata/directory_table.h"
 
 #include <algorithm>
 #include <utility>
