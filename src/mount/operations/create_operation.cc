@@ -155,7 +155,9 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
     create.reserved_inode = *inode;
     co_return defer_create(request, std::move(create));
   }
+  const MonotonicTime start_time = mount.runtime.get_time();
   const CreateReply reply = QFS_CO_TRY(co_await create_at_once(request, std::move(create)));
+  mount.creates.record_commit_time(mount.runtime.get_time() - start_time);
   if (appends) mount.cache.record_appender(request.upcall);
   co_return reply;
 }

@@ -3,16 +3,19 @@
 namespace quorumfs::mount {
 namespace {
 
-// Longer than a commit, for which a waiting thread's create follows the previous one.
-constexpr Duration kContentionWindow = 100ms;
+// A waiting thread's create follows the previous one after its commit, a lookup and a permission
+// check. The window allows for this many commits, and some time for the thread to run.
+constexpr int kWindowCommitCount = 4;
+constexpr Duration kMinContentionWindow = 100ms;
 
 }  // namespace
 
 bool DeferredCreates::record_create(InodeId directory, pid_t thread_id, MonotonicTime now) {
+  const Duration window = kMinContentionWindow + kWindowCommitCount * commit_time_;
   DirectoryUse& use = directories_[to_underlying(directory) % directories_.size()];
   if (use.directory != directory) use = {directory, thread_id};
-  if (use.thread_id != thread_id && now < use.create_time + kContentionWindow) {
-    use.contention_end_time = now + kContentionWindow;
+  if (use.thread_id != thread_id && now < use.create_time + window) {
+    use.contention_end_time = now + window;
   }
   use.thread_id = thread_id;
   use.create_time = now;

@@ -33,6 +33,9 @@ class DeferredCreates {
   // Call it for each CREATE. Returns true if other threads may be waiting for the directory's lock.
   bool record_create(InodeId directory, pid_t thread_id, MonotonicTime now);
 
+  // Call it for each create that was not deferred.
+  void record_commit_time(Duration time) { commit_time_ = time; }
+
   // Makes record_create return false from now on.
   void disable() { is_enabled_ = false; }
 
@@ -61,6 +64,7 @@ class DeferredCreates {
   using Key = std::tuple<InodeId, std::string_view, InodeId>;
   static Key make_key(const DeferredCreate& create);
 
+  Duration commit_time_{};
   bool is_enabled_ = true;
   std::array<DirectoryUse, 251> directories_;  // By inode number; a collision evicts.
   absl::flat_hash_map<uint64_t, Pointer> by_node_;
