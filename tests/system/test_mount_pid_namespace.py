@@ -6,6 +6,8 @@ import os
 import socket
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster
 from kernel_cache_support import supports_shared_mappings
 from mount_support import mount_in_pid_namespace, open_descriptor
@@ -45,3 +47,16 @@ def test_working_directory_keeps_its_path_after_renames(cluster: Cluster) -> Non
         (local / "current").rename(local / "staging/old")
         (local / "staging/old/output").stat()
         assert os.getcwd() == str(local / "staging/old/output")
+
+
+@pytest.mark.needs_root
+def test_working_directory_keeps_its_path_after_a_restart(cluster: Cluster) -> None:
+    # The namespace would end with its first process.
+    command_prefix = "unshare", "--pid", "--kill-child", "sh", "-c", '"$@"; sleep infinity', "sh"
+    mount = cluster.mount_node("master-1", command_prefix=command_prefix)
+    directory = mount.path / "directory"
+    directory.mkdir()
+    with contextlib.chdir(directory):
+        mount.kill_daemon()
+        directory.stat()
+        assert os.getcwd() == str(directory)

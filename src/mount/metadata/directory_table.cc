@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/checksum.h"
+
 namespace quorumfs::mount {
 
 DirectoryTable::DirectoryTable(SavedSlots<SavedDirectory>& saved) : slots_(saved) {
@@ -28,7 +30,7 @@ void DirectoryTable::add_reference(InodeId directory, const Node& parent, std::s
   const auto [entry, is_new] = directories_.try_emplace(directory);
   if (is_new) entry.parent = make_key(parent);
   if (entry.parent != make_key(parent)) record_lookup(directory, parent);
-  entry.name_hash = absl::HashOf(name);
+  entry.name_hash = compute_checksum(name);
   ++entry.reference_count;
   save_directory(directory, entry);
 }
@@ -62,7 +64,7 @@ void DirectoryTable::record_rename(InodeId directory, const Node& parent, std::s
   Directory* entry = directories_.find(directory);
   if (entry == nullptr) return;
   entry->parent = make_key(parent);
-  entry->name_hash = absl::HashOf(name);
+  entry->name_hash = compute_checksum(name);
   entry->move.thread_id = 0;  // Its lookup was in the old parent.
   save_directory(directory, *entry);
   ++rename_count_;
@@ -71,7 +73,7 @@ void DirectoryTable::record_rename(InodeId directory, const Node& parent, std::s
 bool DirectoryTable::may_move_entry(InodeId directory, const Node& parent, std::string_view name) {
   const Directory* entry = directories_.find(directory);
   return entry != nullptr && (entry->move.alias_number != 0 || entry->parent != make_key(parent) ||
-                              entry->name_hash != absl::HashOf(name));
+                              entry->name_hash != compute_checksum(name));
 }
 
 std::array<InodeId, 2> DirectoryTable::list_parents(InodeId directory) {

@@ -64,7 +64,7 @@ class DirectoryTable {
 
   struct Directory {
     ParentKey parent;
-    size_t name_hash = 0;
+    uint64_t name_hash = 0;
     uint64_t reference_count = 0;
     Move move;
     SavedDirectory* saved = nullptr;

@@ -37,7 +37,7 @@ struct SavedEntry {
 struct SavedDirectory {
   std::atomic<InodeId> key;
   InodeId parent;
-  size_t name_hash;
+  uint64_t name_hash;  // Must be the same in every process, which absl::Hash is not.
   uint64_t reference_count;
 };
 
