@@ -7,7 +7,9 @@ import os
 import re
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -16,6 +18,7 @@ from golden_data import MASTERS, SNAPSHOTS, describe_tree
 from harness import REPOSITORY_ROOT, Cluster, ClusterFactory, run_command, wait_until
 from harness.disk import erase_disk, get_data_directory
 from harness.network import enter_namespace
+from mount_support import open_descriptor
 
 ARCHIVES = sorted(REPOSITORY_ROOT.glob("tests/golden/*/*-cluster.tar.xz"))
 RELEASED_BINARY = os.environ.get("QUORUMFS_RELEASED_BINARY", "")
@@ -230,3 +233,30 @@ def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) 
     cluster.start_all_nodes()
     cluster.run_client_command("upgrade", "finalize")
     check_recorded_trees(cluster, cluster.mount_node("master-1").path, "live")
+
+
+@pytest.mark.slow
+def test_lagging_mount_survives_inverted_directories_before_finalization(
+    golden_cluster: Cluster,
+) -> None:
+    """No attribute shows these moves yet, so the mount takes each for the other's parent."""
+    golden_cluster.start_all_nodes()
+    writer, reader = golden_cluster.mount_node().path, golden_cluster.mount_node("cache-1").path
+
+    def wait_for_reader() -> None:
+        ThreadPoolExecutor().submit(os.getxattr, reader, "quorumfs.newest_txid").result(timeout=20)
+
+    (writer / "outer/inner").mkdir(parents=True)
+    wait_for_reader()
+    with open_descriptor(reader / "outer/inner", os.O_RDONLY) as inner:
+        for _ in range(10):
+            (reader / "outer/inner").stat()
+        (writer / "outer/inner").rename(writer / "inner")
+        (writer / "outer").rename(writer / "inner/outer")
+        wait_for_reader()
+        for _ in range(10):
+            os.access("outer", os.F_OK, dir_fd=inner)
+        (writer / "inner/outer").touch()
+        time.sleep(11)  # The next change then ends the hold of the unused directory.
+        (writer / "inner/outer").touch()
+        wait_for_reader()

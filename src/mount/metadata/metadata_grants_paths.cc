@@ -81,7 +81,8 @@ bool MetadataGrants::try_end_tree_attributes(InodeId top) {
     }
     for (auto child = subdirectories_.lower_bound({directory, {}});
          child != subdirectories_.end() && child->first == directory; ++child) {
-      directories.push_back(child->second);
+      // Under semantics version 1 a move clears no parent, so the parents can form a cycle.
+      if (child->second != top) directories.push_back(child->second);
     }
   }
   return true;
