@@ -129,7 +129,7 @@ Task<> FanotifyFence::lower_for_mount_point(std::string mount_point, dev_t devic
   });
 }
 
-bool FanotifyFence::must_judge_call() const {
+bool FanotifyFence::needs_handler() const {
   return is_raised() || (opened_node_id_ && held_node_ids_.contains(*opened_node_id_));
 }
 
@@ -178,9 +178,9 @@ Task<> FanotifyFence::receive_event(int group) {
   if (!file.is_open()) co_return;
   auto call = std::make_unique<Call>(*this, group, std::move(file), opened_node_id_.value_or(0),
                                      pending_events_.last_event.pid, std::move(slot));
-  if (!must_judge_call()) co_await lower_for_file(call->get_file());
+  if (!needs_handler()) co_await lower_for_file(call->get_file());
   // FIFOs and devices are opened without a request, and have no cached contents.
-  while (opened_node_id_ && must_judge_call()) {
+  while (opened_node_id_ && needs_handler()) {
     if (handler_) co_return handler_(std::move(call));
     co_await state_changed_.wait();
   }

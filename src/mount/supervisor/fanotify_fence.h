@@ -41,7 +41,7 @@ class FanotifyFence final : public Fence {
   Task<> receive_events();
   Task<> receive_event(int group);
   FileDescriptor read_event(int group);
-  bool must_judge_call() const;
+  bool needs_handler() const;
   Future<bool> lower_for_file(std::shared_ptr<FileDescriptor> file);
   absl::AnyInvocable<bool() const> make_lowering_check() const;
   bool has_expired() const;

@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/fanotify.h>
-#include <sys/ioctl.h>
 
-#include <algorithm>
 #include <fstream>
 
 #include "base/assert.h"
@@ -51,15 +49,6 @@ bool FenceGroups::has_filesystem() const {
     if (line.starts_with("fanotify sdev:")) return true;
   }
   return false;
-}
-
-size_t FenceGroups::get_max_queue_length() const {
-  int max_size = 0;
-  for (const FileDescriptor& group : groups) {
-    int size = 0;
-    if (ioctl(group.get(), FIONREAD, &size) == 0) max_size = std::max(max_size, size);
-  }
-  return max_size / sizeof(fanotify_event_metadata);
 }
 
 void FenceGroups::raise_fence() const {

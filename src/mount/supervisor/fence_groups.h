@@ -31,8 +31,6 @@ struct FenceGroups {
   Status mark_filesystem(const FileDescriptor& root) const;
   bool has_filesystem() const;  // True from then until the kernel has destroyed it.
 
-  size_t get_max_queue_length() const;  // In unread events, over both groups.
-
   void raise_fence() const;
 
   // `path` is null, or "." for an O_PATH directory. `may_lower` must turn false before a raise that
