@@ -93,6 +93,19 @@ def test_shared_mapping_is_written_after_close_and_does_not_append(cluster: Clus
     assert (second / "file").read_bytes() == data
 
 
+def test_mount_names_the_kernel_that_shared_mappings_need(cluster: Cluster) -> None:
+    mount = cluster.mount_node("master-1")
+    (mount.path / "file").write_bytes(b"data")
+    with open_descriptor(mount.path / "file", os.O_RDWR) as descriptor:
+        if supports_shared_mappings():
+            mmap.mmap(descriptor, 0).close()
+        else:
+            with expect_errno(errno.ENODEV):
+                mmap.mmap(descriptor, 0)
+    mount.unmount()
+    assert ("needs Linux 6.6" in mount.log_path.read_text()) != supports_shared_mappings()
+
+
 def test_mappings_and_executables_are_current_at_open(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     mapping_kinds = [mmap.MAP_PRIVATE, *([mmap.MAP_SHARED] if supports_shared_mappings() else [])]
