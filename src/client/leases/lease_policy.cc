@@ -163,7 +163,7 @@ void LeasePolicy::record_recall(InodeId directory, LeaseScope scope, uint64_t us
                                 MonotonicTime now) {
   scope = std::max(scope, LeaseScope::binding);  // Its grant may still be in flight.
   get_candidate(directory).get_demand(scope).earliest_request_time = now + kMinBackoff;
-  if (scope == LeaseScope::binding || use_count >= kMinWorthwhileUseCount) return;
+  if (scope < LeaseScope::directory || use_count >= kMinWorthwhileUseCount) return;
   const MonotonicTime limit = now + kMaxRecallBurstCount * kSustainedRecallInterval;
   recall_budget_time_ = std::clamp(recall_budget_time_, now, limit) + kSustainedRecallInterval;
 }
