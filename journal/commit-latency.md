@@ -46,3 +46,17 @@ the applications had none. Polling now also stops while over 75% of the cores ha
 In one pair of overloaded runs that raised 14 mounts from 8,100 to 19,100 ops/s, and 45 nodes from 18,100
 to 28,500. The host was short of cores too, and more so during the first of each pair, so the gain is
 overstated.
+
+## Where a lone call's time goes now
+
+An `fchmod` through a strict mount takes 0.44 to 0.48 ms, with direct acknowledgement. These are the kernel's tracepoints for one of them, on Linux 7.3:
+
+| Step | µs |
+| --- | --- |
+| The upcall, the request and the sequencer's four appends | 70 |
+| Waking each master's io_uring worker | 40 |
+| Five writes and their flushes on the one disk | 215 |
+| The completions of a majority pass through one kernel worker | 85 |
+| The acknowledgements and the reply | 40 |
+
+So three quarters are the kernel and the disk. Submitting on the event loop would save the second row, but ext4 can then wait for its journal there, and a stalled disk would stop the master's votes.
