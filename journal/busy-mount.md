@@ -76,6 +76,26 @@ Three alternating runs of 12 s with both faults, 14 mounts and 100,000 files, on
 
 Reads are faster than in `c021cf0`, with a median of 0.5 ms against 1.4 at the higher rate. Mutations are slower, at 3.9 against 2.9. With a million files, the busiest loop saturates at 25,000 to 29,000 ops/s.
 
+## A second round
+
+These followed the [changes to commits](loaded-commits.md), and were measured in the same way: each figure is the median p99 of intervals of 100 ms, in ms, from one run.
+
+| Change | Load | Before, after |
+| --- | --- | --- |
+| Reads in no known order earn an eighth of the credit for prefetches while the loop is over 40% busy | `farm`, 20,000 ops/s | 4.5, 3.4 |
+| | 26,000 | 9.1, 4.7 |
+| | 32,000 | 455, 8.2 |
+| | `studio` on a million files, 25,000 | 14.1, 10.8 |
+| No prefetches at all, instead of that (dropped) | `farm`, 26,000 | 9.1, 6.1 |
+| A burst of expiries wakes one thread, and each thread the next | A million files, 20,000 | 7.9, 7.2 |
+| The mount's sockets and TLS on a thread (dropped) | The same | 7.9, 7.7 |
+| Replies leave before the end of the iteration; six requests are read at a time (both dropped) | The same | 7.9, 8.2; 9.0 |
+
+I had found earlier that fetching ahead costs nothing, on a machine too noisy to tell. With a working set beyond the cache, one hit in nine kept the prefetches going, and each batch evicted what other callers needed.
+
+A node removed all watches of a dropped subscription at once, which stopped its loop for 12 to 37 ms some seconds after each failover. It now removes them in batches, and its index is a `ShardedMap`.
+A read node that had lost its upstream also waited 20 ms for that silent node to answer. These were not timed separately.
+
 ## Not built
 
 - **Several loops for one mount.** The view, the grants and the owner of the kernel's caches all assume one thread. It is what 50,000 ops/s with this skew needs.

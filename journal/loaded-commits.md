@@ -63,7 +63,8 @@ What matters is how long an event waits for it.
 | 80,000 | 112; 89 | 2.0; 2.3 |
 | 110,000 | 278; 130 | 4.4; 2.8 |
 
-So the threads now start at a mean wait of 200 µs, and stop below 70. That also saves two to four cores on five masters.
+So the threads now start at a mean wait of 120 µs, and stop below 45. The first limits, 200 and 70, were too high: at 100,000 ops/s they gave 2.7 and 3.6 ms, against 2.4 twice.
+Through mounts at 20,000 ops/s, the two pairs of limits gave 4.7 to 4.9 ms, and the old rule 5.1 and 5.9.
 
 **Polling** stopped if `/proc/loadavg` showed more runnable threads than 75% of the cores. That count is of one instant, and a burst of woken callers exceeds it: it was 26 while half of the machine was idle.
 So under load almost no loop polled. The measure is now the machine's idle time, and the busiest loops stop last. That took `farm` at 20,000 ops/s from 5.8 to 5.1 ms.

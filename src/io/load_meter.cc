@@ -16,8 +16,8 @@ struct Load {
 };
 
 // The hysteresis is wide, because a busy loop moves work to other threads.
-constexpr Load kHighLoad{0.7, 200us};
-constexpr Load kLowLoad{0.25, 70us};
+constexpr Load kHighLoad{0.7, 120us};
+constexpr Load kLowLoad{0.25, 45us};
 
 }  // namespace
 

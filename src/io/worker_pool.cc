@@ -27,6 +27,8 @@ void WorkerPool::submit_job(Job job) {
     if (jobs_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
       threads_.emplace_back([this] { run_jobs(); });
     }
+    // Each thread wakes the next, so a burst of jobs costs its submitter one wake-up.
+    if (jobs_.size() > 1) return;
   }
   state_changed_.notify_one();
 }
@@ -41,7 +43,9 @@ void WorkerPool::run_jobs() {
     if (jobs_.empty()) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    const bool has_more_jobs = !jobs_.empty();
     lock.unlock();
+    if (has_more_jobs) state_changed_.notify_one();
     job();
   }
 }

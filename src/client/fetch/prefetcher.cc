@@ -22,6 +22,10 @@ constexpr int64_t kMinBatchCredit = 16 * kKiB;
 constexpr size_t kMaxWastedCount = 4 * kMaxFetchedInodeCount;
 constexpr size_t kFetchedCountPerUse = 4;
 constexpr uint64_t kWastefulMissDivisor = 16;
+// On a busy loop, a batch delays all callers. Reads in no known order then earn so little that they
+// must use nearly all that was fetched. See journal/busy-mount.md.
+constexpr double kBusyUtilization = 0.4;
+constexpr uint64_t kBusyDivisor = 8;
 // After this pause, the next caller may be of another kind.
 constexpr Duration kMaxUseInterval = 2s;
 
@@ -176,6 +180,7 @@ void Prefetcher::add_credit(uint64_t size) {
     credit_ = std::min(credit_, kInitialCredit);
     recent_read_count_ = wasted_count_ = 0;
   }
+  if (!order_.is_known() && runtime_.get_utilization() > kBusyUtilization) size /= kBusyDivisor;
   credit_ = std::min<int64_t>(credit_ + size, kMaxCredit);
 }
 
