@@ -7,6 +7,7 @@ namespace {
 
 // The transactions that one request may have searched for the changes of its directories.
 constexpr Txid kMaxReplayLength = 4096;
+constexpr size_t kRemovalBatchSize = 512;  // Of watches.
 
 Error make_drop_error() { return make_error(ErrorCode::not_found, "the subscription was dropped"); }
 
@@ -159,6 +160,7 @@ Status SubscriptionService::check_limits(Subscription& subscription, size_t adde
       change_count <= kMaxChangeCount) {
     return {};
   }
+  index_.remove_watches(subscription.subscriber, watch_count);  // Makes room at once.
   drop_subscription(subscription);
   return make_error(ErrorCode::overloaded,
                     "the subscription exceeds a limit: watch_count={} total_watch_count={} "
@@ -167,10 +169,17 @@ Status SubscriptionService::check_limits(Subscription& subscription, size_t adde
 }
 
 void SubscriptionService::drop_subscription(Subscription& subscription) {
-  index_.remove_subscriber(subscription.subscriber);
   subscription.unlink();
   subscription.subscriber.get_notifier().notify_all();
-  subscriptions_.erase(subscriptions_.find(subscription.connection));
+  tasks_.spawn(remove_watches(subscriptions_.extract(subscription.connection).mapped()));
+}
+
+// All those of a busy mount would occupy the event loop for tens of milliseconds.
+Task<> SubscriptionService::remove_watches(std::shared_ptr<Subscription> subscription) {
+  while (subscription->subscriber.get_watch_count() > 0) {
+    index_.remove_watches(subscription->subscriber, kRemovalBatchSize);
+    co_await runtime_.yield();
+  }
 }
 
 // Brings `index_` to the feed's txid.

@@ -44,6 +44,7 @@ class SubscriptionService {
                  Txid& replay_budget);
   Status check_limits(Subscription& subscription, size_t added_count);
   void drop_subscription(Subscription& subscription);
+  Task<> remove_watches(std::shared_ptr<Subscription> subscription);
   void apply_feed();
   Task<> follow_feed();
 

@@ -106,7 +106,7 @@ void Subscriber::remove_change(InodeId inode) {
 
 void WatchIndex::add_watch(Subscriber& subscriber, const Watch& watch, Txid txid,
                            const std::optional<Attributes>& attributes) {
-  WatchedInode& watched = inodes_[watch.inode];
+  WatchedInode& watched = inodes_.try_emplace(watch.inode).first;
   watched.fingerprint = compute_fingerprint(attributes);
   add_subscriber(subscriber, watch.inode, watched);
   if (watch.fingerprint == watched.fingerprint) return;
@@ -115,7 +115,8 @@ void WatchIndex::add_watch(Subscriber& subscriber, const Watch& watch, Txid txid
 }
 
 bool WatchIndex::try_add_current_watch(Subscriber& subscriber, const Watch& watch) {
-  WatchedInode& watched = inodes_.try_emplace(watch.inode, watch.fingerprint).first->second;
+  const auto [watched, is_new] = inodes_.try_emplace(watch.inode);
+  if (is_new) watched.fingerprint = watch.fingerprint;
   if (watched.fingerprint != watch.fingerprint) return false;
   add_subscriber(subscriber, watch.inode, watched);
   return true;
@@ -150,15 +151,16 @@ void WatchIndex::remove_watch(Subscriber& subscriber, InodeId inode) {
   if (subscriber.inodes_.erase(inode) == 0) return;
   subscriber.remove_change(inode);
   --watch_count_;
-  const auto entry = inodes_.find(inode);
-  auto& subscribers = entry->second.subscribers;
+  auto& subscribers = inodes_.at(inode).subscribers;
   subscribers.erase(std::ranges::find(subscribers, &subscriber));
-  if (subscribers.empty()) inodes_.erase(entry);
+  if (subscribers.empty()) inodes_.erase(inode);
 }
 
-void WatchIndex::remove_subscriber(Subscriber& subscriber) {
-  const std::vector<InodeId> inodes(subscriber.inodes_.begin(), subscriber.inodes_.end());
-  for (const InodeId inode : inodes) remove_watch(subscriber, inode);
+void WatchIndex::remove_watches(Subscriber& subscriber, size_t max_count) {
+  auto next = subscriber.inodes_.begin();
+  for (size_t count = 0; count < max_count && next != subscriber.inodes_.end(); ++count) {
+    remove_watch(subscriber, *next++);
+  }
 }
 
 void WatchIndex::apply_changes(const btree::ChangeSet& change_set) {
@@ -166,15 +168,15 @@ void WatchIndex::apply_changes(const btree::ChangeSet& change_set) {
   while (!records.empty()) {
     const auto inode = fs::parse_key(records.front().key).read_integer<InodeId>();
     const RecordSpan inode_records = take_inode_records(records, inode);
-    const auto entry = inodes_.find(inode);
-    if (entry == inodes_.end()) continue;
+    WatchedInode* watched = inodes_.find(inode);
+    if (watched == nullptr) continue;
 
     // The record of a directory is also written for each change of its totals.
     const Subscriber::Delta delta = Subscriber::decode_delta(change_set.txid, inode, inode_records);
     if (delta.txid == 0) continue;
     const Checksum fingerprint = compute_fingerprint(delta.attributes);
-    if (std::exchange(entry->second.fingerprint, fingerprint) == fingerprint) continue;
-    for (Subscriber* subscriber : entry->second.subscribers) subscriber->add_delta(inode, delta);
+    if (std::exchange(watched->fingerprint, fingerprint) == fingerprint) continue;
+    for (Subscriber* subscriber : watched->subscribers) subscriber->add_delta(inode, delta);
   }
 }
 

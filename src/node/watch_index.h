@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/notifier.h"
+#include "base/sharded_map.h"
 #include "btree/record.h"
 #include "protocol/subscription_messages.h"
 
@@ -87,8 +88,8 @@ class WatchIndex {
   static void replay_changes(Subscriber& subscriber, InodeId directory,
                              const btree::ChangeSet& change_set);
 
-  // Must precede the destruction of `subscriber`.
-  void remove_subscriber(Subscriber& subscriber);
+  // Removes any `max_count` watches. A subscriber must have none when it is destroyed.
+  void remove_watches(Subscriber& subscriber, size_t max_count);
 
   void apply_changes(const btree::ChangeSet& change_set);
 
@@ -100,7 +101,7 @@ class WatchIndex {
 
   void add_subscriber(Subscriber& subscriber, InodeId inode, WatchedInode& watched);
 
-  absl::flat_hash_map<InodeId, WatchedInode> inodes_;
+  ShardedMap<absl::flat_hash_map<InodeId, WatchedInode>> inodes_;
   size_t watch_count_ = 0;
 };
 

@@ -21,9 +21,9 @@ void ReadDestination::record_feed_wait(MonotonicTime now, Duration feed_wait) {
       now - feed_wait - kOwnChangeWindow >= own_change_time_) {
     return;
   }
-  // Concurrent waits count once.
+  if (now - feed_wait < wait_end_time_) return;  // Concurrent waits count once.
   const Duration elapsed = now - std::exchange(wait_end_time_, now);
-  const Duration excess = std::min(feed_wait - kNormalFeedWait, elapsed);
+  const Duration excess = feed_wait - kNormalFeedWait;
   excess_wait_ = std::max(excess_wait_ - (elapsed - excess) / kDrainDivisor, Duration()) +
                  std::min(excess, kMaxCountedWait);
   if (excess_wait_ > kMaxExcessWait) master_reads_end_time_ = now + kMasterReadsDuration;

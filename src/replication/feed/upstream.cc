@@ -192,6 +192,7 @@ Task<> Upstream::probe_candidates() {
     const std::shared_ptr<Candidate> best = find_best_candidate();
     const bool has_healthy_candidate = best != nullptr && is_healthy(*best->position);
     const bool is_urgent = needs_selection_ && has_healthy_candidate;
+    if (is_urgent && std::ranges::none_of(candidates_, may_answer)) break;
     // A silent candidate gets a short time too, since it may have returned.
     const Duration timeout =
         std::ranges::any_of(candidates_, may_answer) ? kProbeInterval : kRetryInterval;
