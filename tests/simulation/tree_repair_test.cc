@@ -79,12 +79,16 @@ class TreeRepair : public testing::TestWithParam<size_t> {
         std::get<FileContents>(*response->answer).extents.at(0).inline_data.view());
   }
 
-  // Keeps reads in progress at all times. Returns their results without consecutive duplicates.
+  // Keeps reads in progress at all times. Returns their results, except those that were the latest
+  // at some time during their read, since concurrent replies may pass each other.
   std::vector<std::string> record_reads(Duration duration) {
     std::vector<std::string> results;
     const auto record_read = [&]() -> Task<> {
+      const size_t first_index = results.empty() ? 0 : results.size() - 1;
       std::string result = co_await read_file(node);
-      if (results.empty() || results.back() != result) results.push_back(std::move(result));
+      if (std::count(results.begin() + first_index, results.end(), result) == 0) {
+        results.push_back(std::move(result));
+      }
     };
     TaskScope reads;
     for (; duration > 0s; duration -= 500us) {
