@@ -14,7 +14,7 @@ int isolate_descriptors(int device) {
   close_range(0, device - 1, 0);
   const int clone = open("/dev/fuse", O_RDWR | O_CLOEXEC);
   if (clone < 0 || ioctl(clone, FUSE_DEV_IOC_CLONE, &device) != 0) return device;
-  close(device);
+  close_range(device, device, 0);  // ThreadSanitizer takes a close(2) for one in the shared table.
   return clone;
 }
 
