@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cli/copy/call_batcher.h"
 #include "cli/copy/local_files.h"
 
 namespace quorumfs::cli {
@@ -41,7 +42,10 @@ class LocalTree final : public FileTree {
     co_return co_await run_blocking(local::read_xattrs, file.path);
   }
   Task<Result<Buffer>> read_range(const TreeFile& file, ByteRange range) override {
-    return run_blocking(local::read_range, file, range);
+    const std::string_view directory_path =
+        std::string_view(file.path).substr(0, file.path.rfind('/'));
+    co_return co_await reads_.submit_call(directory_path, range.end - range.begin,
+                                          std::bind_front(local::read_range, file, range));
   }
   Task<Result<ByteRange>> find_data(const TreeFile& file, uint64_t offset) override {
     return run_blocking(local::find_data, file, offset);
@@ -71,8 +75,9 @@ class LocalTree final : public FileTree {
         devices_without_unnamed_files_.contains(directory.device)) {
       co_return ErrorCode::not_supported;
     }
-    co_return co_await run_blocking(local::install_file, directory, name, model,
-                                    std::move(contents.data));
+    co_return co_await installations_.submit_call(
+        directory.path, contents.data.size(),
+        std::bind_front(local::install_file, directory, name, model, contents.data));
   }
   Task<Status> link_file(const TreeFile& file, const TreeFile& directory,
                          const std::string& name) override {
@@ -147,6 +152,8 @@ class LocalTree final : public FileTree {
   const uint64_t cluster_id_;
   std::map<uint64_t, uint64_t> cluster_ids_;  // By device.
   std::set<uint64_t> devices_without_unnamed_files_;
+  CallBatcher<Result<Buffer>> reads_{runtime_};
+  CallBatcher<Result<TreeFile>> installations_{runtime_};
 };
 
 }  // namespace
