@@ -19,11 +19,6 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kCapacityUpdateTimeout = 2s;
 constexpr Duration kCapacityPollInterval = 20ms;
 
-// Between these utilizations of the sequencer, the share of the replies that invite a client to it
-// falls from all to none. A threshold would make all clients come and leave together.
-constexpr double kSpareUtilizationPercent = 70;
-constexpr double kFullUtilizationPercent = 85;
-
 // A busy client must keep its session, and other clients wait for its leases.
 bool is_urgent(const Operation& operation) {
   return std::holds_alternative<operation::RenewSession>(operation) ||
@@ -82,12 +77,12 @@ void MutationService::add_routing_hints(Result<MutationResult>& result) {
   if (!result) return;
   result->membership_epoch = log_.get_membership().epoch;
   const auto [sequencer, utilization_percent] = log_.get_sequencer_load();
-  const double share = (kFullUtilizationPercent - utilization_percent) /
-                       (kFullUtilizationPercent - kSpareUtilizationPercent);
-  if (runtime_.get_random().draw_bool(std::clamp(share, 0.0, 1.0))) result->sequencer = sequencer;
+  const double share = direct_path_budget_.compute_share(utilization_percent);
+  if (runtime_.get_random().draw_bool(share)) result->sequencer = sequencer;
 }
 
 void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
+  direct_path_budget_.record_commands(runtime_.get_time(), results.size());
   for (auto& [tag, result] : results) {
     const auto entry = commands_by_tag_.find(tag);
     if (entry == commands_by_tag_.end() || entry->second->result) continue;

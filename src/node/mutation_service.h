@@ -5,6 +5,7 @@
 #include "consensus/replicated_log.h"
 #include "fs/schema/records.h"
 #include "node/admission_queue.h"
+#include "node/direct_path_budget.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
 #include "protocol/client_messages.h"
@@ -74,6 +75,7 @@ class MutationService {
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;
   AdmissionQueue admission_{runtime_};
+  DirectPathBudget direct_path_budget_;
   RequestMetrics metrics_{runtime_, "mutation", "mutations"};
   uint64_t written_bytes_ = 0;
   uint64_t tentative_result_count_ = 0;

@@ -158,5 +158,30 @@ TEST_F(DirectCommit, ClientsLeaveABusySequencerAndReturn) {
   EXPECT_GE(get_metric(sequencer, "mutations_total"), mutation_count + 90);
 }
 
+// Together they make over 9,000 mutations per second, and the sequencer's loop counts as idle.
+TEST_F(DirectCommit, ClientsLeaveTheSequencerAtAHighCommandRate) {
+  const auto run_mutations = [this](client::Client& writer) -> Task<> {
+    while (true)
+      EXPECT_TRUE(co_await writer.mutate({}, operation::SetAttributes{.location = {file}}));
+  };
+  std::vector<std::unique_ptr<client::Client>> writers;
+  TaskScope load;
+  for (size_t index = 0; index < 6; ++index) {
+    writers.push_back(cluster.create_client(
+        cluster.add_client_machine(),
+        {.preferred_node = followers[index % followers.size()]->get_descriptor().name,
+         .uses_leases = false}));
+    for (int count = 0; count < 20; ++count) load.spawn(run_mutations(*writers.back()));
+  }
+  simulation.run_for(1s);
+  const double tentative_count = sum_metric("tentative_results_total");
+  simulation.run_for(300ms);
+  EXPECT_EQ(sum_metric("tentative_results_total"), tentative_count);
+
+  load.cancel_all();
+  for (int count = 0; count < 100; ++count) measure_mutation();
+  EXPECT_GE(sum_metric("tentative_results_total"), tentative_count + 40);
+}
+
 }  // namespace
 }  // namespace quorumfs
