@@ -13,7 +13,19 @@ namespace {
 
 constexpr size_t kConcurrentStampReadCount = 32;
 
+// A power loss or a restore from a backup can leave several files of one segment. The first counts.
+constexpr std::array kLayouts{SegmentLayout::framed, SegmentLayout::bare, SegmentLayout::compacted};
+
+Task<Result<Buffer>> read_bytes(File& file, FileRange range, uint64_t alignment) {
+  const uint64_t prefix_size = range.offset % alignment;
+  const Buffer data = QFS_CO_TRY(co_await file.read(range.offset - prefix_size,
+                                                    align_up(prefix_size + range.size, alignment)));
+  if (data.size() < prefix_size + range.size) co_return ErrorCode::not_found;
+  co_return data.slice(prefix_size, range.size);
+}
+
 std::string_view get_name_suffix(SegmentLayout layout) {
+  if (layout == SegmentLayout::compacted) return ".compacted.segment";
   return layout == SegmentLayout::framed ? ".segment" : "";
 }
 
@@ -40,7 +52,7 @@ Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::strin
 
 Task<Status> SegmentFiles::load_segments() {
   std::vector<SegmentId> ids;
-  for (const SegmentLayout layout : {SegmentLayout::framed, SegmentLayout::bare}) {
+  for (const SegmentLayout layout : kLayouts) {
     const auto listed_ids = QFS_CO_TRY(co_await list_segment_ids(disk_, directory_, layout));
     for (const SegmentId id : listed_ids) {
       if (segments_.try_emplace(id, Segment{layout}).second) ids.push_back(id);
@@ -91,7 +103,7 @@ Task<Status> SegmentFiles::write_stamp(SegmentId id, SegmentStamp stamp, uint64_
   const auto lock = co_await segment->stamp_mutex.acquire();
   // Otherwise the new stamp would vouch for whatever has taken the place of the file.
   co_await check_stamp(id);
-  const auto [file, layout] = QFS_CO_TRY(co_await open_file(id, Access::sync));
+  const auto [file, layout, map] = QFS_CO_TRY(co_await open_file(id, Access::sync));
   if (loss_count_ != loss_count) co_return ErrorCode::retry;
   QFS_CO_TRY(co_await write_segment_stamp(*file, id, layout, stamp));
   co_await sync_segment(id);
@@ -102,15 +114,40 @@ Task<Status> SegmentFiles::write_stamp(SegmentId id, SegmentStamp stamp, uint64_
 
 Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size, ReadPath path) {
   const bool is_cached = path == ReadPath::cached;
-  const auto [file, layout] = QFS_CO_TRY(co_await (
-      is_cached ? open_file(begin.segment, Access::read) : open_uncached_file(begin.segment)));
+  const OpenFile opened = QFS_CO_TRY(co_await (is_cached ? open_file(begin.segment, Access::read)
+                                                         : open_uncached_file(begin.segment)));
   const uint64_t alignment = is_cached ? get_alignment(begin.segment) : kDiskBlockSize;
-  const uint64_t prefix_size = begin.offset % alignment;
-  const Buffer data =
-      QFS_CO_TRY(co_await file->read(get_data_offset(layout) + begin.offset - prefix_size,
-                                     align_up(prefix_size + size, alignment)));
-  if (data.size() < prefix_size + size) co_return ErrorCode::not_found;
-  co_return data.slice(prefix_size, size);
+  co_return co_await read_file(opened, begin.offset, size, alignment);
+}
+
+// Returns null unless the file is compacted.
+Task<const SegmentMap*> SegmentFiles::load_map(const OpenFile& opened) {
+  if (!opened.map) co_return nullptr;
+  std::optional<SegmentMap>& cached = *opened.map;
+  if (!cached) {
+    SegmentMap map = co_await SegmentMap::read_map(*opened.file);
+    if (!cached) cached = std::move(map);
+  }
+  co_return &*cached;
+}
+
+Task<Result<Buffer>> SegmentFiles::read_file(const OpenFile& opened, uint64_t offset, size_t size,
+                                             uint64_t alignment) {
+  const FileRange unmoved{get_data_offset(opened.layout) + offset, size};
+  const SegmentMap* map = co_await load_map(opened);
+  const FileRanges parts = map != nullptr ? map->locate_range(offset, size) : FileRanges{unmoved};
+  if (parts.size() == 1) co_return co_await read_bytes(*opened.file, parts.front(), alignment);
+
+  const FileRange moved = map->locate_moved_bytes(offset, size);
+  const Buffer moved_bytes = QFS_CO_TRY(co_await read_bytes(*opened.file, moved, alignment));
+  const Buffer unmoved_bytes = QFS_CO_TRY(co_await read_bytes(*opened.file, unmoved, alignment));
+  BufferChain pieces;
+  for (const FileRange& part : parts) {
+    pieces.push_back(part.offset >= moved.offset
+                         ? moved_bytes.slice(part.offset - moved.offset, part.size)
+                         : unmoved_bytes.slice(part.offset - unmoved.offset, part.size));
+  }
+  co_return flatten_chain(pieces);
 }
 
 Task<> SegmentFiles::write_range(ChunkId begin, BufferChain data) {
@@ -150,8 +187,14 @@ Task<> SegmentFiles::sync_written_segments() {
 }
 
 Task<Status> SegmentFiles::punch_hole(ChunkId begin, uint64_t size) {
-  const auto [file, layout] = QFS_CO_TRY(co_await open_file(begin.segment, Access::sync));
-  co_return co_await file->punch_hole(get_data_offset(layout) + begin.offset, size);
+  const OpenFile opened = QFS_CO_TRY(co_await open_file(begin.segment, Access::sync));
+  if (const SegmentMap* map = co_await load_map(opened)) {
+    const FileRange moved = map->locate_moved_bytes(begin.offset, size);
+    const uint64_t offset = align_up(moved.offset, kDiskBlockSize);
+    const uint64_t end = align_down(moved.offset + moved.size, kDiskBlockSize);
+    if (offset < end) QFS_CO_TRY(co_await opened.file->punch_hole(offset, end - offset));
+  }
+  co_return co_await opened.file->punch_hole(get_data_offset(opened.layout) + begin.offset, size);
 }
 
 Task<Status> SegmentFiles::remove_segment(SegmentId id) {
@@ -161,8 +204,7 @@ Task<Status> SegmentFiles::remove_segment(SegmentId id) {
   if (segments_.erase(id) == 0) co_return {};
   // The blocks are freed when the last descriptor closes, so close ours first.
   close_file(id);
-  // A restore from a backup can leave a file of each layout.
-  for (const SegmentLayout layout : {SegmentLayout::framed, SegmentLayout::bare}) {
+  for (const SegmentLayout layout : kLayouts) {
     const Status status = co_await disk_.remove_file(get_segment_path(directory_, id, layout));
     if (!status.has_error(ErrorCode::not_found)) QFS_CO_TRY(status);
   }
@@ -177,6 +219,7 @@ void SegmentFiles::set_reserved_sizes(ReservedSizes sizes) {
 void SegmentFiles::close_file(SegmentId id) {
   const auto segment = acquire_segment(id);
   segment->open_file = {};
+  segment->map.reset();
   segment->access = Access::none;
 }
 
@@ -205,6 +248,7 @@ Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_file(SegmentId id, Acces
   if (segment->access >= access) co_return segment->open_file;
   const auto lock = co_await segment->name_mutex.acquire();
   if (segment->access >= access) co_return segment->open_file;
+  segment->map.reset();  // The name may refer to another file now.
   Result<OpenFile> opened = co_await open_existing_file(id, is_aligned_segment(id));
   if (opened.has_error(ErrorCode::not_found) && access == Access::write) {
     opened = co_await create_file(id);
@@ -228,7 +272,13 @@ Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_existing_file(SegmentId 
                                                                       bool is_direct) {
   if (!segments_.contains(id)) co_return ErrorCode::not_found;
   auto file = co_await disk_.open_file(get_path(id), {.direct = is_direct});
-  if (file) co_return OpenFile{file.take_value(), segments_.at(id).layout};
+  if (file) {
+    const SegmentLayout layout = segments_.at(id).layout;
+    CachedMap& map = active_segments_.at(id)->map;
+    if (layout == SegmentLayout::compacted && !map)
+      map = std::make_shared<std::optional<SegmentMap>>();
+    co_return OpenFile{file.take_value(), layout, map};
+  }
   if (file.has_error(ErrorCode::not_found)) {
     record_loss(id, "it was removed");
     segments_.erase(id);
@@ -282,16 +332,31 @@ Task<Status> SegmentFiles::try_write(ChunkId begin, BufferChain data, uint64_t r
 }
 
 Task<Status> SegmentFiles::write_to_file(ChunkId begin, BufferChain data) {
-  const uint64_t size = get_total_size(data);
-  const auto [file, layout] = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
-  const uint64_t offset = get_data_offset(layout) + begin.offset;
-  const Status status = co_await file->write(offset, data);
+  const auto segment = acquire_segment(begin.segment);
+  ++segment->started_write_count;
+  const absl::Cleanup finish_write = [&] { ++segment->finished_write_count; };
+  const OpenFile opened = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
+  FileRange written{get_data_offset(opened.layout) + begin.offset, get_total_size(data)};
+  Status status;
+  if (const SegmentMap* map = co_await load_map(opened)) {
+    const Buffer bytes = flatten_chain(data);
+    size_t position = 0;
+    for (const FileRange& part : map->locate_range(begin.offset, bytes.size())) {
+      written = part;
+      status = co_await opened.file->write(part.offset, {bytes.slice(position, part.size)});
+      if (!status) break;
+      position += part.size;
+    }
+  } else {
+    status = co_await opened.file->write(written.offset, data);
+  }
   if (!status.has_error(ErrorCode::io_error)) co_return status;
 
   // The kernel reads a block before it changes a part of it. Only a whole write heals the sector.
-  for (const uint64_t boundary : {offset, offset + size}) {
+  for (const uint64_t boundary : {written.offset, written.offset + written.size}) {
     if (boundary % kDiskBlockSize == 0) continue;
-    if (!co_await clear_unreadable_block(*file, align_down(boundary, kDiskBlockSize))) continue;
+    const uint64_t block_offset = align_down(boundary, kDiskBlockSize);
+    if (!co_await clear_unreadable_block(*opened.file, block_offset)) continue;
     record_loss(begin.segment, "one of its blocks is unreadable");
     co_return co_await write_to_file(begin, std::move(data));
   }

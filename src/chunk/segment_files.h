@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/semaphore.h"
+#include "chunk/segment_map.h"
 #include "chunk/segment_stamp.h"
 #include "chunk/space_budget.h"
 #include "io/runtime.h"
@@ -77,6 +78,17 @@ class SegmentFiles {
 
   Task<Status> punch_hole(ChunkId begin, uint64_t size);
 
+  // True if the file's stamp says that the segment is sealed and whole.
+  bool is_final(SegmentId id) const;
+  Task<Result<uint64_t>> get_allocated_size(SegmentId id);
+
+  // Atomically replaces the final file of a packed segment by one with only the ranges of `map`.
+  // Fails with `retry` if the segment is written or lost meanwhile. Calls must not overlap.
+  Task<Status> compact_segment(SegmentId id, const SegmentMap& map);
+
+  // Removes what a crash during compact_segment has left.
+  Task<Status> remove_compaction_file();
+
   // Concurrent writes to the segment are discarded or create it again.
   Task<Status> remove_segment(SegmentId id);
 
@@ -91,15 +103,21 @@ class SegmentFiles {
   // Each includes the ones before it.
   enum class Access : uint8_t { none, read, sync, write };
 
+  using CachedMap = std::shared_ptr<std::optional<SegmentMap>>;  // Filled at its first use.
+
   struct OpenFile {
     std::shared_ptr<File> file;
     SegmentLayout layout = SegmentLayout::framed;
+    CachedMap map;  // Null unless the file is compacted.
   };
 
   struct ActiveSegment {
     OpenFile open_file;
     Access access = Access::none;
+    CachedMap map;
     uint64_t last_use_number = 0;
+    uint64_t started_write_count = 0;
+    uint64_t finished_write_count = 0;
     uint64_t write_number = 0;
     uint64_t synced_write_number = 0;
     Semaphore name_mutex{1};
@@ -117,6 +135,11 @@ class SegmentFiles {
   void record_loss(SegmentId id, std::string_view cause);
   Task<Status> try_write(ChunkId begin, BufferChain data, uint64_t reserved_size);
   Task<Status> write_to_file(ChunkId begin, BufferChain data);
+  Task<Status> write_compacted_file(SegmentId id, const SegmentMap& map);
+  std::string get_compaction_path() const { return directory_ + "/compaction.tmp"; }
+  static Task<const SegmentMap*> load_map(const OpenFile& opened);
+  static Task<Result<Buffer>> read_file(const OpenFile& opened, uint64_t offset, size_t size,
+                                        uint64_t alignment);
   Task<bool> clear_unreadable_block(File& file, uint64_t offset);
 
   Runtime& runtime_;

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "chunk/segment_map.h"
 #include "chunk/state_file.h"
 #include "io/read_retry.h"
 
 namespace quorumfs::chunk {
 namespace {
+
+static_assert(get_data_offset(SegmentLayout::compacted) == SegmentMap::kUnmovedDataOffset);
 
 struct StampPayload {
   SegmentId segment{};
@@ -15,6 +18,7 @@ struct StampPayload {
 };
 
 std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout) {
+  if (layout == SegmentLayout::compacted) return {0, SegmentMap::kEndOffset};
   const uint64_t end_offset = get_data_offset(layout) + get_segment_size(id);
   if (layout == SegmentLayout::bare) return {end_offset};
   return {0, end_offset};

@@ -26,12 +26,13 @@ struct SegmentStamp {
 
 enum class SegmentLayout : uint8_t {
   bare,  // Chunks start at offset 0, so only the second stamp fits. Caches and directory version 2.
-  framed,  // A stamp, the chunks, and a stamp.
+  framed,     // A stamp, the chunks, and a stamp.
+  compacted,  // The same, with a SegmentMap and the chunks that it lists before the second stamp.
 };
 
-// Returns what to add to the offset of a chunk's ID.
+// Returns what to add to the offset of a chunk's ID, unless a SegmentMap lists the chunk.
 constexpr uint64_t get_data_offset(SegmentLayout layout) {
-  return layout == SegmentLayout::framed ? kDiskBlockSize : 0;
+  return layout == SegmentLayout::bare ? 0 : kDiskBlockSize;
 }
 
 // Returns nullopt if a copy is absent, damaged, unreadable or of another segment.

@@ -47,6 +47,7 @@ class File {
 
   virtual Future<Status> truncate(uint64_t size) = 0;
   virtual Future<Result<uint64_t>> get_size() = 0;
+  virtual Future<Result<uint64_t>> get_allocated_size() = 0;
 };
 
 struct OpenOptions {

@@ -86,15 +86,24 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   }
 
   Future<Result<uint64_t>> get_size() override {
-    return executors_.loop.offload_to(executors_.read_pool, [file = file_]() -> Result<uint64_t> {
-      struct stat status{};
-      QFS_TRY(
-          check_system_call(fstat(file->descriptor.get(), &status), "fstat", file->path.native()));
-      return status.st_size;
-    });
+    return read_status([](const struct stat& status) { return status.st_size; });
+  }
+
+  Future<Result<uint64_t>> get_allocated_size() override {
+    return read_status([](const struct stat& status) { return status.st_blocks * S_BLKSIZE; });
   }
 
  private:
+  Future<Result<uint64_t>> read_status(off_t (*get_value)(const struct stat&)) {
+    return executors_.loop.offload_to(
+        executors_.read_pool, [file = file_, get_value]() -> Result<uint64_t> {
+          struct stat status{};
+          QFS_TRY(check_system_call(fstat(file->descriptor.get(), &status), "fstat",
+                                    file->path.native()));
+          return get_value(status);
+        });
+  }
+
   bool can_use_ring() const { return file_->is_direct && executors_.ring != nullptr; }
 
   Future<Status> transfer_block(uint64_t offset, size_t size, bool is_write,

@@ -114,6 +114,39 @@ TEST_F(ChunkStoreTest, BufferedChunksAreReadableAtOnceAndWrittenTogether) {
   expect_readable(chunks);
 }
 
+// Each round writes a run of chunks, of which the map lists some, at a random time of a compaction.
+TEST_F(ChunkStoreTest, CompactionKeepsConcurrentWritesAndReads) {
+  size_t compacted_count = 0;
+  for (uint64_t number = 1; number <= 100; ++number) {
+    const SegmentId segment{number};
+    std::vector<EncodedChunk> chunks;
+    SegmentMap map;
+    for (size_t index = 0; index < 6; ++index) {
+      const ChunkReference chunk = chunks.emplace_back(make_next_chunk(segment, 3000)).chunk;
+      if (index % 2 == 1) map.add_range(chunk.id.offset, get_next_id(chunk).offset);
+    }
+    SegmentFiles& files = store->get_files();
+    simulation.run_task(write_chunk(chunks[1]));
+    ASSERT_TRUE(simulation.run_task(files.write_stamp(segment, {SegmentStamp::kFinalTxid}, 0)));
+    const auto compact_segment = [&]() -> Task<> {
+      if (co_await files.compact_segment(segment, map)) ++compacted_count;
+    };
+    TaskScope tasks;
+    tasks.spawn(compact_segment());
+    for (size_t count = random.draw_index(30); count > 0; --count) expect_readable({chunks[1]});
+    const std::vector run(chunks.begin() + 2, chunks.end());
+    ASSERT_TRUE(simulation.run_task(store->write_chunks(run)));
+    simulation.run_task(tasks.join_all());
+
+    restart_after_power_loss();
+    const std::vector references{chunks[1].chunk, chunks[2].chunk, chunks[3].chunk};
+    for (const auto& copy : simulation.run_task(store->read_chunks(references))) ASSERT_TRUE(copy);
+    expect_readable(run);
+  }
+  EXPECT_GT(compacted_count, 10U);
+  EXPECT_LT(compacted_count, 90U);
+}
+
 TEST_F(ChunkStoreTest, BufferStaysFullWhileDiskStalls) {
   disk.set_stalled(true);
   WriteBehindBuffer& buffer = store->get_buffer();

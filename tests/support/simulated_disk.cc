@@ -94,6 +94,11 @@ class SimulatedDisk::OpenFile : public File {
         [state = state_]() -> Result<uint64_t> { return state->cached.get_size(); });
   }
 
+  Future<Result<uint64_t>> get_allocated_size() override {
+    return disk_.submit_operation(
+        [state = state_]() -> Result<uint64_t> { return state->cached.get_allocated_size(); });
+  }
+
  private:
   void check_alignment(uint64_t value) const {
     QFS_ASSERT(!is_direct_ || value % kDiskBlockSize == 0, "unaligned direct I/O");

@@ -2,11 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <deque>
-
 #include "base/log.h"
-#include "chunk/chunk_codec.h"
 #include "chunk/state_file.h"
+#include "replication/chunks/chunk_cursor.h"
 
 namespace quorumfs::replication {
 namespace {
@@ -22,46 +20,6 @@ constexpr size_t kConcurrentReleaseCount = 16;
 constexpr Duration kWatchInterval = 5s;
 constexpr Duration kAbandonedSegmentTimeout = 20s;
 constexpr Duration kRetryInterval = 1s;
-
-// Iterates over the listed chunks of one segment.
-class ChunkCursor {
- public:
-  ChunkCursor(ChunkTableReader& table, SegmentId segment) : table_(table), next_id_{segment} {}
-
-  // Returns the next chunk that ends after `offset`, if there is one.
-  Task<Result<std::optional<ChunkReference>>> find_next_chunk(uint64_t offset) {
-    while (true) {
-      while (!chunks_.empty() &&
-             chunks_.front().id.offset + chunks_.front().stored_size <= offset) {
-        chunks_.pop_front();
-      }
-      if (!chunks_.empty()) co_return chunks_.front();
-      if (is_at_end_) co_return std::nullopt;
-      next_id_.offset =
-          std::max(next_id_.offset, offset - std::min(offset, chunk::kMaxEncodedSize));
-      QFS_CO_TRY(co_await load_page());
-    }
-  }
-
- private:
-  static constexpr size_t kPageSize = 128;
-
-  Task<Status> load_page() {
-    const auto records = QFS_CO_TRY(co_await table_.list_chunks(next_id_, kPageSize));
-    for (const fs::ChunkRecord& record : records) {
-      if (record.chunk.id.segment != next_id_.segment) break;
-      chunks_.push_back(record.chunk);
-      next_id_.offset = record.chunk.id.offset + 1;
-    }
-    is_at_end_ = chunks_.size() < kPageSize;
-    co_return {};
-  }
-
-  ChunkTableReader& table_;
-  ChunkId next_id_;
-  std::deque<ChunkReference> chunks_;
-  bool is_at_end_ = false;
-};
 
 // Returns the offset below which no chunk can be born in the segment.
 uint64_t get_final_size(const fs::SegmentRecord& segment) {
@@ -79,7 +37,8 @@ ChunkReclaimer::ChunkReclaimer(ChunkEnvironment environment, ChunkTableReader& t
       disk_(environment.disk),
       table_(table),
       store_(store),
-      propose_seal_(std::move(propose_seal)) {}
+      propose_seal_(std::move(propose_seal)),
+      compactor_(runtime_, table, store.get_files(), [this] { return wait_until_releasable(); }) {}
 
 Task<> ChunkReclaimer::start_reclaiming() {
   if (const auto state = co_await chunk::decode_state_file<SavedState>(disk_, kStatePath)) {
@@ -94,6 +53,7 @@ Task<> ChunkReclaimer::start_reclaiming() {
   tasks_.spawn(watch_written_segments());
   tasks_.spawn(run_rounds());
   tasks_.spawn(run_full_scans());
+  tasks_.spawn(compactor_.run_rounds());
 }
 
 Task<Status> ChunkReclaimer::write_chunks(std::vector<chunk::EncodedChunk> chunks) {
@@ -278,6 +238,7 @@ Task<Result<ChunkReclaimer::Garbage>> ChunkReclaimer::find_garbage(SegmentId id,
   const fs::SegmentRecord segment = QFS_CO_TRY(co_await table_.find_segment(id)).record;
   Garbage garbage{.segment = id, .is_whole_segment = segment.is_sealed && segment.chunk_count == 0};
   if (garbage.is_whole_segment) co_return garbage;
+  garbage.may_compact = segment.is_sealed && fs::is_embedded_segment(id);
   const uint64_t final_size = get_final_size(segment);
   ChunkCursor cursor(table_, id);
   for (uint64_t offset = 0; offset < final_size;) {
@@ -295,9 +256,13 @@ Task<Result<ChunkReclaimer::Garbage>> ChunkReclaimer::find_garbage(SegmentId id,
   co_return garbage;
 }
 
-Task<Status> ChunkReclaimer::release_garbage(std::vector<Garbage> garbage) {
+Task<> ChunkReclaimer::wait_until_releasable() {
   const Txid txid = table_.observe_txid();
   while (std::min(checkpoint_txid_, retained_txid_) < txid) co_await release_allowed_.wait();
+}
+
+Task<Status> ChunkReclaimer::release_garbage(std::vector<Garbage> garbage) {
+  co_await wait_until_releasable();
   auto next = garbage.begin();
   const auto release_segments = [&]() -> Task<Status> {
     while (next != garbage.end()) QFS_CO_TRY(co_await release_segment_garbage(*next++));
@@ -313,12 +278,17 @@ Task<Status> ChunkReclaimer::release_segment_garbage(const Garbage& garbage) {
   // Not checked earlier, because buffered chunks can create the file until the checkpoint.
   if (!files.get_segments().contains(garbage.segment)) co_return {};
   if (garbage.is_whole_segment) co_return co_await files.remove_segment(garbage.segment);
+  // If the file was overwritten from a backup, the cached map would misplace the holes.
+  if (files.get_segments().at(garbage.segment).layout == chunk::SegmentLayout::compacted) {
+    files.close_file(garbage.segment);
+  }
   for (const auto [begin, end] : garbage.ranges) {
     const Status status = co_await files.punch_hole({garbage.segment, begin}, end - begin);
     if (status.has_error(ErrorCode::not_found)) co_return {};  // The other round has removed it.
     QFS_CO_TRY(status);
   }
   if (!garbage.ranges.empty()) co_await files.sync_segment(garbage.segment);
+  if (garbage.may_compact) compactor_.add_candidate(garbage.segment);
   co_return {};
 }
 

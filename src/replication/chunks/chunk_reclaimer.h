@@ -3,6 +3,7 @@
 #include "chunk/chunk_store.h"
 #include "replication/chunks/chunk_service.h"
 #include "replication/chunks/chunk_table_reader.h"
+#include "replication/chunks/segment_compactor.h"
 
 namespace quorumfs::replication {
 
@@ -56,6 +57,7 @@ class ChunkReclaimer {
   struct Garbage {
     SegmentId segment{};
     bool is_whole_segment = false;
+    bool may_compact = false;
     std::vector<ByteRange> ranges;
   };
 
@@ -82,6 +84,7 @@ class ChunkReclaimer {
   Task<Status> run_round(DirtySegments& dirty_segments, std::optional<Txid> scan_base_txid);
   Task<Status> scan_segments(Txid base_txid, DirtySegments& dirty_segments);
   Task<Result<Garbage>> find_garbage(SegmentId id, const DirtyOffsets& offsets);
+  Task<> wait_until_releasable();
   Task<Status> release_garbage(std::vector<Garbage> garbage);
   Task<Status> release_segment_garbage(const Garbage& garbage);
 
@@ -90,6 +93,7 @@ class ChunkReclaimer {
   ChunkTableReader& table_;
   chunk::ChunkStore& store_;
   const ProposeSeal propose_seal_;
+  SegmentCompactor compactor_;
 
   // The segments that were not seen sealed after their last local write, with the time of that
   // write.
