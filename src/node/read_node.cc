@@ -15,6 +15,7 @@ constexpr Duration kTopologyInterval = 5s;
 // A client whose query is refused asks a master, which is sooner than a change of upstream.
 constexpr Duration kMinStallTimeout = 40ms;
 constexpr Duration kMaxQueryWait = 1s;
+constexpr Duration kMinFeedOutage = 1s;  // An idle feed still delivers empty batches.
 // Half of what a connection receives in one loop iteration.
 constexpr size_t kMinBacklogSize = 128 * kKiB;
 
@@ -89,8 +90,8 @@ Error ReadNode::report_digest_mismatch(Digest upstream_digest) {
   return error;
 }
 
-// Only a stalled feed sends the client to a master. One that is behind but advances is overloaded,
-// probably like those of all other read nodes.
+// Only a feed that is stalled, or recovers from that, sends the client to a master. Any other one
+// that is behind is overloaded, probably like those of all other read nodes.
 Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
   // Short iterations give the feed most of a saturated loop, and delay nothing on an idle one.
   if (has_feed_backlog_) {
@@ -98,14 +99,14 @@ Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
     co_await environment_.runtime.yield();
   }
   const Txid minimum_txid = std::max(request.minimum_txid, request.view_txid);
-  const MonotonicTime deadline = environment_.runtime.get_time() + kMaxQueryWait;
+  const MonotonicTime start_time = environment_.runtime.get_time();
   while (is_readable()) {
     if (feed_.get_txid() >= minimum_txid) co_return {};
-    const bool is_overdue = environment_.runtime.get_time() >= deadline;
+    const bool is_overdue = environment_.runtime.get_time() >= start_time + (is_recovering_ ? kMinStallTimeout : kMaxQueryWait);
     const Duration stall_timeout =
         std::min(kMinStallTimeout + upstream_.get_latency_allowance(), kMaxQueryWait);
     if (!is_overdue && co_await feed_.wait_for_txid(feed_.get_txid() + 1, stall_timeout)) continue;
-    co_return make_error(is_overdue ? ErrorCode::overloaded : ErrorCode::unavailable,
+    co_return make_error(is_overdue && !is_recovering_ ? ErrorCode::overloaded : ErrorCode::unavailable,
                          "node is behind: txid={} minimum_txid={}", feed_.get_txid(), minimum_txid);
   }
   co_return make_error(ErrorCode::unavailable, "node is catching up");
@@ -175,6 +176,7 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
     if (!batch.position.route.is_live) co_return {};
     co_return report_digest_mismatch(*batch.base_digest);
   }
+  is_recovering_ |= environment_.runtime.get_time() >= last_batch_time_ + kMinFeedOutage;
   size_t batch_size = 0;
   for (replication::FeedTransaction& transaction : batch.transactions) {
     batch_size += transaction.encoded_changes.size();
@@ -186,6 +188,8 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
     QFS_CO_TRY(co_await apply_entry(std::move(entry)));
   }
   has_feed_backlog_ = batch_size >= kMinBacklogSize;
+  is_recovering_ &= feed_.get_txid() < batch.position.txid;
+  if (batch.position.route.is_live) last_batch_time_ = environment_.runtime.get_time();
   co_return {};
 }
 

@@ -73,6 +73,9 @@ class ReadNode : public Node {
   replication::ChangeFeed feed_;
   std::optional<Txid> first_readable_txid_;
   bool has_feed_backlog_ = false;  // The last batch was large.
+  // The feed had an outage, and has not reached its upstream's txid since.
+  bool is_recovering_ = false;
+  MonotonicTime last_batch_time_;
   Semaphore backlog_query_slots_{kBacklogQueriesPerIteration};
   uint64_t requested_repair_count_ = 0;
   uint64_t finished_repair_count_ = 0;

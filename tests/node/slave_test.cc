@@ -78,6 +78,26 @@ TEST_F(SlaveTest, QueryWaitsOnlyWhileTheFeedAdvances) {
   EXPECT_TRUE(query_ahead(1000).has_error(ErrorCode::overloaded));
 }
 
+TEST_F(SlaveTest, QueryDoesNotWaitForTheBacklogOfAnOutage) {
+  master.options.feed_size = 64 * kMiB;
+  start_and_converge();
+  slave.machine.set_paused(true);
+  create_files("build", 1000, 20'000);
+  simulation.run_for(2s);
+  simulation.set_network_latency({5ms, 5ms});
+  slave.machine.set_paused(false);
+  const Txid initial_txid = slave.node->get_status().applied_txid;
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return slave.node->get_status().applied_txid > initial_txid + 100; }));
+
+  const MonotonicTime start_time = simulation.get_time();
+  const QueryRequest request{.minimum_txid = entries.size()};
+  EXPECT_TRUE(simulation.run_task(slave.channel->call(request, 5s)).has_error(ErrorCode::unavailable));
+  EXPECT_LT(simulation.get_time() - start_time, 100ms);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_TRUE(simulation.run_task(slave.channel->call(request, 5s)));
+}
+
 TEST_F(SlaveTest, MasterEgressDoesNotGrowWithCaches) {
   for (int index = 0; index < 36; ++index) add_member(NodeRole::cache, fmt::format("c{}", index));
   start_and_converge();
