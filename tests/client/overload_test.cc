@@ -95,6 +95,24 @@ TEST_F(OverloadTest, SaturatedCachesKeepTheirChunkReads) {
   EXPECT_LT(chunk_read_count, 24 * 16 * 5 / 4);
 }
 
+// As when a saturated link loses packets, and TCP waits for its retransmission timeout.
+TEST_F(OverloadTest, SlowTransfersAreNotRepeatedAfterAStallOfTheirOwnLength) {
+  start_clients(24);
+  const auto stall_repeatedly = [this](size_t index) -> Task<> {
+    for (bool is_paused = false;; is_paused = !is_paused) {
+      nodes[index].machine->set_paused(is_paused);
+      co_await client_machine.sleep_for(simulation.get_random().draw_duration(500ms, 900ms));
+    }
+  };
+  TaskScope stalls;
+  for (const size_t index : kCacheIndexes) {
+    nodes[index].chunk_transfer_time = 40ms;
+    stalls.spawn(stall_repeatedly(index));
+  }
+  fetch_new_file(16 * kMiB);
+  EXPECT_LT(chunk_read_count, 24 * 16 * 110 / 100);
+}
+
 TEST_F(OverloadTest, SaturatedCachesKeepMostOfTheirQueries) {
   start_clients(10);
   saturate_caches();

@@ -13,7 +13,6 @@ constexpr size_t kMaxRejectionCount = 3;
 constexpr size_t kBusyMasterWriteCount = 4;
 constexpr size_t kBusyMasterCallCount = 16;
 
-constexpr Duration kMinBulkFailoverDelay = 100ms;
 constexpr Duration kMaxBulkFailoverDelay = 1s;
 constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMinOverloadDelay = 10ms;
@@ -136,7 +135,7 @@ MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
 // completes. So each further copy waits longer.
 MonotonicTime RoutedCall::get_earliest_failover_time() const {
   MonotonicTime time = next_send_time_;
-  Duration delay = std::max(router_.get_hedge_delay(route_.request_class), kMinBulkFailoverDelay);
+  Duration delay = router_.get_transfer_failover_delay();
   for (const Copy& copy : copies_) {
     if (!copy.is_in_flight || !copy.is_read_node_transfer) continue;
     time = std::max(time, copy.send_time + delay);

@@ -18,6 +18,10 @@ constexpr Duration kRefreshInterval = 10s;
 // handshakes do not delay the ones for which a request waits.
 constexpr Duration kMaxStandbyDelay = 5s;
 constexpr std::array<Duration, 4> kMinHedgeDelays{5ms, 5ms, 40ms, 60ms};  // By RequestClass.
+// A saturated link drops packets, and TCP then stalls a connection for several usual latencies.
+constexpr int kTransferStallRatio = 4;
+constexpr Duration kMinTransferFailoverDelay = 100ms;
+constexpr Duration kPeakTransferLifetime = 3s;
 constexpr double kHedgeTokensPerResponse = 0.02;
 // All queries of one slice share one token of the fallback budget.
 constexpr Duration kFallbackSliceDuration = 50ms;
@@ -171,6 +175,16 @@ void Router::record_latency(RequestClass request_class, Duration latency) {
   const size_t index = to_underlying(request_class);
   hedge_timers_[index].record_latency(latency, kMinHedgeDelays[index]);
   hedge_budget_.add_tokens(kHedgeTokensPerResponse);
+  if (request_class != RequestClass::bulk_read) return;
+  const MonotonicTime now = runtime_.get_time();
+  if (latency < peak_transfer_latency_ && now < peak_transfer_expiry_time_) return;
+  peak_transfer_latency_ = latency;
+  peak_transfer_expiry_time_ = now + kPeakTransferLifetime;
+}
+
+Duration Router::get_transfer_failover_delay() const {
+  return std::clamp(kTransferStallRatio * peak_transfer_latency_, kMinTransferFailoverDelay,
+                    get_policy().min_transfer_outage);
 }
 
 }  // namespace quorumfs::client

@@ -52,6 +52,10 @@ class Router : public HealthMonitor {
   // Returns the age from which a request is unusually slow.
   Duration get_hedge_delay(RequestClass request_class) const;
   void record_latency(RequestClass request_class, Duration latency);
+
+  // Returns how long a transfer stays with a read node that has missed a probe.
+  Duration get_transfer_failover_delay() const;
+
   RetryBudget& get_hedge_budget() { return hedge_budget_; }
 
  private:
@@ -73,6 +77,10 @@ class Router : public HealthMonitor {
   bool is_lagging_ = false;
   std::array<std::vector<NodeLink*>, 3> rankings_;  // By Destination.
   std::array<HedgeTimer, 4> hedge_timers_;          // By RequestClass.
+  // The highest recent latency of a bulk read. Unlike a HedgeTimer, it shows a saturated link after
+  // one transfer. The initial value assumes such a link, since many clients may start together.
+  Duration peak_transfer_latency_ = 60ms;
+  MonotonicTime peak_transfer_expiry_time_;
   RetryBudget hedge_budget_{/*max_token_count=*/8, /*tokens_per_second=*/1};
   // Limits the share of the time in which a lagging client sends queries to the masters. It covers
   // any single stall of the read nodes until they count as failed, but not their steady overload.
