@@ -102,12 +102,14 @@ Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
   const MonotonicTime start_time = environment_.runtime.get_time();
   while (is_readable()) {
     if (feed_.get_txid() >= minimum_txid) co_return {};
-    const bool is_overdue = environment_.runtime.get_time() >= start_time + (is_recovering_ ? kMinStallTimeout : kMaxQueryWait);
+    const bool is_overdue = environment_.runtime.get_time() >=
+                            start_time + (is_recovering_ ? kMinStallTimeout : kMaxQueryWait);
     const Duration stall_timeout =
         std::min(kMinStallTimeout + upstream_.get_latency_allowance(), kMaxQueryWait);
     if (!is_overdue && co_await feed_.wait_for_txid(feed_.get_txid() + 1, stall_timeout)) continue;
-    co_return make_error(is_overdue && !is_recovering_ ? ErrorCode::overloaded : ErrorCode::unavailable,
-                         "node is behind: txid={} minimum_txid={}", feed_.get_txid(), minimum_txid);
+    co_return make_error(
+        is_overdue && !is_recovering_ ? ErrorCode::overloaded : ErrorCode::unavailable,
+        "node is behind: txid={} minimum_txid={}", feed_.get_txid(), minimum_txid);
   }
   co_return make_error(ErrorCode::unavailable, "node is catching up");
 }

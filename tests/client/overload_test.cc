@@ -155,6 +155,23 @@ TEST_F(OverloadTest, MastersServeChunksIfNoCacheCompletesATransfer) {
   EXPECT_LT(simulation.get_time() - start_time, options.timeout);
 }
 
+// Each cache becomes silent just before its transfer would count as stalled.
+TEST_F(OverloadTest, MastersServeAChunkThatSeveralCachesDelayInTurn) {
+  for (const char* name : {"cache-3", "cache-4"}) add_node(name, NodeRole::cache);
+  start_clients(1);
+  const auto stall_during_transfer = [this](Node& node) -> Task<> {
+    node.chunk_transfer_time = 100s;
+    while (node.chunk_read_count == 0) co_await client_machine.sleep_for(10ms);
+    co_await client_machine.sleep_for(2s);
+    node.machine->set_paused(true);
+  };
+  TaskScope stalls;
+  for (size_t index = kMasterCount; index < nodes.size(); ++index) {
+    stalls.spawn(stall_during_transfer(nodes[index]));
+  }
+  fetch_new_file(kMiB);
+}
+
 TEST_F(OverloadTest, AllPendingTransfersLeaveACacheThatStopsCompletingThem) {
   start_clients(1);
   nodes[5].chunk_transfer_time = 1ms;

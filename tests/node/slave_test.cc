@@ -92,7 +92,8 @@ TEST_F(SlaveTest, QueryDoesNotWaitForTheBacklogOfAnOutage) {
 
   const MonotonicTime start_time = simulation.get_time();
   const QueryRequest request{.minimum_txid = entries.size()};
-  EXPECT_TRUE(simulation.run_task(slave.channel->call(request, 5s)).has_error(ErrorCode::unavailable));
+  EXPECT_TRUE(
+      simulation.run_task(slave.channel->call(request, 5s)).has_error(ErrorCode::unavailable));
   EXPECT_LT(simulation.get_time() - start_time, 100ms);
   ASSERT_TRUE(wait_for_convergence());
   EXPECT_TRUE(simulation.run_task(slave.channel->call(request, 5s)));

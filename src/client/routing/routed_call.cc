@@ -76,6 +76,7 @@ NodeLink* RoutedCall::plan_copy() {
   router_.refresh_links(route_.destination, now);
   NodeLink* link =
       std::ranges::any_of(copies_, &Copy::is_viable) ? plan_hedge(now) : plan_failover(now);
+  if (link == nullptr && !is_finished_) link = plan_master_transfer(now);
   if (link != nullptr) copies_.push_back({link, now, link->get_demotion_count()});
   if (next_send_time_ > now) wake_time_ = std::min(wake_time_, next_send_time_);
   return link;
@@ -95,6 +96,16 @@ bool RoutedCall::is_delayed_by_congestion() const {
          route_.slot->get_congestion_time() >= timer_.get_update_time() &&
          (error_link_ == nullptr || error_.code == ErrorCode::overloaded ||
           error_.code == ErrorCode::timeout);
+}
+
+// Each copy to a read node restarts the wait for a stall, so those waits can add up to the timeout.
+NodeLink* RoutedCall::plan_master_transfer(MonotonicTime now) {
+  if (copies_.empty() || !std::ranges::all_of(copies_, &Copy::is_read_node_transfer))
+    return nullptr;
+  const Duration delay = 2 * get_stall_period() - timer_.get_elapsed();
+  if (delay <= 0s) return select_link_from(router_.get_links(Destination::master), now, true);
+  wake_time_ = std::min(wake_time_, now + delay);
+  return nullptr;
 }
 
 NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
@@ -124,7 +135,7 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
 }
 
 MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
-  const Duration period = router_.get_configured_timeout() / 3;
+  const Duration period = get_stall_period();
   // Other transfers extend the wait only once, because they may be hits while this one is a miss.
   return std::clamp(transfer.link->get_transfer_time(), transfer.send_time,
                     transfer.send_time + period) +

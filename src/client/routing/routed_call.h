@@ -67,12 +67,14 @@ class RoutedCall {
   };
 
   bool is_delayed_by_congestion() const;
+  NodeLink* plan_master_transfer(MonotonicTime now);
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
   NodeLink* select_link(MonotonicTime now, bool may_connect);
   NodeLink* select_link_from(std::span<NodeLink* const> links, MonotonicTime now, bool may_connect);
   bool admit_to_masters(MonotonicTime now);
   MonotonicTime get_earliest_failover_time() const;
+  Duration get_stall_period() const { return router_.get_configured_timeout() / 3; }
   MonotonicTime get_stall_time(const Copy& transfer) const;
   bool is_avoided(const NodeLink& link, MonotonicTime now) const;
   bool reads_chunk_from_read_node(const NodeLink& link) const;
