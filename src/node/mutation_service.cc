@@ -16,6 +16,9 @@ constexpr size_t kMaxEmbeddedChunkSize = 33 * kKiB;
 // A client that needs longer sends the request again.
 constexpr Duration kRequestTimeout = 5s;
 
+// A chunk that takes longer to store has waited behind others, so its client must slow down.
+constexpr Duration kCongestedStoreTime = 400ms;
+
 constexpr Duration kCapacityUpdateTimeout = 2s;
 constexpr Duration kCapacityPollInterval = 20ms;
 
@@ -131,7 +134,7 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
   if (ticket.is_congested()) request.subscriber = {};  // Only the reply reports congestion.
   Result<MutationResult> result = co_await commit_request(peer, request, large_chunk, responder);
-  if (result) result->is_congested = ticket.is_congested();
+  if (result) result->is_congested |= ticket.is_congested();
   co_return result;
 }
 
@@ -177,7 +180,6 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submissio
   TaskScope transfer;
   transfer.spawn(store_chunk());
   const Buffer encoded = QFS_CO_TRY(co_await data->wait_for_all_parts());
-  submission.deadline = std::max(submission.deadline, data->get_last_part_time() + kRequestTimeout);
   QFS_CO_TRY(co_await chunk::process_bytes(
       runtime_, encoded.size(), [encoded] { return chunk::validate_chunk(encoded.view()); }));
   co_await transfer.join_all();
@@ -186,7 +188,12 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submissio
     co_return make_error(ErrorCode::retry, "the disks of a majority of the masters are full");
   }
   std::get<fs::ClientMutation>(command.body).data = QFS_CO_TRY(stored);
-  co_return co_await commit_command(submission);
+  submission.deadline = runtime_.get_time() + kRequestTimeout;
+  const bool is_congested = runtime_.get_time() > data->get_last_part_time() + kCongestedStoreTime;
+  if (is_congested) submission.subscriber = {};  // Only the reply reports congestion.
+  Result<MutationResult> result = co_await commit_command(submission);
+  if (result) result->is_congested = is_congested;
+  co_return result;
 }
 
 // The disks can fill before the replicated capacity shows it. Another attempt before then would

@@ -13,6 +13,7 @@ constexpr size_t kMaxRejectionCount = 3;
 constexpr size_t kBusyMasterWriteCount = 4;
 constexpr size_t kBusyMasterCallCount = 16;
 
+constexpr Duration kCongestedHedgeDelay = 2s;  // From the last report of congestion.
 constexpr Duration kMaxBulkFailoverDelay = 1s;
 constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMinOverloadDelay = 10ms;
@@ -119,6 +120,10 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
   // A read node hedges its own disk and sources, so if it answers probes, it is slow from load.
   if (last_copy.is_read_node_transfer) hedge_time = std::max(hedge_time, get_stall_time(last_copy));
+  // A second copy of a large write doubles its traffic on every master.
+  if (route_.request_class == RequestClass::bulk_write && route_.slot != nullptr) {
+    hedge_time = std::max(hedge_time, route_.slot->get_congestion_time() + kCongestedHedgeDelay);
+  }
   if (now < hedge_time) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;

@@ -13,9 +13,6 @@
 namespace quorumfs::replication {
 namespace {
 
-// The bytes that wait for a majority. A peer can lag that majority by the rest of its queue before
-// it is skipped and has to backfill.
-constexpr uint64_t kMaxStoringSize = 24 * kMiB;
 constexpr uint64_t kMaxPendingDiskSize = 5 * ChunkPeer::kMaxPendingSize;
 
 // With more chunks in progress, the disks and links are busy without a pipeline.
@@ -41,8 +38,7 @@ ChunkReplicator::ChunkReplicator(ChunkEnvironment environment, NodeId self,
       write_chunk_(std::move(write_chunk)),
       receiver_(runtime_, environment.server),
       peers_(runtime_, environment.network),
-      disk_monitor_(runtime_, kMaxPendingDiskSize),
-      store_budget_(kMaxStoringSize) {
+      disk_monitor_(runtime_, kMaxPendingDiskSize) {
   environment.server.add_request_handler<StoreChunkRequest>(
       kMasterRoles, std::bind_front(&ChunkReplicator::handle_store_request, this));
   tasks_.spawn(seal_segments());
@@ -54,9 +50,10 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::store_chunk(
   QFS_CO_TRY(chunk::check_size(chunk.stored_size, data->get_size()));
   const MonotonicTime start_time = runtime_.get_time();
   const bool is_pipelined = data->is_split() && active_store_count_ < kMaxPipelinedCount;
-  // Slow clients must not use up the budget.
+  // Slow clients must not use up the window.
   if (!is_pipelined) QFS_CO_TRY(co_await data->wait_for_all_parts());
-  const auto permit = co_await store_budget_.acquire(chunk.stored_size);
+  const auto permit = co_await window_.acquire_space(chunk.stored_size);
+  const MonotonicTime admission_time = runtime_.get_time();
   const std::shared_ptr<Segment> segment = assign_id(chunk);
   ++active_store_count_;
   ++segment->active_store_count;
@@ -67,9 +64,16 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::store_chunk(
   };
   std::shared_ptr<Transfer> transfer = create_transfer(chunk, data);
   if (is_pipelined) QFS_CO_TRY(co_await run_pipeline(transfer));
-  const MonotonicTime deadline = std::max(start_time, data->get_last_part_time()) + timeout;
+  // The wait for the window counts toward the timeout only while no other store succeeds.
+  const MonotonicTime deadline =
+      std::max({start_time, data->get_last_part_time(), last_store_time_}) + timeout;
   for (;; transfer = create_transfer(chunk, data)) {
     auto stored = co_await replicate_chunk(transfer, deadline);
+    if (stored) {
+      last_store_time_ = runtime_.get_time();
+      window_.record_store(chunk.stored_size,
+                           last_store_time_ - std::max(admission_time, data->get_last_part_time()));
+    }
     if (!stored.has_error(ErrorCode::retry)) co_return stored;
   }
 }
@@ -189,6 +193,7 @@ const RequestMonitor& ChunkReplicator::get_monitor(const Copy& copy) const {
 void ChunkReplicator::start_copy(const std::shared_ptr<Transfer>& transfer, Copy& copy,
                                  bool sends_parts) {
   if (!get_monitor(copy).has_capacity()) return;
+  if (copy.peer && get_monitor(copy).get_pending_size() >= window_.get_max_peer_size()) return;
   copy.state = CopyState::in_transit;
   tasks_.spawn(send_copy(transfer, copy, sends_parts));
 }

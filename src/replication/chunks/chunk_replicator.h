@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/semaphore.h"
 #include "replication/chunks/chunk_messages.h"
 #include "replication/chunks/chunk_peers.h"
 #include "replication/chunks/chunk_service.h"
 #include "replication/chunks/part_receiver.h"
+#include "replication/chunks/store_window.h"
 
 namespace quorumfs::replication {
 
@@ -89,7 +89,8 @@ class ChunkReplicator {
   PartReceiver receiver_;
   ChunkPeers peers_;
   RequestMonitor disk_monitor_;
-  Semaphore store_budget_;
+  StoreWindow window_;
+  MonotonicTime last_store_time_;  // When a majority last stored a chunk.
   size_t active_store_count_ = 0;
   std::shared_ptr<Segment> open_segment_;
   std::vector<std::shared_ptr<Segment>> unsealed_segments_;
