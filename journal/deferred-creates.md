@@ -17,7 +17,7 @@ The reply needs a node ID. A session therefore reserves inode numbers, 64 at a t
 not numbered next to their siblings, so a create is deferred only while several threads create in the directory. One with `O_APPEND` never is.
 
 With five masters on one loaded machine, 32 threads created and closed empty files in one directory, in alternating runs of 2 s.
-The design has not been timed on a real network.
+[Another entry](publishing-on-separate-machines.md#32-threads-in-one-directory) has the rates on a real network.
 
 | Strict mount | Creates per second |
 | --- | --- |

@@ -103,3 +103,22 @@ Forty client machines with 45 library sessions each read one new file of 16 MiB 
 The target of 80% is missed. Without the limit, no chunk was sent twice. With it, 6% were, one cache counted 2,284 TCP timeouts, and caches changed their upstream.
 **One of those 86,400 reads failed**, after 10 s without a response. Its cause was not isolated. Pacing the responses of a saturated cache was not tried.
 One cache with four cores served 46 sessions at 490-540 MB/s in its best second, where plain TCP sent 620. Its runs also ended with a few slow connections.
+
+### With two cores for each cache
+
+Fifty client machines with 36 sessions each fetched the same 30.2 GB from 36 caches with two cores and four with four. Without a limit, the slowest machine took 4.4, 3.2, 4.0 and 3.2 s,
+and the median one 2.0 to 2.6 s, which is about 330 MB/s from each cache. The machines' starts were up to 5.6 s apart in those runs, so they overstate the rate.
+
+At 500 Mbit/s for each cache, the limit allows 12.1 s. Each machine's time counts from its own start, and the starts were at most 1.2 s apart. The first two rows alternated.
+
+| Client | Slowest machine, s | Share of the limit | Chunks sent twice | Failed reads |
+| --- | --- | --- | --- | --- |
+| Unchanged | 17.2, 16.4, 16.2 | 70-75% | 20-22% | 0, 2, 4 |
+| A transfer stays with a silent cache for four times the recent peak latency, at most 3 s | 14.2, 15.2, 14.2 | 79-85% | 4-6% | 1, 0, 2 |
+| Also asks a master after two thirds of the timeout | 14.2, 14.4, 14.5, 15.7, 14.3, 14.3 | 83-85%, and 77% once | Not counted | None |
+
+The queue of such a link holds 50 ms, about one packet of 60,000 bytes for each connection. So it drops packets, and each cache counted 500 to 1,100 TCP timeouts. A cache then
+misses a probe while it works at its limit. The hedge timer needed several of a session's 16 reads to learn that latency, and each failover repeated a megabyte on another saturated cache.
+The price is that a client whose transfers were slow needs longer to leave a cache that has really stopped.
+
+The failed reads had waited for a third of the timeout on one stalled connection, and then again on other caches. Only two stalls in a row led to a master, and a missed probe in between did not count as one.

@@ -71,7 +71,29 @@ at once took 0.69 ms for four holes, and an existing hole took 8 µs. So the cos
 | Release 16 segments at once | Chosen |
 | A scrub's scan in a task of its own, and `SEEK_DATA` before each punch | Chosen. Old holes delay nothing, and change nothing on disk |
 | Move the surviving chunks to a new segment | Needs an index from every chunk to its extents, which files that are written once do not have |
-| Rewrite a sealed segment locally, with a map of its ranges | Not built. It would also free the blocks that a dead chunk shares with a live one, which cost up to 8 KiB for each survivor |
+| Rewrite a sealed segment locally, with a map of its ranges | Built later, as follows |
+
+## Compacting packed segments
+
+A hole cannot free a block that a dead chunk shares with a live one, which costs up to 8 KiB for each survivor. Each node now copies the live ranges of a
+sealed segment into a new file, with a map. Chunk IDs stay, so no transaction, snapshot, cache or backup is involved.
+
+| Choice | Reason |
+| --- | --- |
+| A new file and a rename, not a dense copy at the end of the old file | A backup that was cut short would keep both stamps and lack the data |
+| Unlisted bytes keep their offsets in a sparse area | A repair can write any chunk, also into a foreign file or one whose map is lost |
+| Holes are punched first, in the new file too | They need no free space, and the allocated size then tells whether a copy is worthwhile |
+| The old file is renamed before it is removed | A power loss can undo a removal, and the old file would then hide later repairs |
+
+64 files were written concurrently through a mount, 200 MiB in all, to five masters on tmpfs. The table has one master's MiB, 45 s after each deletion, in one run each.
+With compaction they were final after 25 s.
+
+| Size of a write | 100 MiB live: before, now | 25 MiB live: before, now |
+| --- | --- | --- |
+| 8 KiB | 126, 107 | 36, 26 |
+| 4 KiB | 152, 103 | 47, 26 |
+
+The list of candidates is in memory. After a restart or a full disk, a segment waits for its next freed chunk or a scrub. The effect of the copies on the latency of commits was not measured.
 
 ## A bug that the tests of compaction found
 
