@@ -39,20 +39,20 @@ lagging mount of a cache took part too.
 
 ## Linux 6.1 and 6.12
 
-`scripts/test kernels` has 309 tests for each kernel, and **has not yet run to its end**. Without hardware virtualization a guest does about five
-tests a minute. On cores that other jobs had saturated, it was stopped after 64 tests on 6.1 and 55 on 6.12, of which 6 and 4 failed. Two tests at a
-time in each guest were no faster than one. Separate runs of `test_mount_failed_lookups.py` and `test_mount_lapsed_leases.py` passed on both kernels.
-No failure that was read showed a wrong answer.
+`scripts/test kernels` ran 338 tests on each kernel, in about 50 minutes without hardware virtualization. On 6.12 all passed. On 6.1, 320 passed, 17 need shared mappings
+and were skipped, and one hung, which is the last row below. After its fix and two others, only the 11 tests nearest to the failures ran again on both. Two tests at a time in each guest were no faster than one.
 
 | Failure | Cause | State |
 | --- | --- | --- |
 | `wait_until_cached` timed out, twice | Its timeout of 1 s included the start of an interpreter | Fixed |
 | Mounting failed because no handshake finished, four times | Presumably the guest's wait for a core | Three passed with less load, and one was not repeated |
-| `test_creates_that_succeed_outlive_a_killed_daemon` on 6.12: too many creates got `EIO`, in three of four runs | Presumably the supervisor, which fails queued calls once a killed daemon has taken 250 ms to exit | Open |
-| `test_reads_show_scattered_buffered_writes` on both: 564 to 967 mutations, where it allows 400 | Presumably hedged copies and the buffers' age limit, which both grow with slow calls | Open |
-| `test_file_exists_everywhere_when_its_open_returns[strict]` on 6.1: no create was deferred in 60 s | Unknown | Open |
-| `test_view_never_goes_backward_for_starved_readers[read_only]` on 6.12, in one of three runs | Unknown: the run was stopped before pytest printed the reason. The stage now prints it at once | Open |
-| One 6.1 guest spun before it printed anything | Unknown | The boot now has a timeout |
+| `test_creates_that_succeed_outlive_a_killed_daemon` on 6.12: too many creates got `EIO` | The supervisor failed queued calls once a killed daemon had taken 250 ms to exit. A directed test shows that; the failure in a guest did not recur | [Fixed](mount-supervisor.md#detecting-death) |
+| `test_reads_show_scattered_buffered_writes` on both: 564 to 967 mutations, where it allowed 400 | A buffer is written after 1 s. The same writes took 76 mutations in 1 s, 478 in 20 s and 688 in 50 s | The test adds the ranges that this age limit separates |
+| `test_file_exists_everywhere_when_its_open_returns[strict]` on 6.1: no create was deferred in 60 s | By the code, creates that were over 100 ms apart never counted as contended. It did not recur | The window grows with the time of a commit |
+| `test_view_never_goes_backward_for_starved_readers[read_only]` on both | The old name of a directory resolved | [Fixed](moving-entries.md) |
+| `test_handles_of_a_dead_daemon_fail_and_reach_no_other_file` on both: `EPERM` | The supervisor's timer kept the dead daemon's deadline. The first guess was another needless raise, by an idle mount's first open near the end of its lease term | Both fixed |
+| A 6.12 guest panicked at an `int3`, and a 6.1 guest spun in its boot | The first was patching its code for `perf_event_open`. QEMU presumably kept the temporary breakpoint | A guest boots on one core, and keeps a perf event open |
+| `test_late_replies_to_own_calls_hide_no_remote_change[link-pid_namespace_no_fence]` on 6.1 hung | A `link` sends a GETATTR under its directory's lock. That waited for a refresh, which opened the file through the same directory, the root. The first guess, a wait of the LINK for an alias, was wrong | The daemon opens files through a hidden directory, whose cached entry needs no lock. Once that is evicted, the GETATTR can fail at its timeout |
 
 ## Faults found
 

@@ -109,6 +109,8 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   QFS_CO_TRY(co_await supervisor.start_supervision());
   QFS_CO_TRY(session.start_serving());
   QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
+  if (!fence.is_available() && restart_state.get_generation() == 0)
+    co_await kernel.cache_node_directory();
   on_ready();
   if (restart_state.get_generation() > 0) state.working_directories.request_scan();
 

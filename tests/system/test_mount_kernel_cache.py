@@ -475,6 +475,26 @@ def test_anonymous_caller_renames_a_file_after_its_own_late_reply(cluster: Clust
         run_during_calls(seek_and_rename, partial(os.write, writer, b"x"))
 
 
+@pytest.mark.needs_root
+def test_link_in_the_root_does_not_block_the_refresh_of_its_file(cluster: Cluster) -> None:
+    """The link sends a GETATTR under the lock of the root, through which the daemon opens files."""
+    path = cluster.mount_node("master-1").path / "old"
+    root = mount_kind(cluster, "pid_namespace_no_fence")
+    with (
+        open_descriptor(root / "old") as reader,
+        open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer,
+    ):
+        assert (root / "old").exists()
+        path.rename(path.with_name("new"))
+
+        def seek_and_link() -> None:
+            for index in range(100):
+                os.lseek(reader, 0, os.SEEK_END)
+                os.link(root / "new", root / str(index))
+
+        run_during_calls(seek_and_link, partial(os.write, writer, b"x"))
+
+
 def test_copy_uses_the_size_that_fstat_returned(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     with (

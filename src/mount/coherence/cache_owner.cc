@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "mount/coherence/run_until.h"
+
 namespace quorumfs::mount {
 namespace {
 
@@ -15,6 +17,15 @@ Task<Status> visit_remaining(size_t& next_index, size_t count,
                              const std::function<Task<>(size_t)>& function) {
   while (next_index < count) co_await function(next_index++);
   co_return {};
+}
+
+// A refresh may wait for a lock of the kernel that the caller holds.
+Task<Status> finish_refresh(CacheContext& context, Task<> refresh) {
+  const auto time_out = [&]() -> Task<Status> {
+    co_await context.runtime.sleep_for(context.client.get_timeout());
+    co_return make_error(ErrorCode::timeout, "cannot refresh the kernel's attributes");
+  };
+  co_return (co_await run_until(time_out(), std::move(refresh))).value_or(Status());
 }
 
 }  // namespace
@@ -190,7 +201,9 @@ Task<Result<Attributes>> CacheOwner::answer_own_thread(const Upcall& upcall, boo
     co_return co_await inode->answer_refresh(upcall.thread_id);
   }
   discard_replies(upcall.node_id);
-  const uint32_t type = InodeId{upcall.node_id} == kRootInode ? S_IFDIR : S_IFREG;
+  const bool is_directory =
+      InodeId{upcall.node_id} == kRootInode || upcall.node_id == kNodeDirectoryId;
+  const uint32_t type = is_directory ? S_IFDIR : S_IFREG;
   co_return Attributes{.mode = type};
 }
 
@@ -227,17 +240,18 @@ void CacheOwner::record_late_reply(Upcall& upcall, LateReply reply, bool truncat
 }
 
 // The caller's own reply will be discarded, and the kernel checks permissions by its mode.
-Task<> CacheOwner::refresh_for_anonymous_caller(uint64_t node_id, const Attributes& attributes) {
+Task<Status> CacheOwner::refresh_for_anonymous_caller(uint64_t node_id,
+                                                      const Attributes& attributes) {
   auto inode = find_inode(node_id);
   if (!S_ISREG(attributes.mode) || old_nodes_.contains(node_id) ||
       (inode ? inode->has_exact_size(attributes.size)
              : closed_files_.has_exact_size(node_id, attributes.size))) {
-    co_return;
+    co_return {};
   }
   inode = open_node(node_id, {.attributes = attributes}).shared_from_this();
   inode->add_handle(F_OK);
   const absl::Cleanup close_node = [&] { remove_handle(node_id, kFenceHandle, F_OK); };
-  co_await inode->refresh_attributes();
+  co_return co_await finish_refresh(context_, inode->refresh_attributes());
 }
 
 Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file, bool seeks_end) {
@@ -245,7 +259,7 @@ Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file
   const auto inode = find_inode(upcall.node_id);
   if (!inode || !(seeks_end || inode->is_readable())) {
     const Attributes attributes = QFS_CO_TRY(co_await context_.client.get_attributes({}, file));
-    if (is_anonymous) co_await refresh_for_anonymous_caller(upcall.node_id, attributes);
+    if (is_anonymous) QFS_CO_TRY(co_await refresh_for_anonymous_caller(upcall.node_id, attributes));
     co_return attributes;
   }
   const MonotonicTime deadline = context_.get_call_deadline();
@@ -253,8 +267,8 @@ Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file
   const Attributes attributes =
       QFS_CO_TRY(co_await raise_to_current_size(*inode, /*seeks_end=*/false, deadline));
   if (is_anonymous) {
-    co_await inode->wait_for_refresh();
-    co_await refresh_for_anonymous_caller(upcall.node_id, attributes);
+    QFS_CO_TRY(co_await finish_refresh(context_, inode->wait_for_refresh()));
+    QFS_CO_TRY(co_await refresh_for_anonymous_caller(upcall.node_id, attributes));
   }
   co_return attributes;
 }

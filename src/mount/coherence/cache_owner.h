@@ -155,7 +155,7 @@ class CacheOwner final : public client::ExternalCache {
   Inodes list_inodes(InodeId file) const;
   CachedInode& open_node(uint64_t node_id, const client::FileVersion& version);
   void close_unused_node(uint64_t node_id);
-  Task<> refresh_for_anonymous_caller(uint64_t node_id, const Attributes& attributes);
+  Task<Status> refresh_for_anonymous_caller(uint64_t node_id, const Attributes& attributes);
   Task<Result<Attributes>> raise_to_current_size(CachedInode& inode, bool seeks_end,
                                                  MonotonicTime deadline);
   Task<Result<Attributes>> prepare_seek(Upcall& upcall, CachedInode& inode, MonotonicTime deadline);

@@ -40,6 +40,9 @@ struct Node {
   uint32_t alias_number = 0;  // Each other value makes another kernel inode for a live file.
 };
 
+// The directory in which the daemon's own threads look up node IDs. No file has this number.
+constexpr uint64_t kNodeDirectoryId = INT64_MAX;
+
 // True if `inode_number`, a result of Node::get_inode_number, is that of a live file.
 constexpr bool is_live_inode_number(uint64_t inode_number) { return inode_number >> 62 == 0; }
 

@@ -116,10 +116,11 @@ uint64_t read_inode_number(const FileDescriptor& file) {
   return attributes.stx_ino;
 }
 
-// Looks up the node ID in the root, as a name that is too long for any file.
+// Looks up the node ID in a directory whose name is too long for any file. A lookup in the root
+// needs the root's lock unless its entry is cached, and the holder may be waiting for this one.
 Result<std::vector<FileDescriptor>> open_by_name(const FileDescriptor& root, uint64_t node_id,
                                                  int flags) {
-  const std::string name = fmt::format("{:0{}}", node_id, NAME_MAX + 1);
+  const std::string name = fmt::format("{:0{}}/{}", 0, NAME_MAX + 1, node_id);
   std::vector<FileDescriptor> files;
   if (read_inode_number(root) != FUSE_ROOT_ID ||
       !files.emplace_back(openat(root.get(), name.c_str(), flags | O_CLOEXEC)).is_open()) {
@@ -245,6 +246,8 @@ Result<std::vector<FileDescriptor>> FuseKernel::open_files(int device, uint64_t 
   if (!root) root = open_mount_root(mount_point_, device_number_);
   return open_by_name(*root, node_id, flags);
 }
+
+Task<> FuseKernel::cache_node_directory() { std::ignore = co_await read_size(/*node_id=*/0, {}); }
 
 FuseKernel::Job FuseKernel::make_size_job(uint64_t node_id, FileUser user,
                                           bool requests_attributes) {

@@ -21,6 +21,9 @@ class FuseKernel final : public Kernel {
   FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation,
              std::string mount_point);
 
+  // An unprivileged daemon calls it once its mount is attached. See open_by_name.
+  Task<> cache_node_directory();
+
   uint64_t get_page_size() const override;
   bool discard_replies(uint64_t node_id) override;
   void start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) override;

@@ -10,6 +10,10 @@ namespace {
 // The name is the node ID: see FuseKernel.
 Result<std::string> look_up_node(Request& request, const char* name) {
   MountState& mount = request.mount;
+  if (request.upcall.node_id == FUSE_ROOT_ID) {
+    const fuse_entry_out directory{.nodeid = kNodeDirectoryId, .attr = {.mode = S_IFDIR | 0111}};
+    return std::string(get_reply_bytes(directory));
+  }
   uint64_t node_id = 0;
   if (!absl::SimpleAtoi(name, &node_id) || !mount.cache.discard_replies(node_id)) {
     return ErrorCode::not_found;
