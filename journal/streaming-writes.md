@@ -112,3 +112,16 @@ small writes were arriving and at most 10 MiB of large ones waited. At 1,500 ops
 
 In all six runs the p99 rises with the bytes that the seed happened to draw, whatever the variant. Both commits
 were reverted. With six copies on this disk the p99 passes 10 ms at 60 to 70 MB/s of writes.
+
+## On tmpfs, after pacing and the store window
+
+`scripts/benchmark stream_write --scratch-directory /dev/shm 32 32` on an idle 32-core machine, alternately. Each cell has the two runs of each new cluster. The very first
+cluster paid for touching the machine's memory.
+
+| Build | MB/s | Cores per master |
+| --- | --- | --- |
+| `f4a1cbb` | 1,320, 1,168; 1,307, 1,164; 1,112, 1,119 | 3.7 to 4.2 |
+| With the [store window](peak-on-separate-machines.md#large-writes-collapsed) | 761, 744; 1,273, 1,174; 1,324, 1,190; 1,277, 1,221 | 4.9 at first, then 3.9 to 4.2 |
+
+**The aim of 1.5 GB/s at three cores is missed.** Of the busy samples, 36% are the kernel's writes to tmpfs, 19% its sockets, 19% the cipher and 5% copies in the TLS threads. The product's
+own event loops have 2%. A disk with direct I/O would not pay the first part.

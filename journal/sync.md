@@ -77,9 +77,23 @@ Five masters and the client on one 32-core machine with one ext4 disk, default o
 | In again, unchanged | 480,000 to 540,000 | 100,000 |
 | Out again, unchanged | 1,100,000 | 100,000 |
 
-The client's peak memory was 38 MiB for 3,000 files and 44 MiB for 100,000. A million files were not tried.
+The client's peak memory was 38 MiB for 3,000 files and 44 MiB for 100,000.
 
-Both targets for new files are missed. Inward, the client's loop takes about 40 µs a file and the sequencer's about 35, spread
-over many functions. Outward, 92% of the client's CPU time is in the kernel, probably contention in ext4 for `O_TMPFILE` and
-`linkat`. Not tried: a command that installs many files, reading small local files with their listing, and installing a page
-of local files on one thread.
+## Batching the local calls
+
+Both targets for new files were missed. The masters were suspected, but the sequencer's loop was half idle. Inward, a third of the client's loop went to waking a worker thread for each file.
+Outward, a third of all samples were workers spinning on the lock of one directory. One worker now runs up to 32 consecutive calls on a directory.
+
+`scripts/benchmark sync` on an idle 32-core machine, alternately, in seconds for 100,000 files of 1,000 bytes:
+
+| Job | Before | Now | Target |
+| --- | --- | --- | --- |
+| In | 4.27, 3.78, 4.10 | 2.08, 2.04, 1.98 | 2.0 |
+| Out | 1.22, 1.18, 1.51 | 0.76, 0.79, 0.74 | 1.0 |
+| In with `--base`, a tenth changed | 4.72, 4.93, 6.51 | 3.17, 3.14, 3.04 | |
+| `rm --recursive` | 0.64, 0.66, 0.65 | 0.66, 0.66, 0.65 | 1.0 |
+
+Inward is 2 to 4% short in two runs of three. The client's loop is still the limit, and its profile is flat: no function has 4%, and a dozen nested coroutines have 1 to 2% each. Twice as many files in flight gained nothing.
+
+In one run, a million files of 100 bytes took 13.7 s in and 6.4 s out, 1.2 and 0.34 s unchanged, and 6.1 s to remove.
+With `--base`, 381 MiB in files of 40,000 bytes sent 38 MiB and added 40. Files of 1,000 bytes also send a tenth, but **take their whole space again**, because their data is in the tree.
