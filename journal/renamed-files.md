@@ -30,6 +30,18 @@ scope returns it. The price is that a write to a renamed file now also recalls a
 | The kernel asks for its mode during an `open` | The lease answers if `/proc` shows that call, as for [directories](shared-directories.md) |
 | Its data is not cached | The lookup brings it, unless it returns the same inode as last time, or callers have stopped reading what they look up |
 
+## Results
+
+Each rate is one run, directly beside one of the row above it.
+
+| Step | Queries; commits for each operation | ops/s, against the row above |
+| --- | --- | --- |
+| Before | 2.44; 1.05 | |
+| The lease | 1.86; 0.54 | 13,259 against 10,956 |
+| Data with the lookup | 1.55; 0.56 | 14,669 against 13,541 |
+
+That is far less than the waits suggested. [strict-mount-runs.md](strict-mount-runs.md) has the reason, and further runs.
+
 ## Planted bugs
 
 | Bug | Failing seeds of 18 |
