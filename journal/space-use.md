@@ -95,6 +95,10 @@ With compaction they were final after 25 s.
 
 The list of candidates is in memory. After a restart or a full disk, a segment waits for its next freed chunk or a scrub. The effect of the copies on the latency of commits was not measured.
 
+At first an unreadable map silently counted as empty. The final stamp then claimed chunks that no read could find, and a second compaction replaced them
+with zeros. A second compaction also used the cached map on a file that had been restored from a backup. A lost map is now a loss like a truncation, and a compaction
+reads the map anew. Overwriting the lost map would be simpler, but after a transient fault that could destroy the last copy.
+
 ## A bug that the tests of compaction found
 
 The model test wrote at most 4 KiB at a time, too little to make a chunk sparse. With writes of up to 128 KiB,

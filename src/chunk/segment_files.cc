@@ -117,24 +117,30 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size, ReadPa
   const OpenFile opened = QFS_CO_TRY(co_await (is_cached ? open_file(begin.segment, Access::read)
                                                          : open_uncached_file(begin.segment)));
   const uint64_t alignment = is_cached ? get_alignment(begin.segment) : kDiskBlockSize;
-  co_return co_await read_file(opened, begin.offset, size, alignment);
+  co_return co_await read_file(opened, begin, size, alignment);
 }
 
-// Returns null unless the file is compacted.
-Task<const SegmentMap*> SegmentFiles::load_map(const OpenFile& opened) {
+// Returns null unless the file is compacted. A lost map counts as empty, which relocates every
+// chunk, so the stamp holds neither after the loss nor after the map becomes readable again.
+Task<const SegmentMap*> SegmentFiles::load_map(SegmentId id, const OpenFile& opened) {
   if (!opened.map) co_return nullptr;
   std::optional<SegmentMap>& cached = *opened.map;
-  if (!cached) {
-    SegmentMap map = co_await SegmentMap::read_map(*opened.file);
-    if (!cached) cached = std::move(map);
+  if (cached) co_return &*cached;
+  std::optional<SegmentMap> map = co_await SegmentMap::read_map(*opened.file);
+  if (cached) co_return &*cached;
+  const bool is_lost = !map;
+  cached = std::move(map).value_or(SegmentMap());
+  if (segments_.contains(id) && std::exchange(segments_.at(id).is_map_lost, is_lost) != is_lost) {
+    record_loss(id, is_lost ? "its map is damaged or unreadable" : "its map is readable again");
   }
   co_return &*cached;
 }
 
-Task<Result<Buffer>> SegmentFiles::read_file(const OpenFile& opened, uint64_t offset, size_t size,
+Task<Result<Buffer>> SegmentFiles::read_file(const OpenFile& opened, ChunkId begin, size_t size,
                                              uint64_t alignment) {
+  const uint64_t offset = begin.offset;
   const FileRange unmoved{get_data_offset(opened.layout) + offset, size};
-  const SegmentMap* map = co_await load_map(opened);
+  const SegmentMap* map = co_await load_map(begin.segment, opened);
   const FileRanges parts = map != nullptr ? map->locate_range(offset, size) : FileRanges{unmoved};
   if (parts.size() == 1) co_return co_await read_bytes(*opened.file, parts.front(), alignment);
 
@@ -188,7 +194,7 @@ Task<> SegmentFiles::sync_written_segments() {
 
 Task<Status> SegmentFiles::punch_hole(ChunkId begin, uint64_t size) {
   const OpenFile opened = QFS_CO_TRY(co_await open_file(begin.segment, Access::sync));
-  if (const SegmentMap* map = co_await load_map(opened)) {
+  if (const SegmentMap* map = co_await load_map(begin.segment, opened)) {
     const FileRange moved = map->locate_moved_bytes(begin.offset, size);
     const uint64_t offset = align_up(moved.offset, kDiskBlockSize);
     const uint64_t end = align_down(moved.offset + moved.size, kDiskBlockSize);
@@ -303,6 +309,7 @@ Task<Result<SegmentFiles::OpenFile>> SegmentFiles::create_file(SegmentId id) {
 Task<> SegmentFiles::check_stamp(SegmentId id) {
   const auto opened = co_await open_uncached_file(id);
   if (!opened) co_return;
+  co_await load_map(id, *opened);
   const auto actual = co_await read_segment_stamp(*opened->file, id, opened->layout);
   const auto segment = segments_.find(id);
   if (segment == segments_.end() || !segment->second.stamp) co_return;
@@ -338,7 +345,7 @@ Task<Status> SegmentFiles::write_to_file(ChunkId begin, BufferChain data) {
   const OpenFile opened = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
   FileRange written{get_data_offset(opened.layout) + begin.offset, get_total_size(data)};
   Status status;
-  if (const SegmentMap* map = co_await load_map(opened)) {
+  if (const SegmentMap* map = co_await load_map(begin.segment, opened)) {
     const Buffer bytes = flatten_chain(data);
     size_t position = 0;
     for (const FileRange& part : map->locate_range(begin.offset, bytes.size())) {

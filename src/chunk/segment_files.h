@@ -35,6 +35,7 @@ class SegmentFiles {
   struct Segment {
     SegmentLayout layout = SegmentLayout::framed;
     std::optional<SegmentStamp> stamp;
+    bool is_map_lost = false;  // The last read of a compacted file's map found no valid copy.
   };
 
   // `layout` is that of new files. With `bare`, no stamp is read or written.
@@ -137,9 +138,9 @@ class SegmentFiles {
   Task<Status> write_to_file(ChunkId begin, BufferChain data);
   Task<Status> write_compacted_file(SegmentId id, const SegmentMap& map);
   std::string get_compaction_path() const { return directory_ + "/compaction.tmp"; }
-  static Task<const SegmentMap*> load_map(const OpenFile& opened);
-  static Task<Result<Buffer>> read_file(const OpenFile& opened, uint64_t offset, size_t size,
-                                        uint64_t alignment);
+  Task<const SegmentMap*> load_map(SegmentId id, const OpenFile& opened);
+  Task<Result<Buffer>> read_file(const OpenFile& opened, ChunkId begin, size_t size,
+                                 uint64_t alignment);
   Task<bool> clear_unreadable_block(File& file, uint64_t offset);
 
   Runtime& runtime_;

@@ -40,7 +40,9 @@ Task<Status> SegmentFiles::write_compacted_file(SegmentId id, const SegmentMap& 
   const auto is_unchanged = [&, loss_count = loss_count_, count = segment->finished_write_count] {
     return is_final(id) && loss_count_ == loss_count && segment->started_write_count == count;
   };
-  const OpenFile source = QFS_CO_TRY(co_await open_uncached_file(id));
+  OpenFile source = QFS_CO_TRY(co_await open_uncached_file(id));
+  // The cached map may be that of a file that has been replaced since.
+  if (source.map) source.map = std::make_shared<std::optional<SegmentMap>>();
   const auto stamp = co_await read_segment_stamp(*source.file, id, source.layout);
   if (!stamp || stamp->txid != SegmentStamp::kFinalTxid) co_return ErrorCode::unavailable;
 
@@ -56,7 +58,7 @@ Task<Status> SegmentFiles::write_compacted_file(SegmentId id, const SegmentMap& 
     const FileRange target = map.locate_moved_bytes(offset, kCopyStepSize);
     if (target.size == 0) continue;
     const Buffer bytes =
-        QFS_CO_TRY(co_await read_file(source, offset, kCopyStepSize, kDiskBlockSize));
+        QFS_CO_TRY(co_await read_file(source, {id, offset}, kCopyStepSize, kDiskBlockSize));
     QFS_CO_TRY(
         co_await file->write_durably(target.offset, {extract_moved_bytes(map, offset, bytes)}));
   }
@@ -70,6 +72,7 @@ Task<Status> SegmentFiles::write_compacted_file(SegmentId id, const SegmentMap& 
   const std::string new_path = get_segment_path(directory_, id, SegmentLayout::compacted);
   QFS_CO_TRY(co_await disk_.rename_file(get_compaction_path(), new_path));
   segments_.at(id).layout = SegmentLayout::compacted;
+  segments_.at(id).is_map_lost = false;
   if (old_path == new_path) co_return {};
   // The old file would hide later writes from load_segments. Unlike a removal, a rename is durable.
   co_return co_await disk_.rename_file(old_path, get_compaction_path());

@@ -35,7 +35,7 @@ Result<SegmentMap> decode_map(const Buffer& record) {
 
 }  // namespace
 
-Task<SegmentMap> SegmentMap::read_map(File& file) {
+Task<std::optional<SegmentMap>> SegmentMap::read_map(File& file) {
   for (const uint64_t offset : kCopyOffsets) {
     for (const uint64_t size : kReadSizes) {
       const Result<Buffer> record = co_await read_with_retries(file, offset, size);
@@ -43,7 +43,7 @@ Task<SegmentMap> SegmentMap::read_map(File& file) {
       if (Result<SegmentMap> map = decode_map(*record)) co_return map.take_value();
     }
   }
-  co_return SegmentMap();
+  co_return std::nullopt;
 }
 
 Task<Status> SegmentMap::write_map(File& file) const {

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
+
 #include "base/task.h"
 #include "chunk/segment.h"
 #include "io/disk.h"
@@ -32,8 +34,8 @@ class SegmentMap {
     uint32_t file_offset = 0;
   };
 
-  // Returns an empty map if both copies are damaged, so the moved chunks then read as absent.
-  static Task<SegmentMap> read_map(File& file);
+  // Returns nullopt if both copies are damaged or unreadable.
+  static Task<std::optional<SegmentMap>> read_map(File& file);
   Task<Status> write_map(File& file) const;
 
   // Ranges must be added in order, and lie within the segment.

@@ -55,6 +55,11 @@ class SegmentCompaction : public ChunkCluster {
               segments.at(SegmentId{1}).stored_bytes + 5 * kDiskBlockSize);
   }
 
+  void fail_map_sectors() {
+    node.disk.fail_sector(path, SegmentMap::kFirstCopyOffset);
+    node.disk.fail_sector(path, SegmentMap::kFirstCopyOffset + SegmentMap::kMaxEncodedSize);
+  }
+
   Node& node = nodes[0];
   SimulatedMachine& inspector = simulation.add_machine();
   const std::string path =
@@ -113,6 +118,15 @@ TEST_F(SegmentCompaction, ScrubRepairsDamagedChunksAndMaps) {
   EXPECT_EQ(scrub_and_count_repairs(), 0U);
 }
 
+TEST_F(SegmentCompaction, FileWithoutAMapIsRefilledWithoutAScrub) {
+  free_chunks_except_every(3);
+  simulation.run_for(30s);
+  fail_map_sectors();
+  restart_node(node);
+  simulation.run_for(30s);
+  EXPECT_EQ(scrub_and_count_repairs(), 0U);
+}
+
 TEST_F(SegmentCompaction, TruncatedFileIsRefilledAtStart) {
   free_chunks_except_every(3);
   simulation.run_for(30s);
@@ -122,6 +136,45 @@ TEST_F(SegmentCompaction, TruncatedFileIsRefilledAtStart) {
   node.disk.restore_image(image);
   start_node(node);
   wait_for_data(node);
+  EXPECT_EQ(count_unreadable_chunks(chunks), 0U);
+}
+
+// Drives a store on the stopped node's disk, whose first segment is compacted already.
+class RepeatedCompaction : public SegmentCompaction {
+ protected:
+  void SetUp() override {
+    node.machine.crash_process();
+    store.emplace(node.machine, node.disk, "chunks");
+    ASSERT_TRUE(simulation.run_task(store->open_store()));
+    ASSERT_TRUE(compact_segment());
+  }
+
+  Status compact_segment() {
+    SegmentMap map;
+    for (const auto& [id, chunk] : chunks) {
+      if (id.segment == SegmentId{1}) map.add_range(id.offset, id.offset + chunk.stored_size);
+    }
+    return simulation.run_task(store->get_files().compact_segment(SegmentId{1}, map));
+  }
+
+  std::optional<chunk::ChunkStore> store;
+};
+
+// count_unreadable_chunks reads an image without the failed sectors, as after a transient fault.
+TEST_F(RepeatedCompaction, KeepsAFileWhoseMapIsUnreadable) {
+  fail_map_sectors();
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_FALSE(compact_segment());
+  EXPECT_EQ(count_unreadable_chunks(chunks), 0U);
+}
+
+TEST_F(RepeatedCompaction, ReadsARestoredFileWithItsOwnMap) {
+  const SimulatedDisk::Image backup = node.disk.save_image();
+  chunks.erase(chunks.begin());
+  ASSERT_TRUE(compact_segment());
+  ASSERT_TRUE(simulation.run_task(store->read_chunk(chunks.begin()->second)));
+
+  node.disk.restore_files(backup, [&](const std::string& name) { return name == path; });
+  EXPECT_TRUE(compact_segment());
   EXPECT_EQ(count_unreadable_chunks(chunks), 0U);
 }
 
