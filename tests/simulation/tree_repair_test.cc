@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kCorrectData = "correct";
 constexpr std::string_view kForkedData = "changed";
+constexpr Duration kNetworkJitter = 200us;  // The simulation's default latency is 50 to 250 us.
 
 Result<btree::DiffRecord> find_data_record(btree::TreeReader& reader) {
   Result<btree::DiffRecord> result = ErrorCode::not_found;
@@ -86,6 +87,10 @@ class TreeRepair : public testing::TestWithParam<size_t> {
     const auto record_read = [&]() -> Task<> {
       const size_t first_index = results.empty() ? 0 : results.size() - 1;
       std::string result = co_await read_file(node);
+      if (result == kForkedData) last_fork_time = simulation.get_time();
+      if (result != kForkedData && last_fork_time && !refusal_time) {
+        refusal_time = simulation.get_time();
+      }
       if (std::count(results.begin() + first_index, results.end(), result) == 0) {
         results.push_back(std::move(result));
       }
@@ -101,6 +106,8 @@ class TreeRepair : public testing::TestWithParam<size_t> {
   Simulation simulation;
   SimulatedCluster cluster{simulation};
   SimulatedNode& node = *cluster.get_nodes().at(GetParam());
+  std::optional<MonotonicTime> last_fork_time;  // Of the last reply that showed the fork.
+  std::optional<MonotonicTime> refusal_time;    // Of the first other reply after such a reply.
 };
 
 TEST_P(TreeRepair, ForkedNodeStopsServingAndIsRepairedOnce) {
@@ -110,6 +117,8 @@ TEST_P(TreeRepair, ForkedNodeStopsServingAndIsRepairedOnce) {
   if (results.front() == "refused") results.erase(results.begin());
   if (node.is_master()) {
     EXPECT_THAT(results, testing::ElementsAre(kForkedData, "refused", kCorrectData));
+    // Reads that were in progress at the detection must not show the fork either.
+    EXPECT_LE(last_fork_time, refusal_time.value_or(MonotonicTime()) + kNetworkJitter);
   } else {
     EXPECT_THAT(results, testing::ElementsAre(kCorrectData));
   }
