@@ -119,6 +119,7 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
                [this](const Error& error) {
                  QFS_LOG(error, "{}", error);
                  has_forked_ = true;
+                 if (queries_) queries_->record_fork();
                  if (log_) log_->request_resync();
                }),
       recalls_(runtime_, server_, *tree_),

@@ -61,7 +61,11 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
                                                          QueryRequest request) {
   const MonotonicTime start_time = runtime_.get_time();
+  const uint64_t fork_count = fork_count_;
   Result<QueryResponse> response = co_await answer_request(peer, request);
+  if (fork_count_ != fork_count) {
+    response = make_error(ErrorCode::unavailable, "a fork was detected during the query");
+  }
   metrics_.record_request(start_time, response);
   co_return response;
 }

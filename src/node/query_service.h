@@ -19,6 +19,9 @@ class QueryService {
   RevocationMonitor& get_revocations() { return revocations_; }
   void append_metrics(std::vector<Metric>& metrics) const;
 
+  // Refuses the queries in progress, which may have read a forked tree.
+  void record_fork() { ++fork_count_; }
+
  private:
   Task<Status> check_recipient(const PeerIdentity& peer, bool is_offline);
   Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request);
@@ -33,6 +36,7 @@ class QueryService {
   const replication::ChangeFeed& feed_;
   const WaitUntilReadable wait_until_readable_;
   bool has_caught_up_ = false;  // At any time since the start of the process.
+  uint64_t fork_count_ = 0;
   RevocationMonitor revocations_;
   SubscriptionService subscriptions_;
   AdmissionQueue admission_{runtime_};

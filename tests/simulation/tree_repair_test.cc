@@ -71,9 +71,9 @@ class TreeRepair : public testing::TestWithParam<size_t> {
   }
 
   // Returns the contents, the error that the node answered with, or "refused".
-  Task<std::string> read_file(const SimulatedNode& server) {
+  Task<std::string> read_file(const SimulatedNode& server, std::string path = "500") {
     const auto response = co_await cluster.call_node(
-        server, QueryRequest{.query = query::ReadFile{{.path = "500"}, 0, kMiB}});
+        server, QueryRequest{.query = query::ReadFile{{.path = std::move(path)}, 0, kMiB}});
     if (!response) co_return "refused";
     if (!response->answer) co_return fmt::format("{}", response->answer.error());
     co_return std::string(
@@ -122,6 +122,31 @@ TEST_P(TreeRepair, ForkedNodeStopsServingAndIsRepairedOnce) {
   } else {
     EXPECT_THAT(results, testing::ElementsAre(kCorrectData));
   }
+}
+
+TEST_P(TreeRepair, ReadThatWaitsForTheDiskDuringTheDetectionIsRefused) {
+  ASSERT_TRUE(simulation.run_task(fork_tree(node.get_machine())));
+  node.start_process();
+  if (!node.is_master()) return;  // A slave never serves the fork.
+  const auto wait_for_result = [&](std::string_view expected) {
+    const MonotonicTime deadline = simulation.get_time() + 4s;
+    while (simulation.get_time() < deadline) {
+      if (simulation.run_task(read_file(node)) == expected) return true;
+      simulation.run_for(500us);
+    }
+    return false;
+  };
+  ASSERT_TRUE(wait_for_result(kForkedData));
+  node.get_machine().get_disk().set_stalled(true);
+  std::string result;
+  const auto read_uncached_file = [&]() -> Task<> { result = co_await read_file(node, "100"); };
+  TaskScope reads;
+  reads.spawn(read_uncached_file());
+  EXPECT_TRUE(wait_for_result("refused"));
+  EXPECT_EQ(result, "");
+  node.get_machine().get_disk().set_stalled(false);
+  simulation.run_task(reads.join_all());
+  EXPECT_EQ(result, "refused");
 }
 
 // The first read finds the damage. Those that follow it have passed the read barrier and wait for
