@@ -44,6 +44,14 @@ fails queued requests, since the lock's holder may be among them. At first it di
 The next daemon starts only after the
 exit, so that no notification of the old one can arrive late.
 
+## An `fstat` during the replacement of an inode
+
+One recorded history had a `splice` that ended at an old size, about 2 s after a restart. A directed test gives the same result. An `fstat` of the dead daemon's descriptor is sent after
+the reply to a lookup, but before that lookup replaces the inode. The notification that should discard the `fstat`'s reply then reaches the new inode, and the old one loses its inflated size.
+
+Until the file is opened again, a GETATTR therefore fails with `ESTALE` unless its thread has looked the file up. That also fails an `fstat` of a new `O_PATH` descriptor in another thread. Callers outside the
+daemon's PID namespace count as one thread, so the race remains for them. Holding replaced inodes at the fence for ever would cost an event for the first read of each file, and was not built.
+
 ## What a restarted daemon inherits
 
 | State | Treatment |

@@ -15,11 +15,12 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, run_command, wait_until
+from harness import Cluster, ClusterFactory, pause_daemon, run_command, wait_until
+from harness.history.system_calls import read_with_splice
 from harness.mount import Mount, find_daemon_pid, find_supervisor_pid, is_mounted
 from harness.process import get_cpu_seconds, read_process_counter
 from kernel_cache_support import read_with_sendfile
-from mount_support import expect_errno, open_descriptor
+from mount_support import expect_errno, open_descriptor, run_in_processes
 
 pytestmark = pytest.mark.needs_root
 
@@ -109,6 +110,46 @@ def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(
         os.close(old_directory)
         assert os.pread(new_file, 9, 0) == b"new"
     assert (mount.path / "old").read_text() == "old"
+
+
+def test_fstat_during_a_lookup_leaves_no_old_size_in_a_dead_daemons_handle(
+    cluster: Cluster,
+) -> None:
+    path, mount = cluster.mount_node().path / "file", cluster.mount_node()
+    path.write_bytes(b"old")
+    os.link(path, path.with_name("link"))
+    descriptor = os.open(mount.path / "file", os.O_RDONLY)
+    mount.kill_daemon()
+    os.listdir(mount.path)
+    time.sleep(1.5)
+
+    def stat_during_lookup() -> None:
+        core, *other_cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(mount.get_daemon_pid(), other_cores or [core])
+        os.sched_setaffinity(0, [core])
+        with pause_daemon(mount):
+            if (child := os.fork()) == 0:
+                os.open(mount.path / "link", os.O_PATH)
+                os._exit(0)
+            time.sleep(0.3)
+            with contextlib.suppress(PermissionError):
+                os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        end_time = time.monotonic() + 0.1
+        while time.monotonic() < end_time:
+            pass  # The lookup is answered, but its caller cannot run.
+        with contextlib.suppress(OSError):
+            os.fstat(descriptor)
+        os.waitpid(child, 0)
+
+    run_in_processes(stat_during_lookup)
+    path.write_bytes(b"oldnew")
+    time.sleep(3)
+    (mount.path / "other").write_bytes(b"other")
+    assert (mount.path / "other").read_bytes() == b"other"  # Lowers the fence.
+    with pytest.raises(OSError):
+        read_with_splice(descriptor, 1, 3)
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
 
 
 def test_call_in_flight_fails_with_eio(cluster: Cluster) -> None:

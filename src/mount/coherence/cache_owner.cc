@@ -38,7 +38,7 @@ CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
       context_{client.get_runtime(), client, kernel,         fence,
                write_buffers_,       tasks_, max_served_size} {
   for (const RestartState::Grant& grant : restart_state_.list_grants()) {
-    old_nodes_[grant.node_id] = false;
+    old_nodes_.try_emplace(grant.node_id);
   }
   is_ready_ = old_nodes_.empty();
   if (!is_ready_) {
@@ -103,7 +103,7 @@ Result<CachedInode*> CacheOwner::add_handle(uint64_t node_id, const client::File
                                             uint32_t access_mask) {
   // The kernel repeats the open with a lookup, which replaces the predecessor's inode.
   if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
-    if (!old->second) return ErrorCode::stale_inode;
+    if (old->second.empty()) return ErrorCode::stale_inode;
     old_nodes_.erase(old);
     context_.late_copies.remove_node(node_id);
   }
@@ -207,14 +207,19 @@ Task<Result<Attributes>> CacheOwner::answer_own_thread(const Upcall& upcall, boo
   co_return Attributes{.mode = type};
 }
 
+bool CacheOwner::may_be_replaced(const Upcall& upcall) const {
+  const auto old = old_nodes_.find(upcall.node_id);
+  return old != old_nodes_.end() && !old->second.empty() && !old->second.contains(upcall.thread_id);
+}
+
 uint64_t CacheOwner::record_size_reply(Upcall& upcall, uint64_t node_id, uint64_t size,
                                        bool returns_entry) {
   // A predecessor's inode must keep its inflated size, which no notification can restore once a
   // lookup has replaced it. An invalid size makes the kernel send no more requests about it.
   if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
     context_.kernel.discard_replies(node_id);
-    old->second |= returns_entry;
-    if (!old->second) return UINT64_MAX;
+    if (returns_entry) old->second.insert(upcall.thread_id);
+    if (old->second.empty()) return UINT64_MAX;
   }
   if (const auto inode = find_inode(node_id)) {
     return inode->record_size_reply(size, track_reply(upcall), returns_entry);

@@ -55,6 +55,10 @@ class CacheOwner final : public client::ExternalCache {
     return find_inode(node_id)->has_current_pages();
   }
 
+  // True if a GETATTR may be of a predecessor's inode that a lookup is replacing. Its reply would
+  // end the inflated size, and no notification could discard it.
+  bool may_be_replaced(const Upcall& upcall) const;
+
   // True if the fence may deny all reads of anonymous callers until the file is closed.
   bool has_late_copies(uint64_t node_id) const { return context_.late_copies.has_node(node_id); }
 
@@ -197,9 +201,9 @@ class CacheOwner final : public client::ExternalCache {
   absl::flat_hash_map<uint64_t, OpenNode> open_nodes_;
   absl::btree_set<std::pair<InodeId, uint64_t>> node_ids_;  // Of `open_nodes_`, by file.
   ClosedFiles closed_files_{context_.kernel, context_.replies};
-  // The ended grants whose file was not opened since. True once a lookup may have given the node ID
-  // to a new kernel inode.
-  absl::flat_hash_map<uint64_t, bool> old_nodes_;
+  // The ended grants whose file was not opened since. Each has the threads whose lookup may have
+  // given the node ID to a new kernel inode.
+  absl::flat_hash_map<uint64_t, absl::btree_set<pid_t>> old_nodes_;
   Semaphore truncation_mutex_{1};
   bool is_ready_ = false;
   TaskScope tasks_;

@@ -42,6 +42,7 @@ Task<Result<MutationResult>> confirm_size(client::Client& client, client::FileHa
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   CacheOwner& cache = request.mount.cache;
+  if (cache.may_be_replaced(request.upcall)) co_return ErrorCode::stale_inode;
   const auto record_size = [&](Attributes& file) {
     if (!node.is_live() || !S_ISREG(file.mode)) return;
     file.size = cache.record_size_reply(request.upcall, request.upcall.node_id, file.size,
