@@ -68,3 +68,8 @@ Through mounts at 20,000 ops/s, the two pairs of limits gave 4.7 to 4.9 ms, and 
 
 **Polling** stopped if `/proc/loadavg` showed more runnable threads than 75% of the cores. That count is of one instant, and a burst of woken callers exceeds it: it was 26 while half of the machine was idle.
 So under load almost no loop polled. The measure is now the machine's idle time, and the busiest loops stop last. That took `farm` at 20,000 ops/s from 5.8 to 5.1 ms.
+
+## With faults
+
+The table in [docs/performance.md](../docs/performance.md#latency-while-masters-fail) is from `619e2ce`. Without faults, `studio` at 20,000 ops/s on 100,000 files later had a mutation p99 of 5.9 and 6.9 ms.
+With them, a takeover delays commits by 40 ms, and a read node whose upstream was the lost master needs 40 ms more. The busiest mount is then too near its ceiling to drain the backlog quickly.
