@@ -196,3 +196,31 @@ The vCPUs waited for their host for 6, 120 and 3 s in its runs, and for 51, 178 
 
 The build cache and the builds are 12% and 9% slower than in `c021cf0`. On this kernel a strict mount takes 29 upcalls for each file that `cp -r` reads, against 5.4 on a lagging one, and 18 with 2.1 commits for each
 file that it writes. Those upcalls are the likely cause, and were not profiled in these two workloads.
+
+## After the work on [strict mounts](strict-mount-runs.md) and [commits](loaded-commits.md)
+
+The same machine type and method. The build is from just before `186a445`, with the older profile. The vCPUs waited for their host for 9, 101 and 5 s in the rounds with its runs, and for 21, 15 and 97 s in the others.
+The two peers on the right ran once each. CephFS did not finish its last three jobs within the run's 400 s.
+
+| Job | Now | `c021cf0` | MooseFS | Ratio | MooseFS, each change synced | CephFS |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cp -r` out, lagging, s | 0.93, 0.95, 0.98 | 5.25, 5.37, 6.11 | 4.00, 3.75, 3.60 | 3.9 | 6.09 | 12.99 |
+| The same again | 0.57, 0.60, 0.76 | 4.09, 3.84, 4.16 | 2.89, 2.42, 2.62 | 4.4 | 2.75 | 9.71 |
+| The first, writable lagging | 0.81, 0.72, 0.99 | 5.05, 5.34, 5.73 | | 4.6 | | |
+| The first, strict | 2.79, 2.92, 3.19 | 5.29, 5.17, 6.02 | | **1.3** | | |
+| `find`, lagging | 0.08, 0.08, 0.08 | 0.72, 0.72, 0.80 | 0.29, 0.31, 0.31 | 3.9 | 0.40 | 5.09 |
+| `cp -r` in | 6.24, 6.35, 6.65 | 6.44, 5.83, 7.73 | 9.54, 8.23, 10.10 | **1.5** | 17.04 | 9.70 |
+| `cp -a` in | 11.15, 11.29, 12.49 | 11.64, 11.09, 13.84 | 9.27, 8.29, 9.39 | **0.82** | 15.23 | 12.32 |
+| `tar x` | 12.93, 13.32, 15.38 | 14.77, 14.87, 17.45 | 10.49, 9.93, 9.99 | **0.75** | 17.91 | 11.44 |
+| `rsync -a` in | 15.87, 15.52, 17.61 | 15.63, 15.40, 16.88 | 19.12, 19.68, 18.20 | **1.2** | 27.15 | 16.37 |
+| `rm -rf` | 2.83, 2.71, 3.22 | 2.69, 2.96, 3.03 | 1.46, 1.50, 1.42 | **0.52** | 2.39 | 6.24 |
+| `cp` of 512 MiB in | 4.21, 4.35, 4.70 | 4.11, 4.44, 4.79 | 1.45, 1.41, 1.49 | **0.33** | 1.65 | 1.73 |
+| 256 writes of 1 MiB with `O_DSYNC` | 2.52, 2.51, 2.82 | 2.60, 2.92, 2.90 | 3.54, 3.69, 3.74 | 1.5 | 4.52 | 7.04 |
+| 1,000 of 4 KiB | 0.70, 0.71, 0.83 | 0.77, 0.81, 0.83 | 1.50, 1.63, 1.62 | 2.3 | 2.63 | 3.33 |
+| A deep tree, 1,000 ops/s | 105, 80, 106 | 40, 42, 42 | 16.8, 16.9, 15.5 | 6.3 | 9.7 | 3.4 |
+| A build cache | 12.4, 8.4, 14.3 | 13.5, 13.9, 12.1 | 11.9, 13.4, 9.0 | **1.0** | 2.1 | |
+| Publish, fetch and delete builds | 12.8, 9.1, 13.4 | 14.9, 16.2, 14.2 | 5.6, 7.1, 4.8 | **2.3** | 0.9 | |
+| One shared directory | 4.9, 4.7, 5.1 | 3.3, 3.5, 3.0 | 6.7, 6.1, 3.4 | **0.81** | 1.3 | |
+
+Bold ratios miss their targets. Five synchronous `dd` writers need 1.70, 1.90 and 1.76 s for 512 MiB each, so one `cp` reaches 40% of that disk. On this kernel, publishing with one thread is about level with `c021cf0`,
+and the build cache and the builds are 8% and 14% slower.
