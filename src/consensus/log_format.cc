@@ -7,7 +7,7 @@ namespace quorumfs::consensus {
 namespace {
 
 constexpr uint64_t kMagic = 0x0a47'4f4c'2d53'4651;  // "QFS-LOG\n"
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kMinFormatVersion = 1;  // Its hard state lacks the last two fields.
 
 struct SuperblockHeader {

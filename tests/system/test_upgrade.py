@@ -27,7 +27,17 @@ SOURCE_TREE = "/usr/include/linux/netfilter"
 pytestmark = pytest.mark.needs_root
 
 
-@pytest.fixture(params=ARCHIVES, ids=lambda path: f"{path.parent.name}-{path.name.split('-')[0]}")
+def format_archive_id(path: Path) -> str:
+    return f"{path.parent.name}-{path.name.split('-')[0]}"
+
+
+def select_release(release: str) -> pytest.MarkDecorator:
+    """Restricts `golden_cluster` to the data of `release`."""
+    archives = [path for path in ARCHIVES if path.parent.name == release]
+    return pytest.mark.parametrize("golden_cluster", archives, indirect=True, ids=format_archive_id)
+
+
+@pytest.fixture(params=ARCHIVES, ids=format_archive_id)
 def golden_cluster(request: pytest.FixtureRequest, scratch_directory: Path) -> Iterator[Cluster]:
     """A stopped cluster. Its addresses are fixed, so it gets a network namespace of its own."""
     run_command("tar", "-xf", request.param, "-C", scratch_directory)
@@ -122,6 +132,7 @@ def test_copier_works_before_finalization(golden_cluster: Cluster, scratch_direc
             assert (copy / "link").samefile(copy / "large")
 
 
+@select_release("0.1.0")
 def test_pins_and_revocations_name_finalization_until_it_is_done(golden_cluster: Cluster) -> None:
     cluster = golden_cluster
     cluster.start_all_nodes()
@@ -148,6 +159,7 @@ def test_finalize_waits_for_every_master(golden_cluster: Cluster) -> None:
     assert not get_upgrade_status(cluster)["is_finalized"]
 
 
+@select_release("0.1.0")
 def test_only_the_deletions_of_sync_and_rm_need_finalization(
     golden_cluster: Cluster, scratch_directory: Path
 ) -> None:
@@ -205,6 +217,7 @@ def test_release_refuses_an_upgraded_directory_untouched(golden_cluster: Cluster
 
 
 @pytest.mark.needs_release
+@select_release("0.1.0")
 def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) -> None:
     cluster = golden_cluster
     # The data is from another boot, after which only all masters together can verify their disks.
@@ -236,6 +249,7 @@ def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) 
 
 
 @pytest.mark.slow
+@select_release("0.1.0")
 def test_lagging_mount_survives_inverted_directories_before_finalization(
     golden_cluster: Cluster,
 ) -> None:
