@@ -11,6 +11,17 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
+# Only the compiler's own archiver reads its LTO objects. These override the cache, which holds any
+# older LLVM that was installed when the build directory was first configured.
+foreach(tool ar ranlib)
+  string(TOUPPER CMAKE_${tool} variable)
+  execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-prog-name=llvm-${tool}
+                  OUTPUT_VARIABLE ${variable} OUTPUT_STRIP_TRAILING_WHITESPACE)
+  if(NOT EXISTS ${${variable}})
+    message(FATAL_ERROR "${CMAKE_CXX_COMPILER} has no llvm-${tool}; install its llvm package")
+  endif()
+endforeach()
+
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
   set(CMAKE_CXX_COMPILER_LAUNCHER
