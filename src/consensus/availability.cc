@@ -46,6 +46,11 @@ AvailabilityTracker::Assessment AvailabilityTracker::assess_availability() const
             "or restart it if that other process is gone for good"};
   }
   if (const auto reason = find_quorum_problem()) return {Availability::no_quorum, *reason};
+  if (state_.may_have_outdated_membership()) {
+    return {Availability::no_quorum,
+            "it has rebooted, and its configuration lists far more masters than its disk; start "
+            "those masters, or run `quorumfs node trust-disk` if its disk was not restored"};
+  }
   if (const auto reason = find_local_problem()) return {Availability::catching_up, *reason};
   if (sequencer_ == NodeId{}) return {Availability::electing, "a takeover is in progress"};
   return {Availability::serving, {}};

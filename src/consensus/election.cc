@@ -99,6 +99,7 @@ bool Election::is_supporter(const Peer& peer) const {
 void Election::consider_campaign() {
   if (state_.hard_state.disk_state == DiskState::stale ||
       !is_voter(state_.log.get_membership(), state_.self.id) ||
+      state_.may_have_outdated_membership() ||
       !state_.has_quorum_with([this](const Peer& peer) { return is_supporter(peer); })) {
     pre_vote_time_.reset();
     return;

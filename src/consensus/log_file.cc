@@ -10,6 +10,7 @@ namespace quorumfs::consensus {
 namespace {
 
 constexpr const char* kPath = "log/entries";
+constexpr const char* kTemporaryPath = "log/entries.new";
 constexpr uint64_t kRingFileOffset = LogFile::kSlotCount * kDiskBlockSize;
 constexpr uint64_t kPreallocationSize = kMiB;
 constexpr Duration kFullDiskRetryInterval = 1s;
@@ -23,6 +24,14 @@ Task<Result<std::unique_ptr<LogFile>>> LogFile::open(Runtime& runtime, Disk& dis
   QFS_CO_TRY(co_await file->sync());
   const uint64_t file_size = QFS_CO_TRY(co_await file->get_size());
   co_return std::make_unique<LogFile>(runtime, std::move(file), file_size);
+}
+
+Task<Status> LogFile::replace_contents(Disk& disk, Buffer blocks) {
+  const auto file = QFS_CO_TRY(co_await disk.open_file(kTemporaryPath, {.create = true}));
+  QFS_CO_TRY(co_await file->truncate(0));
+  QFS_CO_TRY(co_await file->write(0, {std::move(blocks)}));
+  QFS_CO_TRY(co_await file->sync());
+  co_return co_await disk.rename_file(kTemporaryPath, kPath);
 }
 
 LogFile::LogFile(Runtime& runtime, std::shared_ptr<File> file, uint64_t file_size)

@@ -15,6 +15,10 @@ class LogFile {
   static constexpr size_t kSlotCount = 2;
 
   static Task<Result<std::unique_ptr<LogFile>>> open(Runtime& runtime, Disk& disk);
+
+  // Replaces the file, which must be closed, atomically and durably.
+  static Task<Status> replace_contents(Disk& disk, Buffer blocks);
+
   LogFile(Runtime& runtime, std::shared_ptr<File> file, uint64_t file_size);
 
   // Call it before any use of the ring.

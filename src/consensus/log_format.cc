@@ -69,6 +69,7 @@ Result<Superblock> decode_superblock(std::string_view block) {
   Superblock superblock = QFS_TRY(decode<Superblock>(payload));
   if (superblock.ring_size < kMinLogSize || superblock.ring_size % kDiskBlockSize != 0 ||
       superblock.start.offset % kDiskBlockSize != 0 ||
+      superblock.end_offset % kDiskBlockSize != 0 ||
       superblock.hard_state.disk_state > DiskState::stale) {
     return make_error(ErrorCode::corruption,
                       "invalid log superblock: ring_size={} start_offset={} disk_state={}",

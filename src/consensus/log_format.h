@@ -16,6 +16,8 @@ struct RingCursor {
 };
 
 struct Superblock {
+  static constexpr size_t kMinFieldCount = 8;
+
   uint64_t write_sequence = 0;
   uint64_t ring_size = 0;
   uint64_t salt = 0;  // Keeps the contents of a command from passing as a batch header.
@@ -24,6 +26,7 @@ struct Superblock {
   RingCursor start;
   uint64_t end_offset = 0;  // The batches before it were durable when this was written.
   CommitHistory commit_history;
+  Txid end_txid = 0;  // Of the last entry before `end_offset`, or zero if it is unknown.
 };
 
 struct BatchHeader {

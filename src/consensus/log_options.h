@@ -14,7 +14,7 @@ struct LogOptions {
   std::vector<NodeDescriptor> seeds;
   // If true, an empty disk starts a new cluster of `seeds`. Otherwise an empty disk is stale.
   bool bootstraps = false;
-  uint64_t log_size = 256 * kMiB;        // An existing log must have this size.
+  uint64_t log_size = 256 * kMiB;        // An existing log is resized.
   std::vector<Buffer> initial_commands;  // Of the first entry, if this master creates it.
 };
 

@@ -24,7 +24,8 @@ std::optional<uint64_t> load_own_counter(const RuntimeCounter& counter, uint64_t
 
 }  // namespace
 
-Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, bool bootstraps) {
+Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, bool bootstraps,
+                                                 LogPosition checkpoint) {
   if (log_size < kMinLogSize) {
     co_return make_error(ErrorCode::invalid_argument, "log is too small: log_size={} minimum={}",
                          log_size, kMinLogSize);
@@ -41,29 +42,58 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
         .is_bootstrapped = is_new_cluster,
         .hard_state = {.disk_state = is_new_cluster ? DiskState::verified : DiskState::stale}};
   }
-  if (superblock_.ring_size != align_down(log_size, kDiskBlockSize)) {
-    co_return make_error(
-        ErrorCode::invalid_argument,
-        "log_size is {}, but the log was created with {}: restore that setting, or "
-        "see \"Upgrade or change the configuration\" in the runbook",
-        format_size(log_size), format_size(superblock_.ring_size));
-  }
   file_->set_ring_size(superblock_.ring_size);
   write_sequence_ = superblock_.write_sequence;
   end_ = superblock_.start;
   recovered.hard_state = superblock_.hard_state;
-  recovered.log_size = superblock_.ring_size;
+  recovered.log_size = align_down(log_size, kDiskBlockSize);
   recovered.is_bootstrapped = superblock_.is_bootstrapped;
   if (has_superblock) {
-    const bool is_intact = co_await replay_batches(recovered.log);
+    const bool is_intact = co_await replay_batches(recovered.log, checkpoint);
     recovered.disk_version = {recovered.hard_state.incarnation, write_sequence_};
     const DiskState disk_state = co_await determine_disk_state(is_intact);
     recovered.hard_state.disk_state = std::max(recovered.hard_state.disk_state, disk_state);
   }
   recovered.log.merge_commit_history(superblock_.commit_history);
   co_await write_superblock(recovered.hard_state, recovered.log.get_commit_history(), 0);
+  if (superblock_.ring_size != recovered.log_size) {
+    QFS_CO_TRY(co_await resize_ring(disk, recovered.log_size, recovered.log, checkpoint.txid));
+  }
   file_->start_preallocation();
   co_return recovered;
+}
+
+// Replaces the file atomically. Both files end at the same write sequence, so the runtime counter
+// matches whichever a crash leaves.
+Task<Status> LogStore::resize_ring(Disk& disk, uint64_t ring_size, const MemoryLog& log,
+                                   Txid checkpoint_txid) {
+  const uint64_t old_size = std::exchange(superblock_.ring_size, ring_size);
+  superblock_.start = end_ = {};
+  start_points_.clear();
+  BufferChain blocks(LogFile::kSlotCount);
+  end_txid_ = std::clamp(checkpoint_txid, log.get_base().txid, log.get_commit_txid());
+  while (end_.offset == 0 || end_txid_ < log.get_last().txid) {
+    const EntryBatch batch = log.read_batch(end_txid_, LogLimits(ring_size).batch_size);
+    blocks.push_back(
+        encode_batch({write_sequence_, write_sequence_, end_}, batch, superblock_.salt));
+    record_batch(*decode_batch_header(blocks.back().view(), superblock_.salt), batch);
+    if (is_half_full() || blocks.back().size() > get_max_batch_size()) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "log_size is {}, which is too small for the entries since the last "
+                           "checkpoint: start and stop the master once with {}",
+                           format_size(ring_size), format_size(old_size));
+    }
+  }
+  superblock_.end_offset = end_.offset;
+  superblock_.end_txid = end_txid_;
+  std::fill_n(blocks.begin(), LogFile::kSlotCount, encode_superblock(superblock_));
+
+  file_.reset();
+  QFS_CO_TRY(co_await LogFile::replace_contents(disk, flatten_chain(blocks)));
+  file_ = QFS_CO_TRY(co_await LogFile::open(runtime_, disk));
+  file_->set_ring_size(ring_size);
+  QFS_LOG(info, "resized the log: old_size={} log_size={}", old_size, ring_size);
+  co_return {};
 }
 
 // Returns false if no slot is intact.
@@ -83,22 +113,58 @@ Task<Result<bool>> LogStore::read_superblock() {
 
 // Reads the chain of intact batches. Returns false if they or the superblock refer to a missing
 // write.
-Task<bool> LogStore::replay_batches(MemoryLog& log) {
+Task<bool> LogStore::replay_batches(MemoryLog& log, LogPosition checkpoint) {
   bool is_superblock_newest = true;
   Buffer blocks;
   while (has_space()) {
     if (blocks.size() < get_max_batch_size()) {
-      const uint64_t half_size = align_down(superblock_.ring_size / 2, kDiskBlockSize);
-      blocks = co_await file_->read_ring(end_.offset, std::min(kMaxReadSize, half_size));
+      blocks = co_await file_->read_ring(end_.offset, get_read_size());
     }
     const auto header = decode_batch_header(blocks.view(), superblock_.salt);
-    if (!header || header->cursor != end_ || !replay_batch(*header, blocks, log)) break;
+    if (!header || header->cursor != end_ || !replay_batch(*header, blocks, log)) {
+      if (!co_await skip_damaged_batches(log, checkpoint)) break;
+      QFS_LOG(warning, "skipped damaged log entries that the checkpoint holds: end_offset={}",
+              end_.offset);
+      blocks = {};
+      continue;
+    }
     if (header->superblock_sequence > superblock_.write_sequence) is_superblock_newest = false;
     const size_t size = get_batch_size(header->payload_size);
     blocks = blocks.slice(size, blocks.size() - size);
   }
   log.mark_durable(log.get_last());
   co_return is_superblock_newest&& end_.offset >= superblock_.end_offset;
+}
+
+// Moves end_ past the batch there if the state at `checkpoint` replaces all entries up to the new
+// end. Returns false otherwise, as at the end of an intact log.
+Task<bool> LogStore::skip_damaged_batches(MemoryLog& log, LogPosition checkpoint) {
+  const Buffer blocks = co_await file_->read_ring(end_.offset, get_read_size());
+  for (size_t offset = 0; offset < blocks.size(); offset += kDiskBlockSize) {
+    const Buffer rest = blocks.slice(offset, blocks.size() - offset);
+    const auto header = decode_batch_header(rest.view(), superblock_.salt);
+    if (!header || header->cursor.offset != end_.offset + offset || header->cursor == end_)
+      continue;
+    // An earlier recovery has discarded such a batch.
+    if (header->cursor.offset >= superblock_.end_offset &&
+        header->write_sequence <= superblock_.write_sequence) {
+      break;
+    }
+    const Result<EntryBatch> batch = decode_batch(*header, rest);
+    if (!batch) continue;
+    if (batch->previous.txid > checkpoint.txid) break;
+    log.reset(batch->previous);
+    end_ = header->cursor;
+    co_return true;
+  }
+  if (end_.offset >= superblock_.end_offset || superblock_.end_txid == 0 ||
+      superblock_.end_txid > checkpoint.txid) {
+    co_return false;
+  }
+  log.reset(checkpoint);
+  end_ = {superblock_.end_offset};
+  end_txid_ = checkpoint.txid;
+  co_return true;
 }
 
 Status LogStore::replay_batch(const BatchHeader& header, const Buffer& blocks, MemoryLog& log) {
@@ -172,6 +238,7 @@ void LogStore::record_batch(const BatchHeader& header, const EntryBatch& batch) 
   commit_txid_ = std::max(commit_txid_, batch.commit_txid);
   write_sequence_ = std::max(write_sequence_, header.write_sequence);
   end_ = get_cursor_after(header);
+  end_txid_ = batch.get_last_txid();
 }
 
 Task<> LogStore::write_superblock(HardState hard_state, CommitHistory commit_history,
@@ -188,6 +255,7 @@ Task<> LogStore::write_superblock(HardState hard_state, CommitHistory commit_his
   superblock_.write_sequence = ++write_sequence_;
   superblock_.commit_history = std::move(commit_history);
   superblock_.end_offset = end_.offset;
+  superblock_.end_txid = end_txid_;
   slot_index_ = (slot_index_ + 1) % LogFile::kSlotCount;
   co_await file_->write_slot(slot_index_, encode_superblock(superblock_));
   advance_counter();
@@ -201,6 +269,10 @@ bool LogStore::can_release_space(Txid checkpoint_txid) const {
 
 bool LogStore::has_space() const {
   return get_used_size() + get_max_batch_size() <= superblock_.ring_size;
+}
+
+uint64_t LogStore::get_read_size() const {
+  return std::min(kMaxReadSize, align_down(superblock_.ring_size / 2, kDiskBlockSize));
 }
 
 uint64_t LogStore::get_max_batch_size() const {

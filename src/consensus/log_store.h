@@ -17,9 +17,10 @@ class LogStore {
   LogStore(Runtime& runtime, RuntimeCounter& counter) : runtime_(runtime), counter_(counter) {}
 
   // Reads or creates the log, and persists its disk state. `bootstraps` applies only to an empty
-  // disk, and another `log_size` than the log's fails with invalid_argument. Call it once, before
-  // any other method.
-  Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps);
+  // disk. An existing log is resized to `log_size`. Damage to the entries up to `checkpoint`, which
+  // the state holds durably, is harmless. Call it once, before any other method.
+  Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps,
+                                         LogPosition checkpoint = {});
 
   // Replaces the entries after batch.previous, or all entries if the log lacks that position.
   // Requires has_space() and a batch within LogLimits::batch_size.
@@ -41,13 +42,17 @@ class LogStore {
   };
 
   Task<Result<bool>> read_superblock();
-  Task<bool> replay_batches(MemoryLog& log);
+  Task<bool> replay_batches(MemoryLog& log, LogPosition checkpoint);
+  Task<bool> skip_damaged_batches(MemoryLog& log, LogPosition checkpoint);
+  Task<Status> resize_ring(Disk& disk, uint64_t ring_size, const MemoryLog& log,
+                           Txid checkpoint_txid);
   Status replay_batch(const BatchHeader& header, const Buffer& blocks, MemoryLog& log);
   Task<uint64_t> find_highest_sequence();
   Task<DiskState> determine_disk_state(bool is_intact);
   void advance_counter();
   void record_batch(const BatchHeader& header, const EntryBatch& batch);
   uint64_t get_used_size() const { return end_.offset - superblock_.start.offset; }
+  uint64_t get_read_size() const;
   uint64_t get_max_batch_size() const;
 
   Runtime& runtime_;
@@ -58,6 +63,7 @@ class LogStore {
   uint64_t write_sequence_ = 0;
   RingCursor end_;
   std::deque<StartPoint> start_points_;  // After superblock_.start, ascending.
+  Txid end_txid_ = 0;                    // Of the last entry before end_.
   Txid commit_txid_ = 0;                 // The highest in any batch.
 };
 

@@ -28,6 +28,19 @@ void Recovery::check_disk_version(const Peer& peer, DiskVersion version) {
   state_.hard_state.disk_state = DiskState::stale;
 }
 
+void Recovery::check_sole_voter(const Peer& peer, const LogPosition& commit) {
+  const Membership& membership = state_.log.get_membership();
+  if (state_.hard_state.disk_state == DiskState::stale || count_voters(membership) != 1 ||
+      !is_voter(membership, state_.self.id) || state_.log.can_merge_after(commit)) {
+    return;
+  }
+  QFS_LOG(warning, "the disk of {} lacks an entry that {} has committed: term={} txid={}",
+          state_.self.name, peer.node.name, commit.term, commit.txid);
+  state_.hard_state.disk_state = DiskState::stale;
+  state_.sequencer = {};
+  start_renewal();
+}
+
 void Recovery::check_incarnation(uint64_t incarnation, uint64_t claim_id) {
   HardState& hard_state = state_.hard_state;
   if (incarnation <= hard_state.incarnation || state_.is_superseded) return;

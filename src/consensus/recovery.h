@@ -22,6 +22,10 @@ class Recovery {
   // start.
   void check_disk_version(const Peer& peer, DiskVersion version);
 
+  // Makes the disk stale if it names this master as the only voter, whose log holds every committed
+  // entry, and `peer` reports a `commit` that it lacks.
+  void check_sole_voter(const Peer& peer, const LogPosition& commit);
+
   // Compares this process with its incarnation in any master's log. If another disk obtained a
   // later one, this disk is stale. A process that has served is then superseded for as long as it
   // runs, so that two processes never take the incarnation from each other in turn.

@@ -26,6 +26,7 @@ Membership make_first_membership(std::vector<NodeDescriptor> seeds) {
 Replica::Replica(const LogOptions& options, RecoveredLog recovered, const AppliedState& applied,
                  Transport& transport, ProcessIdentity& identity, Random random, MonotonicTime now)
     : state_{.self = options.self,
+             .seeds = options.seeds,
              .limits = LogLimits(recovered.log_size),
              .initial_commands = options.initial_commands,
              .transport = transport,
@@ -45,6 +46,10 @@ Replica::Replica(const LogOptions& options, RecoveredLog recovered, const Applie
   state_.observe_term(state_.log.get_last().term);
   state_.has_voted = true;
   for (const NodeDescriptor& node : options.seeds) peer_monitor_.add_contact(node);
+  // A disk that was formatted for a new volume must yield to any existing one.
+  if (state_.hard_state.disk_state == DiskState::stale) {
+    identity.set_adoption_threshold(state_.peers.size() / 2 + 1);
+  }
   update_identity();
 }
 
@@ -91,6 +96,7 @@ void Replica::run_step(WallTime local_time) {
   } else if (!state_.write_wait_time) {
     state_.write_wait_time = state_.now;
   }
+  if (state_.can_apply_entry() && !state_.apply_wait_time) state_.apply_wait_time = state_.now;
   check_invariants();
 }
 
@@ -135,7 +141,7 @@ std::optional<MonotonicTime> Replica::update_wait_time() {
 }
 
 void Replica::handle_envelope(const PeerIdentity& certificate, Envelope envelope) {
-  const auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
+  auto* heartbeat = std::get_if<Heartbeat>(&envelope.message);
   if (heartbeat != nullptr && heartbeat->sender.name == certificate.name) {
     peer_monitor_.add_contact(heartbeat->sender);
   }
@@ -151,6 +157,12 @@ void Replica::handle_envelope(const PeerIdentity& certificate, Envelope envelope
   }
   recovery_.check_volume();
   peer->detector.record_message(state_.now);
+  // Until an empty master has adopted a volume, the sender may belong to another one.
+  if (state_.identity.get_volume() == kNoVolume &&
+      state_.hard_state.disk_state == DiskState::stale && heartbeat != nullptr) {
+    heartbeat->disk_versions.clear();
+    heartbeat->receiver_incarnation = 0;
+  }
   state_.observe_term(envelope.term);
   handle_any_term_message(*peer, envelope.message);
   if (envelope.term == state_.get_term()) handle_current_term_message(*peer, envelope.message);
@@ -183,6 +195,7 @@ void Replica::handle_any_term_message(Peer& peer, Message& message) {
       [&](Heartbeat& heartbeat) {
         recovery_.check_disk_version(peer,
                                      find_disk_version(heartbeat.disk_versions, state_.self.id));
+        recovery_.check_sole_voter(peer, heartbeat.report.commit);
         recovery_.check_incarnation(heartbeat.receiver_incarnation, heartbeat.receiver_claim_id);
         update_identity();
         peer_monitor_.handle_heartbeat(peer, heartbeat);
@@ -253,6 +266,8 @@ void Replica::finish_write(uint64_t write_sequence) {
   QFS_ASSERT(write_sequence > state_.write_sequence, "write_sequence={} previous_sequence={}",
              write_sequence, state_.write_sequence);
   state_.write_sequence = write_sequence;
+  state_.disk_latency = state_.get_recent_disk_latency();
+  state_.last_write_time = state_.now;
   if (const auto wait_time = std::exchange(state_.write_wait_time, std::nullopt)) {
     state_.disk_latency += (state_.now - *wait_time - state_.disk_latency) / 8;
   }
@@ -262,6 +277,7 @@ void Replica::report_applied(const AppliedState& applied) {
   QFS_ASSERT(!is_before(applied.position, state_.applied), "txid={} previous_txid={}",
              applied.position.txid, state_.applied.txid);
   state_.applied = applied.position;
+  state_.apply_wait_time.reset();
   recovery_.observe_applied_state(applied);
 }
 

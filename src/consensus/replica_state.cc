@@ -4,6 +4,8 @@ namespace quorumfs::consensus {
 namespace {
 
 constexpr Duration kSlowWriteDuration = 500ms;
+constexpr Duration kSlowApplyDuration = 1s;
+constexpr Duration kDiskLatencyLifetime = 10s;
 
 }  // namespace
 
@@ -51,12 +53,30 @@ bool ReplicaState::can_reach_quorum(const Membership& membership) const {
                          [](const Peer& peer) { return peer.detector.is_reachable(); });
 }
 
+bool ReplicaState::may_have_outdated_membership() const {
+  if (hard_state.disk_state != DiskState::unverified || sequencer != NodeId{} ||
+      count_voters(log.get_membership()) > seeds.size() / 2) {
+    return false;
+  }
+  const size_t answer_count = std::ranges::count_if(seeds, [this](const NodeDescriptor& node) {
+    const Peer* peer = find_peer(node.id);
+    return node.id == self.id || (peer != nullptr && peer->detector.is_reachable());
+  });
+  return answer_count <= seeds.size() / 2;
+}
+
 Txid ReplicaState::get_evictable_txid() const {
   // During a resync the log is a spool. If it overflows, another, shorter resync follows.
   return has_log_gap() ? log.get_commit_txid() : std::min(applied.txid, log.get_durable_txid());
 }
 
+Duration ReplicaState::get_recent_disk_latency() const {
+  return write_wait_time.value_or(now) - last_write_time < kDiskLatencyLifetime ? disk_latency
+                                                                                : Duration();
+}
+
 bool ReplicaState::is_healthy() const {
+  if (apply_wait_time && now - *apply_wait_time >= kSlowApplyDuration) return false;
   const bool is_disk_slow = write_wait_time && now - *write_wait_time >= kSlowWriteDuration;
   return get_disk_state() == DiskState::verified && !is_disk_slow && !needs_resync() &&
          !is_backlog_high();

@@ -76,6 +76,10 @@ struct ReplicaState {
                        absl::FunctionRef<bool(const Peer&)> predicate) const;
   bool can_reach_quorum(const Membership& membership) const;
 
+  // True if the disks of all voters may be copies from before the cluster grew. The quorum rule
+  // cannot exclude that, so a majority of the configured masters must answer first.
+  bool may_have_outdated_membership() const;
+
   // True if the entries between the applied state and the log's base are missing.
   bool has_log_gap() const { return applied.txid < log.get_base().txid; }
   bool needs_resync() const { return is_state_damaged || has_log_gap(); }
@@ -89,8 +93,10 @@ struct ReplicaState {
 
   // Unlike disk_latency, this shows a write that has stalled.
   Duration get_current_disk_latency() const {
-    return std::max(disk_latency, now - write_wait_time.value_or(now));
+    return std::max(get_recent_disk_latency(), now - write_wait_time.value_or(now));
   }
+  // Returns disk_latency, or zero once the log has been idle for so long that it is outdated.
+  Duration get_recent_disk_latency() const;
 
   // An unhealthy master is the sequencer only if no healthy one can be.
   bool is_healthy() const;
@@ -104,6 +110,7 @@ struct ReplicaState {
   void schedule_step(MonotonicTime time) { next_step_time = std::min(next_step_time, time); }
 
   const NodeDescriptor self;
+  const std::vector<NodeDescriptor> seeds;  // See LogOptions.
   const LogLimits limits;
   const std::vector<Buffer> initial_commands;  // See LogOptions.
   Transport& transport;
@@ -120,6 +127,8 @@ struct ReplicaState {
   HardState durable_hard_state = hard_state;
   uint64_t write_sequence = 0;
   std::optional<MonotonicTime> write_wait_time;  // Since when a write has been due.
+  MonotonicTime last_write_time;
+  std::optional<MonotonicTime> apply_wait_time;  // Since when the next entry has been committed.
   Duration disk_latency{};                       // Smoothed over the completed writes.
 
   bool has_served = false;

@@ -72,6 +72,12 @@ class LogDriver final : public ReplicatedLog {
     while (!is_checkpoint_needed()) co_await checkpoint_needed_.wait();
   }
 
+  Task<> record_end(MonotonicTime deadline) override {
+    needs_superblock_ = true;
+    write_needed_.notify_all();
+    co_await runtime_.wait_until(end_recorded_, deadline);
+  }
+
   void request_resync() override {
     replica_.report_damage();
     run_step();  // No further request may be served.
@@ -161,12 +167,15 @@ class LogDriver final : public ReplicatedLog {
   // Each write takes all the entries that arrived during the previous one.
   Task<> run_writes() {
     while (true) {
-      if (replica_.has_unwritten_hard_state() || store_->can_release_space(checkpoint_txid_)) {
+      const bool is_requested = std::exchange(needs_superblock_, false);
+      if (is_requested || replica_.has_unwritten_hard_state() ||
+          store_->can_release_space(checkpoint_txid_)) {
         const HardState hard_state = replica_.prepare_hard_state();
         co_await store_->write_superblock(hard_state, state_.log.get_commit_history(),
                                           checkpoint_txid_);
         replica_.set_time(runtime_.get_time());
         replica_.report_hard_state_written(hard_state, store_->get_write_sequence());
+        if (is_requested) end_recorded_.notify_all();
       } else if (replica_.has_unwritten_entries() && store_->has_space()) {
         const EntryBatch batch = replica_.get_unwritten_batch();
         const LogPosition last = state_.log.get_position(batch.get_last_txid());
@@ -230,6 +239,8 @@ class LogDriver final : public ReplicatedLog {
   const ReplicaState& state_ = replica_.get_state();
   Txid checkpoint_txid_ = 0;
   uint64_t notified_loss_count_ = 0;
+  bool needs_superblock_ = false;
+  Notifier end_recorded_;
   Notifier step_needed_;
   Notifier step_finished_;
   Notifier write_needed_;
@@ -255,8 +266,9 @@ Task<Result<std::unique_ptr<ReplicatedLog>>> open_replicated_log(LogEnvironment 
   QFS_CO_TRY(
       identity.bind_volume(get_volume(environment.state_machine.get_applied_state().membership)));
   const bool bootstraps = options.bootstraps && identity.get_volume() == kNoVolume;
-  RecoveredLog recovered =
-      QFS_CO_TRY(co_await store->recover_log(environment.disk, options.log_size, bootstraps));
+  RecoveredLog recovered = QFS_CO_TRY(
+      co_await store->recover_log(environment.disk, options.log_size, bootstraps,
+                                  environment.state_machine.get_applied_state().position));
   QFS_CO_TRY(identity.bind_volume(get_volume(recovered.log.get_committed_membership())));
   co_return std::make_unique<LogDriver>(environment, options, std::move(store),
                                         std::move(recovered));

@@ -60,6 +60,10 @@ class ReplicatedLog {
   // Returns once the log needs a checkpoint of the current applied state to release space.
   virtual Task<> wait_until_checkpoint_needed() = 0;
 
+  // Stores the last txid outside its batch, so that the next start can tell whether a checkpoint
+  // replaces that batch if it is damaged. Call it before a shutdown.
+  virtual Task<> record_end(MonotonicTime deadline) = 0;
+
   // Reports that the local state is damaged. The master stops serving until resync_state succeeds.
   virtual void request_resync() = 0;
 

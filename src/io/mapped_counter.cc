@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <atomic>
+#include <map>
 
 #include "base/checksum.h"
 #include "io/blocking_io.h"
@@ -20,6 +22,16 @@ struct CounterFile {
   std::atomic<Checksum> boot_id_checksum;
   std::atomic<uint64_t> value;
 };
+
+// Matches NODE_NAME-CHECKSUM.counter.
+bool is_legacy_counter(const std::filesystem::path& path, const std::string& node_name) {
+  constexpr size_t kChecksumDigitCount = 16;
+  const std::string stem = path.stem();
+  const std::string prefix = node_name + "-";
+  return path.extension() == ".counter" && stem.starts_with(prefix) &&
+         stem.size() == prefix.size() + kChecksumDigitCount &&
+         stem.find_first_not_of("0123456789abcdef", prefix.size()) == stem.npos;
+}
 
 class MappedCounter final : public RuntimeCounter {
  public:
@@ -60,6 +72,25 @@ Result<std::unique_ptr<RuntimeCounter>> open_mapped_counter(const std::filesyste
   QFS_TRY(check_system_call(address == MAP_FAILED ? -1 : 0, "mmap", path.native()));
   return std::make_unique<MappedCounter>(*static_cast<CounterFile*>(address),
                                          compute_checksum(boot_id));
+}
+
+Result<std::unique_ptr<RuntimeCounter>> open_node_counter(const std::filesystem::path& directory,
+                                                          const std::string& name) {
+  // By change time, which each start of the node has set.
+  std::multimap<std::pair<time_t, int64_t>, std::filesystem::path> legacy_paths;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (!is_legacy_counter(entry.path(), name)) continue;
+    struct stat status{};
+    QFS_TRY(check_system_call(stat(entry.path().c_str(), &status), "stat", entry.path().native()));
+    legacy_paths.emplace(std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec), entry.path());
+  }
+  const std::filesystem::path path = directory / (name + ".counter");
+  for (const auto& [change_time, legacy_path] : legacy_paths) {
+    QFS_TRY(check_system_call(rename(legacy_path.c_str(), path.c_str()), "rename",
+                              legacy_path.native()));
+  }
+  return open_mapped_counter(path);
 }
 
 }  // namespace quorumfs

@@ -36,6 +36,16 @@ void ProcessIdentity::adopt_volume(VolumeId volume) {
   volume_changed_.notify_all();
 }
 
+void ProcessIdentity::record_master_volume(const std::string& name, const SenderStamp& stamp) {
+  if (stamp_.volume == kNoVolume && !stamp.is_volume_confirmed) {
+    master_volumes_[name] = stamp.volume;
+    const size_t master_count = std::ranges::count_if(
+        master_volumes_, [&](const auto& entry) { return entry.second == stamp.volume; });
+    if (master_count < adoption_threshold_) return;
+  }
+  adopt_volume(stamp.volume);
+}
+
 void ProcessIdentity::set_own_incarnation(uint64_t incarnation) {
   is_master_ = true;
   stamp_.incarnation = incarnation;
@@ -51,7 +61,7 @@ Status ProcessIdentity::check_sender(const PeerIdentity& peer, const SenderStamp
   const bool is_from_master = peer.role == CredentialRole::master;
   if (is_master_) {
     if (!is_from_master) return {};
-    adopt_volume(stamp.volume);
+    record_master_volume(peer.name, stamp);
     return check_incarnation(peer, stamp.incarnation);
   }
   if (stamp.is_volume_confirmed && (is_from_master || peer.role == CredentialRole::read_node)) {
@@ -110,6 +120,8 @@ std::vector<std::string> ProcessIdentity::list_refusals(MonotonicTime now) const
 void ProcessIdentity::reset() {
   stamp_ = {};
   is_master_ = false;
+  adoption_threshold_ = 1;
+  master_volumes_.clear();
   member_incarnations_.clear();
   refusals_.clear();
 }

@@ -33,12 +33,14 @@ class ProcessIdentity {
 
   // Only a master calls these.
   void set_own_incarnation(uint64_t incarnation);
+  void set_adoption_threshold(size_t master_count) { adoption_threshold_ = master_count; }
   void set_member_incarnations(Incarnations incarnations) {
     member_incarnations_ = std::move(incarnations);
   }
 
   // Fails with volume_mismatch or superseded. A process without a volume
-  // adopts the sender's: a master that of any master, and others only a confirmed one.
+  // adopts the sender's if that is confirmed. A master also adopts one that as many masters name as
+  // set_adoption_threshold requires.
   Status check_sender(const PeerIdentity& peer, const SenderStamp& stamp);
 
   // Logs the refusal of `peer`, unless it was logged recently, and keeps it for list_refusals.
@@ -64,9 +66,12 @@ class ProcessIdentity {
 
   Status check_incarnation(const PeerIdentity& peer, uint64_t incarnation) const;
   void adopt_volume(VolumeId volume);
+  void record_master_volume(const std::string& name, const SenderStamp& stamp);
 
   SenderStamp stamp_;
   bool is_master_ = false;
+  size_t adoption_threshold_ = 1;
+  std::map<std::string, VolumeId> master_volumes_;  // By name, until this process has a volume.
   Incarnations member_incarnations_;
   std::map<std::tuple<std::string, std::string, ErrorCode>, Refusal>
       refusals_;  // By name and host.

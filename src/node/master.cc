@@ -27,6 +27,7 @@ using consensus::Availability;
 
 constexpr Duration kReadBarrierTimeout = 2s;
 constexpr Duration kApplyTimeout = 10ms;
+constexpr Duration kFinalLogWriteTimeout = 500ms;
 
 NodeState to_node_state(Availability availability) {
   if (availability == Availability::serving) return NodeState::serving;
@@ -210,6 +211,7 @@ Task<> Master::shut_down() {
   capacity_.reset();
   mutations_.reset();
   queries_.reset();
+  co_await log_->record_end(runtime_.get_time() + kFinalLogWriteTimeout);
   stop_maintenance();
   log_.reset();
   co_await full_copy_->wait_for_checkpoint();

@@ -14,7 +14,7 @@ class LogStoreTest : public testing::Test {
   DiskState open_store(bool bootstraps = false) {
     store.emplace(machine, machine.get_runtime_counter());
     Result<RecoveredLog> recovered =
-        simulation.run_task(store->recover_log(disk, kMinLogSize, bootstraps));
+        simulation.run_task(store->recover_log(disk, log_size, bootstraps, checkpoint));
     QFS_ASSERT(recovered, "{}", recovered.error());
     log = std::move(recovered->log);
     hard_state = recovered->hard_state;
@@ -61,6 +61,8 @@ class LogStoreTest : public testing::Test {
   std::optional<LogStore> store;
   MemoryLog log;
   HardState hard_state;
+  uint64_t log_size = kMinLogSize;
+  LogPosition checkpoint;
 };
 
 TEST_F(LogStoreTest, KeepsEntriesAndHardStateAcrossRingPasses) {
@@ -200,6 +202,62 @@ TEST_F(LogStoreTest, WaitsForSpaceAndStopsAtAnyOtherWriteError) {
   machine.spawn_task(store->write_superblock(hard_state, {}, 0));
   simulation.run_for(10ms);
   EXPECT_TRUE(machine.take_abort_error());
+}
+
+TEST_F(LogStoreTest, SkipsOnlyDamageThatTheCheckpointCovers) {
+  append_entries(6);
+  const LogPosition last = log.get_last();
+  checkpoint = log.get_position(3);
+  for (const size_t index : {0, 2, 1}) {
+    damage_ring_block(index);
+    ASSERT_EQ(restart_process(), DiskState::verified);
+    EXPECT_TRUE(log.contains(checkpoint));
+    EXPECT_EQ(log.get_last(), last);
+  }
+  damage_ring_block(3);
+  EXPECT_EQ(restart_process(), DiskState::stale);
+}
+
+TEST_F(LogStoreTest, SkipsACheckpointedLastBatchEvenIfItBecomesReadableAgain) {
+  append_entries(5);
+  checkpoint = log.get_last();
+  release_space();
+  for (int round = 0; round < 3; ++round) {
+    const LogPosition last = log.get_last();
+    damage_ring_block(4);
+    ASSERT_EQ(restart_process(), DiskState::verified);
+    EXPECT_EQ(log.get_last(), last);
+    append_entries(1);
+  }
+}
+
+TEST_F(LogStoreTest, DiscardedBatchesDoNotReturnAfterACheckpoint) {
+  append_entries(5);
+  const LogPosition position = log.get_position(3);
+  damage_ring_block(2);
+  ASSERT_EQ(restart_process(), DiskState::stale);
+  checkpoint = position;
+  restart_process();
+  EXPECT_EQ(log.get_last().txid, 2);
+}
+
+TEST_F(LogStoreTest, InterruptedResizeKeepsTheEntriesAndTheDiskState) {
+  const auto recover_log = [this]() -> Task<> {
+    EXPECT_TRUE(co_await store->recover_log(disk, log_size, false, checkpoint));
+  };
+  for (int round = 0; round < 60; ++round) {
+    checkpoint = log.get_last();
+    append_entries(4, 100 * kKiB);
+    const LogPosition last = log.get_last();
+    log_size = (1 + (round + 1) % 2) * kMinLogSize;
+    machine.crash_process();
+    store.emplace(machine, machine.get_runtime_counter());
+    machine.spawn_task(recover_log());
+    simulation.run_for(simulation.get_random().draw_duration(1ms, 8ms));
+    ASSERT_EQ(restart_process(), DiskState::verified);
+    EXPECT_TRUE(log.contains(checkpoint));
+    ASSERT_EQ(log.get_last(), last);
+  }
 }
 
 }  // namespace

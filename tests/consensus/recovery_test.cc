@@ -197,5 +197,30 @@ TEST_F(RecoveryTest, MajorityWithIntactLogsRecoversLostState) {
   EXPECT_LT(commit_command(*followers[0]), 20ms);
 }
 
+TEST(RestoredSoleVoterTest, YieldsToItsPeersEvenIfItsDiskWasTrusted) {
+  TestCluster cluster(1);
+  Simulation& simulation = cluster.simulation;
+  TestMaster& restored = cluster.get_master(0);
+  ASSERT_TRUE(cluster.wait_until_serving());
+  const SimulatedDisk::Image image = restored.machine.get_disk().save_image();
+  for (int index = 0; index < 2; ++index) {
+    cluster.start_new_master();
+    ASSERT_TRUE(simulation.run_task(
+        restored.get_log()->add_member(cluster.list_nodes().back(), simulation.get_time() + 10s)));
+  }
+  restored.cut_power();
+  restored.machine.get_disk().restore_image(image);
+  simulation.isolate_machines({&restored.machine});
+  restored.start_process();
+  simulation.run_for(2s);
+  EXPECT_FALSE(restored.is_serving());
+
+  ASSERT_TRUE(simulation.run_task(restored.get_log()->trust_disk()));
+  restored.machine.get_disk().set_stalled(true);  // Keeps it from forking the checked history.
+  simulation.unblock_all_links();
+  simulation.run_for(5s);
+  EXPECT_EQ(restored.get_log()->get_status().disk_state, DiskState::stale);
+}
+
 }  // namespace
 }  // namespace quorumfs::consensus

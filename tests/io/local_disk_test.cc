@@ -208,5 +208,20 @@ TEST(MappedCounterTest, SurvivesARestartButNotAReboot) {
   EXPECT_EQ(open_mapped_counter(path).value()->load(), std::nullopt);
 }
 
+TEST(MappedCounterTest, TakesOverTheLastCounterOfAnEarlierRelease) {
+  const TemporaryDirectory directory;
+  const auto& path = directory.get_path();
+  uint64_t value = 0;
+  for (const char* name : {"node-ffffffffffffffff.counter", "node-0000000000000000.counter",
+                           "node-2-0000000000000000.counter"}) {
+    open_mapped_counter(path / name).value()->store(++value);
+    usleep(20'000);  // Exceeds the resolution of file times.
+  }
+  EXPECT_EQ(open_node_counter(path, "node").value()->load(), 2);
+  open_node_counter(path, "node").value()->store(7);
+  EXPECT_EQ(open_node_counter(path, "node").value()->load(), 7);
+  EXPECT_EQ(open_node_counter(path, "node-2").value()->load(), 3);
+}
+
 }  // namespace
 }  // namespace quorumfs

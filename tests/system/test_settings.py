@@ -1,10 +1,6 @@
 """A changed setting applies, or is refused with its name."""
 
-import shutil
-
-import pytest
-
-from harness import BINARY, Cluster, ClusterFactory, run_command
+from harness import BINARY, Cluster, ClusterFactory, run_command, wait_until
 from harness.disk import erase_disk, get_data_directory
 
 
@@ -14,10 +10,20 @@ def change_setting(cluster: Cluster, name: str, key: str, value: str) -> None:
     path.write_text("\n".join([f'{key} = "{value}"', *lines]))
 
 
-@pytest.mark.parametrize("key, value", [("log_size", "8 MiB"), ("tree_page_size", "8 KiB")])
-def test_size_of_existing_files_is_refused_until_they_are_removed(
-    start_cluster: ClusterFactory, key: str, value: str
-) -> None:
+def test_new_log_size_applies_at_start(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=1, slaves=0, caches=0)
+    cluster.run_client_command("snapshot", "create", "kept")
+    cluster.stop_node("master-1")
+    change_setting(cluster, "master-1", "log_size", "8 MiB")
+    cluster.start_node("master-1")
+    cluster.run_client_command("status", "--wait=60s")
+    assert "kept" in cluster.run_client_command("snapshot", "list").stdout
+    path = get_data_directory(cluster, "master-1") / "log/entries"
+    wait_until(lambda: path.stat().st_size >> 20 == 8, "the log has its new size")
+
+
+def test_tree_page_size_is_refused_until_the_tree_is_removed(start_cluster: ClusterFactory) -> None:
+    key, value = "tree_page_size", "8 KiB"
     cluster = start_cluster(masters=3, slaves=0, caches=0)
     cluster.run_client_command("snapshot", "create", "kept")
     cluster.wait_for_equal_digests()
@@ -27,10 +33,7 @@ def test_size_of_existing_files_is_refused_until_they_are_removed(
     result = run_command(BINARY, "serve", "--config", config_path, check=False, timeout=20)
     assert result.returncode == 1 and f"{key} is {value}, but" in result.stderr
 
-    if key == "log_size":
-        shutil.rmtree(get_data_directory(cluster, "master-1") / "log")
-    else:
-        erase_disk(cluster, "master-1")
+    erase_disk(cluster, "master-1")
     cluster.start_node("master-1")
     cluster.run_client_command("status", "--wait=60s")
     assert "kept" in cluster.run_client_command("snapshot", "list").stdout

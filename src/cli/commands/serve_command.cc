@@ -83,12 +83,6 @@ Task<Status> run_node(EventLoop& loop, node::Environment environment, const Node
   co_return {};
 }
 
-// The name depends on the authority, so a counter left by another cluster is not taken as ours.
-std::string get_counter_path(const NodeConfig& config, const Credential& credential) {
-  return fmt::format("{}/{}-{:016x}.counter", config.runtime_directory, config.options.self.name,
-                     compute_checksum(credential.authority_certificate));
-}
-
 Status serve_node(const ServeOptions& options) {
   NodeConfig config = QFS_TRY(load_node_config(options.config_path));
   if (options.lists_directories) {
@@ -121,7 +115,8 @@ Status serve_node(const ServeOptions& options) {
   if (config.log_directory != config.data_directory) {
     log_disk = QFS_TRY(open_local_disk(loop, config.log_directory));
   }
-  const auto counter = QFS_TRY(open_mapped_counter(get_counter_path(config, credential)));
+  const auto counter =
+      QFS_TRY(open_node_counter(config.runtime_directory, config.options.self.name));
   return loop.run_task(
       run_node(loop, {loop, *network, *data_disk, *log_disk, *counter}, config, token));
 }

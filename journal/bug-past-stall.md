@@ -1,0 +1,8 @@
+# `status` reported a slow disk long after a stall (2.32)
+
+- **Found by:** an independent tester (a model), area `disks`.
+- **Symptom:** On an idle cluster, `status --wait` never succeeded after a stall of 5 s.
+- **Cause:** The average latency changed only when a log write completed.
+- **Fix:** The average is discarded after 10 s without a write.
+- **Cost:** An idle master's slow disk is not reported.
+- **Test:** `regressions/disks/test_past_stall_keeps_status_degraded.py`.
