@@ -147,9 +147,13 @@ Task<Result<Txid>> Client::wait_for_newest_txid() {
   co_return txid;
 }
 
-Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, Buffer data) {
-  return components_->run_mutation(
-      nullptr, {.caller = std::move(caller), .operation = std::move(operation)}, std::move(data));
+Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, Buffer data,
+                                            Preconditions preconditions) {
+  return components_->run_mutation(nullptr,
+                                   {.caller = std::move(caller),
+                                    .operation = std::move(operation),
+                                    .preconditions = std::move(preconditions)},
+                                   std::move(data));
 }
 
 Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {

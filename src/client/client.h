@@ -90,10 +90,13 @@ class Client {
 
   // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
   // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.
-  Task<Result<MutationResult>> mutate(Caller caller, Operation operation, Buffer data = {});
+  // `preconditions` are ignored until the upgrade to semantics version 3 is finalized.
+  Task<Result<MutationResult>> mutate(Caller caller, Operation operation, Buffer data = {},
+                                      Preconditions preconditions = {});
 
   // Like mutate, for an operation through a descriptor, which must fail if `file` was fenced.
-  Task<Result<MutationResult>> mutate_file(FileHandle& file, Operation operation, Buffer data = {});
+  Task<Result<MutationResult>> mutate_file(FileHandle& file, Operation operation, Buffer data = {},
+                                           Preconditions preconditions = {});
 
   template <typename TypedQuery>
   Task<Result<typename TypedQuery::Answer>> query(Caller caller, TypedQuery typed_query,

@@ -101,12 +101,14 @@ Task<Result<BufferChain>> Client::read_file(Caller caller, Location location, ui
       .bytes;
 }
 
-Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation operation,
-                                                 Buffer data) {
+Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation operation, Buffer data,
+                                                 Preconditions preconditions) {
   if (!file.reference_) co_return ErrorCode::read_only;
-  co_return co_await components_->run_mutation(
-      &*file.reference_, {.caller = file.caller_, .operation = std::move(operation)},
-      std::move(data));
+  co_return co_await components_->run_mutation(&*file.reference_,
+                                               {.caller = file.caller_,
+                                                .operation = std::move(operation),
+                                                .preconditions = std::move(preconditions)},
+                                               std::move(data));
 }
 
 Task<Status> Client::write_file(FileHandle& file, uint64_t offset, Buffer data) {

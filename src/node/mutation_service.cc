@@ -125,6 +125,9 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
   const size_t data_size = large_chunk ? large_chunk->get_size() : request.encoded_chunk.size();
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
   QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
+  QFS_CO_TRY(fs::validate_preconditions(request.preconditions));
+  // A master of an older release could not decode the command.
+  if (volume_.semantics_version < kPreconditionSemanticsVersion) request.preconditions.clear();
   if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
   if (!peer.allows_root) squash_root(request.caller);
 
@@ -146,7 +149,8 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
       .command = {.body = fs::ClientMutation{.id = request.id,
                                              .caller = std::move(request.caller),
                                              .owner = fs::compute_owner(peer.name),
-                                             .operation = std::move(request.operation)}},
+                                             .operation = std::move(request.operation),
+                                             .preconditions = std::move(request.preconditions)}},
       .deadline = runtime_.get_time() + kRequestTimeout,
       .subscriber = request.subscriber,
       .responder = responder};

@@ -4,6 +4,7 @@
 #include "base/result.h"
 #include "protocol/message_type.h"
 #include "protocol/operations.h"
+#include "protocol/preconditions.h"
 #include "protocol/queries.h"
 #include "protocol/quorum_rule.h"
 #include "protocol/topology.h"
@@ -60,6 +61,7 @@ struct SubscribeAcknowledgementsRequest {
 // - timeout: this copy may have run, or may still run.
 struct MutateRequest {
   static constexpr MessageType kType{1};
+  static constexpr size_t kMinFieldCount = 5;
   using PartialResponse = TentativeResult;
   using Response = MutationResult;
 
@@ -68,6 +70,7 @@ struct MutateRequest {
   Operation operation;
   Buffer encoded_chunk;       // The data of a Write or Create, from chunk::encode_chunk.
   SubscriberId subscriber{};  // Requests a TentativeResult and direct acknowledgements.
+  Preconditions preconditions;
 };
 
 // Who holds the descriptor through which a query reads.

@@ -110,6 +110,7 @@ Task<> RpcChannel::run_connection() {
             const Status versions =
                 check_peer_versions(runtime_, network_, connection_->get_peer(), frame);
             if (!versions) return close_connection(versions.error());
+            peer_version_ = decode<VersionRange>(frame)->maximum;
             backoff_ = {};
           },
       .on_close = [this](const Error& reason) { close_connection(reason); },
@@ -149,6 +150,7 @@ void RpcChannel::handle_frame(Buffer frame) {
 
 void RpcChannel::close_connection(const Error& reason) {
   if (state_ == State::disconnected) return;
+  peer_version_ = 0;
   const bool is_refusal =
       reason.code == ErrorCode::unauthorized || reason.code == ErrorCode::version_mismatch;
   connect_error_ =

@@ -69,6 +69,8 @@ class RpcChannel {
 
   bool is_connected() const { return state_ == State::connected; }
   size_t get_queued_size() const { return is_connected() ? connection_->get_queued_size() : 0; }
+  // Returns the peer's newest wire version, or zero until the current connection has shown it.
+  uint32_t get_peer_version() const { return peer_version_; }
   const NodeDescriptor& get_node() const { return node_; }
 
  private:
@@ -101,6 +103,7 @@ class RpcChannel {
   Notifier state_changed_;
   std::unique_ptr<Connection> connection_;
   Error connect_error_;
+  uint32_t peer_version_ = 0;
   uint64_t received_frame_count_ = 0;
   Duration backoff_{};
   MonotonicTime next_connect_time_;

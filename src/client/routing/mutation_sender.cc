@@ -96,6 +96,35 @@ Task<> MutationSender::run_subscription(NodeLink& link, Subscription& subscripti
 Task<Result<MutationResult>> MutationSender::call_master(RpcChannel& channel,
                                                          const MutateRequest& request,
                                                          const TentativeHandler& handler) {
+  if (!request.preconditions.empty() && channel.get_peer_version() < kPreconditionWireVersion) {
+    return send_compatible_request(channel, request, handler);
+  }
+  return send_request(channel, request, handler);
+}
+
+// Omits the preconditions if the master cannot decode them. Its upgrade is then not finalized.
+Task<Result<MutationResult>> MutationSender::send_compatible_request(RpcChannel& channel,
+                                                                     MutateRequest request,
+                                                                     TentativeHandler handler) {
+  if (channel.get_peer_version() == 0) {
+    // The master's versions precede its first response.
+    const auto probe = co_await channel.call(GetTopologyRequest{}, RoutedCall::kCopyTimeout);
+    if (probe.has_error(ErrorCode::unauthorized) || probe.has_error(ErrorCode::version_mismatch)) {
+      co_return probe.error();
+    }
+    if (probe.has_error(ErrorCode::disconnected) || probe.has_error(ErrorCode::unreachable) ||
+        channel.get_peer_version() == 0) {
+      co_return Error{ErrorCode::unreachable,
+                      probe ? "the connection has closed" : probe.error().message};
+    }
+  }
+  if (channel.get_peer_version() < kPreconditionWireVersion) request.preconditions.clear();
+  co_return co_await send_request(channel, request, handler);
+}
+
+Task<Result<MutationResult>> MutationSender::send_request(RpcChannel& channel,
+                                                          const MutateRequest& request,
+                                                          const TentativeHandler& handler) {
   const size_t size = request.encoded_chunk.size();
   if (chunk::get_part_size(size, 0) < size) return send_large_write(channel, request, handler);
   return channel.call(request, RoutedCall::kCopyTimeout, handler);

@@ -30,6 +30,10 @@ class MutationSender {
   Task<> run_subscription(NodeLink& link, Subscription& subscription);
   Task<Result<MutationResult>> call_master(RpcChannel& channel, const MutateRequest& request,
                                            const TentativeHandler& handler);
+  Task<Result<MutationResult>> send_compatible_request(RpcChannel& channel, MutateRequest request,
+                                                       TentativeHandler handler);
+  Task<Result<MutationResult>> send_request(RpcChannel& channel, const MutateRequest& request,
+                                            const TentativeHandler& handler);
   Task<Result<MutationResult>> send_large_write(RpcChannel& channel, MutateRequest request,
                                                 TentativeHandler handler);
   Task<Result<MutationResult>> exchange_directly(RpcChannel& channel, const MutateRequest& request);

@@ -6,6 +6,7 @@
 #include "fs/operations/lease_check.h"
 #include "fs/operations/link_attribution.h"
 #include "fs/operations/orphans.h"
+#include "fs/operations/precondition_checks.h"
 #include "fs/operations/sessions.h"
 #include "fs/operations/snapshots.h"
 
@@ -68,7 +69,11 @@ OperationResult run_mutation(Transaction& transaction, const ClientMutation& mut
   const OperationContext context{transaction, mutation.caller, mutation.id.session, mutation.owner,
                                  mutation.data};
   OperationResult result = std::visit(
-      [&](const auto& operation) { return run_operation(context, operation); }, mutation.operation);
+      [&](const auto& operation) -> OperationResult {
+        QFS_TRY(check_preconditions(context, mutation.preconditions));
+        return run_operation(context, operation);
+      },
+      mutation.operation);
   refuse_oversized_records(transaction, result);
   if (result) result = check_leases(transaction, mutation.id.session, std::move(*result));
   if (result) {

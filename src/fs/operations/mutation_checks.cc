@@ -211,6 +211,20 @@ Status validate_mutation(const Caller& caller, const Operation& operation, bool 
       operation);
 }
 
+Status validate_preconditions(const Preconditions& preconditions) {
+  QFS_TRY(check_limit("precondition_count", preconditions.size(), kMaxPreconditionCount));
+  std::string paths;
+  for (const Precondition& expected : preconditions) {
+    if (const auto* name = std::get_if<precondition::NameMapsTo>(&expected)) {
+      paths += name->location.path;
+    } else if (const auto* lock = std::get_if<precondition::LockHeld>(&expected)) {
+      QFS_TRY(check_limit("lock_family", to_underlying(lock->family),
+                          to_underlying(LockFamily::flock)));
+    }
+  }
+  return check_path(paths);
+}
+
 Status authorize_operation(CredentialRole role, const Operation& operation) {
   const CredentialRole required_role =
       std::visit([](const auto& alternative) { return get_required_role(alternative); }, operation);

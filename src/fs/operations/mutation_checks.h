@@ -15,6 +15,9 @@ Status validate_caller(const Caller& caller);
 // excluded, and to less than 16 KiB if it has data.
 Status validate_mutation(const Caller& caller, const Operation& operation, bool has_data);
 
+// Those that pass encode to less than 5 KiB.
+Status validate_preconditions(const Preconditions& preconditions);
+
 // Fails with `unauthorized` unless `role` may send `operation`.
 Status authorize_operation(CredentialRole role, const Operation& operation);
 

@@ -27,11 +27,14 @@ struct UnstoredChunk {
 using MutationData = std::variant<Buffer, StoredChunk, UnstoredChunk>;
 
 struct ClientMutation {
+  static constexpr size_t kMinFieldCount = 5;
+
   RequestId id;
   Caller caller;
   uint64_t owner = 0;  // From compute_owner. A session serves only the owner that opened it.
   Operation operation;
   MutationData data;
+  Preconditions preconditions;  // From kPreconditionSemanticsVersion on.
 };
 
 // Makes every later reference to a new chunk of `segment` fail with `retry`. Idempotent.
