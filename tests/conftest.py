@@ -8,3 +8,4 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--rounds", type=int, default=1, help="how often the recorded tests repeat their faults"
     )
+    parser.addoption("--control", action="store_true", help="omit the triggers of the regressions")

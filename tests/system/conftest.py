@@ -10,16 +10,23 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, ClusterFactory, run_command
+from harness.command import SCRATCH_ROOT
 from harness.disk import LoopDisk, move_to_loop_disks
 from harness.host_cluster import SHARED_DIRECTORY, HostCluster
 from harness.mount import enter_private_mount_namespace
 from harness.network import RoutedCluster, enter_namespace
 
-# /var/tmp is on a disk even where /tmp is a tmpfs.
-SCRATCH_ROOT = os.environ.get("QUORUMFS_TEST_DIRECTORY", "/var/tmp")
-
 # Smaller than the defaults, so that many clusters fit on one machine.
 CLUSTER_OPTIONS: dict[str, str | int] = {"log_size": "16MiB", "page_cache_size": "64MiB"}
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    for item in items:
+        for marker in item.iter_markers("known_bug"):
+            bug_id, *case_names = marker.args
+            if not case_names or any(item.name.endswith(f"[{name}]") for name in case_names):
+                # Not strict, because a race does not show in every run.
+                item.add_marker(pytest.mark.xfail(reason=f"known bug {bug_id}", strict=False))
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
@@ -94,3 +101,8 @@ def is_full_size(request: pytest.FixtureRequest) -> bool:
 @pytest.fixture
 def round_count(request: pytest.FixtureRequest) -> int:
     return int(request.config.getoption("--rounds"))
+
+
+@pytest.fixture
+def is_control(request: pytest.FixtureRequest) -> bool:
+    return bool(request.config.getoption("--control"))

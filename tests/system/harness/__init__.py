@@ -2,6 +2,7 @@
 
 from harness.cluster import Cluster, ClusterFactory, NodeStatus
 from harness.command import BINARY, REPOSITORY_ROOT, run_command, run_quorumfs
+from harness.known_bug import mark_known_bug
 from harness.mount import Mount, pause_daemon
 from harness.polling import wait_until
 
@@ -12,6 +13,7 @@ __all__ = [
     "ClusterFactory",
     "Mount",
     "NodeStatus",
+    "mark_known_bug",
     "pause_daemon",
     "run_command",
     "run_quorumfs",

@@ -6,6 +6,8 @@ from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("QUORUMFS_BINARY", REPOSITORY_ROOT / "build/bin/quorumfs"))
+# /var/tmp is on a disk even where /tmp is a tmpfs.
+SCRATCH_ROOT = os.environ.get("QUORUMFS_TEST_DIRECTORY", "/var/tmp")
 
 Argument = str | int | Path
 CommandResult = subprocess.CompletedProcess[str]

@@ -1,0 +1,8 @@
+"""Marks the tests of the README's known issues."""
+
+import pytest
+
+
+def mark_known_bug(bug_id: str, *case_names: str) -> pytest.MarkDecorator:
+    """Expects a failure of the parameter IDs in `case_names`, or of all if it is empty."""
+    return pytest.mark.known_bug.with_args(bug_id, *case_names)

@@ -1,0 +1,1 @@
+"""One module for each reported bug, by component. See docs/testing.md."""

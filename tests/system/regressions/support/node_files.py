@@ -1,0 +1,53 @@
+"""Access to the files of a cluster's nodes."""
+
+import contextlib
+import os
+from pathlib import Path
+
+from regressions.support.cluster import Cluster
+
+
+def get_data_directory(cluster: Cluster, node: str) -> Path:
+    return cluster.directory / "nodes" / node / "data"
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+        os.fsync(file.fileno())
+
+
+def find_offsets(path: Path, marker: bytes) -> list[int]:
+    """Returns each offset at which the file `path` holds `marker`."""
+    contents = path.read_bytes()
+    offsets: list[int] = []
+    while (offset := contents.find(marker, offsets[-1] + 1 if offsets else 0)) >= 0:
+        offsets.append(offset)
+    return offsets
+
+
+def repeat_contents(path: Path, size: int) -> None:
+    """Doubles the file `path` by copy_file_range until it has `size` bytes, which multiplies
+    its extents."""
+    source, destination = os.open(path, os.O_RDONLY), os.open(path, os.O_WRONLY)
+    while (current_size := os.fstat(source).st_size) < size:
+        offset = 0
+        while offset < min(current_size, size - current_size):
+            offset += os.copy_file_range(
+                source,
+                destination,
+                min(current_size, size - current_size) - offset,
+                offset,
+                current_size + offset,
+            )
+    os.close(source)
+    os.close(destination)
+
+
+def get_allocated_size(cluster: Cluster, node: str) -> int:
+    """Returns the disk space of the node's segment files."""
+    size = 0
+    for path in (get_data_directory(cluster, node) / "chunks").glob("*.segment"):
+        with contextlib.suppress(FileNotFoundError):
+            size += path.stat().st_blocks * 512
+    return size
