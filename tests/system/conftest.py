@@ -32,8 +32,8 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 def pytest_runtest_setup(item: pytest.Item) -> None:
     if item.get_closest_marker("needs_root") and os.geteuid() != 0:
         pytest.skip("needs root")
-    if item.get_closest_marker("needs_release") and "QUORUMFS_RELEASED_BINARY" not in os.environ:
-        pytest.skip("needs QUORUMFS_RELEASED_BINARY")
+    if item.get_closest_marker("needs_release") and "QUORUMFS_RELEASES" not in os.environ:
+        pytest.skip("needs QUORUMFS_RELEASES")
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -5,12 +5,12 @@ import contextlib
 import os
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 
 from harness import Cluster, ClusterFactory, pause_daemon, wait_until
 from harness.network import RoutedCluster, get_client_host
+from harness.release import use_release
 from harness.tree_load import WORKLOAD, TreeLoad, run_tree_load
 from mount_support import sum_metrics
 
@@ -107,8 +107,7 @@ def test_trees_are_right_while_busy_masters_fail(cluster: Cluster, round_count: 
 @pytest.mark.needs_release
 def test_trees_are_right_while_an_upgrade_is_finalized(start_cluster: ClusterFactory) -> None:
     """Leases from before the finalization must be recalled by the edits after it."""
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("harness.command.BINARY", Path(os.environ["QUORUMFS_RELEASED_BINARY"]))
+    with use_release("0.1.0"):
         cluster = start_cluster()
         cluster.stop_all_nodes()
     cluster.start_all_nodes()

@@ -39,6 +39,7 @@ from harness.network import (
     run_twin,
 )
 from harness.process import has_exited
+from harness.release import use_release
 
 pytestmark = pytest.mark.slow
 
@@ -368,9 +369,7 @@ def test_volume_fills_up_and_masters_restart_before_it_is_emptied(
 @pytest.mark.needs_release
 def test_release_is_killed_under_load_and_upgraded(start_cluster: ClusterFactory) -> None:
     """Two masters are behind, and the others are wiped as soon as `status` allows it."""
-    with pytest.MonkeyPatch.context() as patch:
-        for module in ("command", "cluster", "mount"):
-            patch.setattr(f"harness.{module}.BINARY", Path(os.environ["QUORUMFS_RELEASED_BINARY"]))
+    with use_release("0.1.0"):
         cluster = start_cluster(client_timeout="3s")
         load = Load(cluster)
         load.prepare_history()

@@ -18,10 +18,10 @@ from golden_data import MASTERS, SNAPSHOTS, describe_tree
 from harness import REPOSITORY_ROOT, Cluster, ClusterFactory, run_command, wait_until
 from harness.disk import erase_disk, get_data_directory
 from harness.network import enter_namespace
+from harness.release import get_released_binary
 from mount_support import open_descriptor
 
 ARCHIVES = sorted(REPOSITORY_ROOT.glob("tests/golden/*/*-cluster.tar.xz"))
-RELEASED_BINARY = os.environ.get("QUORUMFS_RELEASED_BINARY", "")
 SOURCE_TREE = "/usr/include/linux/netfilter"
 
 pytestmark = pytest.mark.needs_root
@@ -200,8 +200,11 @@ def test_released_backup_streams_restore(
 
 
 @pytest.mark.needs_release
-def test_release_refuses_an_upgraded_directory_untouched(golden_cluster: Cluster) -> None:
-    cluster = golden_cluster
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_release_refuses_an_upgraded_directory_untouched(
+    golden_cluster: Cluster, version: str
+) -> None:
+    cluster, released_binary = golden_cluster, get_released_binary(version)
     cluster.start_all_nodes()
     cluster.run_client_command("upgrade", "finalize")
     cluster.stop_all_nodes()
@@ -209,7 +212,7 @@ def test_release_refuses_an_upgraded_directory_untouched(golden_cluster: Cluster
         directory = get_data_directory(cluster, name)
         hashes = hash_files(directory)
         config_path = directory.with_name("node.toml")
-        result = run_command(RELEASED_BINARY, "serve", "--config", config_path, check=False)
+        result = run_command(released_binary, "serve", "--config", config_path, check=False)
         assert result.returncode != 0 and "unsupported tree format" in result.stderr
         assert hash_files(directory) == hashes
     cluster.start_all_nodes()
@@ -219,9 +222,9 @@ def test_release_refuses_an_upgraded_directory_untouched(golden_cluster: Cluster
 @pytest.mark.needs_release
 @select_release("0.1.0")
 def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) -> None:
-    cluster = golden_cluster
+    cluster, released_binary = golden_cluster, get_released_binary("0.1.0")
     # The data is from another boot, after which only all masters together can verify their disks.
-    run_command(RELEASED_BINARY, "cluster", "up", "--dir", cluster.directory)
+    run_command(released_binary, "cluster", "up", "--dir", cluster.directory)
     for name in ("master-2", "master-3"):
         log_path = cluster.get_log_path(name)
         wait_until(lambda: "has caught up" in log_path.read_text(), f"{name} is verified")
@@ -229,7 +232,7 @@ def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) 
     config_path = get_data_directory(cluster, "master-1").with_name("node.toml")
     with (
         cluster.get_log_path("master-1").open("w") as log,
-        subprocess.Popen([RELEASED_BINARY, "serve", "--config", config_path], stderr=log) as node,
+        subprocess.Popen([released_binary, "serve", "--config", config_path], stderr=log) as node,
     ):
         try:
             cluster.recover_nodes("master-2", "master-3")
@@ -238,7 +241,7 @@ def test_mixed_cluster_refuses_to_connect_and_says_why(golden_cluster: Cluster) 
             result = cluster.run_client_command("upgrade", "finalize", check=False)
             assert result.returncode != 0 and "master-1" in result.stderr
             result = run_command(
-                RELEASED_BINARY, "status", "--config", cluster.config_path, check=False
+                released_binary, "status", "--config", cluster.config_path, check=False
             )
             assert "no common wire version" in result.stdout
         finally:

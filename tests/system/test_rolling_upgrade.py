@@ -1,0 +1,38 @@
+"""A cluster of the previous release upgrades one node at a time, without an error."""
+
+import contextlib
+
+import pytest
+
+from harness import ClusterFactory
+from harness.load import run_checked_load
+from harness.release import use_release
+
+PREVIOUS_VERSION = "0.2.0"
+
+pytestmark = [pytest.mark.needs_release, pytest.mark.needs_root, pytest.mark.slow]
+
+
+@pytest.mark.parametrize("has_old_mounts", [True, False], ids=["old-mounts", "new-mounts"])
+@pytest.mark.parametrize("starts_with_masters", [True, False], ids=["masters", "read-nodes"])
+def test_upgrade_rolls_under_load(
+    start_cluster: ClusterFactory, has_old_mounts: bool, starts_with_masters: bool
+) -> None:
+    with use_release(PREVIOUS_VERSION):
+        cluster = start_cluster()
+    names = [*cluster.rank_masters(), "slave-1", "cache-1"]
+    with contextlib.ExitStack() as stack:
+        with use_release(PREVIOUS_VERSION) if has_old_mounts else contextlib.nullcontext():
+            load = stack.enter_context(run_checked_load(cluster))
+        for name in names if starts_with_masters else reversed(names):
+            cluster.stop_node(name)
+            load.wait_for_progress()
+            cluster.recover_nodes(name)
+            cluster.run_client_command("status", "--wait", "1min")
+            load.wait_for_progress()
+        cluster.run_client_command("upgrade", "finalize")
+        load.wait_for_progress()
+        sequencer = cluster.wait_for_sequencer()
+        cluster.kill_nodes(sequencer)
+        load.wait_for_progress()
+        cluster.recover_nodes(sequencer)
