@@ -41,6 +41,12 @@ class MetadataGrants {
 
   void set_follower(DirectoryFollower* follower) { follower_ = follower; }
 
+  // Cancels the tasks that use the follower. No request may be answered afterwards.
+  void remove_follower() {
+    tasks_.cancel_all();
+    follower_ = nullptr;
+  }
+
   // No request may be answered earlier.
   bool is_ready() const { return is_ready_; }
   Task<> wait_until_ready();

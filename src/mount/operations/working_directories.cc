@@ -44,6 +44,11 @@ WorkingDirectories::WorkingDirectories(client::Client& client, MetadataGrants* g
   tasks_.spawn(run_scans());
 }
 
+WorkingDirectories::~WorkingDirectories() {
+  if (grants_ != nullptr) grants_->remove_follower();
+  watcher_.stop_watching();
+}
+
 bool WorkingDirectories::refresh_directory(InodeId directory) {
   const auto entry = directories_.find(directory);
   if (entry == directories_.end()) return directory == kRootInode;

@@ -28,7 +28,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   WorkingDirectories(client::Client& client, MetadataGrants* grants, PathWalker& walker,
                      DirectoryTable& cached_directories, EntryTable& assigned_entries);
   WorkingDirectories(WorkingDirectories&&) = delete;
-  ~WorkingDirectories() override { watcher_.stop_watching(); }
+  ~WorkingDirectories() override;
 
   // Call it before the reply that lets a chdir succeed. It waits only if `directory` is new.
   Task<Status> add_directory(InodeId directory) override;
