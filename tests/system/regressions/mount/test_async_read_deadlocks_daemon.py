@@ -15,12 +15,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until, start_call
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount, Worker, find_blocked_worker, read_kernel_stack
-
-pytestmark = mark_known_bug("3.7")
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = (
     (206, 208, 209) if os.uname().machine == "x86_64" else (0, 4, 2)

@@ -14,7 +14,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import (
     Cluster,
     create_directory,
@@ -24,8 +23,6 @@ from regressions.support.cluster import (
 )
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount
-
-pytestmark = mark_known_bug("3.38")
 
 ROUND_COUNT = 3
 DIRECTORY_COUNT = 20
