@@ -98,6 +98,14 @@ class Client {
   Task<Result<MutationResult>> mutate_file(FileHandle& file, Operation operation, Buffer data = {},
                                            Preconditions preconditions = {});
 
+  // Like mutate_file, for the stores to the shared mappings of a file. They can be of any of its
+  // handles, so it fails if one was fenced.
+  Task<Result<MutationResult>> write_back(FileHandle& file, operation::Write write, Buffer data);
+
+  // Like mutate_file of `destination`, but also fails if `source` was fenced.
+  Task<Result<MutationResult>> clone_range(FileHandle& source, FileHandle& destination,
+                                           operation::CloneRange clone);
+
   template <typename TypedQuery>
   Task<Result<typename TypedQuery::Answer>> query(Caller caller, TypedQuery typed_query,
                                                   Txid view_txid = 0) {

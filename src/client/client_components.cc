@@ -130,7 +130,8 @@ Task<Result<std::shared_ptr<Session>>> ClientComponents::confirm_session() {
 }
 
 Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Reference* file,
-                                                            MutateRequest request, Buffer data) {
+                                                            MutateRequest request, Buffer data,
+                                                            const OpenSet::Reference* source) {
   // A pin changes no file, so a read-only client may hold one.
   const bool is_pin = std::holds_alternative<operation::PinTree>(request.operation) ||
                       std::holds_alternative<operation::RenewPins>(request.operation);
@@ -159,6 +160,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
     owner = QFS_CO_TRY(co_await confirm_session());
     QFS_CO_TRY(file != nullptr ? LockManager::check_fence(*file)
                                : locks.check_fence(request.operation));
+    if (source != nullptr) QFS_CO_TRY(LockManager::check_fence(*source));
     auto* create = std::get_if<operation::Create>(&request.operation);
     // With a ChangeHandler each mutation waits for the view, which then has all that a lease would.
     if (create != nullptr && S_ISDIR(create->mode) && leases && !view.has_change_handler()) {

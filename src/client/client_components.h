@@ -28,9 +28,10 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   Task<bool> try_to_confirm_session();
 
   // Runs a mutation in the current session, unless it was fenced. `file` is null unless the
-  // mutation goes through a handle.
+  // mutation goes through a handle, and `source` unless it reads through a second one.
   Task<Result<MutationResult>> run_mutation(const OpenSet::Reference* file, MutateRequest request,
-                                            Buffer data);
+                                            Buffer data,
+                                            const OpenSet::Reference* source = nullptr);
 
   LeaseManager* get_leases(Txid view_txid) override;
 

@@ -111,6 +111,20 @@ Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation ope
                                                std::move(data));
 }
 
+Task<Result<MutationResult>> Client::write_back(FileHandle& file, operation::Write write,
+                                                Buffer data) {
+  return components_->run_mutation(nullptr, {.caller = file.caller_, .operation = std::move(write)},
+                                   std::move(data));
+}
+
+Task<Result<MutationResult>> Client::clone_range(FileHandle& source, FileHandle& destination,
+                                                 operation::CloneRange clone) {
+  if (!destination.reference_) co_return ErrorCode::read_only;
+  co_return co_await components_->run_mutation(
+      &*destination.reference_, {.caller = destination.caller_, .operation = std::move(clone)}, {},
+      source.reference_ ? &*source.reference_ : nullptr);
+}
+
 Task<Status> Client::write_file(FileHandle& file, uint64_t offset, Buffer data) {
   if (offset > kMaxFileSize - data.size()) co_return ErrorCode::file_too_large;
   uint64_t started_size = 0;

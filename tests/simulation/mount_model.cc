@@ -57,6 +57,7 @@ Task<> MountModel::answer_request(Upcall upcall, Handler<T> handler, Future<Resu
 MountModel::Descriptor MountModel::add_file(uint64_t node_id,
                                             std::unique_ptr<client::FileHandle> handle) {
   files_[++last_handle_].handle = std::move(handle);
+  files_[last_handle_].synced_failure_number = cache_.get_write_back_failure_count();
   return {node_id, last_handle_};
 }
 
@@ -353,7 +354,7 @@ Task<Status> MountModel::sync_mapping(Descriptor file) {
   co_return co_await send_request<void>(file.node_id, 0, [&](Upcall&) -> Task<Status> {
     cache_.record_lock_holder(file.node_id);
     co_await cache_.flush_writes(InodeId{file.node_id});
-    QFS_CO_TRY(cache_.take_write_status(file.node_id));
+    QFS_CO_TRY(co_await cache_.take_write_status(file.node_id, files_.at(file.handle)));
     co_return co_await client_.wait_for_view();
   });
 }

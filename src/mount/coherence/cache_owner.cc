@@ -171,8 +171,10 @@ void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t acces
   close_unused_node(node_id);
 }
 
-bool CacheOwner::keep_pages(uint64_t node_id, bool is_program) {
+bool CacheOwner::keep_pages(uint64_t node_id, uint32_t access_mask, bool is_program) {
   const auto inode = find_inode(node_id);
+  // A drop also removes the pages that a read into a mapping has pinned, and so loses its data.
+  if (inode->has_other_mapper(access_mask)) return true;
   const bool keeps_pages = is_program && inode->has_current_pages();
   keeps_pages ? inode->record_keeping_open() : inode->record_dropping_open();
   return keeps_pages;

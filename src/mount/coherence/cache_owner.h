@@ -63,8 +63,8 @@ class CacheOwner final : public client::ExternalCache {
   bool has_late_copies(uint64_t node_id) const { return context_.late_copies.has_node(node_id); }
 
   // Call it just before the reply to an OPEN. Returns true if the kernel may keep the pages, which
-  // only the handle of a program or library does.
-  bool keep_pages(uint64_t node_id, bool is_program);
+  // only the handle of a program or library does, or one of a file that may already be mapped.
+  bool keep_pages(uint64_t node_id, uint32_t access_mask, bool is_program);
 
   // Call it for a request that has opened the file with O_APPEND.
   void record_appender(const Upcall& upcall);
@@ -104,13 +104,36 @@ class CacheOwner final : public client::ExternalCache {
   Task<Status> write_file(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data,
                           bool appends, bool may_buffer);
 
+  // False if `offset` is below each size from which the kernel can have begun an append.
+  bool may_be_append(uint64_t node_id, uint64_t offset) const {
+    return find_inode(node_id)->may_be_append(offset);
+  }
+
   // True if a truncation to `size` may be the kernel's own after a failed write, which would remove
   // other hosts' data. It must then change nothing.
   bool may_be_rollback(uint64_t node_id, uint64_t size) const;
 
-  // Answers the write-back of mapped pages. A failure is reported by take_write_status.
+  // Answers the write-back of mapped pages. Its failures are numbered from 1, across all files.
   Task<> write_pages(uint64_t node_id, client::FileHandle& file, uint64_t offset, Buffer data);
-  Status take_write_status(uint64_t node_id);
+  uint64_t get_write_back_failure_count() const { return write_back_failure_count_; }
+
+  // Fails if a write-back of `node_id` has failed after the failure with `failure_number`.
+  Status check_write_backs(uint64_t node_id, uint64_t failure_number) const;
+
+  // The same for an fsync of `file`, which reports each failure until its pages have been dropped.
+  // So stores that are repeated afterwards differ from their pages again.
+  Task<Status> take_write_status(uint64_t node_id, OpenFile& file);
+
+  // True if a shared mapping of `file` may have stores that the kernel has not written back.
+  bool may_have_dirty_pages(InodeId file) const;
+
+  // Commits those stores, for a request that holds the lock of `node_id` and sets metadata that a
+  // later write-back would change.
+  Task<Status> commit_dirty_pages(uint64_t node_id, InodeId file);
+
+  // Returns the size for st_blocks, which covers what fallocate has added while the file is open.
+  uint64_t get_allocated_size(const Attributes& file) const;
+  void record_preallocation(uint64_t node_id, ByteRange range);
 
   // A request about `file` must wait for the writes that were answered early. The reads, the
   // writes and change_attributes do so themselves.
@@ -205,6 +228,7 @@ class CacheOwner final : public client::ExternalCache {
   // given the node ID to a new kernel inode.
   absl::flat_hash_map<uint64_t, absl::btree_set<pid_t>> old_nodes_;
   Semaphore truncation_mutex_{1};
+  uint64_t write_back_failure_count_ = 0;
   bool is_ready_ = false;
   TaskScope tasks_;
 };

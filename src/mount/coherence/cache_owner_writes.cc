@@ -55,6 +55,10 @@ Task<Status> CacheOwner::wait_for_view(Upcall& upcall) {
 }
 
 Task<Status> CacheOwner::finish_buffered_write(MutationResult result) {
+  // A LOOKUP does not wait for the buffer, so one in progress may have read the size without it.
+  for (const auto& inode : list_inodes(get_result_version(result).attributes.inode)) {
+    if (!inode->is_readable()) discard_replies(inode->get_node_id());
+  }
   co_await update_inodes(record_change(0, result, {}, true));
   Upcall upcall;
   co_return co_await wait_for_view(upcall);
@@ -91,6 +95,7 @@ Task<Status> CacheOwner::run_write(Upcall& upcall, OpenFile& file, uint64_t offs
   const auto inode = find_inode(upcall.node_id);
   context_.replies.record_request(upcall.thread_id);
   inode->record_lock_holder(/*is_exclusive=*/appends);
+  inode->record_write_end(offset + data.size());
   if (inode->take_inflated_offset(offset, appends)) {
     QFS_CO_TRY(co_await refuse_inflated_offset(upcall, file.handle->get_inode()));
   }
@@ -150,6 +155,7 @@ Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& resu
 Task<Status> CacheOwner::finish_allocation(Upcall& upcall, const MutationResult& result,
                                            ByteRange punched_range, uint64_t end_offset) {
   const auto inode = find_inode(upcall.node_id);
+  if (!punched_range.is_empty()) inode->set_preallocated_range({});
   if (inode->is_mappable() && inode->may_have_smaller_size(end_offset)) {
     co_await inode->wait_for_fetches(end_offset);
     co_await update_inodes(record_change(upcall.node_id, result, punched_range, true));
@@ -221,6 +227,7 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
   QFS_CO_TRY(co_await wait_for_view(upcall));
   if (!S_ISREG(attributes.mode)) co_return attributes;
   if (const auto inode = find_inode(upcall.node_id)) {
+    if (truncates) inode->set_preallocated_range({});
     inode->record_version(get_result_version(result));  // It may have been opened since.
     attributes.size = QFS_CO_TRY(co_await inode->prepare_attribute_reply());
   }
@@ -283,10 +290,14 @@ Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint6
   const auto inode = find_inode(node_id);
   if (inode->get_page_writer() == nullptr) {
     inode->set_page_writer(std::make_unique<PageWriter>(
-        context_.client, write_buffers_, [this, node_id](const MutationResult& result) {
+        context_.client, write_buffers_,
+        [this, node_id](const MutationResult& result) {
           for (const auto& changed : record_change(node_id, result, {}, true)) {
             changed->start_update();
           }
+        },
+        [this, &owner = *inode](ByteRange range, const Error& error) {
+          owner.record_write_back_failure(++write_back_failure_count_, range, error);
         }));
   }
   PageWriter& writer = *inode->get_page_writer();
@@ -298,9 +309,50 @@ Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint6
   co_await writer.wait_before_reply();
 }
 
-Status CacheOwner::take_write_status(uint64_t node_id) {
+Status CacheOwner::check_write_backs(uint64_t node_id, uint64_t failure_number) const {
   const auto inode = find_inode(node_id);
-  return inode && inode->get_page_writer() ? inode->get_page_writer()->take_status() : Status();
+  return inode ? inode->check_write_backs(failure_number) : Status();
+}
+
+Task<Status> CacheOwner::take_write_status(uint64_t node_id, OpenFile& file) {
+  const uint64_t failure_count = write_back_failure_count_;
+  const Status status = check_write_backs(node_id, file.synced_failure_number);
+  if (status) co_return {};
+  const auto inode = find_inode(node_id);
+  if (co_await inode->update_under_lock()) file.synced_failure_number = failure_count;
+  co_return status;
+}
+
+bool CacheOwner::may_have_dirty_pages(InodeId file) const {
+  return std::ranges::any_of(list_inodes(file), [this](const auto& inode) {
+    return context_.served_pages.has_pages(inode->get_node_id());
+  });
+}
+
+Task<Status> CacheOwner::commit_dirty_pages(uint64_t node_id, InodeId file) {
+  if (!may_have_dirty_pages(file)) co_return {};
+  record_lock_holder(node_id);
+  for (const auto& inode : list_inodes(file)) {
+    if (!inode->is_mappable()) continue;
+    inode->record_stale_pages(kWholeFile);
+    QFS_CO_TRY(co_await inode->update_under_lock());
+  }
+  co_await flush_writes(file);
+  co_return {};
+}
+
+uint64_t CacheOwner::get_allocated_size(const Attributes& file) const {
+  uint64_t size = file.allocated_size;
+  for (const auto& inode : list_inodes(file.inode)) {
+    const ByteRange range = inode->get_preallocated_range();
+    size = std::max(size, range.end - range.begin);
+  }
+  return size;
+}
+
+void CacheOwner::record_preallocation(uint64_t node_id, ByteRange range) {
+  const auto inode = find_inode(node_id);
+  inode->set_preallocated_range(inode->get_preallocated_range().join_range(range));
 }
 
 bool CacheOwner::has_early_writes(InodeId file) const {

@@ -26,6 +26,10 @@ ClosedFile CachedInode::make_closed_file() const {
   return file;
 }
 
+bool CachedInode::has_other_mapper(uint32_t access_mask) const {
+  return mapper_count_ > (access_mask == (R_OK | W_OK) ? 1U : 0U);
+}
+
 void CachedInode::add_handle(uint32_t access_mask) {
   ++handle_count_;
   if ((access_mask & R_OK) != 0) ++reader_count_;
@@ -72,6 +76,7 @@ void CachedInode::initialize_size(std::optional<uint64_t> only_sent_size) {
   if (!is_current) context_.kernel.raise_size_without_readers(node_id_, version_.attributes.size);
   widen_bounds(version_.attributes.size);
   min_size_ = version_.attributes.size;
+  if (handle_count_ == 0) min_append_offset_ = min_size_;
 }
 
 void CachedInode::record_invalidation(const client::FileVersion& version) {
@@ -149,6 +154,13 @@ Task<> CachedInode::update_kernel() {
   co_await finish_round();
 }
 
+Task<Status> CachedInode::update_under_lock() {
+  start_update();
+  if (is_awaiting_callers()) QFS_CO_TRY(co_await wait_for_callers(context_.get_call_deadline()));
+  co_await finish_round();
+  co_return {};
+}
+
 Task<> CachedInode::finish_round() {
   const uint64_t round_count = started_round_count_ + (needs_update() ? 1 : 0);
   start_update();
@@ -217,6 +229,14 @@ void CachedInode::set_page_writer(std::unique_ptr<PageWriter> writer) {
   page_writer_ = std::move(writer);
   page_writer_->set_base_version(version_);
   update_page_writer();
+}
+
+void CachedInode::record_write_back_failure(uint64_t failure_number, ByteRange range,
+                                            const Error& error) {
+  write_back_status_ = error;
+  write_back_failure_number_ = failure_number;
+  record_stale_pages(range);
+  start_update();
 }
 
 // A truncation waits for the PageWriter, which therefore must not wait for the end of the drop. An

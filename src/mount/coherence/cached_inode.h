@@ -50,6 +50,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool is_readable() const { return reader_count_ > 0; }
   bool has_pages() const { return has_pages_; }
   bool is_mappable() const { return mapper_count_ > 0; }  // With PROT_WRITE and MAP_SHARED.
+  // True if it would be mappable without one of its handles with `access_mask`.
+  bool has_other_mapper(uint32_t access_mask) const;
 
   // `access_mask` has R_OK, W_OK or both, or else X_OK. Only R_OK brings invalidations.
   void add_handle(uint32_t access_mask);
@@ -80,6 +82,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<> update_kernel();
   void start_update();
 
+  // The same for a request that holds the inode's lock. It fails like wait_for_callers.
+  Task<Status> update_under_lock();
+
   // The same for a caller that a truncation may wait for. If there is a fence, it raises that and
   // the size instead of waiting.
   Task<> update_or_fence();
@@ -99,10 +104,28 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   PageWriter* get_page_writer() const { return page_writer_.get(); }
   void set_page_writer(std::unique_ptr<PageWriter> writer);
 
+  // Drops the pages of `range`, which hold stores that the file may lack.
+  void record_write_back_failure(uint64_t failure_number, ByteRange range, const Error& error);
+  Status check_write_backs(uint64_t failure_number) const {
+    return failure_number < write_back_failure_number_ ? write_back_status_ : Status();
+  }
+
+  // The span of the ranges that fallocate has allocated since the last truncation or hole punch.
+  ByteRange get_preallocated_range() const { return preallocated_range_; }
+  void set_preallocated_range(ByteRange range) { preallocated_range_ = range; }
+
   // cached_inode_sizes.cc
 
   // Records an own write, after whose reply the kernel raises its size to `end_offset`.
   void expect_size(uint64_t end_offset);
+
+  // The second is for the arrival of each WRITE from a caller's buffer.
+  bool may_be_append(uint64_t offset) const {
+    return offset >= min_append_offset_ || min_rollback_size_.has_value();
+  }
+  void record_write_end(uint64_t end_offset) {
+    min_append_offset_ = std::max(min_append_offset_, end_offset);
+  }
 
   // True if a kernel size of `size` would show the zeros that pad the last page.
   bool may_expose_padding(uint64_t size) const { return has_pages_ && size > get_target_size(); }
@@ -264,6 +287,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // The bounds of the kernel's size, whichever replies it applies, except `late_replies_`.
   uint64_t min_size_ = 0;
   uint64_t max_size_ = 0;
+  // Unlike `min_size_`, no update raises it, since a write may have taken its offset before.
+  uint64_t min_append_offset_ = 0;
   // Of the sizes that were sent since a refresh began.
   uint64_t min_size_in_refresh_ = 0;
   uint64_t max_size_in_refresh_ = 0;
@@ -282,6 +307,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   ByteRange stale_range_;
   AutoUnlinkList<PageRead> page_reads_;
   std::unique_ptr<PageWriter> page_writer_;
+  Status write_back_status_;  // Of the last failure.
+  uint64_t write_back_failure_number_ = 0;
+  ByteRange preallocated_range_;
   bool has_pages_ = false;
   bool has_had_page_reads_ = false;
   bool has_unapplied_extension_ = false;  // `min_size_` counts an own write ahead of the kernel.

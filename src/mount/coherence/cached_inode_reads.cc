@@ -21,7 +21,8 @@ bool includes_version(const client::FileVersion& version, const client::FileVers
 
 Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, ByteRange range,
                                                   pid_t thread_id) {
-  PageRead read{.range = range};
+  // The kernel shortens a READ that would end at 2^63 by one byte, but locks the whole page.
+  PageRead read{.range = {range.begin, align_up(range.end, context_.kernel.get_page_size())}};
   page_reads_.push_back(read);
   has_had_page_reads_ = true;
   state_changed_.notify_all();

@@ -22,7 +22,7 @@ constexpr size_t kMaxReplyCount = 32;
 void CachedInode::record_late_reply(LateReply reply, bool truncates) {
   if (truncates) {
     // The kernel drops the pages itself, and discards the replies to earlier requests.
-    min_size_ = max_size_ = reply.size;
+    min_size_ = max_size_ = min_append_offset_ = reply.size;
     requested_size_ = 0;
     shown_version_ = version_;
   }

@@ -16,6 +16,7 @@ constexpr Duration kReductionTimeout = 100ms;
 
 void CachedInode::widen_bounds(uint64_t size) {
   min_size_ = std::min(min_size_, size);
+  min_append_offset_ = std::min(min_append_offset_, size);
   min_size_in_refresh_ = std::min(min_size_in_refresh_, size);
   if (min_rollback_size_) min_rollback_size_ = std::min(*min_rollback_size_, size);
   raise_max_size(size);
@@ -56,6 +57,7 @@ Task<> CachedInode::expect_rollback(pid_t thread_id) {
 
 void CachedInode::end_rollback() {
   if (!min_rollback_size_) return;
+  min_append_offset_ = std::min(min_append_offset_, *min_rollback_size_);
   min_size_ = std::min(min_size_, *std::exchange(min_rollback_size_, std::nullopt));
   start_update();
 }
@@ -71,13 +73,14 @@ bool CachedInode::has_exact_size(uint64_t size) {
 }
 
 bool CachedInode::may_set_size(uint64_t size) const {
+  // The kernel's size includes the buffered writes, and its next append begins there.
+  if (context_.write_buffers.has_buffer(version_.attributes.inode)) return false;
   if (!is_readable()) return true;
   // The kernel would raise its size before the zeros that pad the last page are dropped.
   const bool exposes_padding =
       (may_have_smaller_size(size) || has_unapplied_extension_) && (has_pages_ || is_dropping_);
   return size == version_.attributes.size && size == std::max(get_target_size(), requested_size_) &&
-         !exposes_padding && !is_truncating_ &&
-         !context_.write_buffers.has_buffer(version_.attributes.inode);
+         !exposes_padding && !is_truncating_;
 }
 
 uint64_t CachedInode::record_size_reply(uint64_t size, SentReply progress, bool returns_entry) {

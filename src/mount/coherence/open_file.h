@@ -15,7 +15,12 @@ struct OpenFile {
   std::set<std::pair<LockFamily, uint64_t>> lock_owners;
   // The kernel sends the pieces of a large asynchronous write concurrently.
   Semaphore append_mutex{1};
+  Semaphore write_flags_mutex{1};
   Status write_status;  // Once a buffered write has failed, so does each write, fsync and close.
+  // The last failed write-back that preceded the open, or that an fsync or an unlock has reported.
+  // See CacheOwner::get_write_back_failure_count.
+  uint64_t synced_failure_number = 0;
+  uint64_t unlocked_failure_number = 0;
 };
 
 }  // namespace quorumfs::mount

@@ -86,7 +86,7 @@ Task<> PageWriter::commit_batches() {
     for (batch_ = std::exchange(blocks_, {}); !batch_.empty(); batch_.erase(batch_.begin())) {
       Block& block = batch_.begin()->second;
       const Status status = co_await commit_block(block);
-      if (status_) status_ = status;
+      if (!status) on_failure_({block.offset, block.offset + block.data.size()}, status.error());
       if (is_newer(block.version, base_version_)) committed_blocks_.push_back(std::move(block));
     }
     ++finished_batch_count_;
@@ -133,7 +133,7 @@ Task<Status> PageWriter::commit_run(Block& block, ByteRange run, Txid unchanged_
   Buffer bytes =
       Buffer::copy_from(std::string_view(block.data).substr(run.begin, run.end - run.begin));
   const MutationResult result =
-      QFS_CO_TRY(co_await client_.mutate_file(*block.file, write, std::move(bytes)));
+      QFS_CO_TRY(co_await client_.write_back(*block.file, write, std::move(bytes)));
   const client::FileVersion version{result.txid, result.attributes.value_or(Attributes())};
   if (is_newer(version, block.version)) block.version = version;
   on_commit_(result);

@@ -23,6 +23,7 @@ inline bool is_newer(const client::FileVersion& version, const client::FileVersi
 class PageWriter {
  public:
   using ResultHandler = absl::AnyInvocable<void(const MutationResult&)>;
+  using FailureHandler = absl::AnyInvocable<void(ByteRange, const Error&)>;
 
   enum class Mode : uint8_t {
     commit,
@@ -34,8 +35,13 @@ class PageWriter {
     collect,
   };
 
-  PageWriter(client::Client& client, WriteBuffers& write_buffers, ResultHandler on_commit)
-      : client_(client), write_buffers_(write_buffers), on_commit_(std::move(on_commit)) {}
+  // `on_failure` receives each range whose stores may be lost.
+  PageWriter(client::Client& client, WriteBuffers& write_buffers, ResultHandler on_commit,
+             FailureHandler on_failure)
+      : client_(client),
+        write_buffers_(write_buffers),
+        on_commit_(std::move(on_commit)),
+        on_failure_(std::move(on_failure)) {}
 
   // Queues a change, which replaces any earlier one of its bytes. `file` must stay open until a
   // later wait_for_commits returns.
@@ -54,9 +60,6 @@ class PageWriter {
   Task<> wait_before_reply();
 
   bool is_idle() const { return !is_running_; }
-
-  // Returns the first failure since the last call.
-  Status take_status() { return std::exchange(status_, {}); }
 
  private:
   // The changes within kMaxChunkSize aligned bytes.
@@ -80,6 +83,7 @@ class PageWriter {
   client::Client& client_;
   WriteBuffers& write_buffers_;
   ResultHandler on_commit_;
+  FailureHandler on_failure_;
   std::map<uint64_t, Block, std::greater<>> blocks_;  // The next batch, by block index.
   std::map<uint64_t, Block, std::greater<>> batch_;
   std::vector<Block> committed_blocks_;  // Those that are newer than `base_version_`.
@@ -88,7 +92,6 @@ class PageWriter {
   uint64_t started_batch_count_ = 0;
   uint64_t finished_batch_count_ = 0;
   bool is_running_ = false;
-  Status status_;
   Notifier state_changed_;
   TaskScope tasks_;
 };

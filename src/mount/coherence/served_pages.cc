@@ -2,6 +2,11 @@
 
 namespace quorumfs::mount {
 
+bool ServedPages::has_pages(uint64_t node_id) const {
+  const auto page = pages_.lower_bound({node_id, 0});
+  return page != pages_.end() && page->first.first == node_id;
+}
+
 void ServedPages::record_read(uint64_t node_id, ByteRange range, std::string_view bytes) {
   for (uint64_t offset = range.begin; offset < range.end; offset += page_size_) {
     store_page({node_id, offset}, bytes.substr(0, page_size_));

@@ -31,6 +31,8 @@ class ServedPages {
   // Includes the index. A page of zeros costs only its entry there.
   size_t get_memory_size() const { return memory_size_; }
 
+  bool has_pages(uint64_t node_id) const;
+
   // Records the reply to a READ of whole pages. The kernel pads `bytes` with zeros.
   void record_read(uint64_t node_id, ByteRange range, std::string_view bytes);
 

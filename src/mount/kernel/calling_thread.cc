@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <csignal>
 #include <fstream>
@@ -17,7 +18,8 @@ namespace {
 constexpr int kMaxSystemCallReadCount = 1000;
 constexpr int kYieldCount = 3;
 constexpr int kQuickReadCount = 12;
-constexpr int kOpenForExecution = 0x20;  // The kernel's __FMODE_EXEC.
+constexpr int kOpenForExecution = 0x20;   // The kernel's __FMODE_EXEC.
+constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, from Linux 6.9 on.
 
 constexpr int kInterruptingSignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGABRT, SIGKILL,
                                         SIGUSR1, SIGUSR2, SIGALRM, SIGTERM};
@@ -83,8 +85,11 @@ using SystemCall = std::vector<uint64_t>;
 constexpr size_t kStackPointerIndex = 7;
 constexpr size_t kProgramCounterIndex = 8;
 
-Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
+// If the request `may_be_asynchronous`, a thread that keeps using the CPU does not wait for it.
+Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id,
+                                  bool may_be_asynchronous = false) {
   thread_local ProcFileCache files("syscall");
+  std::optional<uint64_t> initial_ticks;
   for (int read_count = 0; read_count < kMaxSystemCallReadCount; ++read_count) {
     const Buffer text = files.read_file(thread_id);
     SystemCall call = parse_numbers(text.view(), 10);
@@ -95,9 +100,15 @@ Task<SystemCall> read_system_call(Runtime& runtime, pid_t thread_id) {
     // The thread was preempted before it began to wait, often by the daemon itself.
     if (read_count < kYieldCount) {
       sched_yield();
-    } else {
-      co_await runtime.sleep_for(read_count < kQuickReadCount ? 20us : 1000us);
+      continue;
     }
+    if (may_be_asynchronous && read_count >= kQuickReadCount) {
+      const ThreadState state = read_thread_state(thread_id).value_or(ThreadState());
+      const uint64_t ticks = state.user_ticks + state.system_ticks;
+      if (!initial_ticks) initial_ticks = ticks;
+      if (ticks > *initial_ticks + 2) break;  // Each of the two counters is rounded.
+    }
+    co_await runtime.sleep_for(read_count < kQuickReadCount ? 20us : 1000us);
   }
   co_return {};
 }
@@ -268,6 +279,20 @@ Task<bool> is_in_dynamic_linker(Runtime& runtime, pid_t thread_id) {
     }
     return false;
   });
+}
+
+Task<std::optional<bool>> find_append_override(Runtime& runtime, FileUser user) {
+  const SystemCall call =
+      co_await read_system_call(runtime, user.thread_id, /*may_be_asynchronous=*/true);
+  if (call.empty() || call[0] != SYS_pwritev2 || (call[6] & (RWF_APPEND | kNoAppendFlag)) == 0) {
+    co_return std::nullopt;
+  }
+  // The request may be of an earlier, asynchronous write of another file.
+  const Buffer descriptor_info = read_proc_file(
+      open_proc_file(user.thread_id, fmt::format("fdinfo/{}", static_cast<int>(call[1]))));
+  const std::vector<uint64_t> inode_numbers = parse_status_field(descriptor_info, "\nino:", 10);
+  if (!inode_numbers.empty() && inode_numbers.front() != user.inode_number) co_return std::nullopt;
+  co_return (call[6] & RWF_APPEND) != 0;
 }
 
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id) {

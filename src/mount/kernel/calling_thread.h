@@ -73,6 +73,10 @@ Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id);
 // Returns true if the thread is blocked in a system call that glibc's dynamic linker has made.
 Task<bool> is_in_dynamic_linker(Runtime& runtime, pid_t thread_id);
 
+// Returns true for RWF_APPEND and false for RWF_NOAPPEND, if `user` is blocked in a pwritev2 of its
+// file with one of them.
+Task<std::optional<bool>> find_append_override(Runtime& runtime, FileUser user);
+
 // Returns true if the thread is blocked in removexattr or one of its variants.
 Task<bool> is_removing_xattr(Runtime& runtime, pid_t thread_id);
 

@@ -79,6 +79,12 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                                            fuse_file_info info) {
   operation::SetAttributes update = make_update(request.node, values, field_mask);
   update.is_open = update.size && info.fh != 0;
+  // A write sets the modification time and clears set-ID bits. A truncation blocks write-back.
+  const bool sets_id_bit = (update.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
+  if (request.node.is_live() && !update.size && (update.modify_time || sets_id_bit)) {
+    QFS_CO_TRY(co_await request.mount.cache.commit_dirty_pages(request.upcall.node_id,
+                                                               request.node.inode));
+  }
   client::Client& client = request.mount.client;
   auto mutation = !update.is_open ? request.run_mutation(update)
                   : request.mount.cache.may_be_rollback(request.upcall.node_id, *update.size)

@@ -1,9 +1,21 @@
+#include "mount/kernel/calling_thread.h"
 #include "mount/operations/operations.h"
 
 namespace quorumfs::mount {
 namespace {
 
 constexpr uint64_t kMaxCloneSize = kGiB;  // The reply's byte count has 32 bits.
+
+// A WRITE has only the flags of its descriptor, which those of pwritev2 override.
+Task<bool> is_append(Request& request, OpenFile& file, uint64_t offset, int open_flags) {
+  const bool has_append_flag = (open_flags & O_APPEND) != 0;
+  const bool needs_call_flags =
+      has_append_flag || request.mount.cache.may_be_append(request.upcall.node_id, offset);
+  if (!needs_call_flags) co_return false;
+  const Semaphore::Permit permit = co_await file.write_flags_mutex.acquire();
+  const FileUser user{request.context.pid, request.node.get_inode_number()};
+  co_return (co_await find_append_override(request.mount.runtime, user)).value_or(has_append_flag);
+}
 
 }  // namespace
 
@@ -30,15 +42,17 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
     co_return fuse_write_out{size};
   }
   const bool may_buffer = request.mount.buffers_writes && (info.flags & (O_DSYNC | O_DIRECT)) == 0;
-  QFS_CO_TRY(co_await cache.write_file(request.upcall, file, offset, std::move(bytes),
-                                       /*appends=*/(info.flags & O_APPEND) != 0, may_buffer));
+  const bool appends = co_await is_append(request, file, offset, info.flags);
+  QFS_CO_TRY(co_await cache.write_file(request.upcall, file, offset, std::move(bytes), appends,
+                                       may_buffer));
   co_return fuse_write_out{size};
 }
 
 // Like every request but a write, it runs after the writes that were answered early.
 Task<Status> sync_file(Request& request, int /*syncs_only_data*/, fuse_file_info info) {
-  QFS_CO_TRY(request.mount.cache.take_write_status(request.upcall.node_id));
-  co_return request.mount.files.get_object(info.fh).write_status;
+  OpenFile& file = request.mount.files.get_object(info.fh);
+  QFS_CO_TRY(co_await request.mount.cache.take_write_status(request.upcall.node_id, file));
+  co_return file.write_status;
 }
 
 Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_t size,
@@ -54,6 +68,9 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
                                      .is_open = true};
   const MutationResult result = QFS_CO_TRY(
       co_await request.mount.client.mutate_file(request.get_file_handle(info), allocate));
+  if (!allocate.punches_hole) {
+    request.mount.cache.record_preallocation(request.upcall.node_id, {offset, offset + size});
+  }
   co_return co_await request.mount.cache.finish_allocation(
       request.upcall, result,
       allocate.punches_hole ? ByteRange{offset, offset + size} : ByteRange(),
@@ -61,7 +78,7 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
 }
 
 Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offset,
-                                         fuse_file_info /*source_info*/, fuse_ino_t destination_id,
+                                         fuse_file_info source_info, fuse_ino_t destination_id,
                                          uint64_t destination_offset,
                                          fuse_file_info destination_info, size_t size, int flags) {
   if (flags != 0) co_return ErrorCode::invalid_argument;
@@ -83,7 +100,8 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
                                     .destination_offset = destination_offset,
                                     .size = std::min(size, kMaxCloneSize),
                                     .is_open = true};
-  const auto result = QFS_CO_TRY(co_await request.mount.client.mutate_file(destination, clone));
+  const auto result = QFS_CO_TRY(co_await request.mount.client.clone_range(
+      request.get_file_handle(source_info), destination, clone));
   // The caller's next call must not end at a size from before the bytes that this one has copied.
   if (request.node.is_live()) {
     std::ignore = co_await cache.get_attributes(source, request.node.inode, /*seeks_end=*/false);
@@ -96,6 +114,13 @@ Task<Result<fuse_write_out>> clone_range(Request& request, uint64_t source_offse
 
 Task<Result<fuse_lseek_out>> seek_extent(Request& request, uint64_t offset, int whence,
                                          fuse_file_info /*info*/) {
+  // Any hole may have an unsaved store, and it is always right to report a hole as data.
+  if (request.node.is_live() && request.mount.cache.may_have_dirty_pages(request.node.inode)) {
+    const uint64_t size =
+        QFS_CO_TRY(co_await request.mount.client.get_attributes({}, request.node.inode)).size;
+    if (offset >= size) co_return ErrorCode::no_such_offset;
+    co_return fuse_lseek_out{whence == SEEK_HOLE ? size : offset};
+  }
   const uint64_t found_offset = QFS_CO_TRY(co_await request.run_unrestricted_query(
       query::SeekExtent{request.node.get_location(), offset, whence == SEEK_HOLE}));
   co_return fuse_lseek_out{found_offset};

@@ -38,7 +38,10 @@ Task<Result<std::unique_ptr<client::FileHandle>>> open_handle(const Request& req
 
 fuse_open_out register_file(MountState& mount, const Node& node,
                             std::unique_ptr<client::FileHandle> handle, uint32_t access_mask) {
-  return {.fh = mount.files.add_object(std::make_unique<OpenFile>(std::move(handle), access_mask)),
+  auto file = std::make_unique<OpenFile>(std::move(handle), access_mask);
+  file->synced_failure_number = file->unlocked_failure_number =
+      mount.cache.get_write_back_failure_count();
+  return {.fh = mount.files.add_object(std::move(file)),
           .open_flags = CacheOwner::keeps_contents(node) ? kSnapshotOpenFlags : kLiveOpenFlags};
 }
 
@@ -67,8 +70,9 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
       (access_mask == R_OK && mount.cache.has_current_pages(request.upcall.node_id) &&
        co_await is_in_dynamic_linker(mount.runtime, request.context.pid));
   mount.files.get_object(reply.fh).is_program = is_program;
-  const bool keeps_pages = mount.cache.keep_pages(request.upcall.node_id, is_program);
-  if (is_program) reply.open_flags = keeps_pages ? FOPEN_KEEP_CACHE : 0;
+  const bool keeps_pages = mount.cache.keep_pages(request.upcall.node_id, access_mask, is_program);
+  if (is_program) reply.open_flags = 0;
+  if (keeps_pages) reply.open_flags |= FOPEN_KEEP_CACHE;
   std::move(undo_open).Cancel();
   co_return reply;
 }
@@ -80,7 +84,11 @@ Task<Status> flush_file(Request& request, fuse_file_info info) {
   file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
   QFS_CO_TRY(co_await request.mount.client.release_locks(*file.handle, LockFamily::fcntl,
                                                          info.lock_owner));
-  QFS_CO_TRY(request.mount.cache.take_write_status(request.upcall.node_id));
+  // The failure stays for the next fsync, since this may be a child that closes its copy.
+  if ((file.access_mask & W_OK) != 0) {
+    QFS_CO_TRY(
+        request.mount.cache.check_write_backs(request.upcall.node_id, file.synced_failure_number));
+  }
   co_return file.write_status;
 }
 

@@ -41,7 +41,13 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
   if (status && has_mappings && lock.type != LockType::unlocked) {
     co_await cache.synchronize_mappings(request.node.inode);
   }
-  co_return status;
+  if (!status || lock.type != LockType::unlocked || (file.access_mask & W_OK) == 0)
+    co_return status;
+  // The lock is released, but the next holder may not see the stores under it.
+  const uint64_t failure_number =
+      std::exchange(file.unlocked_failure_number, cache.get_write_back_failure_count());
+  co_return cache.check_write_backs(request.upcall.node_id,
+                                    std::max(failure_number, file.synced_failure_number));
 }
 
 }  // namespace

@@ -24,10 +24,13 @@ void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
   nanoseconds = parts.tv_nsec;
 }
 
-fuse_attr convert_attributes(const Node& node, const Attributes& attributes) {
+fuse_attr convert_attributes(const CacheOwner& cache, const Node& node,
+                             const Attributes& attributes) {
+  const uint64_t allocated_size =
+      node.is_live() ? cache.get_allocated_size(attributes) : attributes.allocated_size;
   fuse_attr result{.ino = node.get_inode_number(),
                    .size = attributes.size,
-                   .blocks = align_up(attributes.allocated_size, kStatBlockSize) / kStatBlockSize,
+                   .blocks = align_up(allocated_size, kStatBlockSize) / kStatBlockSize,
                    .mode = attributes.mode,
                    .nlink = attributes.link_count,
                    .uid = attributes.uid,
@@ -52,7 +55,7 @@ Node make_node(const Node& relative, const Attributes& attributes) {
 fuse_attr_out make_attribute_reply(Request& request, const Attributes& attributes) {
   if (MetadataGrants* grants = request.find_grants()) grants->record_attributes(attributes);
   return {.attr_valid = CacheOwner::get_attribute_seconds(request.node),
-          .attr = convert_attributes(request.node, attributes)};
+          .attr = convert_attributes(request.mount.cache, request.node, attributes)};
 }
 
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes,
@@ -84,7 +87,7 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
           .generation = is_live_file ? cache.get_generation() : 0,
           .entry_valid = CacheOwner::get_entry_seconds(request.node),
           .attr_valid = CacheOwner::get_attribute_seconds(child),
-          .attr = convert_attributes(child, sent)};
+          .attr = convert_attributes(cache, child, sent)};
 }
 
 void apply_grant(MetadataGrants::Grant grant, fuse_entry_out& reply) {

@@ -135,6 +135,10 @@ Task<Status> set_xattr(Request& request, const char* name, const char* value, si
   } else if (flags != 0) {
     co_return ErrorCode::invalid_argument;
   }
+  if (request.node.is_live() && name == kCapabilityName) {  // A write removes it.
+    QFS_CO_TRY(co_await request.mount.cache.commit_dirty_pages(request.upcall.node_id,
+                                                               request.node.inode));
+  }
   QFS_CO_TRY(co_await request.run_mutation(std::move(update)));
   co_return {};
 }

@@ -13,11 +13,8 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.37")
 
 PAGE_SIZE = 4096
 

@@ -20,12 +20,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import find_serving_daemon, pause_processes, try_call, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import PAGE_SIZE, mount_strict, start_cluster
-
-pytestmark = mark_known_bug("1.23")
 
 
 def store_and_sync(mapping: mmap.mmap) -> str:

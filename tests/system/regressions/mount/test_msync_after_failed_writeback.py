@@ -16,11 +16,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case, send_signal
-
-pytestmark = mark_known_bug("1.9")
 
 OLD, NEW = b"old contents", b"NEW-CONTENTS"
 

@@ -13,12 +13,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, run_command, try_call, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import PAGE_SIZE, mount_strict, start_cluster
-
-pytestmark = mark_known_bug("1.10")
 
 RECORD = b"new!" + os.urandom(
     16 * PAGE_SIZE - 4

@@ -12,12 +12,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import create_mounts
-
-pytestmark = mark_known_bug("1.27")
 
 RWF_NOAPPEND = 0x20
 OLD_HEADER, NEW_HEADER, RECORD = b"count=0;", b"count=1;", b"record"

@@ -15,12 +15,9 @@ from typing import Iterator
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, try_call, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import PAGE_SIZE, mount_strict, start_cluster, stop_majority
-
-pytestmark = mark_known_bug("1.9")
 
 RECORD = b"new!" + os.urandom(
     16 * PAGE_SIZE - 4

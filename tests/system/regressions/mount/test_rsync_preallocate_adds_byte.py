@@ -10,11 +10,8 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, create_views, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.9")
 
 
 def copy_with_preallocation(context: Context) -> str:

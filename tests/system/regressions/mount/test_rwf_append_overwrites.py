@@ -15,11 +15,8 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.21")
 
 RECORD_COUNT = 300
 

@@ -12,12 +12,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug("2.25")
 
 STORE_OFFSET = 500000
 

@@ -15,12 +15,9 @@ from typing import Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import create_mounts
-
-pytestmark = mark_known_bug("1.26")
 
 CONTENTS = b"contents" * 1024
 MODIFICATION_TIME = 1_600_000_000

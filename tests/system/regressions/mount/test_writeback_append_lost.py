@@ -13,11 +13,8 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug("1.22")
 
 RECORD_SIZE = 10
 RECORDS = [b"record %02d\n" % index for index in range(20)]
