@@ -63,8 +63,8 @@ class SegmentFiles {
   Task<Result<Buffer>> read_range(ChunkId begin, size_t size, ReadPath path);
 
   // Creates the file if necessary. `begin` and `data` have the segment's alignment. Waits while the
-  // disk is full.
-  Task<> write_range(ChunkId begin, BufferChain data);
+  // disk is full. `may_use_reserve` is for a write that a checkpoint waits for.
+  Task<> write_range(ChunkId begin, BufferChain data, bool may_use_reserve = false);
 
   // The same for a chunk that no transaction refers to yet, but fails with no_space and never
   // waits.
@@ -93,7 +93,7 @@ class SegmentFiles {
   // Concurrent writes to the segment are discarded or create it again.
   Task<Status> remove_segment(SegmentId id);
 
-  // Writes to aligned segments leave `sizes` of the disk free, so that checkpoints, and with
+  // Writes leave `sizes` of the disk free, so that checkpoints, and with
   // them the release of deleted data, still work on a full disk.
   void set_reserved_sizes(ReservedSizes sizes);
 

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kInitialUpdateInterval = 20ms;
 constexpr Duration kRequestTimeout = 500ms;
+// A master that restarts must not let the full disks of a minority make the volume full.
+constexpr Duration kAbsenceTimeout = 30s;
 
 // Left for the files that a node replaces, and for the segments of writes in progress.
 constexpr uint64_t kReservedInodeCount = 32;
@@ -26,7 +28,16 @@ uint64_t get_writable_bytes(const DiskSpace& space) {
 fs::SetCapacity select_majority_limits(std::vector<fs::SetCapacity> limits, size_t majority_size) {
   std::ranges::sort(limits, std::greater(), &fs::SetCapacity::capacity_bytes);
   const size_t free_count = std::ranges::count(limits, false, &fs::SetCapacity::is_reserve_in_use);
-  return {limits[majority_size - 1].capacity_bytes, free_count < majority_size};
+  const uint64_t capacity = limits[majority_size - 1].capacity_bytes;
+  std::ranges::sort(limits, std::greater(), [](const fs::SetCapacity& limit) {
+ return limit.max_embedded_bytes == 0 ? UINT64_MAX : limit.max_embedded_bytes; });
+  return {capacity, free_count < majority_size, limits[majority_size - 1].max_embedded_bytes};
+}
+
+// Returns whether the limits differ by more than a part of what `new_limit` leaves above `usage`.
+bool is_significant_change(uint64_t old_limit, uint64_t new_limit, uint64_t usage) {
+  const auto [low, high] = std::minmax(old_limit, new_limit);
+  return high - low > (new_limit - std::min(new_limit, usage)) / 100;
 }
 
 }  // namespace
@@ -72,6 +83,25 @@ void CapacityMonitor::record_measurement() {
   measured_limits_ = {
       std::min(configured_capacity_, capacity),
       volume_.semantics_version >= 2 && space.available_bytes < levels.snapshot_level};
+  if (volume_.semantics_version >= 3) {
+    measured_limits_->max_embedded_bytes = volume_.get_embedded_bytes() +
+        std::max(space.available_bytes, levels.snapshot_level + 1) - levels.snapshot_level;
+  }
+}
+
+// `limits` are those of the masters that answered, which are the only ones that can store data.
+fs::SetCapacity CapacityMonitor::select_limits(std::vector<fs::SetCapacity> limits) {
+  const size_t majority_size = peers_.get_majority_size();
+  const fs::SetCapacity selected = select_majority_limits(limits, majority_size);
+  if (!selected.is_reserve_in_use && selected.capacity_bytes > volume_.get_used_bytes()) {
+    full_time_.reset();
+    return selected;
+  }
+  if (!full_time_) full_time_ = runtime_.get_time();
+  if (runtime_.get_time() - *full_time_ >= kAbsenceTimeout) return selected;
+  limits.resize(std::max(limits.size(), peers_.get_voter_count()),
+                {volume_.capacity_bytes, volume_.is_reserve_in_use, volume_.max_embedded_bytes});
+  return select_majority_limits(std::move(limits), majority_size);
 }
 
 // Fails until the volume has a capacity.
@@ -80,20 +110,16 @@ Task<Status> CapacityMonitor::update_capacity() {
     std::vector<fs::SetCapacity> limits{QFS_CO_TRY(get_local_limits())};
     const auto responses = co_await peers_.call_all(GetCapacityRequest(), kRequestTimeout);
     for (const auto& [name, response] : responses) limits.push_back(response);
-    const size_t majority_size = peers_.get_majority_size();
-    if (limits.size() < majority_size) co_return ErrorCode::no_quorum;
-    // A missing response must not let a minority of full disks decide.
-    limits.resize(std::max(limits.size(), 2 * majority_size - 1),
-                  {volume_.capacity_bytes, volume_.is_reserve_in_use});
-    const fs::SetCapacity update = select_majority_limits(std::move(limits), majority_size);
-
-    const uint64_t capacity = update.capacity_bytes;
-    const uint64_t free_bytes = capacity - std::min(capacity, volume_.get_used_bytes());
-    const auto [low, high] = std::minmax(capacity, volume_.capacity_bytes);
-    if (high - low > free_bytes / 100 || update.is_reserve_in_use != volume_.is_reserve_in_use) {
+    if (limits.size() < peers_.get_majority_size()) co_return ErrorCode::no_quorum;
+    const fs::SetCapacity update = select_limits(std::move(limits));
+    if (is_significant_change(volume_.capacity_bytes, update.capacity_bytes, volume_.get_used_bytes()) ||
+        is_significant_change(volume_.max_embedded_bytes, update.max_embedded_bytes, volume_.get_embedded_bytes()) ||
+        update.is_reserve_in_use != volume_.is_reserve_in_use) {
       QFS_CO_TRY(log_.propose(encode_to_buffer(fs::Command{.body = update})));
     }
-  }
+  } else {
+ full_time_.reset();
+ }
   co_return volume_.capacity_bytes == 0 ? Status(ErrorCode::retry) : Status();
 }
 

@@ -24,6 +24,7 @@ class CapacityMonitor {
   Result<fs::SetCapacity> get_local_limits() const;
   void record_measurement();
   Task<> record_measurements();
+  fs::SetCapacity select_limits(std::vector<fs::SetCapacity> limits);
   Task<Status> update_capacity();
   Task<> update_periodically();
 
@@ -34,6 +35,7 @@ class CapacityMonitor {
   const fs::Volume& volume_;
   const uint64_t configured_capacity_;
   std::optional<fs::SetCapacity> measured_limits_;
+  std::optional<MonotonicTime> full_time_;  // Since when no majority has reported free space.
   TaskScope tasks_;
 };
 

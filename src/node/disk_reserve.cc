@@ -26,6 +26,10 @@ constexpr uint64_t kMinGrowthBytes = 32 * kKiB;
 // With less, something else has filled the disk. No checkpoint can finish, so waiting for one would
 // only stop the node before its memory is full.
 constexpr uint64_t kMinCheckpointBytes = kMiB;
+// Embedded chunks leave this for checkpoints, even if no other master has them.
+constexpr uint64_t kMaxEmbeddedLevel = 16 * kMiB;
+// More than the embedded chunks that a node can apply between two measurements.
+constexpr uint64_t kMaxUnmeasuredBytes = 2 * kGiB;
 
 }  // namespace
 
@@ -47,10 +51,17 @@ DiskReserve::DiskReserve(Runtime& runtime, Disk& disk, btree::Tree& tree,
   tasks_.spawn(measure_periodically());
 }
 
+uint64_t DiskReserve::get_embedded_level() const { return std::min(levels_.margin / 2, kMaxEmbeddedLevel); }
+
 chunk::ReservedSizes DiskReserve::get_chunk_levels() const {
+  const uint64_t embedded_level = get_embedded_level();
+  const uint64_t missing_level = std::max(embedded_level,
+      is_in_use_ ? std::min(levels_.tree_level, levels_.margin) : levels_.tree_level);
+  const bool is_near_level = space_->available_bytes < missing_level + kMaxUnmeasuredBytes;
   return {.for_new_chunks = levels_.snapshot_level,
-          .for_missing_chunks =
-              is_in_use_ ? std::min(levels_.tree_level, levels_.margin) : levels_.tree_level};
+          .for_missing_chunks = missing_level,
+          .for_embedded_chunks = is_near_level && !is_full_ ? embedded_level : 0,
+          .is_exhausted = is_full_ || space_->available_bytes == 0};
 }
 
 bool DiskReserve::admit_transaction() {
@@ -84,6 +95,7 @@ Task<Status> DiskReserve::measure_space() {
   new_page_limit_ = space.available_bytes < kMinCheckpointBytes
                         ? UINT64_MAX
                         : space.available_bytes / kNewPageDivisor;
+  is_full_ = space.available_bytes <= std::min(kMinCheckpointBytes, get_embedded_level() / 2);
   const btree::TreeStatistics tree = tree_.get_statistics();
   space.available_bytes -= std::min(space.available_bytes, tree.dirty_bytes + unwritten_size);
   space_ = space;

@@ -30,7 +30,7 @@ class DiskReserve {
   // left. The available bytes exclude the pages and chunks that are still to be written.
   const std::optional<DiskSpace>& get_space() const { return space_; }
   const ReserveLevels& get_levels() const { return levels_; }
-  // What large chunks must leave free. Once the volume uses its reserve, a node that lacks some may
+  // What chunks must leave free. Once the volume uses its reserve, a node that lacks some may
   // fill its disk as far as its peers have.
   chunk::ReservedSizes get_chunk_levels() const;
   auto wait_for_measurement() { return space_measured_.wait(); }
@@ -43,6 +43,7 @@ class DiskReserve {
 
  private:
   bool has_excess_pages() const { return tree_.get_new_page_bytes() >= new_page_limit_; }
+  uint64_t get_embedded_level() const;
   Task<Status> measure_space();
   Task<> measure_periodically();
 
@@ -54,6 +55,7 @@ class DiskReserve {
   const std::function<void()> on_measurement_;
   std::optional<DiskSpace> space_;
   ReserveLevels levels_;
+  bool is_full_ = false;  // Something else than embedded chunks has filled the disk.
   bool is_in_use_ = false;  // As the volume states it.
   uint64_t new_page_limit_ = UINT64_MAX;
   uint64_t tree_size_limit_ = UINT64_MAX;  // Reaching it starts the next measurement.

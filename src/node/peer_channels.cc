@@ -6,8 +6,7 @@
 
 namespace quorumfs::node {
 
-size_t PeerChannels::get_majority_size() const {
-  return consensus::count_voters(membership_) / 2 + 1;
+size_t PeerChannels::get_voter_count() const { return consensus::count_voters(membership_);
 }
 
 std::vector<std::shared_ptr<RpcChannel>> PeerChannels::list_channels() {

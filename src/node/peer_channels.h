@@ -30,7 +30,8 @@ class PeerChannels {
     co_return responses;
   }
 
-  size_t get_majority_size() const;
+  size_t get_voter_count() const;
+  size_t get_majority_size() const { return get_voter_count() / 2 + 1; }
 
  private:
   template <typename Request>

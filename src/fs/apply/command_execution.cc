@@ -117,6 +117,9 @@ struct CommandRunner {
   OperationResult operator()(const SetCapacity& update) const {
     transaction.get_volume().capacity_bytes = update.capacity_bytes;
     transaction.get_volume().is_reserve_in_use = update.is_reserve_in_use;
+    if (transaction.has_semantics(3)) {
+      transaction.get_volume().max_embedded_bytes = update.max_embedded_bytes;
+    }
     return make_result();
   }
 

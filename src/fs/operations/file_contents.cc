@@ -106,6 +106,7 @@ Result<uint64_t> write_data(Transaction& transaction, Inode& file, uint64_t offs
   const ChunkReference chunk = QFS_TRY(describe_data(transaction, data));
   QFS_TRY(check_file_range(offset, chunk.logical_size));
   QFS_TRY(transaction.get_volume().check_space(chunk.stored_size));
+  if (encoded != nullptr) QFS_TRY(transaction.get_volume().check_embedded_space(chunk.stored_size));
   QFS_TRY(encoded != nullptr ? write_embedded_data(transaction, file, offset, chunk, *encoded)
                              : write_chunk(transaction, file, offset, chunk));
   return chunk.logical_size;

@@ -59,6 +59,8 @@ struct SetCapacity {
   uint64_t capacity_bytes = 0;  // Zero, the initial value, means no limit.
   // The disks have just enough room left for deleting every file. From semantics version 2 on.
   bool is_reserve_in_use = false;
+  // Bounds Volume::get_embedded_bytes, unless it is zero. From semantics version 3 on.
+  uint64_t max_embedded_bytes = 0;
 };
 
 // Does a bounded part of the deferred work, and reclaims orphans up to `orphan_watermark`.

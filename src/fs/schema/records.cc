@@ -1,5 +1,7 @@
 #include "fs/schema/records.h"
 
+#include "fs/schema/chunk_table.h"
+
 #include <unistd.h>
 
 #include <algorithm>
@@ -79,6 +81,15 @@ void decode_record(Decoder& decoder, Inode& inode) {
   decoder.read(inode);
   shift_time(inode.modify_time, to_nanoseconds(inode.change_time));
   shift_time(inode.access_time, to_nanoseconds(inode.modify_time));
+}
+
+uint64_t Volume::get_embedded_bytes() const {
+  return (to_underlying(next_embedded_chunk.segment) - 1) * kEmbeddedSegmentSize + next_embedded_chunk.offset;
+}
+
+Status Volume::check_embedded_space(uint64_t size) const {
+  if (max_embedded_bytes == 0 || get_embedded_bytes() + size <= max_embedded_bytes) return {};
+  return ErrorCode::no_space;
 }
 
 }  // namespace quorumfs::fs

@@ -50,6 +50,7 @@ struct Volume {
   Txid unattributed_change_txid = 0;  // The last change that counts for every directory.
   bool is_reserve_in_use = false;     // See SetCapacity.
   uint64_t subtree_lease_count = 0;   // Void ones included.
+  uint64_t max_embedded_bytes = 0;  // See SetCapacity.
 
   uint64_t get_used_bytes() const {
     return live_chunk_bytes + dead_chunk_bytes + inline_bytes + inode_count * kRecordOverhead;
@@ -59,6 +60,11 @@ struct Volume {
     if (capacity_bytes != 0 && get_used_bytes() + size > capacity_bytes) return ErrorCode::no_space;
     return {};
   }
+
+  // Returns the size of all chunks that were ever embedded. Unlike the usage, it does not fall with
+  // a deletion, whose space the disks release only later.
+  uint64_t get_embedded_bytes() const;
+  Status check_embedded_space(uint64_t size) const;
 
   // For a change that the usage does not count, but that can make the tree take more pages.
   Status check_reserve() const {

@@ -18,6 +18,18 @@ class ChunkReclaimer {
  public:
   using ProposeSeal = std::function<void(SegmentId)>;
 
+  struct ByteRange {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
+  struct Garbage {
+    SegmentId segment{};
+    bool is_whole_segment = false;
+    bool may_compact = false;
+    std::vector<ByteRange> ranges;
+  };
+
   ChunkReclaimer(ChunkEnvironment environment, ChunkTableReader& table, chunk::ChunkStore& store,
                  ProposeSeal propose_seal);
 
@@ -40,6 +52,11 @@ class ChunkReclaimer {
   // Examines all local segments, and delays no other release.
   void request_full_scan();
 
+  Task<Result<Garbage>> find_all_garbage(SegmentId id) { co_return co_await find_garbage(id, {}); }
+
+  // Waits for no checkpoint.
+  Task<Status> release_segment_garbage(const Garbage& garbage);
+
   // Returns the number of freed chunks whose space may not be released yet.
   size_t get_backlog_count() const { return dirty_offset_count_ + round_offset_count_; }
 
@@ -48,18 +65,6 @@ class ChunkReclaimer {
   using DirtyOffsets = absl::btree_set<uint64_t>;
   using DirtySegments = absl::btree_map<SegmentId, DirtyOffsets>;
   using SegmentIds = absl::InlinedVector<SegmentId, 1>;
-
-  struct ByteRange {
-    uint64_t begin = 0;
-    uint64_t end = 0;
-  };
-
-  struct Garbage {
-    SegmentId segment{};
-    bool is_whole_segment = false;
-    bool may_compact = false;
-    std::vector<ByteRange> ranges;
-  };
 
   struct SavedState {
     Txid watermark_txid = 0;
@@ -86,7 +91,6 @@ class ChunkReclaimer {
   Task<Result<Garbage>> find_garbage(SegmentId id, const DirtyOffsets& offsets);
   Task<> wait_until_releasable();
   Task<Status> release_garbage(std::vector<Garbage> garbage);
-  Task<Status> release_segment_garbage(const Garbage& garbage);
 
   Runtime& runtime_;
   Disk& disk_;

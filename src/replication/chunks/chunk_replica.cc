@@ -7,7 +7,9 @@
 #include "replication/chunks/chunk_repairer.h"
 #include "replication/chunks/chunk_replicator.h"
 #include "replication/chunks/chunk_service.h"
+#include "replication/chunks/embedded_admission.h"
 #include "replication/chunks/majority_proof.h"
+#include "replication/chunks/remote_reclaimer.h"
 
 namespace quorumfs::replication {
 namespace {
@@ -39,7 +41,8 @@ class FullChunkReplica final : public MasterChunkReplica {
                  .get_local_state = std::bind_front(&FullChunkReplica::get_local_state, this),
                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         reclaimer_(environment, table_, store_, std::move(propose_seal)),
-        inventory_(environment, table_, store_),
+        remote_reclaimer_(environment, tree, store_, reclaimer_, [this] { return list_sources(); }, options_.is_live),
+inventory_(environment, table_, store_),
         fetcher_(environment, table_, store_, reader_.get_memory_cache(),
                  {.list_sources = [this] { return list_backfill_sources(); },
                   .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
@@ -89,7 +92,8 @@ class FullChunkReplica final : public MasterChunkReplica {
 
   void record_transaction(const btree::ChangeSet& changes,
                           std::span<const fs::EmbeddedChunk> embedded_chunks) override {
-    store_embedded_chunks(embedded_chunks);
+    if (changes.txid == omitted_txid_) embedded_chunks = {};
+store_embedded_chunks(embedded_chunks);
     if (!record_chunk_changes(changes, embedded_chunks) || !record_segment_changes(changes)) {
       // The scans read the malformed record from the tree and report it.
       record_resync();
@@ -103,11 +107,21 @@ class FullChunkReplica final : public MasterChunkReplica {
     if (replicator_) replicator_->close_segment();
   }
 
-  Task<> wait_for_buffer_space() override { return store_.get_buffer().wait_for_space(); }
+  Task<> wait_for_buffer_space() override {
+    const Txid txid = table_.observe_txid() + 1;
+    if (co_await admission_.admit_transaction(txid, majority_proof_ ? &*majority_proof_ : nullptr)) {
+      co_await store_.get_buffer().wait_for_space();
+    } else {
+      omitted_txid_ = txid;
+    }
+  }
+
   Task<> sync_embedded_chunks() override { return store_.sync_buffered_chunks(); }
   void report_checkpoint(Txid txid) override { reclaimer_.report_checkpoint(txid); }
   void set_reserved_sizes(chunk::ReservedSizes sizes) override {
     store_.get_files().set_reserved_sizes(sizes);
+ admission_.set_reserved_sizes(sizes);
+ remote_reclaimer_.set_disk_exhausted(sizes.is_exhausted);
   }
   uint64_t get_unwritten_size() const override {
     return backfiller_.get_queued_size() + store_.get_buffer().get_size();
@@ -194,6 +208,7 @@ class FullChunkReplica final : public MasterChunkReplica {
     std::optional<SegmentId> previous_segment;
     for (const auto& [chunk, encoded] : embedded_chunks) {
       store_.get_buffer().append_chunk(chunk.id, encoded.view());
+ admission_.record_write(encoded.size());
       const SegmentId segment = chunk.id.segment;
       if (std::exchange(previous_segment, segment) != segment) reclaimer_.record_write(segment);
     }
@@ -235,6 +250,9 @@ class FullChunkReplica final : public MasterChunkReplica {
   chunk::ChunkStore store_;
   ChunkReader reader_;
   ChunkReclaimer reclaimer_;
+  RemoteReclaimer remote_reclaimer_;
+  EmbeddedAdmission admission_{environment_, store_};
+  Txid omitted_txid_ = 0;  // The embedded chunks of this transaction are not stored.
   ChunkInventory inventory_;
   ChunkFetcher fetcher_;
   ChunkCopyCounter copy_counter_;
