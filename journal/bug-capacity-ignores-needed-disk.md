@@ -8,5 +8,5 @@
   the volume full at once.
 - **Cost:** The capacity falls while a master with a larger disk is down. During those 30 s, a write that needs an already full
   disk still times out.
-- **Test:** `regressions/disks/test_capacity_ignores_needed_disk.py`, and
+- **Test:** `regressions/core/test_capacity_ignores_needed_disk.py`, and
   `EmbeddedSpaceTest.FullDiskMakesTheVolumeFullOnceAMajorityNeedsIt`.

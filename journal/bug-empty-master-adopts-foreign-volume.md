@@ -7,4 +7,4 @@
   whose committed entry it applies. Until then it ignores the incarnations and disk versions in heartbeats.
 - **Cost:** None. A master with a bootstrap token still yields to the first volume that it hears of, so that it creates no second
   one.
-- **Test:** `regressions/disks/test_empty_master_adopts_foreign_volume.py`.
+- **Test:** `regressions/core/test_empty_master_adopts_foreign_volume.py`.

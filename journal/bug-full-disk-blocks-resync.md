@@ -7,4 +7,4 @@
   segments, and releases that at once.
 - **Cost:** One request for each segment, repeated while the disk stays full. `--offline` cannot read the deleted files from that
   node any more. A peer of release 0.2.0 does not answer.
-- **Test:** `regressions/suspects/test_full_disk_blocks_resync.py`.
+- **Test:** `regressions/core/test_full_disk_blocks_resync.py`.

@@ -7,4 +7,4 @@
   same write sequence, and renames that. The runbook states that emptying a master needs three.
 - **Cost:** A smaller size is refused after a crash if the entries since the checkpoint do not fit. Two voters still do not
   survive the loss of one disk.
-- **Test:** `regressions/quorum/test_log_size_procedure.py`, and `LogStoreTest.InterruptedResizeKeepsTheEntriesAndTheDiskState`.
+- **Test:** `regressions/core/test_log_size_procedure.py`, and `LogStoreTest.InterruptedResizeKeepsTheEntriesAndTheDiskState`.

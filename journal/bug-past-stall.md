@@ -5,4 +5,4 @@
 - **Cause:** The average latency changed only when a log write completed.
 - **Fix:** The average is discarded after 10 s without a write.
 - **Cost:** An idle master's slow disk is not reported.
-- **Test:** `regressions/disks/test_past_stall_keeps_status_degraded.py`.
+- **Test:** `regressions/core/test_past_stall_keeps_status_degraded.py`.

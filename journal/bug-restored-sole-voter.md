@@ -10,4 +10,4 @@
 - **Cost:** After shrinking a cluster to half or less without updating `node.toml`, a reboot needs `node trust-disk`. If
   `node.toml` is restored together with the disk, nothing on that machine knows of the growth, and it serves until the first
   heartbeat reaches it.
-- **Test:** `regressions/quorum/test_restored_sole_voter.py`, and `RestoredSoleVoterTest` for the restored configuration.
+- **Test:** `regressions/core/test_restored_sole_voter.py`, and `RestoredSoleVoterTest` for the restored configuration.

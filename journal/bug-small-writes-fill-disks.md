@@ -10,5 +10,5 @@
   when they fit. Without that proof a master stops applying just before its disk is full. A disk that is already full releases
   space as in bug 3.23.
 - **Cost:** A write just after a deletion may get `ENOSPC` until the space has returned. The bound needs `upgrade finalize`.
-- **Test:** `EmbeddedSpaceTest` in the simulator, `regressions/disks/test_rewrite_after_deletion_fills_disks.py` and
+- **Test:** `EmbeddedSpaceTest` in the simulator, `regressions/core/test_rewrite_after_deletion_fills_disks.py` and
   `test_smaller_disk_never_frees_space.py`.

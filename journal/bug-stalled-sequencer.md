@@ -6,4 +6,4 @@
   backlog, but not the progress of apply.
 - **Fix:** A master is unhealthy once a committed entry has waited 1 s without any entry being applied, so it hands over.
 - **Cost:** A single transaction that takes over 1 s causes a takeover.
-- **Test:** `regressions/quorum/test_stalled_sequencer_keeps_leases.py`.
+- **Test:** `regressions/core/test_stalled_sequencer_keeps_leases.py`.

@@ -158,8 +158,10 @@ Task<Result<Buffer>> SegmentFiles::read_file(const OpenFile& opened, ChunkId beg
 
 Task<> SegmentFiles::write_range(ChunkId begin, BufferChain data, bool may_use_reserve) {
   const auto segment = acquire_segment(begin.segment);
-  co_await write_or_abort(
-      runtime_, [&] { return may_use_reserve ? write_to_file(begin, data) : try_write(begin, data, reserved_sizes_.for_missing_chunks); });
+  co_await write_or_abort(runtime_, [&] {
+    return may_use_reserve ? write_to_file(begin, data)
+                           : try_write(begin, data, reserved_sizes_.for_missing_chunks);
+  });
   ++segment->write_number;
 }
 
@@ -331,7 +333,6 @@ void SegmentFiles::record_loss(SegmentId id, std::string_view cause) {
 }
 
 Task<Status> SegmentFiles::try_write(ChunkId begin, BufferChain data, uint64_t reserved_size) {
-  
   const uint64_t size = get_total_size(data);
   QFS_CO_TRY(co_await space_budget_.admit_write(size, reserved_size));
   const absl::Cleanup finish_write = [&] { space_budget_.finish_write(size); };

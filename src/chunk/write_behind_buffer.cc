@@ -62,7 +62,8 @@ Task<> WriteBehindBuffer::write_runs() {
     if (runs_.size() == 1) co_await runtime_.wait_for(run_added_, kMaxWriteDelay);
     Run& run = runs_.front();
     run.is_being_written = true;
-    co_await files_.write_range(run.begin, {run.storage.slice(0, run.size)}, /*may_use_reserve=*/true);
+    co_await files_.write_range(run.begin, {run.storage.slice(0, run.size)},
+                                /*may_use_reserve=*/true);
     size_ -= run.storage.size();
     runs_.pop_front();
     ++written_run_count_;

@@ -30,7 +30,8 @@ fs::SetCapacity select_majority_limits(std::vector<fs::SetCapacity> limits, size
   const size_t free_count = std::ranges::count(limits, false, &fs::SetCapacity::is_reserve_in_use);
   const uint64_t capacity = limits[majority_size - 1].capacity_bytes;
   std::ranges::sort(limits, std::greater(), [](const fs::SetCapacity& limit) {
- return limit.max_embedded_bytes == 0 ? UINT64_MAX : limit.max_embedded_bytes; });
+    return limit.max_embedded_bytes == 0 ? UINT64_MAX : limit.max_embedded_bytes;
+  });
   return {capacity, free_count < majority_size, limits[majority_size - 1].max_embedded_bytes};
 }
 
@@ -84,8 +85,9 @@ void CapacityMonitor::record_measurement() {
       std::min(configured_capacity_, capacity),
       volume_.semantics_version >= 2 && space.available_bytes < levels.snapshot_level};
   if (volume_.semantics_version >= 3) {
-    measured_limits_->max_embedded_bytes = volume_.get_embedded_bytes() +
-        std::max(space.available_bytes, levels.snapshot_level + 1) - levels.snapshot_level;
+    measured_limits_->max_embedded_bytes =
+        volume_.get_embedded_bytes() + std::max(space.available_bytes, levels.snapshot_level + 1) -
+        levels.snapshot_level;
   }
 }
 
@@ -112,14 +114,16 @@ Task<Status> CapacityMonitor::update_capacity() {
     for (const auto& [name, response] : responses) limits.push_back(response);
     if (limits.size() < peers_.get_majority_size()) co_return ErrorCode::no_quorum;
     const fs::SetCapacity update = select_limits(std::move(limits));
-    if (is_significant_change(volume_.capacity_bytes, update.capacity_bytes, volume_.get_used_bytes()) ||
-        is_significant_change(volume_.max_embedded_bytes, update.max_embedded_bytes, volume_.get_embedded_bytes()) ||
+    if (is_significant_change(volume_.capacity_bytes, update.capacity_bytes,
+                              volume_.get_used_bytes()) ||
+        is_significant_change(volume_.max_embedded_bytes, update.max_embedded_bytes,
+                              volume_.get_embedded_bytes()) ||
         update.is_reserve_in_use != volume_.is_reserve_in_use) {
       QFS_CO_TRY(log_.propose(encode_to_buffer(fs::Command{.body = update})));
     }
   } else {
- full_time_.reset();
- }
+    full_time_.reset();
+  }
   co_return volume_.capacity_bytes == 0 ? Status(ErrorCode::retry) : Status();
 }
 

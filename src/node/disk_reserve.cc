@@ -51,12 +51,15 @@ DiskReserve::DiskReserve(Runtime& runtime, Disk& disk, btree::Tree& tree,
   tasks_.spawn(measure_periodically());
 }
 
-uint64_t DiskReserve::get_embedded_level() const { return std::min(levels_.margin / 2, kMaxEmbeddedLevel); }
+uint64_t DiskReserve::get_embedded_level() const {
+  return std::min(levels_.margin / 2, kMaxEmbeddedLevel);
+}
 
 chunk::ReservedSizes DiskReserve::get_chunk_levels() const {
   const uint64_t embedded_level = get_embedded_level();
-  const uint64_t missing_level = std::max(embedded_level,
-      is_in_use_ ? std::min(levels_.tree_level, levels_.margin) : levels_.tree_level);
+  const uint64_t missing_level =
+      std::max(embedded_level,
+               is_in_use_ ? std::min(levels_.tree_level, levels_.margin) : levels_.tree_level);
   const bool is_near_level = space_->available_bytes < missing_level + kMaxUnmeasuredBytes;
   return {.for_new_chunks = levels_.snapshot_level,
           .for_missing_chunks = missing_level,

@@ -55,7 +55,7 @@ class DiskReserve {
   const std::function<void()> on_measurement_;
   std::optional<DiskSpace> space_;
   ReserveLevels levels_;
-  bool is_full_ = false;  // Something else than embedded chunks has filled the disk.
+  bool is_full_ = false;    // Something else than embedded chunks has filled the disk.
   bool is_in_use_ = false;  // As the volume states it.
   uint64_t new_page_limit_ = UINT64_MAX;
   uint64_t tree_size_limit_ = UINT64_MAX;  // Reaching it starts the next measurement.

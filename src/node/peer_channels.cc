@@ -6,8 +6,7 @@
 
 namespace quorumfs::node {
 
-size_t PeerChannels::get_voter_count() const { return consensus::count_voters(membership_);
-}
+size_t PeerChannels::get_voter_count() const { return consensus::count_voters(membership_); }
 
 std::vector<std::shared_ptr<RpcChannel>> PeerChannels::list_channels() {
   const auto previous_channels = std::exchange(channels_, {});

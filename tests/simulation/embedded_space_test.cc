@@ -1,8 +1,9 @@
 // Chunks that travel in the log must not fill a disk.
 #include <gtest/gtest.h>
-
 #include <sys/stat.h>
+
 #include <algorithm>
+
 #include "simulation/simulated_cluster.h"
 #include "simulation/workload.h"
 
@@ -18,7 +19,9 @@ class EmbeddedSpaceTest : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(cluster.wait_for_convergence());
   }
 
-  static SimulatedDisk& get_disk(const SimulatedNode& node) { return node.get_machine().get_disk(); }
+  static SimulatedDisk& get_disk(const SimulatedNode& node) {
+    return node.get_machine().get_disk();
+  }
 
   // Creates incompressible files concurrently, until they hold `total_size` or one fails.
   Status create_files(uint64_t total_size, size_t file_size) {
@@ -30,7 +33,8 @@ class EmbeddedSpaceTest : public testing::TestWithParam<uint64_t> {
         const std::string path = std::to_string(++file_number);
         std::string bytes(file_size, 0);
         for (char& byte : bytes) byte = static_cast<char>(simulation.get_random()());
-        const auto result = co_await client->mutate({}, operation::Create{{.path = path}, S_IFREG | 0644}, Buffer::copy_from(bytes));
+        const auto result = co_await client->mutate(
+            {}, operation::Create{{.path = path}, S_IFREG | 0644}, Buffer::copy_from(bytes));
         if (result) {
           paths.push_back(path);
         } else {
@@ -53,8 +57,8 @@ class EmbeddedSpaceTest : public testing::TestWithParam<uint64_t> {
   void expect_space_after_deletion() {
     delete_files();
     const Status status = cluster.wait_for_convergence();
- ASSERT_TRUE(status) << to_string(status.error());
- simulation.run_for(60s);
+    ASSERT_TRUE(status) << to_string(status.error());
+    simulation.run_for(60s);
     for (const SimulatedNode* node : cluster.get_nodes()) {
       EXPECT_LT(get_disk(*node).get_allocated_size(), 8 * kMiB) << node->get_descriptor().name;
     }
@@ -63,7 +67,8 @@ class EmbeddedSpaceTest : public testing::TestWithParam<uint64_t> {
 
   Simulation simulation{GetParam()};
   SimulatedCluster cluster{simulation, {.master_count = 3, .cache_count = 0}};
-  const std::unique_ptr<client::Client> client = cluster.create_client(cluster.add_client_machine(), {});
+  const std::unique_ptr<client::Client> client =
+      cluster.create_client(cluster.add_client_machine(), {});
   std::vector<std::string> paths;
   uint64_t file_number = 0;
 };
@@ -105,4 +110,4 @@ TEST_P(EmbeddedSpaceTest, FullDiskMakesTheVolumeFullOnceAMajorityNeedsIt) {
 INSTANTIATE_TEST_SUITE_P(Seeds, EmbeddedSpaceTest, testing::Values(1, 2, 3));
 
 }  // namespace
-}  // namespace
+}  // namespace quorumfs

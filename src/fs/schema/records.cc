@@ -1,10 +1,10 @@
 #include "fs/schema/records.h"
 
-#include "fs/schema/chunk_table.h"
-
 #include <unistd.h>
 
 #include <algorithm>
+
+#include "fs/schema/chunk_table.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -84,7 +84,8 @@ void decode_record(Decoder& decoder, Inode& inode) {
 }
 
 uint64_t Volume::get_embedded_bytes() const {
-  return (to_underlying(next_embedded_chunk.segment) - 1) * kEmbeddedSegmentSize + next_embedded_chunk.offset;
+  return (to_underlying(next_embedded_chunk.segment) - 1) * kEmbeddedSegmentSize +
+         next_embedded_chunk.offset;
 }
 
 Status Volume::check_embedded_space(uint64_t size) const {

@@ -50,7 +50,7 @@ struct Volume {
   Txid unattributed_change_txid = 0;  // The last change that counts for every directory.
   bool is_reserve_in_use = false;     // See SetCapacity.
   uint64_t subtree_lease_count = 0;   // Void ones included.
-  uint64_t max_embedded_bytes = 0;  // See SetCapacity.
+  uint64_t max_embedded_bytes = 0;    // See SetCapacity.
 
   uint64_t get_used_bytes() const {
     return live_chunk_bytes + dead_chunk_bytes + inline_bytes + inode_count * kRecordOverhead;

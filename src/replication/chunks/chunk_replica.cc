@@ -41,8 +41,10 @@ class FullChunkReplica final : public MasterChunkReplica {
                  .get_local_state = std::bind_front(&FullChunkReplica::get_local_state, this),
                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         reclaimer_(environment, table_, store_, std::move(propose_seal)),
-        remote_reclaimer_(environment, tree, store_, reclaimer_, [this] { return list_sources(); }, options_.is_live),
-inventory_(environment, table_, store_),
+        remote_reclaimer_(
+            environment, tree, store_, reclaimer_, [this] { return list_sources(); },
+            options_.is_live),
+        inventory_(environment, table_, store_),
         fetcher_(environment, table_, store_, reader_.get_memory_cache(),
                  {.list_sources = [this] { return list_backfill_sources(); },
                   .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
@@ -93,7 +95,7 @@ inventory_(environment, table_, store_),
   void record_transaction(const btree::ChangeSet& changes,
                           std::span<const fs::EmbeddedChunk> embedded_chunks) override {
     if (changes.txid == omitted_txid_) embedded_chunks = {};
-store_embedded_chunks(embedded_chunks);
+    store_embedded_chunks(embedded_chunks);
     if (!record_chunk_changes(changes, embedded_chunks) || !record_segment_changes(changes)) {
       // The scans read the malformed record from the tree and report it.
       record_resync();
@@ -109,7 +111,8 @@ store_embedded_chunks(embedded_chunks);
 
   Task<> wait_for_buffer_space() override {
     const Txid txid = table_.observe_txid() + 1;
-    if (co_await admission_.admit_transaction(txid, majority_proof_ ? &*majority_proof_ : nullptr)) {
+    if (co_await admission_.admit_transaction(txid,
+                                              majority_proof_ ? &*majority_proof_ : nullptr)) {
       co_await store_.get_buffer().wait_for_space();
     } else {
       omitted_txid_ = txid;
@@ -120,8 +123,8 @@ store_embedded_chunks(embedded_chunks);
   void report_checkpoint(Txid txid) override { reclaimer_.report_checkpoint(txid); }
   void set_reserved_sizes(chunk::ReservedSizes sizes) override {
     store_.get_files().set_reserved_sizes(sizes);
- admission_.set_reserved_sizes(sizes);
- remote_reclaimer_.set_disk_exhausted(sizes.is_exhausted);
+    admission_.set_reserved_sizes(sizes);
+    remote_reclaimer_.set_disk_exhausted(sizes.is_exhausted);
   }
   uint64_t get_unwritten_size() const override {
     return backfiller_.get_queued_size() + store_.get_buffer().get_size();
@@ -208,7 +211,7 @@ store_embedded_chunks(embedded_chunks);
     std::optional<SegmentId> previous_segment;
     for (const auto& [chunk, encoded] : embedded_chunks) {
       store_.get_buffer().append_chunk(chunk.id, encoded.view());
- admission_.record_write(encoded.size());
+      admission_.record_write(encoded.size());
       const SegmentId segment = chunk.id.segment;
       if (std::exchange(previous_segment, segment) != segment) reclaimer_.record_write(segment);
     }

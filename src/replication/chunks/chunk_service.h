@@ -70,8 +70,8 @@ class ChunkReplica : public ChunkService {
   // Call it after a resync has replaced the tree's contents, without suspending in between.
   virtual void record_resync() = 0;
 
-  // Await it before a transaction with embedded chunks, to bound their memory. On a nearly full disk, it
-  // may make record_transaction treat them as missing.
+  // Await it before a transaction with embedded chunks, to bound their memory. On a nearly full
+  // disk, it may make record_transaction treat them as missing.
   virtual Task<> wait_for_buffer_space() = 0;
 
   // Makes the embedded chunks of the recorded transactions durable. It must finish before a

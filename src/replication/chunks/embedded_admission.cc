@@ -14,7 +14,8 @@ Task<bool> EmbeddedAdmission::admit_transaction(Txid txid, MajorityProof* proof)
     const uint64_t buffered_size = store_.get_buffer().get_size();
     const Result<DiskSpace> space = co_await disk_.get_space();
     if (!space) break;
-    const uint64_t free_size = space->available_bytes - std::min(space->available_bytes, buffered_size);
+    const uint64_t free_size =
+        space->available_bytes - std::min(space->available_bytes, buffered_size);
     if (free_size > sizes_.for_missing_chunks) {
       admitted_size_ = (free_size - sizes_.for_missing_chunks) / kUnmeasuredDivisor;
       break;

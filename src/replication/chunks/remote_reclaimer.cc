@@ -12,12 +12,18 @@ constexpr Duration kCallTimeout = 10s;
 
 }  // namespace
 
-RemoteReclaimer::RemoteReclaimer(ChunkEnvironment environment, btree::Tree& tree, chunk::ChunkStore& store,
-                  ChunkReclaimer& reclaimer, GetChunkSources list_sources, std::function<bool()> is_live)
-    : environment_(environment), tree_(tree), store_(store), reclaimer_(reclaimer),
-      list_sources_(std::move(list_sources)), is_live_(std::move(is_live)) {
+RemoteReclaimer::RemoteReclaimer(ChunkEnvironment environment, btree::Tree& tree,
+                                 chunk::ChunkStore& store, ChunkReclaimer& reclaimer,
+                                 GetChunkSources list_sources, std::function<bool()> is_live)
+    : environment_(environment),
+      tree_(tree),
+      store_(store),
+      reclaimer_(reclaimer),
+      list_sources_(std::move(list_sources)),
+      is_live_(std::move(is_live)) {
   environment.server.add_request_handler<FindGarbageRequest>(
-      kNodeRoles, [this](const PeerIdentity&, FindGarbageRequest request) { return find_garbage(request); });
+      kNodeRoles,
+      [this](const PeerIdentity&, FindGarbageRequest request) { return find_garbage(request); });
   tasks_.spawn(release_periodically());
 }
 
@@ -34,7 +40,8 @@ Task<std::vector<NodeDescriptor>> RemoteReclaimer::find_sources() {
   std::vector<NodeDescriptor> sources = list_sources_();
   if (!sources.empty()) co_return sources;
   btree::TreeReader reader(tree_);
-  const auto state = co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); });
+  const auto state =
+      co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); });
   if (!state) co_return sources;
   for (const consensus::Member& member : state->membership.members) sources.push_back(member.node);
   co_return sources;

@@ -21,14 +21,15 @@ struct FindGarbageRequest {
 class RemoteReclaimer {
  public:
   RemoteReclaimer(ChunkEnvironment environment, btree::Tree& tree, chunk::ChunkStore& store,
-                  ChunkReclaimer& reclaimer, GetChunkSources list_sources, std::function<bool()> is_live);
+                  ChunkReclaimer& reclaimer, GetChunkSources list_sources,
+                  std::function<bool()> is_live);
 
   void set_disk_exhausted(bool is_exhausted) { is_disk_exhausted_ = is_exhausted; }
 
  private:
   Task<Result<ChunkReclaimer::Garbage>> find_garbage(FindGarbageRequest request);
   Task<std::vector<NodeDescriptor>> find_sources();
-Task<> release_periodically();
+  Task<> release_periodically();
   Task<Status> release_garbage(NodeDescriptor source);
 
   const ChunkEnvironment environment_;

@@ -18,7 +18,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import move_to_tmpfs
 from regressions.support.nodes import (
     get_node_directory,
@@ -28,8 +27,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import MASTERS, MIB, Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.22")
 
 
 def write_files(directory: Path, block_size: int) -> None:

@@ -19,7 +19,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import erase_directory
 from regressions.support.nodes import (
     get_node_directory,
@@ -30,8 +29,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import MASTERS, Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.5")
 
 NAMES = MASTERS[:3]
 

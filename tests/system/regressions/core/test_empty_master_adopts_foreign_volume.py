@@ -18,7 +18,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import erase_directory, remove_runtime_directory
 from regressions.support.nodes import (
     get_node_directory,
@@ -29,8 +28,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import MASTERS, Cluster, pause_processes, poll_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.28")
 
 
 def check_empty_master(context: Context) -> str:

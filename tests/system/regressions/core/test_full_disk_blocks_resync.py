@@ -14,12 +14,9 @@ import shutil
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, MIB, create_directory, poll_until, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("3.23")
 
 NAMES = MASTERS[:3]
 DISK_SIZE = 512 * MIB

@@ -19,7 +19,6 @@ import shutil
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.nodes import (
@@ -31,8 +30,6 @@ from regressions.support.nodes import (
     stop_nodes,
     wait_until_healthy,
 )
-
-pytestmark = mark_known_bug("3.25")
 
 
 def check_procedure(master_count: int, context: Context) -> str:

@@ -13,7 +13,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import FaultyDisks
 from regressions.support.nodes import (
     get_node_directory,
@@ -24,8 +23,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.32")
 
 
 def check_status(context: Context) -> str:

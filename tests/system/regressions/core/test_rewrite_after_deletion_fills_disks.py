@@ -20,7 +20,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import get_metrics, move_to_tmpfs
 from regressions.support.nodes import (
     get_node_directory,
@@ -39,8 +38,6 @@ from regressions.support.cluster import (
     wait_until,
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.4")
 
 NAMES = MASTERS[:3]
 

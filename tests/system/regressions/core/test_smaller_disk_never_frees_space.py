@@ -17,7 +17,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import move_to_tmpfs
 from regressions.support.nodes import (
     get_node_directory,
@@ -28,8 +27,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import MIB, Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.4")
 
 DISK_SIZES = {"master-1": 256 * MIB, "master-2": 256 * MIB, "master-3": 96 * MIB}
 

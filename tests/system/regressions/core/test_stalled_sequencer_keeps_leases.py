@@ -17,7 +17,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import (
     MIB,
     Cluster,
@@ -33,8 +32,6 @@ from regressions.support.nodes import (
     stop_nodes,
     wait_until_healthy,
 )
-
-pytestmark = mark_known_bug("3.20")
 
 MASTERS = ["master-1", "master-2", "master-3"]
 
