@@ -42,7 +42,7 @@ No two runs share a directory that can be published, and a run whose tree was re
 that the later of two concurrent runs always wins, and that resuming clones each finished file.
 
 The first version published only what it had copied, so `sync --atomic out quorumfs:/builds`, with the build's number forgotten, would have deleted every build
-without `--delete`. Now a second pass copies the entries that a sync in place would have left. Staging a clone of the old tree and syncing into it is simpler, but a local disk has no
+without `--delete`. Now a second pass [links](bug-atomic-changes-kept-files.md) the entries that a sync in place would have left. Staging a clone of the old tree and syncing into it is simpler, but a local disk has no
 clones, and correcting the mode of a hard link would change the old tree early.
 
 ## Skipping subtrees
@@ -59,7 +59,8 @@ then left all its siblings unproven: 210 queries for 200 directories, where the 
 ## Memory
 
 Sources are listed in pages, and no page is read while 4 MiB of files are queued. A destination directory of up to 16,384
-entries is indexed in memory, and a larger one is asked name by name. Only the table of hard links can grow with the tree.
+entries is indexed in memory, and a larger one is asked name by name. Only the tables of hard links and of directories, and the
+[record of a replaced tree](bug-atomic-late-writes.md), grow with the tree.
 
 ## Measurements
 

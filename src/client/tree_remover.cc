@@ -111,7 +111,8 @@ class TreeRemover {
         step.after_offset != 0 ? kMaxRemovalStepSize : std::max(kMinStepSize, mean_step_size_));
     if (next_step_time_ > runtime.get_time()) co_await runtime.sleep_until(next_step_time_);
     QFS_CO_TRY(status_);
-    const MutationResult result = QFS_CO_TRY(co_await client_.mutate(options_.caller, step));
+    const MutationResult result =
+        QFS_CO_TRY(co_await client_.mutate(options_.caller, step, {}, options_.preconditions));
     mean_step_size_ = (3 * mean_step_size_ + result.size) / 4;
     next_step_time_ = std::max(next_step_time_, runtime.get_time() - kMaxPaceCredit) +
                       static_cast<int64_t>(result.size + 1) *

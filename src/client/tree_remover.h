@@ -22,6 +22,7 @@ struct RemovalOptions {
   bool overrides_own_modes = false;
   // Receives each file that stays. Its ancestors stay too, and are not reported.
   std::function<void(const std::string& path, const Error& error)> report_failure;
+  Preconditions preconditions;  // Of each step.
 };
 
 // Removes `root` and what is below it, except the files that the caller may not delete or that are

@@ -7,14 +7,13 @@
 namespace quorumfs::cli {
 namespace {
 
-Task<Status> copy_operands(const CopyArguments& options, CopyContext& context,
-                           FileTree& live_tree) {
+Task<Status> copy_operands(const CopyArguments& options, CopyContext& context) {
   const TreeFile source = QFS_CO_TRY(add_operand_to_error(
       co_await context.source.find_file(parse_operand(options.source).path), options.source));
   const Placement placement = QFS_CO_TRY(add_operand_to_error(
       co_await find_placement(context.destination, parse_operand(options.destination).path, source),
       options.destination));
-  QFS_CO_TRY(co_await check_outside_source(live_tree, placement.directory, source));
+  QFS_CO_TRY(co_await check_outside_source(context.live_tree, placement.directory, source));
   TreeCopier copier(context, /*fetch_cache=*/nullptr);
   co_return co_await copier.copy_tree(source, placement);
 }

@@ -61,16 +61,16 @@ Task<Status> run_with_trees(client::Client& client, const client::TreePin* pin,
   const auto local_tree = make_local_tree(runtime, client.get_cluster_id());
   const auto live_tree = make_cluster_tree(client, nullptr);
   const auto pinned_tree = make_cluster_tree(client, pin);
-  CopyContext context{
-      client, pin != nullptr ? *pinned_tree : *local_tree,
-      parse_operand(arguments.destination).is_in_cluster ? *live_tree : *local_tree};
+  CopyContext context{client, pin != nullptr ? *pinned_tree : *local_tree,
+                      parse_operand(arguments.destination).is_in_cluster ? *live_tree : *local_tree,
+                      *local_tree, *live_tree};
   const MonotonicTime start_time = runtime.get_time();
   TaskScope tasks;
   tasks.spawn(stop_on_signal(signal, context));
   tasks.spawn(show_progress(runtime, [&] {
     return "Copying: " + format_totals(context, runtime.get_time() - start_time);
   }));
-  const Status status = co_await copy(context, *live_tree);
+  const Status status = co_await copy(context);
   tasks.cancel_all();
   QFS_CO_TRY(status);
   if (arguments.prints_json) {
@@ -84,6 +84,8 @@ Task<Status> run_with_trees(client::Client& client, const client::TreePin* pin,
 // A source in the cluster is read at one transaction, whatever happens to it meanwhile.
 Task<Status> pin_and_copy(client::Client& client, TerminationSignal& signal,
                           const CopyArguments& arguments, const CopyFunction& copy) {
+  if (parse_operand(arguments.destination).is_in_cluster)
+    QFS_CO_TRY(co_await require_current_view(client));
   if (!parse_operand(arguments.source).is_in_cluster) {
     co_return co_await run_with_trees(client, nullptr, signal, arguments, copy);
   }

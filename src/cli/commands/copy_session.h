@@ -22,7 +22,7 @@ struct Operand {
 
 Operand parse_operand(const std::string& text);
 
-using CopyFunction = std::function<Task<Status>(CopyContext& context, FileTree& live_tree)>;
+using CopyFunction = std::function<Task<Status>(CopyContext& context)>;
 
 // Connects, pins a source in the cluster, runs `copy` with a progress line, and prints the totals.
 // Fails unless everything was copied. SIGINT and SIGTERM stop the context, and end the process once

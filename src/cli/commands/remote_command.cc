@@ -28,6 +28,11 @@ Task<Result<NodeDescriptor>> wait_for_sequencer(AdminClient& admin) {
                        "the command needs a majority of the masters; see quorumfs status");
 }
 
+Task<Status> require_current_view(client::Client& client) {
+  if (client.is_lagging()) QFS_CO_TRY(co_await client.wait_for_newest_txid());
+  co_return {};
+}
+
 Error add_path_to_error(const Error& error, std::string_view path) {
   return make_error(error.code, "{}: {}", escape_bytes(path), error);
 }

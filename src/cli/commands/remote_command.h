@@ -16,6 +16,10 @@ Task<Status> print_text(client::Client& client, std::string text);
 // Waits through an election. Fails with no_quorum.
 Task<Result<NodeDescriptor>> wait_for_sequencer(AdminClient& admin);
 
+// Makes all later reads show every acknowledged change, also through a slave or cache. A command
+// calls it before the reads that decide what it changes.
+Task<Status> require_current_view(client::Client& client);
+
 Error add_path_to_error(const Error& error, std::string_view path);
 
 Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop,

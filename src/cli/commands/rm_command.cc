@@ -4,7 +4,7 @@
 #include "base/text.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
-#include "cli/copy/file_tree.h"
+#include "cli/copy/placement.h"
 #include "cli/progress_line.h"
 #include "client/path_access.h"
 #include "client/tree_remover.h"
@@ -30,6 +30,7 @@ Status check_last_component(std::string_view path) {
 Task<Status> remove_path(client::Client& client, const RemoveOptions& options, std::string path,
                          client::RemovalTotals& totals) {
   QFS_CO_TRY(check_last_component(path));
+  QFS_CO_TRY(co_await require_current_view(client));
   const Caller caller = client::get_process_caller();
   const client::ResolvedPath resolved = QFS_CO_TRY(co_await client::resolve_existing_path(
       client::make_path_context(client, caller), path, client::FinalLink::keep));
@@ -39,13 +40,27 @@ Task<Status> remove_path(client::Client& client, const RemoveOptions& options, s
   if (S_ISDIR(file.mode) && !options.is_recursive) {
     co_return make_error(ErrorCode::is_directory, "it is a directory; add --recursive");
   }
-  co_return co_await client::remove_tree(client,
-                                         {.caller = caller,
-                                          .root = resolved.location,
-                                          .root_inode = file.inode,
-                                          .root_path = resolved.path,
-                                          .report_failure = report_removal_failure},
-                                         totals);
+  // The removal takes many transactions, and a copy must not take one of them for the whole tree.
+  Result<MutationResult> marker = ErrorCode::not_directory;
+  if (S_ISDIR(file.mode)) {
+    marker = co_await client.mutate(caller,
+                                    operation::SetXattr{{file.inode}, kUnfinishedRemovalXattrName});
+    if (marker.has_error(ErrorCode::timeout) || marker.has_error(ErrorCode::no_quorum))
+      co_return marker.error();
+  }
+  const Status status = co_await client::remove_tree(client,
+                                                     {.caller = caller,
+                                                      .root = resolved.location,
+                                                      .root_inode = file.inode,
+                                                      .root_path = resolved.path,
+                                                      .report_failure = report_removal_failure},
+                                                     totals);
+  // What stays after a refusal or a move is an ordinary directory again.
+  if (marker && (status || !affects_all_files(status.error().code))) {
+    std::ignore = co_await client.mutate(
+        caller, operation::RemoveXattr{{file.inode}, kUnfinishedRemovalXattrName});
+  }
+  co_return status;
 }
 
 Task<Status> run_remove(client::Client& client, const RemoveOptions& options) {

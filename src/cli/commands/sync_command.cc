@@ -5,7 +5,6 @@
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/copy_session.h"
-#include "cli/copy/extra_entries.h"
 #include "cli/copy/staged_tree.h"
 #include "cli/copy/tree_copier.h"
 #include "client/path_access.h"
@@ -30,8 +29,11 @@ bool is_transient(const Status& status) {
 
 class SyncCommand {
  public:
-  SyncCommand(const SyncOptions& options, CopyContext& context, FileTree& live_tree)
-      : options_(options), context_(context), tree_(context.destination), live_tree_(live_tree) {
+  SyncCommand(const SyncOptions& options, CopyContext& context)
+      : options_(options),
+        context_(context),
+        tree_(context.destination),
+        live_tree_(context.live_tree) {
     context.policy = {.is_sync = true,
                       .compares_contents = options.compares_contents,
                       .compares_base_contents = options.compares_contents || !options.base.empty(),
@@ -74,19 +76,13 @@ class SyncCommand {
 
   // Like `mkdir -p` for all missing names but the last.
   Task<Result<Placement>> create_parents(DirectoryPath path) {
-    const mode_t mask = umask(0);
-    umask(mask);
     std::string last_name = std::move(path.missing_names.back());
     path.missing_names.pop_back();
     for (const std::string& name : path.missing_names) {
-      auto directory = co_await tree_.create_file(path.directory, name, {.mode = S_IFDIR}, {});
-      if (directory) {
-        Attributes model = directory->attributes;
-        model.mode |= ACCESSPERMS & ~mask;
-        QFS_CO_TRY(co_await tree_.set_mode_and_times(*directory, model));
-      } else if (directory.has_error(ErrorCode::already_exists)) {
-        directory = co_await tree_.find_child(path.directory, name);
-      }
+      const Status status = co_await tree_.create_directory(path.directory, name);
+      auto directory = status || status.has_error(ErrorCode::already_exists)
+                           ? co_await tree_.find_child(path.directory, name)
+                           : status.error();
       path.directory =
           QFS_CO_TRY(add_operand_to_error(std::move(directory), options_.arguments.destination));
     }
@@ -124,6 +120,10 @@ class SyncCommand {
 
   Task<Status> sync_in_place(const DirectoryPath& destination) {
     std::vector<TreeFile> bases = QFS_CO_TRY(co_await pin_bases({}));
+    if (existing_ && existing_->path.size() <= kMaxPathSize) {
+      existing_->root = std::make_shared<precondition::NameMapsTo>(
+          Location{.path = existing_->path}, existing_->attributes.inode);
+    }
     Placement placement =
         existing_ ? Placement{*existing_, "."} : QFS_CO_TRY(co_await create_parents(destination));
     const std::unique_ptr<FetchCache> fetch_cache = open_fetch_cache();
@@ -131,35 +131,15 @@ class SyncCommand {
     co_return co_await copier.copy_tree(source_, std::move(placement), std::move(bases));
   }
 
-  // The new directory would lack what belongs to the old one's inode.
-  Task<Status> check_replaceable(const TreeFile& directory) {
-    if (directory.is_mount_root || directory.path == "/") {
-      co_return make_refusal(directory, "the root of a filesystem, which --atomic cannot replace");
-    }
-    if (!directory.is_in_volume) co_return {};
-    const DirectoryTotals totals = QFS_CO_TRY(co_await context_.client.query(
-        client::get_process_caller(), query::GetDirectoryTotals{{directory.attributes.inode}}));
-    if (totals.max_bytes == 0 && totals.max_file_count == 0) co_return {};
-    co_return make_refusal(directory, "a directory with a quota, which --atomic would drop");
-  }
-
-  Task<Status> keep_old_entries(const TreeFile& old_tree, const Placement& staged) {
-    if (context_.totals.count_all_failures() > 0) co_return {};
-    const TreeFile staged_tree =
-        QFS_CO_TRY(co_await tree_.find_child(staged.directory, staged.name));
-    kept_file_count_ =
-        QFS_CO_TRY(co_await keep_extra_entries(context_, old_tree, staged_tree, options_.deletes));
-    co_return {};
-  }
-
   Task<Status> sync_atomically(const DirectoryPath& destination) {
     std::vector<TreeFile> bases;
-    if (existing_) {
-      QFS_CO_TRY(co_await check_replaceable(*existing_));
-      bases.push_back(*existing_);
-    }
-    StagedTree staged(context_, QFS_CO_TRY(co_await (existing_ ? find_parent(tree_, *existing_)
-                                                               : create_parents(destination))));
+    if (existing_) bases.push_back(*existing_);
+    context_.policy.replaces_first_base = existing_.has_value();
+    context_.policy.compares_base_contents |= !existing_;
+    Placement placement = QFS_CO_TRY(
+        co_await (existing_ ? find_parent(tree_, *existing_) : create_parents(destination)));
+    StagedTree staged(context_, std::move(placement), existing_, options_.deletes);
+    QFS_CO_TRY(co_await staged.record_old_tree());
     for (TreeFile& earlier : QFS_CO_TRY(co_await staged.claim_earlier_trees())) {
       bases.push_back(std::move(earlier));
     }
@@ -167,25 +147,20 @@ class SyncCommand {
 
     TreeCopier copier(context_, /*fetch_cache=*/nullptr);
     Status status = co_await copier.copy_tree(source_, staged.get_placement(), bases);
-    if (status && existing_)
-      status = co_await keep_old_entries(bases.front(), staged.get_placement());
-    CopyTotals& totals = context_.totals;
+    const CopyTotals& totals = context_.totals;
     if (status && totals.count_all_failures() > 0) {
       status = make_error(ErrorCode::io_error, "nothing was published: failure_count={}",
                           totals.count_all_failures());
     }
     if (status) status = co_await staged.publish_tree();
     if (is_transient(status)) co_return status;
-    const Result<uint64_t> old_file_count = co_await staged.remove_trees();
+    const Status removal = co_await staged.remove_trees();
     QFS_CO_TRY(status);
-    if (!old_file_count) {
-      co_return make_error(old_file_count.error().code,
+    if (!removal) {
+      co_return make_error(removal.error().code,
                            "the new tree is published, but the old one remains: {}",
-                           old_file_count.error());
+                           removal.error());
     }
-    totals.deleted.file_count =
-        *old_file_count -
-        std::min(*old_file_count, totals.first_base_file_count + kept_file_count_);
     co_return {};
   }
 
@@ -196,11 +171,10 @@ class SyncCommand {
   TreeFile source_;
   std::optional<TreeFile> existing_;  // The destination.
   std::unique_ptr<client::TreePin> base_pin_;
-  uint64_t kept_file_count_ = 0;
 };
 
-Task<Status> sync_operands(const SyncOptions& options, CopyContext& context, FileTree& live_tree) {
-  SyncCommand command(options, context, live_tree);
+Task<Status> sync_operands(const SyncOptions& options, CopyContext& context) {
+  SyncCommand command(options, context);
   co_return co_await command.sync_operands();
 }
 

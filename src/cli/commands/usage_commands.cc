@@ -71,6 +71,7 @@ Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
 }
 
 Task<Status> replace_limits(client::Client& client, const QuotaOptions& options) {
+  QFS_CO_TRY(co_await require_current_view(client));
   const auto directory =
       QFS_CO_TRY(co_await resolve_existing_operand(make_path_context(client, {}), options.path));
   QFS_CO_TRY(directory.check_writable());

@@ -22,7 +22,22 @@ TreeFile make_child(const TreeFile& directory, std::string_view name,
           .attributes = attributes,
           .view_txid = directory.view_txid,
           .is_in_volume = directory.is_in_volume,
-          .is_in_snapshot = directory.is_in_snapshot};
+          .is_in_snapshot = directory.is_in_snapshot,
+          .root = directory.root};
+}
+
+// Appends those that keep a change of the entries of `directory` within its root.
+Preconditions require_within_root(const TreeFile& directory, Preconditions preconditions = {}) {
+  if (directory.root) {
+    preconditions.emplace_back(*directory.root);
+    preconditions.emplace_back(
+        precondition::IsAtOrBelow{directory.attributes.inode, directory.root->inode});
+  }
+  return preconditions;
+}
+
+precondition::NameMapsTo require_entry(const TreeFile& directory, const TreeFile& file) {
+  return {locate_file(directory, std::string(file.get_name())), file.attributes.inode};
 }
 
 class ClusterTree final : public FileTree {
@@ -100,6 +115,13 @@ class ClusterTree final : public FileTree {
     return run_create(directory, name, original, std::move(data), /*is_unnamed=*/false);
   }
 
+  Task<Status> create_directory(const TreeFile& directory, const std::string& name) override {
+    const mode_t mask = umask(0);
+    umask(mask);
+    return run_mutation(operation::Create{
+        .location = locate_file(directory, name), .mode = S_IFDIR | ACCESSPERMS, .umask = mask});
+  }
+
   Task<Result<TreeFile>> create_unnamed_file(const TreeFile& directory, const std::string& name,
                                              const Attributes& original, Buffer data) override {
     if (!supports_replacement_) co_return ErrorCode::not_supported;
@@ -130,8 +152,8 @@ class ClusterTree final : public FileTree {
       install.clone_source = source->attributes.inode;
       install.clone_snapshot = source->view_txid;
     }
-    const auto result =
-        co_await client_.mutate(caller_, std::move(install), std::move(contents.data));
+    const auto result = co_await client_.mutate(
+        caller_, std::move(install), std::move(contents.data), require_within_root(directory));
     if (result.has_error(ErrorCode::not_supported)) supports_replacement_ = false;
     co_return make_child(directory, name, QFS_CO_TRY(client::get_result_attributes(result)));
   }
@@ -139,20 +161,45 @@ class ClusterTree final : public FileTree {
   Task<Status> link_file(const TreeFile& file, const TreeFile& directory,
                          const std::string& name) override {
     operation::Link link{locate_file(file), locate_file(directory, name), supports_replacement_};
-    const Status status = co_await run_mutation(link);
+    const Status status = co_await run_mutation(link, {}, require_within_root(directory));
     if (!link.replaces || !status.has_error(ErrorCode::not_supported)) co_return status;
     link.replaces = supports_replacement_ = false;
-    co_return co_await run_mutation(link);
+    co_return co_await run_mutation(link, {}, require_within_root(directory));
   }
 
   Task<Status> rename_file(const TreeFile& directory, const std::string& name,
                            const std::string& new_name, operation::RenameMode mode) override {
     return run_mutation(
-        operation::Rename{locate_file(directory, name), locate_file(directory, new_name), mode});
+        operation::Rename{locate_file(directory, name), locate_file(directory, new_name), mode}, {},
+        require_within_root(directory));
   }
 
   Task<Status> unlink_file(const TreeFile& directory, const std::string& name) override {
-    return run_mutation(operation::Unlink{locate_file(directory, name)});
+    return run_mutation(operation::Unlink{locate_file(directory, name)}, {},
+                        require_within_root(directory));
+  }
+
+  Task<Status> move_entry(const TreeFile& directory, const TreeFile& file, MoveTarget target,
+                          operation::RenameMode mode) override {
+    const precondition::NameMapsTo source = require_entry(directory, file);
+    const precondition::NameMapsTo destination{
+        locate_file(target.directory, target.name),
+        target.existing ? target.existing->attributes.inode : InodeId{}};
+    return run_mutation(operation::Rename{source.location, destination.location, mode}, {},
+                        require_within_root(directory, {source, destination}));
+  }
+
+  Task<Status> remove_entry(const TreeFile& directory, const TreeFile& file) override {
+    const Attributes& listed = file.attributes;
+    const precondition::NameMapsTo entry = require_entry(directory, file);
+    Preconditions preconditions = require_within_root(directory, {entry});
+    if (S_ISDIR(listed.mode)) {
+      return run_mutation(operation::RemoveDirectory{entry.location}, {}, std::move(preconditions));
+    }
+    if (listed.link_count == 1) {  // The removal of another link changes the inode too.
+      preconditions.emplace_back(precondition::InodeUnchanged{listed.inode, listed.change_time});
+    }
+    return run_mutation(operation::Unlink{entry.location}, {}, std::move(preconditions));
   }
 
   Task<Status> remove_tree(const TreeFile& directory, const TreeFile& file,
@@ -163,7 +210,8 @@ class ClusterTree final : public FileTree {
                                 .root_inode = file.attributes.inode,
                                 .root_path = file.path,
                                 .overrides_own_modes = true,
-                                .report_failure = report_removal_failure},
+                                .report_failure = report_removal_failure,
+                                .preconditions = require_within_root(directory)},
                                totals);
   }
 
@@ -218,6 +266,8 @@ class ClusterTree final : public FileTree {
     co_return QFS_CO_TRY(client::get_result_attributes(result)).mode;
   }
 
+  Task<Status> sync_data(const TreeFile&) override { co_return {}; }
+
  private:
   Task<Result<std::vector<TreeFile>>> fetch_entries(const TreeFile& directory,
                                                     ListingCursor& cursor) {
@@ -265,15 +315,18 @@ class ClusterTree final : public FileTree {
     return client_.query(caller_, std::move(typed_query), file.view_txid);
   }
 
-  Task<Status> run_mutation(Operation operation, Buffer data = {}) {
-    return client::discard_result(client_.mutate(caller_, std::move(operation), std::move(data)));
+  Task<Status> run_mutation(Operation operation, Buffer data = {},
+                            Preconditions preconditions = {}) {
+    return client::discard_result(
+        client_.mutate(caller_, std::move(operation), std::move(data), std::move(preconditions)));
   }
 
   Task<Result<TreeFile>> run_create(const TreeFile& directory, const std::string& name,
                                     const Attributes& original, Buffer data, bool is_unnamed) {
     operation::Create create{
         .location = locate_file(directory, name),
-        .mode = (original.mode & S_IFMT) | (S_ISDIR(original.mode) ? 0700 : 0600),
+        .mode = (original.mode & S_IFMT) |
+                (S_ISDIR(original.mode) ? 0700 | (original.mode & S_ISVTX) : 0600),
         .device = original.device,
         .is_unnamed = is_unnamed,
         .expected_size = is_unnamed && S_ISREG(original.mode) ? original.size : 0};
@@ -281,7 +334,8 @@ class ClusterTree final : public FileTree {
       create.mode |= ACCESSPERMS;
       create.symlink_target = std::exchange(data, {}).view();
     }
-    const auto result = co_await client_.mutate(caller_, std::move(create), std::move(data));
+    const auto result = co_await client_.mutate(caller_, std::move(create), std::move(data),
+                                                require_within_root(directory));
     co_return make_child(directory, name, QFS_CO_TRY(client::get_result_attributes(result)));
   }
 

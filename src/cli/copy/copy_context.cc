@@ -38,7 +38,8 @@ Task<Status> CopyContext::check_source_unchanged(const TreeFile& directory) cons
   const TreeFile current = QFS_CO_TRY(co_await source.find_file(directory.path));
   if (current.device == directory.device &&
       current.attributes.inode == directory.attributes.inode &&
-      current.attributes.modify_time == directory.attributes.modify_time) {
+      current.attributes.modify_time == directory.attributes.modify_time &&
+      current.attributes.change_time == directory.attributes.change_time) {
     co_return {};
   }
   co_return make_error(ErrorCode::io_error, "the directory changed during the copy");

@@ -10,7 +10,8 @@ struct CopyPolicy {
   // As `sync`, not as `cp`: keeps equal files, and lets a file replace one of another type.
   bool is_sync = false;
   bool compares_contents = false;       // Equal sizes and times do not make two files equal.
-  bool compares_base_contents = false;  // The same for a file of a base.
+  bool compares_base_contents = false;  // The same for the first base. It holds for all others.
+  bool replaces_first_base = false;     // The copy will be exchanged with that base.
   bool deletes = false;                 // Removes what the source lacks.
   bool needs_stable_source = false;     // A directory that changes during the copy is a failure.
   ExcludeRules excludes;
@@ -23,7 +24,6 @@ struct CopyTotals {
   uint64_t cloned_file_count = 0;
   uint64_t cloned_byte_count = 0;
   uint64_t unchanged_file_count = 0;
-  uint64_t first_base_file_count = 0;  // The source files whose path the first base has too.
   client::RemovalTotals deleted;
   uint64_t failure_count = 0;
   uint64_t metadata_failure_count = 0;  // Files that were copied without some of their metadata.
@@ -52,6 +52,8 @@ struct CopyContext {
   client::Client& client;
   FileTree& source;
   FileTree& destination;
+  FileTree& local_tree;
+  FileTree& live_tree;  // Of the cluster.
   CopyPolicy policy;
   CopyTotals totals;
   Status status;

@@ -8,6 +8,7 @@ constexpr size_t kMaxEntryCount = 16'384;
 }  // namespace
 
 Task<Status> DirectoryIndex::load_entries() {
+  if (is_complete_) co_return {};
   std::vector<TreeFile> entries;
   for (ListingCursor cursor; !cursor.is_finished;) {
     if (entries.size() >= kMaxEntryCount) co_return {};

@@ -4,6 +4,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <clocale>
 #include <span>
 
 namespace quorumfs::cli {
@@ -13,6 +14,15 @@ constexpr const char* kAnyComponents = "**";
 
 std::vector<std::string> split_components(std::string_view path) {
   return absl::StrSplit(absl::string_view(path.data(), path.size()), '/', absl::SkipEmpty());
+}
+
+// `?` and a bracket expression match one character of a name in UTF-8, and otherwise one byte.
+bool matches_name(const std::string& pattern, const std::string& name) {
+  static auto* const utf8_locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  auto* const previous_locale = uselocale(utf8_locale);
+  const bool matches = fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+  uselocale(previous_locale);
+  return matches || fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
 }
 
 // The time is at most the product of both sizes, because only the last wildcard is retried.
@@ -25,8 +35,7 @@ bool matches_path(std::span<const std::string> pattern, std::span<const std::str
     if (has_component && pattern[pattern_index] == kAnyComponents) {
       retry_pattern_index = ++pattern_index;
       retry_path_index = path_index;
-    } else if (has_component &&
-               fnmatch(pattern[pattern_index].c_str(), path[path_index].c_str(), 0) == 0) {
+    } else if (has_component && matches_name(pattern[pattern_index], path[path_index])) {
       ++pattern_index;
       ++path_index;
     } else if (retry_pattern_index != 0) {

@@ -42,6 +42,7 @@ Task<Result<bool>> FileCopier::copy_file(const FileJob& job) {
 
 // Fails if the existing file must not be replaced.
 Task<Status> FileCopier::check_existing_file(const FileJob& job) {
+  QFS_CO_TRY(co_await check_link_target(job.source, *job.existing));
   if (context_.policy.is_sync) co_return {};  // Its trees do not overlap.
   const TreeFile& existing = *job.existing;
   const uint32_t mode = existing.attributes.mode;
@@ -49,17 +50,33 @@ Task<Status> FileCopier::check_existing_file(const FileJob& job) {
   if (is_special_file(mode) && !is_special_file(job.source.attributes.mode)) {
     co_return make_refusal(existing, "a device, FIFO or socket");
   }
-  if (S_ISLNK(job.source.attributes.mode) && !S_ISLNK(mode) && existing.is_in_volume) {
-    const auto target = co_await source_.find_target(job.source.path);
-    if (target && is_same_file(existing, *target)) {
-      co_return make_refusal(existing, "the same file as the target of this symbolic link");
-    }
+  co_return {};
+}
+
+Task<Status> FileCopier::check_link_target(const TreeFile& source, const TreeFile& existing) {
+  if (!S_ISLNK(source.attributes.mode) || S_ISLNK(existing.attributes.mode)) co_return {};
+  const Error refusal = make_refusal(existing, "the same file as the target of this symbolic link");
+  if (existing.is_in_volume) {
+    const auto target = co_await source_.find_target(source.path);
+    if (target && is_same_file(existing, *target)) co_return refusal;
+  }
+  if (!source_.is_cluster()) co_return {};
+  // A mount resolves an absolute link on this machine, and not from the root of the volume.
+  const Buffer path = QFS_CO_TRY(co_await read_initial_data(source, 0));
+  if (!path.view().starts_with('/')) co_return {};
+  const auto target = co_await context_.local_tree.find_target(std::string(path.view()));
+  if (target && (is_same_file(existing, *target) ||
+                 (!destination_.is_cluster() && has_same_inode(existing, *target)))) {
+    co_return refusal;
   }
   co_return {};
 }
 
 Task<Result<TreeFile>> FileCopier::copy_linked_file(const FileJob& job) {
-  LinkedFile& linked = linked_files_[get_file_id(job.source)];
+  const Attributes& original = job.source.attributes;
+  const SourceId source_id{get_file_id(job.source), original.size, original.modify_time,
+                           original.change_time};
+  LinkedFile& linked = linked_files_[source_id];
   ++linked.started_link_count;
   Result<TreeFile> copy;
   {
@@ -70,7 +87,7 @@ Task<Result<TreeFile>> FileCopier::copy_linked_file(const FileJob& job) {
   ++linked.visited_link_count;
   if (linked.visited_link_count >= job.source.attributes.link_count &&
       linked.visited_link_count == linked.started_link_count) {
-    linked_files_.erase(get_file_id(job.source));
+    linked_files_.erase(source_id);
   }
   co_return copy;
 }
@@ -117,8 +134,8 @@ Task<Result<bool>> FileCopier::keep_existing_file(const FileJob& job) {
   // Its other links would change with it, or stay links to it although their sources are not.
   if (existing.attributes.link_count > original.link_count) co_return false;
   const bool has_attributes = has_attributes_of(existing.attributes, original);
-  if (!has_attributes && (existing.attributes.has_xattrs || original.has_xattrs ||
-                          !may_change_metadata(existing.attributes))) {
+  if (!has_attributes && (existing.attributes.link_count > 1 || existing.attributes.has_xattrs ||
+                          original.has_xattrs || !may_change_metadata(existing.attributes))) {
     co_return false;
   }
   if (!QFS_CO_TRY(
@@ -146,8 +163,9 @@ Task<Result<const TreeFile*>> FileCopier::find_equal_base(const FileJob& job) {
          !(co_await have_equal_xattrs(source_, job.source, destination_, base)).value_or(false))) {
       continue;
     }
-    const auto is_equal =
-        co_await is_equal_file(job.source, base, context_.policy.compares_base_contents);
+    const bool is_first_base = job.has_first_base && &base == &job.bases.front();
+    const auto is_equal = co_await is_equal_file(
+        job.source, base, context_.policy.compares_base_contents || !is_first_base);
     if (!is_equal && affects_all_files(is_equal.error().code)) co_return is_equal.error();
     if (is_equal.value_or(false)) co_return &base;
   }
@@ -209,6 +227,8 @@ Task<Result<TreeFile>> FileCopier::create_copy(const FileJob& job, const TreeFil
   if (!fits_in_create) {
     QFS_CO_TRY(co_await (is_cloned ? clone_contents(*clone_source, *copy)
                                    : copy_contents(job.source, *copy)));
+    // After a power cut, the file could otherwise have its final size and time without its data.
+    QFS_CO_TRY(co_await destination_.sync_data(*copy));
   }
   std::vector<Xattr> xattrs = QFS_CO_TRY(co_await source_.read_xattrs(job.source));
   QFS_CO_TRY(co_await context_.copy_and_report_metadata(job.source, *copy, std::move(xattrs)));
@@ -231,7 +251,10 @@ Task<Result<TreeFile>> FileCopier::install_file(const FileJob& job, SmallContent
 // Returns the argument `data` of FileTree::create_file.
 Task<Result<Buffer>> FileCopier::read_initial_data(const TreeFile& source, uint64_t size) {
   const bool is_symlink = S_ISLNK(source.attributes.mode);
-  if (!is_symlink && size == 0) co_return Buffer();
+  // Only a read shows that a local file is still empty.
+  const bool is_empty_local_file =
+      !source_.is_cluster() && S_ISREG(source.attributes.mode) && source.attributes.size == 0;
+  if (!is_symlink && size == 0 && !is_empty_local_file) co_return Buffer();
   if (source.contents) co_return *source.contents;
   if (is_symlink) co_return Buffer::copy_from(QFS_CO_TRY(co_await source_.read_symlink(source)));
   co_return co_await source_.read_range(source, {0, size});

@@ -17,6 +17,7 @@ struct FileJob {
   const std::string& name;
   std::optional<TreeFile> existing;  // What has the name now. Not a directory.
   std::vector<TreeFile> bases;       // Files of the destination's tree that may equal `source`.
+  bool has_first_base = false;       // The first of `bases` is from the first base of the copy.
 };
 
 // Copies single files, and many pieces of a large one at a time. A name never shows a part of a
@@ -28,8 +29,13 @@ class FileCopier {
   // Counts the file in the totals. Returns whether the directory's entry has changed.
   Task<Result<bool>> copy_file(const FileJob& job);
 
+  // Fails if `source` is a symbolic link to `existing`, which it is to replace.
+  Task<Status> check_link_target(const TreeFile& source, const TreeFile& existing);
+
  private:
   using FileId = std::pair<uint64_t, InodeId>;
+  // With the size, modification time and change time, because local inode numbers are reused.
+  using SourceId = std::tuple<FileId, uint64_t, WallTime, WallTime>;
 
   struct LinkedFile {
     Semaphore mutex{1};
@@ -61,8 +67,8 @@ class FileCopier {
   FileTree& destination_;
   CopyTotals& totals_;
   Semaphore memory_;
-  std::map<FileId, LinkedFile> linked_files_;  // By source, until all its links were visited.
-  absl::flat_hash_set<FileId> kept_files_;     // Existing files with several links.
+  std::map<SourceId, LinkedFile> linked_files_;  // Until all links were visited.
+  absl::flat_hash_set<FileId> kept_files_;       // Existing files with several links.
 };
 
 }  // namespace quorumfs::cli

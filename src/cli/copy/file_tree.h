@@ -19,8 +19,17 @@ struct TreeFile {
   bool is_mount_root = false;
   bool is_in_snapshot = false;     // `view_txid` is that of a snapshot, which masters can clone.
   std::optional<Buffer> contents;  // Of a small file or a symbolic link, if its listing had them.
+  // In the cluster: an entry of this directory is removed or replaced only while this holds, and
+  // the directory is at or below that inode. Its entries inherit it.
+  std::shared_ptr<const precondition::NameMapsTo> root;
 
   std::string_view get_name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
+};
+
+struct MoveTarget {
+  TreeFile directory;
+  std::string name;
+  std::optional<TreeFile> existing;  // What has the name.
 };
 
 // The position of a listing.
@@ -45,7 +54,8 @@ struct ByteRange {
   uint64_t end = 0;  // Exclusive.
 };
 
-// One side of a copy: the local machine or the cluster. Paths resolve as in lstat(2).
+// One side of a copy: the local machine or the cluster. Paths resolve as in lstat(2). A local call
+// fails with stale_inode if the path of its TreeFile has come to lead to another file.
 class FileTree {
  public:
   virtual ~FileTree() = default;
@@ -72,12 +82,16 @@ class FileTree {
   virtual uint64_t get_max_atomic_size() const = 0;
 
   // Creates a file of the type of `original`, accessible only to its owner. `data` is the start of
-  // a regular file or the target of a symbolic link. Fails with already_exists.
+  // a regular file or the target of a symbolic link. A directory keeps its sticky bit. Fails with
+  // already_exists.
   virtual Task<Result<TreeFile>> create_file(const TreeFile& directory, const std::string& name,
                                              const Attributes& original, Buffer data) = 0;
 
-  // The same for a file that gets `name` only from link_file, and otherwise ends with this process.
-  // Fails with not_supported if the filesystem has no such files of that type.
+  // Creates a directory as mkdir(1) does, with the umask or the default ACL.
+  virtual Task<Status> create_directory(const TreeFile& directory, const std::string& name) = 0;
+
+  // Like create_file, for a file that gets `name` only from link_file, and otherwise ends with this
+  // process. Fails with not_supported if the filesystem has no such files of that type.
   virtual Task<Result<TreeFile>> create_unnamed_file(const TreeFile& directory,
                                                      const std::string& name,
                                                      const Attributes& original, Buffer data) = 0;
@@ -96,6 +110,12 @@ class FileTree {
   virtual Task<Status> rename_file(const TreeFile& directory, const std::string& name,
                                    const std::string& new_name, operation::RenameMode mode) = 0;
   virtual Task<Status> unlink_file(const TreeFile& directory, const std::string& name) = 0;
+
+  // Both fail with stale_inode unless the entry `file` of `directory`, and `target`, still name the
+  // same files. The second removes an empty directory, or another file that has not changed.
+  virtual Task<Status> move_entry(const TreeFile& directory, const TreeFile& file,
+                                  MoveTarget target, operation::RenameMode mode) = 0;
+  virtual Task<Status> remove_entry(const TreeFile& directory, const TreeFile& file) = 0;
 
   // Removes the entry `file` of `directory` with all that is below it, also in read-only
   // directories of this user. It follows no symbolic link and enters no mount point. Adds to
@@ -117,6 +137,9 @@ class FileTree {
   // Applies those of `model`, and returns the resulting mode. A symbolic link keeps its mode.
   virtual Task<Result<uint32_t>> set_mode_and_times(const TreeFile& file,
                                                     const Attributes& model) = 0;
+
+  // Makes the data of `file` durable.
+  virtual Task<Status> sync_data(const TreeFile& file) = 0;
 };
 
 // `cluster_id` identifies the mounts whose files are `is_in_volume`.
@@ -131,6 +154,19 @@ void report_removal_failure(const std::string& path, const Error& error);
 inline bool is_same_file(const TreeFile& first, const TreeFile& second) {
   return first.is_in_volume && second.is_in_volume &&
          first.attributes.inode == second.attributes.inode;
+}
+
+// For two files of one FileTree.
+inline bool has_same_inode(const TreeFile& first, const TreeFile& second) {
+  return first.device == second.device && first.attributes.inode == second.attributes.inode;
+}
+
+// Makes `directory` its own TreeFile::root, unless it has one.
+inline TreeFile confine_changes(TreeFile directory) {
+  const InodeId inode = directory.attributes.inode;
+  if (!directory.root)
+    directory.root = std::make_shared<precondition::NameMapsTo>(Location{inode}, inode);
+  return directory;
 }
 
 // True for an error after which the remaining files would fail too.

@@ -10,7 +10,8 @@
 #include <cstring>
 #include <filesystem>
 
-#include "cli/posix_file.h"
+#include "base/text.h"
+#include "io/blocking_io.h"
 #include "io/posix_time.h"
 #include "protocol/acl.h"
 
@@ -33,7 +34,8 @@ TreeFile make_file(std::string path, const struct stat& status) {
                          .allocated_size = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE,
                          .device = status.st_rdev,
                          .access_time = to_wall_time(status.st_atim),
-                         .modify_time = to_wall_time(status.st_mtim)},
+                         .modify_time = to_wall_time(status.st_mtim),
+                         .change_time = to_wall_time(status.st_ctim)},
           .device = status.st_dev};
 }
 
@@ -47,7 +49,12 @@ Result<TreeFile> describe_entry(int directory, const char* name, std::string pat
     QFS_TRY(check_system_call(
         statx(directory, name, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, 0, &details), "statx",
         file.path));
-    file.is_mount_root = (details.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+    if ((details.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+      // statx may have triggered an automount.
+      if (fstatat(directory, name, &status, AT_SYMLINK_NOFOLLOW) == 0)
+        file = make_file(file.path, status);
+      file.is_mount_root = true;
+    }
   }
   // After a failure, read_xattrs will report the cause.
   const ssize_t list_size = llistxattr(file.path.c_str(), nullptr, 0);
@@ -55,13 +62,19 @@ Result<TreeFile> describe_entry(int directory, const char* name, std::string pat
   return file;
 }
 
-Result<FileDescriptor> open_unnamed_file(const std::string& directory_path, const std::string& path,
+Result<FileDescriptor> create_and_write(const FileDescriptor& parent, const std::string& name,
+                                        int flags, const std::string& path, const Buffer& data) {
+  FileDescriptor descriptor(open_at(parent.get(), name, flags | O_WRONLY));
+  QFS_TRY(check_system_call(descriptor.get(), "open", path));
+  QFS_TRY(write_fully(descriptor, path, 0, {data}, /*flags=*/0));
+  return descriptor;
+}
+
+Result<FileDescriptor> open_unnamed_file(const FileDescriptor& parent, const std::string& path,
                                          const Buffer& data) {
   static const bool has_descriptor_directory = access(kDescriptorDirectory, X_OK) == 0;
   if (!has_descriptor_directory) return ErrorCode::not_supported;
-  FileDescriptor descriptor = QFS_TRY(open_descriptor(directory_path, O_TMPFILE | O_WRONLY));
-  QFS_TRY(write_fully(descriptor, path, 0, {data}, /*flags=*/0));
-  return descriptor;
+  return create_and_write(parent, ".", O_TMPFILE, path, data);
 }
 
 Result<TreeFile> describe_descriptor(const FileDescriptor& descriptor, const std::string& path) {
@@ -70,15 +83,33 @@ Result<TreeFile> describe_descriptor(const FileDescriptor& descriptor, const std
   return make_file(path, status);
 }
 
+Error make_replacement_error(const TreeFile& file) {
+  return make_error(ErrorCode::stale_inode, "{} was changed or replaced during the copy",
+                    escape_bytes(file.path));
+}
+
+// Fails if the path of `file` leads to another file.
+Status check_identity(const TreeFile& file) {
+  if (file.descriptor) return {};
+  struct stat status{};
+  QFS_TRY(check_system_call(lstat(file.path.c_str(), &status), "lstat", file.path));
+  return has_same_inode(make_file({}, status), file) &&
+                 ((status.st_mode ^ file.attributes.mode) & S_IFMT) == 0
+             ? Status()
+             : make_replacement_error(file);
+}
+
+bool is_same_version(const Attributes& first, const Attributes& second) {
+  return first.inode == second.inode && first.size == second.size &&
+         first.modify_time == second.modify_time &&
+         first.get_permissions() == second.get_permissions();
+}
+
 // Without this, a file that is replaced or rewritten between two reads would be copied as a
 // mixture.
 Status check_unchanged(const TreeFile& file, const FileDescriptor& descriptor) {
-  const Attributes& listed = file.attributes;
   const Attributes current = QFS_TRY(describe_descriptor(descriptor, file.path)).attributes;
-  if (current.inode == listed.inode && current.size == listed.size &&
-      current.modify_time == listed.modify_time) {
-    return {};
-  }
+  if (is_same_version(current, file.attributes)) return {};
   return make_error(ErrorCode::io_error, "the file changed during the copy");
 }
 
@@ -87,10 +118,23 @@ Result<FileDescriptor> open_source(const TreeFile& file) {
   return open_descriptor(file.path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
 }
 
-Status write_path(const std::string& path, int flags, uint64_t offset, const Buffer& data) {
-  PosixFile file = QFS_TRY(PosixFile::open(path, O_WRONLY | O_NOFOLLOW | flags, 0600));
-  QFS_TRY(file.write_at(offset, data));
-  return file.close();
+Result<FileDescriptor> open_same_file(const TreeFile& file, int flags) {
+  FileDescriptor descriptor = QFS_TRY(open_descriptor(file.path, flags | O_NOFOLLOW));
+  if (has_same_inode(QFS_TRY(describe_descriptor(descriptor, file.path)), file)) return descriptor;
+  return make_replacement_error(file);
+}
+
+// NFS reports a failed write only here.
+Status close_written_file(FileDescriptor descriptor, const std::string& path) {
+  return check_system_call(close(descriptor.release()), "close", path);
+}
+
+Status link_at(const TreeFile& file, const FileDescriptor& parent, const std::string& name,
+               const std::string& path) {
+  const int flags = file.descriptor ? AT_SYMLINK_FOLLOW : 0;
+  return check_system_call(
+      linkat(AT_FDCWD, get_access_path(file).c_str(), parent.get(), name.c_str(), flags), "link",
+      path);
 }
 
 Status set_descriptor_mode_and_times(const FileDescriptor& descriptor, const std::string& path,
@@ -113,10 +157,27 @@ Result<TreeFile> find_target(const std::string& path) {
   return find_file(target);
 }
 
-Result<DirectoryPage> read_directory(const std::string& path, std::shared_ptr<DIR> stream) {
+Result<FileDescriptor> open_directory(const TreeFile& directory, int flags) {
+  auto descriptor = open_same_file(directory, flags | O_DIRECTORY);
+  if (descriptor.has_error(ErrorCode::not_directory)) return make_replacement_error(directory);
+  return descriptor;
+}
+
+Result<TreeFile> find_child(const TreeFile& directory, const std::string& name) {
+  const auto parent = open_directory(directory);
+  // A directory that was moved away must not look empty.
+  if (parent.has_error(ErrorCode::not_found)) return make_replacement_error(directory);
+  if (!parent) return parent.error();
+  return describe_entry(parent->get(), name.c_str(), join_path(directory.path, name));
+}
+
+Result<DirectoryPage> read_directory(const TreeFile& directory, std::shared_ptr<DIR> stream) {
+  const std::string& path = directory.path;
   if (!stream) {
-    DIR* opened = opendir(path.c_str());
+    FileDescriptor descriptor = QFS_TRY(open_directory(directory, O_RDONLY));
+    DIR* opened = fdopendir(descriptor.get());
     QFS_TRY(check_system_call(opened == nullptr ? -1 : 0, "opendir", path));
+    std::ignore = descriptor.release();
     stream.reset(opened, closedir);
   }
   DirectoryPage page;
@@ -159,9 +220,15 @@ Result<std::vector<Xattr>> read_xattrs(const std::string& path) {
 Result<Buffer> read_range(const TreeFile& file, ByteRange range) {
   const FileDescriptor descriptor = QFS_TRY(open_source(file));
   const uint64_t size = range.end - range.begin;
-  Buffer data = QFS_TRY(read_fully(descriptor, file.path, range.begin, Buffer::allocate(size)));
+  // One more byte reveals a file that is longer than its st_size, as those of /proc are.
+  const uint64_t buffer_size = range.end == file.attributes.size ? size + 1 : size;
+  Buffer data =
+      QFS_TRY(read_fully(descriptor, file.path, range.begin, Buffer::allocate(buffer_size)));
   QFS_TRY(check_unchanged(file, descriptor));
   if (data.size() == size) return data;
+  if (data.size() > size) {
+    return make_error(ErrorCode::io_error, "the file has data beyond its size: size={}", range.end);
+  }
   return make_error(ErrorCode::io_error, "the file ends early: offset={}",
                     range.begin + data.size());
 }
@@ -190,26 +257,40 @@ std::string get_access_path(const TreeFile& file) {
   return fmt::format("{}/{}", kDescriptorDirectory, file.descriptor->get());
 }
 
-Result<TreeFile> create_file(const std::string& path, const Attributes& original,
-                             const Buffer& data) {
+Result<TreeFile> create_file(const TreeFile& directory, const std::string& name,
+                             const Attributes& original, const Buffer& data) {
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
+  const std::string path = join_path(directory.path, name);
   if (S_ISREG(original.mode)) {
-    QFS_TRY(write_path(path, O_CREAT | O_EXCL, 0, data));
+    FileDescriptor descriptor =
+        QFS_TRY(create_and_write(parent, name, O_CREAT | O_EXCL, path, data));
+    QFS_TRY(close_written_file(std::move(descriptor), path));
   } else if (S_ISDIR(original.mode)) {
-    QFS_TRY(check_system_call(mkdir(path.c_str(), 0700), "mkdir", path));
+    const mode_t mode = 0700 | (original.mode & S_ISVTX);
+    QFS_TRY(check_system_call(mkdirat(parent.get(), name.c_str(), mode), "mkdir", path));
   } else if (S_ISLNK(original.mode)) {
     const std::string target(data.view());
-    QFS_TRY(check_system_call(symlink(target.c_str(), path.c_str()), "symlink", path));
+    QFS_TRY(
+        check_system_call(symlinkat(target.c_str(), parent.get(), name.c_str()), "symlink", path));
   } else {
     const mode_t mode = (original.mode & S_IFMT) | 0600;
-    QFS_TRY(check_system_call(mknod(path.c_str(), mode, original.device), "mknod", path));
+    QFS_TRY(check_system_call(mknodat(parent.get(), name.c_str(), mode, original.device), "mknod",
+                              path));
   }
-  return find_file(path);
+  return describe_entry(parent.get(), name.c_str(), path);
 }
 
-Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
+Status create_directory(const TreeFile& directory, const std::string& name) {
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
+  const std::string path = join_path(directory.path, name);
+  return check_system_call(mkdirat(parent.get(), name.c_str(), ACCESSPERMS), "mkdir", path);
+}
+
+Result<TreeFile> create_unnamed_file(const TreeFile& directory, const std::string& name,
                                      const Buffer& data) {
-  const std::string path = join_path(directory_path, name);
-  FileDescriptor descriptor = QFS_TRY(open_unnamed_file(directory_path, path, data));
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
+  const std::string path = join_path(directory.path, name);
+  FileDescriptor descriptor = QFS_TRY(open_unnamed_file(parent, path, data));
   TreeFile file = QFS_TRY(describe_descriptor(descriptor, path));
   file.attributes.has_xattrs = flistxattr(descriptor.get(), nullptr, 0) > 0;
   file.descriptor = std::make_shared<FileDescriptor>(std::move(descriptor));
@@ -223,42 +304,85 @@ Result<TreeFile> install_file(const TreeFile& directory, const std::string& name
     return ErrorCode::not_supported;
   }
   const std::string path = join_path(directory.path, name);
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
   const auto descriptor =
-      std::make_shared<FileDescriptor>(QFS_TRY(open_unnamed_file(directory.path, path, data)));
+      std::make_shared<FileDescriptor>(QFS_TRY(open_unnamed_file(parent, path, data)));
   // The staged way deals with a refusal.
   if (fchown(descriptor->get(), model.uid, model.gid) != 0 ||
       !set_descriptor_mode_and_times(*descriptor, path, model)) {
     return ErrorCode::not_supported;
   }
   TreeFile file = QFS_TRY(describe_descriptor(*descriptor, path));
-  QFS_TRY(link_file({.descriptor = descriptor}, path));
+  QFS_TRY(link_at({.descriptor = descriptor}, parent, name, path));
   return file;
 }
 
-Status link_file(const TreeFile& file, const std::string& path) {
-  const int flags = file.descriptor ? AT_SYMLINK_FOLLOW : 0;
-  return check_system_call(
-      linkat(AT_FDCWD, get_access_path(file).c_str(), AT_FDCWD, path.c_str(), flags), "link", path);
+Status link_file(const TreeFile& file, const TreeFile& directory, const std::string& name) {
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
+  QFS_TRY(check_identity(file));
+  return link_at(file, parent, name, join_path(directory.path, name));
 }
 
-Status rename_file(const std::string& path, const std::string& new_path,
+Status rename_file(const TreeFile& directory, const std::string& name, const MoveTarget& target,
                    operation::RenameMode mode) {
   constexpr unsigned kFlagsByMode[] = {0, RENAME_NOREPLACE, RENAME_EXCHANGE};
-  const int result = renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, new_path.c_str(),
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
+  const FileDescriptor new_parent = QFS_TRY(open_directory(target.directory));
+  const std::string new_path = join_path(target.directory.path, target.name);
+  if (target.existing) QFS_TRY(check_identity(*target.existing));
+  const int result = renameat2(parent.get(), name.c_str(), new_parent.get(), target.name.c_str(),
                                kFlagsByMode[to_underlying(mode)]);
   return check_system_call(result, "rename", new_path);
 }
 
-Status unlink_file(const std::string& path) {
-  return check_system_call(unlink(path.c_str()), "unlink", path);
+Status unlink_file(const TreeFile& directory, const std::string& name) {
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
+  const std::string path = join_path(directory.path, name);
+  return check_system_call(unlinkat(parent.get(), name.c_str(), 0), "unlink", path);
+}
+
+Status move_entry(const TreeFile& directory, const TreeFile& file, const MoveTarget& target,
+                  operation::RenameMode mode) {
+  QFS_TRY(check_identity(file));
+  return rename_file(directory, std::string(file.get_name()), target, mode);
+}
+
+Status remove_entry(const TreeFile& directory, const TreeFile& file) {
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
+  const std::string name(file.get_name());
+  if (S_ISDIR(file.attributes.mode)) {
+    QFS_TRY(check_identity(file));
+    return check_system_call(unlinkat(parent.get(), name.c_str(), AT_REMOVEDIR), "rmdir",
+                             file.path);
+  }
+  // Nobody opens or replaces the temporary name between the comparison and the unlink.
+  const std::string temporary_name =
+      fmt::format(".quorumfs-removed-{}-{:016x}", file.attributes.inode, compute_checksum(name));
+  QFS_TRY(
+      check_system_call(renameat(parent.get(), name.c_str(), parent.get(), temporary_name.c_str()),
+                        "rename", file.path));
+  struct stat status{};
+  if (fstatat(parent.get(), temporary_name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+      is_same_version(make_file({}, status).attributes, file.attributes)) {
+    return check_system_call(unlinkat(parent.get(), temporary_name.c_str(), 0), "unlink",
+                             file.path);
+  }
+  QFS_TRY(
+      rename_file(directory, temporary_name, {directory, name}, operation::RenameMode::no_replace));
+  return make_replacement_error(file);
 }
 
 Status write_data(const TreeFile& file, uint64_t offset, const Buffer& data) {
-  if (!file.descriptor) return write_path(file.path, 0, offset, data);
+  if (!file.descriptor) {
+    FileDescriptor descriptor = QFS_TRY(open_same_file(file, O_WRONLY));
+    QFS_TRY(write_fully(descriptor, file.path, offset, {data}, /*flags=*/0));
+    return close_written_file(std::move(descriptor), file.path);
+  }
   return write_fully(*file.descriptor, file.path, offset, {data}, /*flags=*/0);
 }
 
 Status set_size(const TreeFile& file, uint64_t size) {
+  QFS_TRY(check_identity(file));
   const auto length = static_cast<off_t>(size);
   const int result = file.descriptor ? ftruncate(file.descriptor->get(), length)
                                      : truncate(file.path.c_str(), length);
@@ -266,12 +390,14 @@ Status set_size(const TreeFile& file, uint64_t size) {
 }
 
 Status set_owner(const TreeFile& file, uint32_t uid, uint32_t gid) {
+  QFS_TRY(check_identity(file));
   const int result = file.descriptor ? fchown(file.descriptor->get(), uid, gid)
                                      : lchown(file.path.c_str(), uid, gid);
   return check_system_call(result, "chown", file.path);
 }
 
 Status set_xattr(const TreeFile& file, const Xattr& xattr) {
+  QFS_TRY(check_identity(file));
   const auto& [name, value] = xattr;
   const int result =
       file.descriptor
@@ -284,12 +410,14 @@ Status set_xattr(const TreeFile& file, const Xattr& xattr) {
 }
 
 Status remove_xattr(const TreeFile& file, const std::string& name) {
+  QFS_TRY(check_identity(file));
   const int result = file.descriptor ? fremovexattr(file.descriptor->get(), name.c_str())
                                      : lremovexattr(file.path.c_str(), name.c_str());
   return check_system_call(result, "removexattr", file.path);
 }
 
 Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& model) {
+  QFS_TRY(check_identity(file));
   const std::string& path = file.path;
   if (file.descriptor) {
     QFS_TRY(set_descriptor_mode_and_times(*file.descriptor, path, model));
@@ -301,6 +429,13 @@ Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& mode
   QFS_TRY(check_system_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW),
                             "utimensat", path));
   return QFS_TRY(find_file(path)).attributes.mode;
+}
+
+Status sync_data(const TreeFile& file) {
+  if (file.descriptor)
+    return check_system_call(fdatasync(file.descriptor->get()), "fdatasync", file.path);
+  const FileDescriptor descriptor = QFS_TRY(open_same_file(file, O_WRONLY));
+  return check_system_call(fdatasync(descriptor.get()), "fdatasync", file.path);
 }
 
 }  // namespace quorumfs::cli::local

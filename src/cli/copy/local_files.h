@@ -2,6 +2,8 @@
 // function of the same name.
 #pragma once
 
+#include <fcntl.h>
+
 #include "cli/copy/file_tree.h"
 
 namespace quorumfs::cli::local {
@@ -13,7 +15,8 @@ struct DirectoryPage {
 
 Result<TreeFile> find_file(const std::string& path);
 Result<TreeFile> find_target(const std::string& path);
-Result<DirectoryPage> read_directory(const std::string& path, std::shared_ptr<DIR> stream);
+Result<TreeFile> find_child(const TreeFile& directory, const std::string& name);
+Result<DirectoryPage> read_directory(const TreeFile& directory, std::shared_ptr<DIR> stream);
 Result<std::string> read_symlink(const std::string& path);
 Result<std::vector<Xattr>> read_xattrs(const std::string& path);
 Result<Buffer> read_range(const TreeFile& file, ByteRange range);
@@ -25,18 +28,24 @@ Result<uint64_t> read_cluster_id(const std::string& path);
 // Returns a path by which this process can open `file`, even if that is unnamed.
 std::string get_access_path(const TreeFile& file);
 
-Result<TreeFile> create_file(const std::string& path, const Attributes& original,
-                             const Buffer& data);
-Result<TreeFile> create_unnamed_file(const std::string& directory_path, const std::string& name,
+// Fails with stale_inode if the path of `directory` leads to another one, as through a new link.
+Result<FileDescriptor> open_directory(const TreeFile& directory, int flags = O_PATH);
+
+Result<TreeFile> create_file(const TreeFile& directory, const std::string& name,
+                             const Attributes& original, const Buffer& data);
+Status create_directory(const TreeFile& directory, const std::string& name);
+Result<TreeFile> create_unnamed_file(const TreeFile& directory, const std::string& name,
                                      const Buffer& data);
 Result<TreeFile> install_file(const TreeFile& directory, const std::string& name,
                               const Attributes& model, const Buffer& data);
-Status link_file(const TreeFile& file, const std::string& path);
-Status rename_file(const std::string& path, const std::string& new_path,
+Status link_file(const TreeFile& file, const TreeFile& directory, const std::string& name);
+Status rename_file(const TreeFile& directory, const std::string& name, const MoveTarget& target,
                    operation::RenameMode mode);
-Status unlink_file(const std::string& path);
-Result<client::RemovalTotals> remove_tree(const std::string& directory_path,
-                                          const std::string& name);
+Status unlink_file(const TreeFile& directory, const std::string& name);
+Status move_entry(const TreeFile& directory, const TreeFile& file, const MoveTarget& target,
+                  operation::RenameMode mode);
+Status remove_entry(const TreeFile& directory, const TreeFile& file);
+Result<client::RemovalTotals> remove_tree(const TreeFile& directory, const std::string& name);
 
 Status write_data(const TreeFile& file, uint64_t offset, const Buffer& data);
 Status set_size(const TreeFile& file, uint64_t size);
@@ -44,5 +53,6 @@ Status set_owner(const TreeFile& file, uint32_t uid, uint32_t gid);
 Status set_xattr(const TreeFile& file, const Xattr& xattr);
 Status remove_xattr(const TreeFile& file, const std::string& name);
 Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& model);
+Status sync_data(const TreeFile& file);
 
 }  // namespace quorumfs::cli::local

@@ -66,11 +66,10 @@ class LocalRemover {
 
 }  // namespace
 
-Result<client::RemovalTotals> remove_tree(const std::string& directory_path,
-                                          const std::string& name) {
-  const FileDescriptor directory = QFS_TRY(open_descriptor(directory_path, O_PATH | O_DIRECTORY));
+Result<client::RemovalTotals> remove_tree(const TreeFile& directory, const std::string& name) {
+  const FileDescriptor parent = QFS_TRY(open_directory(directory));
   LocalRemover remover;
-  remover.remove_and_report(directory.get(), name.c_str(), join_path(directory_path, name));
+  remover.remove_and_report(parent.get(), name.c_str(), join_path(directory.path, name));
   return remover.get_totals();
 }
 

@@ -23,12 +23,12 @@ class LocalTree final : public FileTree {
     return identify_result(run_blocking(local::find_target, std::move(path)));
   }
   Task<Result<TreeFile>> find_child(const TreeFile& directory, const std::string& name) override {
-    return find_file(join_path(directory.path, name));
+    return identify_result(run_blocking(local::find_child, directory, name));
   }
   Task<Result<std::vector<TreeFile>>> read_directory(const TreeFile& directory,
                                                      ListingCursor& cursor) override {
     local::DirectoryPage page =
-        QFS_CO_TRY(co_await run_blocking(local::read_directory, directory.path, cursor.stream));
+        QFS_CO_TRY(co_await run_blocking(local::read_directory, directory, cursor.stream));
     cursor.stream = std::move(page.stream);
     cursor.is_finished = cursor.stream == nullptr;
     for (TreeFile& file : page.files) co_await identify_file(file);
@@ -54,15 +54,18 @@ class LocalTree final : public FileTree {
   uint64_t get_max_atomic_size() const override { return 0; }
   Task<Result<TreeFile>> create_file(const TreeFile& directory, const std::string& name,
                                      const Attributes& original, Buffer data) override {
-    return identify_result(run_blocking(local::create_file, join_path(directory.path, name),
-                                        original, std::move(data)));
+    return identify_result(
+        run_blocking(local::create_file, directory, name, original, std::move(data)));
+  }
+  Task<Status> create_directory(const TreeFile& directory, const std::string& name) override {
+    return run_blocking(local::create_directory, directory, name);
   }
   Task<Result<TreeFile>> create_unnamed_file(const TreeFile& directory, const std::string& name,
                                              const Attributes& original, Buffer data) override {
     if (!S_ISREG(original.mode) || devices_without_unnamed_files_.contains(directory.device)) {
       co_return ErrorCode::not_supported;
     }
-    auto file = co_await run_blocking(local::create_unnamed_file, directory.path, name, data);
+    auto file = co_await run_blocking(local::create_unnamed_file, directory, name, data);
     if (file.has_error(ErrorCode::not_supported)) {
       devices_without_unnamed_files_.insert(directory.device);
     }
@@ -81,20 +84,26 @@ class LocalTree final : public FileTree {
   }
   Task<Status> link_file(const TreeFile& file, const TreeFile& directory,
                          const std::string& name) override {
-    return run_blocking(local::link_file, file, join_path(directory.path, name));
+    return run_blocking(local::link_file, file, directory, name);
   }
   Task<Status> rename_file(const TreeFile& directory, const std::string& name,
                            const std::string& new_name, operation::RenameMode mode) override {
-    return run_blocking(local::rename_file, join_path(directory.path, name),
-                        join_path(directory.path, new_name), mode);
+    return run_blocking(local::rename_file, directory, name, MoveTarget{directory, new_name}, mode);
   }
   Task<Status> unlink_file(const TreeFile& directory, const std::string& name) override {
-    return run_blocking(local::unlink_file, join_path(directory.path, name));
+    return run_blocking(local::unlink_file, directory, name);
+  }
+  Task<Status> move_entry(const TreeFile& directory, const TreeFile& file, MoveTarget target,
+                          operation::RenameMode mode) override {
+    return run_blocking(local::move_entry, directory, file, std::move(target), mode);
+  }
+  Task<Status> remove_entry(const TreeFile& directory, const TreeFile& file) override {
+    return run_blocking(local::remove_entry, directory, file);
   }
   Task<Status> remove_tree(const TreeFile& directory, const TreeFile& file,
                            client::RemovalTotals& totals) override {
     const client::RemovalTotals removed = QFS_CO_TRY(
-        co_await run_blocking(local::remove_tree, directory.path, std::string(file.get_name())));
+        co_await run_blocking(local::remove_tree, directory, std::string(file.get_name())));
     totals.file_count += removed.file_count;
     totals.directory_count += removed.directory_count;
     totals.failure_count += removed.failure_count;
@@ -122,6 +131,9 @@ class LocalTree final : public FileTree {
   Task<Result<uint32_t>> set_mode_and_times(const TreeFile& file,
                                             const Attributes& model) override {
     return run_blocking(local::set_mode_and_times, file, model);
+  }
+  Task<Status> sync_data(const TreeFile& file) override {
+    return run_blocking(local::sync_data, file);
   }
 
  private:

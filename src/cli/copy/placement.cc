@@ -1,5 +1,7 @@
 #include "cli/copy/placement.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <mntent.h>
 #include <sys/stat.h>
 
 #include "base/text.h"
@@ -30,13 +32,53 @@ Task<Result<Placement>> place_at_path(FileTree& tree, std::string path) {
   co_return place_in_directory(QFS_CO_TRY(co_await tree.find_file(parent_path)), std::move(name));
 }
 
+Task<Result<std::optional<std::string>>> find_xattr(FileTree& tree, const TreeFile& file,
+                                                    std::string_view name) {
+  for (Xattr& xattr : QFS_CO_TRY(co_await tree.read_xattrs(file))) {
+    if (xattr.name == name) co_return std::move(xattr.value);
+  }
+  co_return std::nullopt;
+}
+
+std::vector<std::string> list_cluster_mount_points() {
+  std::vector<std::string> paths;
+  FILE* table = setmntent("/proc/self/mounts", "re");
+  if (table == nullptr) return paths;
+  const absl::Cleanup close_table = [&] { endmntent(table); };
+  char line[8 * kMaxPathSize];
+  for (mntent entry{}; getmntent_r(table, &entry, line, sizeof line) != nullptr;) {
+    if (std::string_view(entry.mnt_type) == "fuse.quorumfs") paths.emplace_back(entry.mnt_dir);
+  }
+  return paths;
+}
+
 }  // namespace
+
+bool is_unfinished_copy(const TreeFile& directory) {
+  // A default ACL may have cleared some of the owner's bits.
+  return ((directory.attributes.mode | S_IRWXU) & (S_ISVTX | ACCESSPERMS)) == kUnfinishedCopyMode;
+}
+
+Xattr make_unfinished_copy_xattr(const TreeFile& source) {
+  return {kUnfinishedCopyXattrName, split_path(source.path).second};
+}
 
 Task<Result<Placement>> find_placement(FileTree& tree, const std::string& path,
                                        const TreeFile& source) {
   auto directory = co_await tree.find_file(join_path(path, ""));
   if (directory) {
     const std::string name = split_path(source.path).second;
+    if (S_ISDIR(source.attributes.mode) && name != "." && is_unfinished_copy(*directory)) {
+      const auto source_name =
+          QFS_CO_TRY(co_await find_xattr(tree, *directory, kUnfinishedCopyXattrName));
+      if (source_name == name) co_return place_in_directory(std::move(*directory), ".");
+      if (!source_name) {
+        co_return make_error(ErrorCode::invalid_argument,
+                             "it has the mode of an unfinished copy; to finish that, copy SOURCE/. "
+                             "to it: mode={:04o}",
+                             kUnfinishedCopyMode);
+      }
+    }
     co_return place_in_directory(std::move(*directory), name.empty() || name == ".." ? "." : name);
   }
   if (affects_all_files(directory.error().code)) co_return directory.error();
@@ -95,6 +137,45 @@ Task<Status> check_outside_source(FileTree& cluster, TreeFile directory, const T
   if (!QFS_CO_TRY(co_await is_at_or_below(cluster, std::move(directory), source))) co_return {};
   co_return make_error(ErrorCode::invalid_argument, "cannot copy {} into itself",
                        escape_bytes(source.path));
+}
+
+Task<Status> check_nested_mounts(FileTree& cluster, FileTree& local_tree, const TreeFile& source,
+                                 const TreeFile& destination) {
+  const std::string prefix =
+      join_path(QFS_CO_TRY(co_await local_tree.find_target(source.path)).path, "");
+  for (const std::string& path : list_cluster_mount_points()) {
+    if (!path.starts_with(prefix)) continue;
+    const auto mount = co_await local_tree.find_file(path);
+    if (mount && S_ISDIR(mount->attributes.mode) &&
+        QFS_CO_TRY(co_await is_at_or_below(cluster, *mount, destination))) {
+      co_return make_error(ErrorCode::invalid_argument, "the source {} lies in the destination",
+                           escape_bytes(path));
+    }
+  }
+  co_return {};
+}
+
+Task<Status> check_not_in_removal(FileTree& tree, const TreeFile& directory) {
+  if (!directory.attributes.has_xattrs) co_return {};
+  const auto marker = co_await find_xattr(tree, directory, kUnfinishedRemovalXattrName);
+  if (!marker && affects_all_files(marker.error().code)) co_return marker.error();
+  if (!marker || !*marker) co_return {};
+  co_return make_error(
+      ErrorCode::busy,
+      "`quorumfs rm` has removed a part of {}; to copy the rest, remove its xattr {}",
+      escape_bytes(directory.path), kUnfinishedRemovalXattrName);
+}
+
+Task<Status> check_path_not_in_removal(FileTree& tree, TreeFile directory) {
+  while (directory.is_in_volume && directory.attributes.inode != kRootInode) {
+    QFS_CO_TRY(co_await check_not_in_removal(tree, directory));
+    auto parent = co_await tree.find_child(directory, "..");
+    if (!parent)
+      co_return affects_all_files(parent.error().code) ? Status(parent.error()) : Status();
+    if (has_same_inode(*parent, directory)) break;
+    directory = std::move(*parent);
+  }
+  co_return {};
 }
 
 }  // namespace quorumfs::cli

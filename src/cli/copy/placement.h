@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/copy/file_tree.h"
+#include "protocol/removal_marker.h"
 
 namespace quorumfs::cli {
 
@@ -10,8 +11,16 @@ struct Placement {
   std::string name;  // "." merges the source's entries into `directory`.
 };
 
+// The new top directory of an unfinished `cp` has this mode, and in this xattr the source's name.
+constexpr uint32_t kUnfinishedCopyMode = 01700;
+constexpr const char* kUnfinishedCopyXattrName = "user.quorumfs.unfinished_copy";
+
+bool is_unfinished_copy(const TreeFile& directory);
+Xattr make_unfinished_copy_xattr(const TreeFile& source);
+
 // As with cp, an existing directory at `path` receives the source under the source's own name, and
-// a regular file replaces the target of a symbolic link at `path`.
+// a regular file replaces the target of a symbolic link at `path`. An unfinished copy of the same
+// source is resumed instead.
 Task<Result<Placement>> find_placement(FileTree& tree, const std::string& path,
                                        const TreeFile& source);
 
@@ -32,5 +41,13 @@ Task<Result<bool>> is_at_or_below(FileTree& cluster, TreeFile directory, const T
 
 // Fails if `directory` is `source` or lies below it.
 Task<Status> check_outside_source(FileTree& cluster, TreeFile directory, const TreeFile& source);
+
+// Fails if a mount below the local directory `source` shows a directory at or below `destination`.
+Task<Status> check_nested_mounts(FileTree& cluster, FileTree& local_tree, const TreeFile& source,
+                                 const TreeFile& destination);
+
+// Fails if `rm` has begun to remove `directory`, or for the second function any of its ancestors.
+Task<Status> check_not_in_removal(FileTree& tree, const TreeFile& directory);
+Task<Status> check_path_not_in_removal(FileTree& tree, TreeFile directory);
 
 }  // namespace quorumfs::cli

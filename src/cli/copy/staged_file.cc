@@ -2,11 +2,15 @@
 
 namespace quorumfs::cli {
 
+std::string generate_temporary_name(Random& random) {
+  return fmt::format(".quorumfs-partial-{:016x}", random());
+}
+
 StagedFile::StagedFile(FileTree& tree, Random& random, const TreeFile& directory, std::string name)
     : tree_(tree),
       directory_(directory),
       name_(std::move(name)),
-      temporary_name_(fmt::format(".quorumfs-partial-{:016x}", random())) {}
+      temporary_name_(generate_temporary_name(random)) {}
 
 Task<Result<TreeFile>> StagedFile::create(const Attributes& original, Buffer data) {
   auto file = co_await tree_.create_unnamed_file(directory_, name_, original, data);

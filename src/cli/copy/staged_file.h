@@ -7,6 +7,8 @@
 
 namespace quorumfs::cli {
 
+std::string generate_temporary_name(Random& random);
+
 // A name in a FileTree that a copy is to take.
 class StagedFile {
  public:

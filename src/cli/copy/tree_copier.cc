@@ -1,5 +1,6 @@
 #include "cli/copy/tree_copier.h"
 
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "base/task_scope.h"
@@ -10,14 +11,13 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr size_t kWorkerCount = 512;
+constexpr size_t kDescriptorsPerWorker = 4;
 constexpr size_t kMaxRunningDirectoryCount = 32;
 
 // No further page is listed while the queued files take this much memory.
 constexpr uint64_t kMaxQueuedSize = 4 * kMiB;
 constexpr uint64_t kJobSize = 512;
 
-// Deletions wait for the end of the copy, unless this many directories have some.
-constexpr size_t kMaxUnprunedDirectoryCount = 16'384;
 constexpr size_t kPruneTaskCount = 8;
 
 // Listing a directory with fewer files costs the masters less than its totals.
@@ -29,6 +29,20 @@ uint64_t estimate_job_size(const TreeFile& file) {
   return kJobSize + (file.contents ? file.contents->size() : 0);
 }
 
+Task<Status> remove_marker(FileTree& tree, const TreeFile& directory, std::string xattr_name) {
+  const Status status = co_await tree.remove_xattr(directory, xattr_name);
+  const bool is_absent =
+      status.has_error(ErrorCode::no_attribute) || status.has_error(ErrorCode::not_supported);
+  co_return is_absent ? Status() : status;
+}
+
+// A worker that waits for a descriptor blocks a thread that the others need to close theirs.
+size_t compute_worker_count() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return kWorkerCount;
+  return std::clamp<size_t>(limit.rlim_cur / kDescriptorsPerWorker, 1, kWorkerCount);
+}
+
 }  // namespace
 
 TreeCopier::TreeCopier(CopyContext& context, const FetchCache* fetch_cache)
@@ -38,14 +52,67 @@ Task<Status> TreeCopier::copy_tree(TreeFile source, Placement placement,
                                    std::vector<TreeFile> bases) {
   source_root_ = source;
   base_roots_ = std::move(bases);
+  QFS_CO_TRY(co_await check_operands(source, placement));
   const auto receiver = std::make_shared<Directory>(
       nullptr, source, DirectoryIndex(context_.destination, std::move(placement.directory)));
   directory_jobs_.push_back({receiver, std::move(source), std::move(placement.name)});
   TaskScope workers;
-  for (size_t index = 0; index < kWorkerCount; ++index) workers.spawn(run_worker());
+  for (size_t count = compute_worker_count(); count > 0; --count) workers.spawn(run_worker());
   co_await workers.join_all();
-  co_await prune_directories();
+  co_await finish_copy();
   co_return context_.status;
+}
+
+// The walk would find these conflicts only after it has changed files.
+Task<Status> TreeCopier::check_operands(const TreeFile& source, const Placement& placement) {
+  if (!is_directory(source)) co_return {};
+  QFS_CO_TRY(co_await check_path_not_in_removal(context_.source, source));
+  if (context_.source.is_cluster()) co_return {};
+  const auto existing =
+      context_.policy.replaces_first_base
+          ? base_roots_.front()
+          : co_await context_.destination.find_child(placement.directory, placement.name);
+  if (!existing)
+    co_return affects_all_files(existing.error().code) ? Status(existing.error()) : Status();
+  co_return co_await check_nested_mounts(context_.live_tree, context_.source, source, *existing);
+}
+
+// After a failure, what looks like an extra file may be the only copy of one that was moved.
+bool TreeCopier::may_delete() const {
+  return context_.status && context_.totals.failure_count == 0;
+}
+
+Task<> TreeCopier::finish_copy() {
+  for (const auto& [job, existing, temporary_name] : replacements_) {
+    if (!may_delete()) break;
+    const auto copy = co_await file_copier_.copy_file(
+        {*job.source, job.directory->copy.get_directory(), temporary_name});
+    if (!copy) context_.record_failure(job.source->path, copy.error());
+  }
+  if (context_.policy.needs_stable_source || !replacements_.empty() ||
+      !unpruned_directories_.empty()) {
+    co_await check_source_directories();
+  }
+  for (const Replacement& replacement : replacements_) {
+    const Job& job = replacement.job;
+    const Status status = may_delete() ? co_await replace_directory(replacement) : Status();
+    if (!status) context_.record_failure(job.source->path, status.error());
+    if (!may_delete()) {
+      std::ignore = co_await context_.destination.unlink_file(job.directory->copy.get_directory(),
+                                                              replacement.temporary_name);
+    }
+    co_await finish_entry(job.directory);
+  }
+  co_await prune_directories();
+}
+
+// A file that moves from a directory that is not yet listed into one that is appears in no listing.
+Task<> TreeCopier::check_source_directories() {
+  for (const TreeFile& directory : source_directories_) {
+    if (!may_delete()) break;
+    const Status status = co_await context_.check_source_unchanged(directory);
+    if (!status) context_.record_failure(directory.path, status.error());
+  }
 }
 
 Task<> TreeCopier::run_worker() {
@@ -118,15 +185,16 @@ Task<Status> TreeCopier::copy_file(const Job& job) {
   FileJob file{*job.source, directory.copy.get_directory(), job.name,
                QFS_CO_TRY(co_await find_existing_file(job))};
   if (file.existing && is_directory(*file.existing)) {
-    directory.is_modified = true;
-    QFS_CO_TRY(co_await remove_replaced_directory(job, *file.existing));
-    file.existing.reset();
+    co_return co_await defer_replacement(job, *file.existing);
   }
   for (const std::optional<DirectoryIndex>& index : directory.bases) {
     if (!index) continue;
     std::optional<TreeFile> base = (co_await index->find_entry(job.name)).value_or(std::nullopt);
+    if (base && &index == &directory.bases.front() && context_.policy.replaces_first_base) {
+      QFS_CO_TRY(co_await file_copier_.check_link_target(*job.source, *base));
+    }
     if (!base || is_directory(*base)) continue;
-    if (&index == &directory.bases.front()) ++context_.totals.first_base_file_count;
+    if (&index == &directory.bases.front()) file.has_first_base = true;
     file.bases.push_back(std::move(*base));
   }
   const Result<bool> is_changed = co_await file_copier_.copy_file(file);
@@ -135,22 +203,28 @@ Task<Status> TreeCopier::copy_file(const Job& job) {
   co_return {};
 }
 
-Task<Status> TreeCopier::remove_replaced_directory(const Job& job, const TreeFile& existing) {
+Task<Status> TreeCopier::defer_replacement(const Job& job, const TreeFile& existing) {
   if (!context_.policy.is_sync) co_return make_refusal(existing, "a directory");
   if (!context_.policy.deletes) {
     co_return make_refusal(existing, "a directory, which only --delete replaces");
   }
-  const TreeFile& source = *job.source;
-  if (S_ISREG(source.attributes.mode)) {  // An unreadable file must replace nothing.
-    const ByteRange range{0, std::min<uint64_t>(source.attributes.size, 1)};
-    QFS_CO_TRY(co_await context_.source.read_range(source, range));
+  QFS_CO_TRY(co_await file_copier_.check_link_target(*job.source, existing));
+  job.directory->is_modified = true;
+  ++job.directory->unfinished_count;
+  replacements_.push_back(
+      {job, existing, generate_temporary_name(context_.client.get_runtime().get_random())});
+  co_return {};
+}
+
+Task<Status> TreeCopier::replace_directory(const Replacement& replacement) {
+  const auto& [job, existing, temporary_name] = replacement;
+  const TreeFile& parent = job.directory->copy.get_directory();
+  if (!QFS_CO_TRY(co_await remove_unless_excluded(context_, parent, job.directory->relative_path,
+                                                  existing))) {
+    co_return make_refusal(existing, "a directory with files that must stay");
   }
-  const Directory& directory = *job.directory;
-  if (QFS_CO_TRY(co_await remove_unless_excluded(context_, directory.copy.get_directory(),
-                                                 directory.relative_path, existing))) {
-    co_return {};
-  }
-  co_return make_refusal(existing, "a directory with files that must stay");
+  co_return co_await context_.destination.rename_file(parent, temporary_name, job.name,
+                                                      operation::RenameMode::replace);
 }
 
 Task<Status> TreeCopier::copy_directory(const Job& job) {
@@ -158,7 +232,12 @@ Task<Status> TreeCopier::copy_directory(const Job& job) {
   if (destination_root_ && is_same_file(*job.source, *destination_root_)) {
     co_return make_error(ErrorCode::invalid_argument, "cannot copy a directory into itself");
   }
+  QFS_CO_TRY(co_await check_not_in_removal(context_.source, *job.source));
   const std::shared_ptr<Directory> directory = QFS_CO_TRY(co_await open_copy(job));
+  if (!context_.source.is_cluster() &&
+      (context_.policy.deletes || context_.policy.needs_stable_source)) {
+    source_directories_.push_back(*job.source);
+  }
   if (!destination_root_) destination_root_ = directory->copy.get_directory();
   QFS_CO_TRY(co_await open_bases(job, *directory));
 
@@ -188,16 +267,24 @@ Task<Result<std::shared_ptr<TreeCopier::Directory>>> TreeCopier::open_copy(const
   Result<TreeFile> copy = ErrorCode::already_exists;
   if (!existing) {
     parent.is_modified = true;
-    copy = co_await tree.create_file(receiver, job.name, job.source->attributes, {});
+    const bool needs_marker = !parent.parent && !context_.policy.is_sync;
+    copy = co_await tree.create_file(
+        receiver, job.name, {.mode = needs_marker ? S_IFDIR | kUnfinishedCopyMode : S_IFDIR}, {});
+    // Without the xattr, find_placement refuses to resume the copy.
+    if (copy && needs_marker)
+      std::ignore = co_await tree.set_xattr(*copy, make_unfinished_copy_xattr(*job.source));
   }
   const bool is_new = copy.has_value();
   if (copy.has_error(ErrorCode::already_exists)) {
     copy = existing ? *existing : QFS_CO_TRY(co_await tree.find_child(receiver, job.name));
     QFS_CO_TRY(check_existing_directory(job, *copy));
+    if (copy->is_mount_root)
+      QFS_CO_TRY(co_await check_outside_source(context_.live_tree, *copy, source_root_));
   }
 
-  auto directory = std::make_shared<Directory>(job.directory, *job.source,
-                                               DirectoryIndex(tree, QFS_CO_TRY(std::move(copy))));
+  auto directory = std::make_shared<Directory>(
+      job.directory, *job.source,
+      DirectoryIndex(tree, confine_changes(QFS_CO_TRY(std::move(copy)))));
   if (parent.parent) directory->relative_path = join_path(parent.relative_path, job.name);
   directory->last_change_txid = parent.last_change_txid;
   if (is_new) {
@@ -344,7 +431,6 @@ Task<> TreeCopier::finish_entry(std::shared_ptr<Directory> directory) {
         (directory->unmatched_count > 0 || !directory->copy.is_complete())) {
       unpruned_directories_.push_back({directory->source, copy, directory->relative_path});
     }
-    if (unpruned_directories_.size() >= kMaxUnprunedDirectoryCount) co_await prune_directories();
   }
 }
 
@@ -357,23 +443,24 @@ Task<Status> TreeCopier::finish_directory(const Directory& directory) {
     if (directory.is_modified) QFS_CO_TRY(co_await tree.set_mode_and_times(copy, copy.attributes));
     co_return {};
   }
-  if (context_.policy.needs_stable_source) {
-    QFS_CO_TRY(co_await context_.check_source_unchanged(source));
-  }
   if (is_sync && !directory.is_modified && has_attributes_of(copy.attributes, source.attributes) &&
       QFS_CO_TRY(co_await have_equal_xattrs(context_.source, source, tree, copy))) {
     co_return {};
   }
   std::vector<Xattr> xattrs = QFS_CO_TRY(co_await context_.source.read_xattrs(source));
   if (is_sync) QFS_CO_TRY(co_await remove_other_xattrs(tree, copy, xattrs));
+  if (!is_sync && is_unfinished_copy(copy))
+    QFS_CO_TRY(co_await remove_marker(tree, copy, kUnfinishedCopyXattrName));
+  if (!is_sync && !co_await check_not_in_removal(tree, copy)) {  // The copy restores the directory.
+    QFS_CO_TRY(co_await remove_marker(tree, copy, kUnfinishedRemovalXattrName));
+  }
   co_return co_await context_.copy_and_report_metadata(source, copy, std::move(xattrs));
 }
 
-// After a failure, what looks like an extra file may be the only copy of one that was moved.
 Task<> TreeCopier::prune_directories() {
   std::vector<DirectoryPair> pairs = std::exchange(unpruned_directories_, {});
   const auto run_task = [&]() -> Task<> {
-    while (!pairs.empty() && context_.status && context_.totals.failure_count == 0) {
+    while (!pairs.empty() && may_delete()) {
       const DirectoryPair pair = std::move(pairs.back());
       pairs.pop_back();
       const Status status = co_await prune_directory(context_, pair);

@@ -12,7 +12,7 @@ namespace quorumfs::cli {
 
 // Walks a tree for `cp`, `clone` and `sync`, and copies many files at a time. It merges into
 // existing directories, follows no symbolic link, and writes to no file or directory of its source.
-// Its memory grows with the depth of the tree and with its hard links, but not with its size.
+// Its memory grows with the directories and hard links of the tree, but not with its other files.
 class TreeCopier {
  public:
   // `fetch_cache` may be null.
@@ -45,6 +45,14 @@ class TreeCopier {
     std::string name;
   };
 
+  // A file that replaces the directory `existing`, once all else is copied.
+  struct Replacement {
+    Job job;
+    TreeFile existing;
+    std::string temporary_name;
+  };
+
+  Task<Status> check_operands(const TreeFile& source, const Placement& placement);
   Task<> run_worker();
   bool may_start_directory() const;
   Task<> run_job(Job job);
@@ -52,7 +60,8 @@ class TreeCopier {
 
   Task<Result<std::optional<TreeFile>>> find_existing_file(const Job& job);
   Task<Status> copy_file(const Job& job);
-  Task<Status> remove_replaced_directory(const Job& job, const TreeFile& existing);
+  Task<Status> defer_replacement(const Job& job, const TreeFile& existing);
+  Task<Status> replace_directory(const Replacement& replacement);
 
   Task<Status> copy_directory(const Job& job);
   Task<Result<std::shared_ptr<Directory>>> open_copy(const Job& job);
@@ -65,6 +74,9 @@ class TreeCopier {
 
   Task<> finish_entry(std::shared_ptr<Directory> directory);
   Task<Status> finish_directory(const Directory& directory);
+  bool may_delete() const;
+  Task<> finish_copy();
+  Task<> check_source_directories();
   Task<> prune_directories();
 
   CopyContext& context_;
@@ -80,6 +92,8 @@ class TreeCopier {
   size_t running_directory_count_ = 0;
   Notifier jobs_changed_;
   std::vector<DirectoryPair> unpruned_directories_;
+  std::vector<Replacement> replacements_;
+  std::vector<TreeFile> source_directories_;  // Local ones that must not change until the end.
 };
 
 }  // namespace quorumfs::cli

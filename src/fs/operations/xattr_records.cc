@@ -1,5 +1,7 @@
 #include "fs/operations/xattr_records.h"
 
+#include "protocol/removal_marker.h"
+
 namespace quorumfs::fs {
 namespace {
 
@@ -11,7 +13,9 @@ Status store_xattr(Transaction& transaction, Inode& inode, std::string_view name
                    std::string_view value) {
   const uint64_t size = kRecordOverhead + value.size();
   if (inode.xattr_bytes + size > kMaxXattrBytes) return ErrorCode::no_space;
-  QFS_TRY(transaction.get_volume().check_space(size));
+  const bool is_removal_marker = transaction.has_semantics(3) && inode.is_directory() &&
+                                 name == kUnfinishedRemovalXattrName && value.empty();
+  if (!is_removal_marker) QFS_TRY(transaction.get_volume().check_space(size));
   transaction.put_blob(make_key(inode.id, InodePart::xattr, name), value);
   inode.xattr_bytes += size;
   transaction.get_volume().inline_bytes += size;

@@ -14,12 +14,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import create_user_runner, start_cluster, write_files
 from regressions.support.cluster import get_access, get_user_prefix, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.20")
 
 PUBLISHER_UID, ARTIST_UID = 1001, 1002
 

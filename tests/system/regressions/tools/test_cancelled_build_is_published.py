@@ -13,11 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import pause_when, start_cluster, write_bulk_files, write_files
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.6")
 
 FIXED_TIME = 1_700_000_000
 

@@ -15,11 +15,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import read_files, start_cluster, write_files
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.12")
 
 MAX_ROUND_COUNT = 200
 MAX_DURATION = 60

@@ -9,11 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("2.23")
 
 
 def copy_unsized_file(context: Context) -> str:

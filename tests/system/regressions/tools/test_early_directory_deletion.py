@@ -13,12 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import create_user_runner, read_files, start_cluster, write_files
 from regressions.support.cluster import CommandResult, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.15")
 
 UID = 1001
 ASSETS = {f"assets/textures/{index}.png": f"texture {index}" for index in range(20)}

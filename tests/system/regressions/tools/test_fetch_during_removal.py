@@ -12,12 +12,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import start_cluster, write_bulk_files
 from regressions.support.cluster import wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.4")
 
 DIRECTORY_COUNT, FILES_PER_DIRECTORY = 20, 3000
 

@@ -13,11 +13,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import TIMEOUT_STATUS, Cluster, create_directory, run_command
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.41")
 
 FILE_COUNT = 700
 

@@ -11,12 +11,9 @@ Expected: the source is unchanged, whether the command succeeds or refuses.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import read_files, start_cluster, write_files
 from regressions.support.cluster import create_directory, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.19")
 
 
 def check_sync(context: Context) -> str:

@@ -17,7 +17,6 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import (
     pause_when,
     read_files,
@@ -27,8 +26,6 @@ from regressions.support.copying import (
 )
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.13")
 
 
 def create_source(context: Context) -> Path:

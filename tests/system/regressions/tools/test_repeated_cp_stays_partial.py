@@ -13,11 +13,8 @@ import stat
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import pause_when, start_cluster, write_bulk_files
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.22")
 
 FILE_COUNT = 20_000
 

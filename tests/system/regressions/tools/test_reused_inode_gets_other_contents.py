@@ -14,7 +14,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import (
     create_directory,
     create_directory_chain,
@@ -23,8 +22,6 @@ from regressions.support.cluster import (
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("2.5")
 
 DEPTH = 1500  # Each level takes one commit, so the command lists the last one late.
 MAX_CREATE_COUNT = 20_000

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import (
     partition_cache,
     read_files,
@@ -23,8 +22,6 @@ from regressions.support.copying import (
 )
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.11")
 
 BUILD_41 = {"game.exe": "build 41", "symbols/game.pdb": "symbols 41"}
 BUILD_42 = {"game.exe": "the build 42"}

@@ -12,12 +12,9 @@ import functools
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import start_cluster, write_files
 from regressions.support.cluster import create_directory, run_command, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.20")
 
 
 def check_merge(is_local: bool, context: Context) -> str:

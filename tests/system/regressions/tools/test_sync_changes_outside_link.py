@@ -12,12 +12,9 @@ import stat
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("2.21")
 
 
 def sync_linked_file(context: Context) -> str:

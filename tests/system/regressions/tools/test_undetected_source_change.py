@@ -20,11 +20,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import pause_when, read_files, start_cluster, write_files
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.14")
 
 DEEP_DIRECTORY = "/".join(["d"] * 300)  # The walk takes one round trip for each level.
 EMPTY_FILE_COUNT = 8000  # One listing queues all of them.

@@ -1,0 +1,349 @@
+#include "cli/copy/old_tree.h"
+
+#include <sys/stat.h>
+
+#include "base/codec.h"
+#include "base/task_scope.h"
+#include "base/text.h"
+#include "cli/copy/metadata_copier.h"
+#include "client/path_access.h"
+
+namespace quorumfs::cli {
+namespace {
+
+using operation::RenameMode;
+
+constexpr size_t kMaxTaskCount = 256;
+
+// A directory that others keep filling is emptied this often, and then reported as not empty.
+constexpr size_t kMaxPassCount = 64;
+
+bool is_directory(const TreeFile& file) { return S_ISDIR(file.attributes.mode); }
+
+// It omits the change time and the link count, which the run's own hard links change.
+Checksum compute_fingerprint(const std::string& directory_path, const TreeFile& entry) {
+  const Attributes& file = entry.attributes;
+  Attributes version{.inode = file.inode};
+  if (!is_directory(entry)) {
+    version = {.inode = file.inode,
+               .mode = file.mode,
+               .uid = file.uid,
+               .gid = file.gid,
+               .size = file.size,
+               .modify_time = file.modify_time};
+  }
+  return compute_checksum(encode_to_string(version) + join_path(directory_path, entry.get_name()));
+}
+
+// True if the file of a call was moved, changed or removed after its listing.
+bool is_outdated(const auto& result) {
+  return result.has_error(ErrorCode::not_found) || result.has_error(ErrorCode::stale_inode);
+}
+
+}  // namespace
+
+OldTree::OldTree(CopyContext& context, bool deletes)
+    : context_(context), tree_(context.destination), deletes_(deletes) {}
+
+// Visits many entries at a time, and returns the first error.
+Task<Status> OldTree::visit_entries(const Directory& directory, Visitor visitor) {
+  DirectoryIndex counterparts(tree_, directory.replacement.value_or(TreeFile()));
+  if (!directory.replacement) counterparts.mark_empty();
+  DirectoryMatcher matcher(tree_, directory.original, std::move(counterparts));
+  Status status;
+  const auto visit_entry = [&](const Match& match, size_t task_count) -> Task<> {
+    Status result = co_await visitor(match);
+    if (status) status = std::move(result);
+    task_count_ -= task_count;
+  };
+  while (status && !matcher.is_finished()) {
+    const std::vector<Match> matches = QFS_CO_TRY(co_await matcher.read_page());
+    TaskScope tasks;
+    for (const Match& match : matches) {
+      if (!status) break;
+      if (task_count_ < kMaxTaskCount) {
+        ++task_count_;
+        tasks.spawn(visit_entry(match, 1));
+      } else {
+        co_await visit_entry(match, 0);
+      }
+    }
+    co_await tasks.join_all();
+  }
+  co_return status;
+}
+
+Task<Result<WallTime>> OldTree::record_entries(const TreeFile& root) {
+  QFS_CO_TRY(co_await record_directory({root}));
+  co_return latest_change_time_;
+}
+
+Task<Status> OldTree::record_directory(Directory directory) {
+  QFS_CO_TRY(context_.status);
+  const auto record_entry = [&](const Match& match) -> Task<Status> {
+    const TreeFile& entry = match.entry;
+    recorded_entries_.insert(compute_fingerprint(directory.relative_path, entry));
+    latest_change_time_ = std::max(latest_change_time_, entry.attributes.change_time);
+    if (!is_directory(entry)) co_return {};
+    co_return co_await record_directory(
+        {entry, {}, join_path(directory.relative_path, entry.get_name())});
+  };
+  Status status = co_await check_replaceable(directory.original);
+  if (status) status = co_await visit_entries(directory, record_entry);
+  // What is not recorded is not removed.
+  co_return is_outdated(status) || status.has_error(ErrorCode::access_denied) ? Status() : status;
+}
+
+Task<Status> OldTree::check_replaceable(const TreeFile& directory) {
+  if (directory.is_mount_root || directory.path == "/") {
+    co_return make_refusal(directory, "the root of a filesystem, which --atomic cannot replace");
+  }
+  if (!directory.is_in_volume) co_return {};
+  const DirectoryTotals totals = QFS_CO_TRY(co_await context_.client.query(
+      client::get_process_caller(), query::GetDirectoryTotals{{directory.attributes.inode}}));
+  if (totals.max_bytes == 0 && totals.max_file_count == 0) co_return {};
+  co_return make_refusal(directory, "a directory with a quota, which --atomic would drop");
+}
+
+bool OldTree::is_recorded(const Directory& directory, const TreeFile& entry) const {
+  if (!assumed_time_) {
+    return recorded_entries_.contains(compute_fingerprint(directory.relative_path, entry));
+  }
+  const Attributes& file = entry.attributes;
+  return is_directory(entry) || std::min(file.modify_time, file.change_time) <= *assumed_time_;
+}
+
+bool OldTree::is_kept(const Directory& directory, const TreeFile& entry) const {
+  return kept_entries_.contains(compute_fingerprint(directory.relative_path, entry));
+}
+
+Task<Status> OldTree::keep_entries(const TreeFile& root, const TreeFile& staged_root) {
+  return keep_extra_entries({root, staged_root});
+}
+
+// For a directory that the source has too.
+Task<Status> OldTree::keep_extra_entries(Directory directory) {
+  QFS_CO_TRY(context_.status);
+  const TreeFile& copy = *directory.replacement;
+  bool is_modified = QFS_CO_TRY(co_await grant_owner_access(tree_, copy));
+  const auto visit_entry = [&](const Match& match) -> Task<Status> {
+    if (match.counterpart) co_return co_await check_replacement(directory, match);
+    const bool may_hold_excluded =
+        is_directory(match.entry) && !context_.policy.excludes.is_empty();
+    if (!may_hold_excluded && !must_keep(directory, match.entry)) co_return {};
+    is_modified = true;
+    QFS_CO_TRY(co_await keep_entry(directory, match.entry, /*keeps_all=*/false));
+    co_return {};
+  };
+  QFS_CO_TRY(co_await visit_entries(directory, visit_entry));
+  if (is_modified) QFS_CO_TRY(co_await tree_.set_mode_and_times(copy, copy.attributes));
+  co_return {};
+}
+
+Task<Status> OldTree::check_replacement(const Directory& parent, const Match& match) {
+  const TreeFile& entry = match.entry;
+  const TreeFile& copy = *match.counterpart;
+  const ExcludeRules& excludes = context_.policy.excludes;
+  if (excludes.excludes_entry(parent.relative_path, entry.get_name(), is_directory(entry))) {
+    co_return make_refusal(entry, "excluded");
+  }
+  if (is_directory(entry) && is_directory(copy)) {
+    co_return co_await keep_extra_entries(
+        {entry, copy, join_path(parent.relative_path, entry.get_name())});
+  }
+  if (is_directory(entry) && !(deletes_ && excludes.is_empty())) {
+    co_return make_refusal(entry, deletes_ ? "a directory, which may hold excluded files"
+                                           : "a directory, which only --delete replaces");
+  }
+  if (is_recorded(parent, entry) || has_same_inode(entry, copy)) co_return {};
+  co_return make_refusal(entry, "a file that was written during the run, so nothing was published");
+}
+
+bool OldTree::must_keep(const Directory& parent, const TreeFile& entry) const {
+  return !deletes_ || !is_recorded(parent, entry) ||
+         context_.policy.excludes.excludes_entry(parent.relative_path, entry.get_name(),
+                                                 is_directory(entry));
+}
+
+Task<Result<bool>> OldTree::keep_entry(const Directory& parent, const TreeFile& entry,
+                                       bool keeps_all) {
+  QFS_CO_TRY(context_.status);
+  keeps_all = keeps_all || must_keep(parent, entry);
+  extended_paths_.insert(compute_checksum(parent.relative_path));
+  if (is_directory(entry)) co_return co_await keep_directory(parent, entry, keeps_all);
+  if (!keeps_all) co_return false;
+  const Checksum fingerprint = compute_fingerprint(parent.relative_path, entry);
+  const Status status =
+      co_await tree_.link_file(entry, *parent.replacement, std::string(entry.get_name()));
+  if (status) {
+    kept_entries_.insert(fingerprint);
+    co_return true;
+  }
+  recorded_entries_.erase(fingerprint);
+  if (is_outdated(status)) co_return false;
+  co_return make_error(status.error().code, "cannot keep {} by a hard link: {}",
+                       escape_bytes(entry.path), status.error());
+}
+
+Task<Result<bool>> OldTree::keep_directory(const Directory& parent, const TreeFile& entry,
+                                           bool keeps_all) {
+  const std::string name(entry.get_name());
+  if (!is_recorded(parent, entry)) QFS_CO_TRY(co_await check_replaceable(entry));
+  const TreeFile copy =
+      QFS_CO_TRY(co_await tree_.create_file(*parent.replacement, name, entry.attributes, {}));
+  const Directory directory{entry, copy, join_path(parent.relative_path, name)};
+  bool is_needed = keeps_all;
+  const auto visit_entry = [&](const Match& match) -> Task<Status> {
+    if (QFS_CO_TRY(co_await keep_entry(directory, match.entry, keeps_all))) is_needed = true;
+    co_return {};
+  };
+  QFS_CO_TRY(co_await visit_entries(directory, visit_entry));
+  if (!is_needed) {
+    QFS_CO_TRY(co_await tree_.remove_entry(*parent.replacement, copy));
+    co_return false;
+  }
+  std::vector<Xattr> xattrs = QFS_CO_TRY(co_await tree_.read_xattrs(entry));
+  const MetadataLosses losses =
+      QFS_CO_TRY(co_await copy_metadata(tree_, copy, entry.attributes, std::move(xattrs)));
+  if (losses.has_other_owner || !losses.descriptions.empty()) {
+    co_return make_refusal(
+        entry, fmt::format("a directory that --atomic would leave without {}",
+                           losses.has_other_owner ? "its owner" : losses.descriptions.front()));
+  }
+  kept_entries_.insert(compute_fingerprint(parent.relative_path, copy));
+  co_return true;
+}
+
+Task<Status> OldTree::remove_tree(const TreeFile& parent, const TreeFile& root,
+                                  const TreeFile& new_root, client::RemovalTotals& totals) {
+  QFS_CO_TRY(report_failure(root, co_await remove_directory(parent, {root, new_root})));
+  totals.file_count += totals_.file_count;
+  totals.failure_count += totals_.failure_count;
+  // Otherwise a kept link may be the last one, or a later run has made the entries look deleted.
+  if (!has_removed_root_) co_return {};
+  for (const auto& [directory, entry] : deleted_entries_) {
+    QFS_CO_TRY(co_await remove_kept_entry(directory, entry));
+  }
+  co_return {};
+}
+
+// An outdated entry counts as removed. If it still exists, its directory takes another pass.
+Result<OldTree::RemovalResult> OldTree::report_failure(const TreeFile& file,
+                                                       Result<RemovalResult> result) {
+  if (result || affects_all_files(result.error().code)) return result;
+  if (is_outdated(result) || result.has_error(ErrorCode::already_exists))
+    return RemovalResult::removed;
+  report_removal_failure(file.path, result.error());
+  ++totals_.failure_count;
+  return RemovalResult::failed;
+}
+
+Task<Result<OldTree::RemovalResult>> OldTree::remove_directory(const TreeFile& parent,
+                                                               Directory directory) {
+  const TreeFile& original = directory.original;
+  if (original.is_mount_root) co_return make_error(ErrorCode::busy, "it is a mount point");
+  QFS_CO_TRY(co_await grant_owner_access(tree_, original));
+  QFS_CO_TRY(co_await find_deleted_entries(directory));
+  for (size_t pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
+    const RemovalResult result = QFS_CO_TRY(co_await remove_entries(directory));
+    if (result != RemovalResult::removed) co_return result;
+    const Status status = co_await tree_.remove_entry(parent, original);
+    if (status.has_error(ErrorCode::not_empty)) continue;
+    QFS_CO_TRY(status);
+    if (directory.relative_path.empty()) has_removed_root_ = true;
+    co_return result;
+  }
+  co_return ErrorCode::not_empty;
+}
+
+Task<Result<OldTree::RemovalResult>> OldTree::remove_entries(const Directory& directory) {
+  RemovalResult overall_result = RemovalResult::removed;
+  const auto visit_entry = [&](const Match& match) -> Task<Status> {
+    const RemovalResult result =
+        QFS_CO_TRY(report_failure(match.entry, co_await remove_entry(directory, match)));
+    overall_result = std::max(overall_result, result);
+    co_return {};
+  };
+  QFS_CO_TRY(co_await visit_entries(directory, visit_entry));
+  co_return overall_result;
+}
+
+Task<Result<OldTree::RemovalResult>> OldTree::remove_entry(const Directory& parent,
+                                                           const Match& match) {
+  const auto& [entry, copy] = match;
+  const bool has_directory = copy && is_directory(*copy);
+  if (is_directory(entry) && (has_directory || is_recorded(parent, entry))) {
+    Directory directory{entry, has_directory ? copy : std::nullopt,
+                        join_path(parent.relative_path, entry.get_name())};
+    const RemovalResult result =
+        QFS_CO_TRY(co_await remove_directory(parent.original, std::move(directory)));
+    if (result != RemovalResult::has_new_entries) co_return result;
+  } else if (is_recorded(parent, entry) || is_kept(parent, entry) ||
+             (copy && has_same_inode(entry, *copy))) {
+    QFS_CO_TRY(co_await tree_.remove_entry(parent.original, entry));
+    if (!copy || has_directory) ++totals_.file_count;
+    co_return RemovalResult::removed;
+  }
+  if (!parent.replacement) co_return RemovalResult::has_new_entries;
+
+  Status status = co_await move_to_new_tree(parent, match);
+  if (status.has_error(ErrorCode::access_denied)) {
+    const Semaphore::Permit permit = co_await mode_mutex_.acquire();
+    if (QFS_CO_TRY(co_await grant_owner_access(tree_, *parent.replacement))) {
+      status = co_await move_to_new_tree(parent, match);
+      QFS_CO_TRY(
+          co_await tree_.set_mode_and_times(*parent.replacement, parent.replacement->attributes));
+    }
+  }
+  QFS_CO_TRY(status);
+  co_return RemovalResult::removed;
+}
+
+Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& match) {
+  const auto& [entry, copy] = match;
+  const TreeFile& receiver = *parent.replacement;
+  if (!copy || (is_kept(parent, *copy) && !is_directory(*copy) && !is_directory(entry))) {
+    co_return co_await tree_.move_entry(parent.original, entry,
+                                        {receiver, std::string(entry.get_name()), copy},
+                                        copy ? RenameMode::replace : RenameMode::no_replace);
+  }
+  constexpr size_t kMaxPrefixSize = 200;
+  const std::string name =
+      fmt::format("{}.quorumfs-conflict-{:016x}", entry.get_name().substr(0, kMaxPrefixSize),
+                  context_.client.get_runtime().get_random()());
+  QFS_CO_TRY(
+      co_await tree_.move_entry(parent.original, entry, {receiver, name}, RenameMode::no_replace));
+  fmt::print(stderr, "quorumfs: {} was written while it was replaced; that version is now {}\n",
+             escape_bytes(copy->path), escape_bytes(join_path(receiver.path, name)));
+  ++totals_.failure_count;
+  co_return {};
+}
+
+Task<Status> OldTree::find_deleted_entries(const Directory& directory) {
+  if (!directory.replacement ||
+      extended_paths_.erase(compute_checksum(directory.relative_path)) == 0)
+    co_return {};
+  const Directory reversed{*directory.replacement, directory.original, directory.relative_path};
+  const auto visit_entry = [&](const Match& match) -> Task<Status> {
+    if (!match.counterpart && is_kept(directory, match.entry))
+      deleted_entries_.emplace_back(reversed, match.entry);
+    co_return {};
+  };
+  const Status status = co_await visit_entries(reversed, visit_entry);
+  co_return is_outdated(status) ? Status() : status;
+}
+
+// `parent.original` is in the new tree. What was written there since the exchange stays.
+Task<Status> OldTree::remove_kept_entry(const Directory& parent, const TreeFile& entry) {
+  if (!is_kept(parent, entry)) co_return {};
+  Status status;
+  if (is_directory(entry)) {
+    const Directory directory{entry, {}, join_path(parent.relative_path, entry.get_name())};
+    status = co_await visit_entries(
+        directory, [&](const Match& match) { return remove_kept_entry(directory, match.entry); });
+  }
+  if (status) status = co_await tree_.remove_entry(parent.original, entry);
+  co_return is_outdated(status) || status.has_error(ErrorCode::not_empty) ? Status() : status;
+}
+
+}  // namespace quorumfs::cli

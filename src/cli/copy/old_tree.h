@@ -1,0 +1,84 @@
+// The tree that `sync --atomic` replaces. Others may write to it until its last directory is gone,
+// so it loses only the entries that are as the run found them. See
+// journal/bug-atomic-late-writes.md.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/semaphore.h"
+#include "cli/copy/copy_context.h"
+#include "cli/copy/directory_index.h"
+
+namespace quorumfs::cli {
+
+class OldTree {
+ public:
+  OldTree(CopyContext& context, bool deletes);
+
+  // Records all entries below `root`, and returns their latest change time. Fails if the tree has a
+  // quota or a mount point, which its replacement would lack.
+  Task<Result<WallTime>> record_entries(const TreeFile& root);
+
+  // Replaces record_entries for the tree of another run, for which that returned `change_time`.
+  void assume_recorded(WallTime change_time) { assumed_time_ = change_time; }
+
+  // Hard-links into `staged_root` the entries that are excluded or not as recorded, and unless the
+  // run `deletes`, all that the source lacks. Fails if the staged tree would replace a new write.
+  Task<Status> keep_entries(const TreeFile& root, const TreeFile& staged_root);
+
+  // After the exchange: removes the entry `root` of `parent`, and moves what was written to it
+  // meanwhile into `new_root`. Reports and counts each failure in `totals`.
+  Task<Status> remove_tree(const TreeFile& parent, const TreeFile& root, const TreeFile& new_root,
+                           client::RemovalTotals& totals);
+
+ private:
+  using Match = DirectoryMatcher::Match;
+  using Visitor = std::function<Task<Status>(const Match&)>;
+
+  struct Directory {
+    TreeFile original;
+    std::optional<TreeFile> replacement;  // The directory at the same path in the other tree.
+    std::string relative_path;            // As in ExcludeRules.
+  };
+
+  // In the order of precedence for a directory's entries.
+  enum class RemovalResult : uint8_t { removed, has_new_entries, failed };
+
+  Task<Status> visit_entries(const Directory& directory, Visitor visitor);
+  Task<Status> record_directory(Directory directory);
+  Task<Status> check_replaceable(const TreeFile& directory);
+  bool is_recorded(const Directory& directory, const TreeFile& entry) const;
+  bool is_kept(const Directory& directory, const TreeFile& entry) const;
+
+  Task<Status> keep_extra_entries(Directory directory);
+  Task<Status> check_replacement(const Directory& parent, const Match& match);
+  bool must_keep(const Directory& parent, const TreeFile& entry) const;
+  // Both return whether the staged tree now has `entry`.
+  Task<Result<bool>> keep_entry(const Directory& parent, const TreeFile& entry, bool keeps_all);
+  Task<Result<bool>> keep_directory(const Directory& parent, const TreeFile& entry, bool keeps_all);
+
+  Task<Result<RemovalResult>> remove_entries(const Directory& directory);
+  Task<Result<RemovalResult>> remove_directory(const TreeFile& parent, Directory directory);
+  Task<Result<RemovalResult>> remove_entry(const Directory& parent, const Match& match);
+  Task<Status> move_to_new_tree(const Directory& parent, const Match& match);
+  Task<Status> find_deleted_entries(const Directory& directory);
+  Task<Status> remove_kept_entry(const Directory& parent, const TreeFile& entry);
+  Result<RemovalResult> report_failure(const TreeFile& file, Result<RemovalResult> result);
+
+  CopyContext& context_;
+  FileTree& tree_;
+  const bool deletes_;
+  size_t task_count_ = 0;
+  WallTime latest_change_time_;
+  std::optional<WallTime> assumed_time_;
+  absl::flat_hash_set<Checksum> recorded_entries_;
+  absl::flat_hash_set<Checksum> kept_entries_;    // As they are in the staged tree.
+  absl::flat_hash_set<Checksum> extended_paths_;  // Of the directories that have kept entries.
+  std::vector<std::pair<Directory, TreeFile>>
+      deleted_entries_;  // Kept, and then deleted by others.
+  client::RemovalTotals totals_;
+  bool has_removed_root_ = false;
+  Semaphore mode_mutex_{1};
+};
+
+}  // namespace quorumfs::cli

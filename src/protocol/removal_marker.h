@@ -1,0 +1,9 @@
+#pragma once
+
+namespace quorumfs {
+
+// The top directory of an unfinished `quorumfs rm` has this empty xattr. From semantics version 3
+// on, a full volume accepts it too.
+constexpr const char* kUnfinishedRemovalXattrName = "user.quorumfs.unfinished_removal";
+
+}  // namespace quorumfs

@@ -1,0 +1,165 @@
+"""`quorumfs sync --atomic` keeps what others write to its destination, and what they own there."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from copy_support import run_as_user, run_sync
+from harness import BINARY, Cluster, ClusterFactory, mark_known_bug
+from permission_support import DEFAULT_ACL, encode_acl
+
+pytestmark = pytest.mark.needs_root
+
+# Each level takes a step of its own to copy and to remove, so both phases are long.
+DEPTHS = {"cluster": 300, "mount": 60}
+
+
+@pytest.fixture
+def cluster(start_cluster: ClusterFactory) -> Cluster:
+    return start_cluster(masters=1, slaves=0, caches=0)
+
+
+def write_files(root: Path, texts: dict[str, str]) -> Path:
+    for name, text in texts.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / name).write_text(text)
+    return root
+
+
+def read_files(root: Path) -> dict[str, str]:
+    paths = [Path(directory, name) for directory, _, names in os.walk(root) for name in names]
+    return {str(path.relative_to(root)): path.read_text() for path in paths}
+
+
+@dataclass
+class Publication:
+    cluster: Cluster
+    destination: Path
+    operand: str
+    old_inode: int
+
+    def list_arguments(self, *options: str) -> list[str]:
+        return ["--atomic", *options, "quorumfs:/source", self.operand]
+
+    @contextlib.contextmanager
+    def pause_when(
+        self, condition: Callable[[], bool], *options: str
+    ) -> Iterator["subprocess.Popen[bytes]"]:
+        command = [str(BINARY), "sync", f"--config={self.cluster.config_path}"]
+        with subprocess.Popen(command + self.list_arguments(*options)) as process:
+            try:
+                process.send_signal(signal.SIGSTOP)
+                while not condition():
+                    assert process.poll() is None
+                    process.send_signal(signal.SIGCONT)
+                    time.sleep(0.001)
+                    process.send_signal(signal.SIGSTOP)
+                yield process
+                process.send_signal(signal.SIGCONT)
+                process.wait(timeout=120)
+            finally:
+                process.kill()
+
+    def is_staged(self) -> bool:
+        return len(os.listdir(self.destination.parent)) > 1
+
+    def is_removing_old_tree(self) -> bool:
+        if self.destination.stat().st_ino == self.old_inode:
+            return False
+        return not list(self.destination.parent.glob(".quorumfs-staging-*/build"))
+
+
+@pytest.fixture(params=list(DEPTHS))
+def publication(cluster: Cluster, request: pytest.FixtureRequest) -> Publication:
+    """With "mount", the command takes the destination for a local directory."""
+    root = cluster.mount_node().path
+    deep_path = Path(*["d"] * DEPTHS[request.param])
+    write_files(root / "source", {"build": "new build", f"{deep_path}/build": "new build"})
+    destination = root / "parent/current"
+    for directory in [destination, destination / deep_path]:
+        write_files(directory, {"build": "old", "log": "old", "notes": "old", "gone/file": "old"})
+    operand = str(destination) if request.param == "mount" else "quorumfs:/parent/current"
+    return Publication(cluster, destination, operand, destination.stat().st_ino)
+
+
+@pytest.mark.parametrize("options", [[], ["--delete"]], ids=["merge", "delete"])
+def test_writes_before_the_exchange_stay(publication: Publication, options: list[str]) -> None:
+    expected = {"added": "added", "log": "rewritten", "gone/added": "added", "new/file": "added"}
+    with publication.pause_when(publication.is_staged, *options) as process:
+        write_files(publication.destination, expected)
+    assert process.returncode == 0
+    expected["build"] = "new build"
+    assert expected.items() <= read_files(publication.destination).items()
+    assert not publication.is_staged()
+
+
+def test_write_to_a_replaced_file_prevents_the_publication(publication: Publication) -> None:
+    with publication.pause_when(publication.is_staged) as process:
+        expected = read_files(write_files(publication.destination, {"build": "patched"}))
+    assert (process.returncode, read_files(publication.destination)) == (1, expected)
+    assert not publication.is_staged()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_writes_to_the_replaced_tree_stay(publication: Publication, is_killed: bool) -> None:
+    destination = publication.destination
+    expected = {"added": "added", "new/file": "added", "log": "rewritten"}
+    with publication.pause_when(publication.is_removing_old_tree) as process:
+        (old_tree,) = destination.parent.glob(".quorumfs-staging-*")
+        write_files(old_tree, {"added": "added", "new/file": "added", "build": "patched"})
+        write_files(destination, {"log": "rewritten"})
+        if is_killed:
+            process.kill()
+    if is_killed:
+        publication.cluster.run_client_command("sync", *publication.list_arguments(), check=False)
+    else:
+        assert process.returncode == 1
+    expected["build"] = "new build"
+    assert expected.items() <= read_files(destination).items()
+    conflicts = destination.glob("*.quorumfs-conflict-*")
+    assert [path.read_text() for path in conflicts] == ["patched"]
+    assert not publication.is_staged()
+
+
+@mark_known_bug("1.32")
+def test_old_file_that_moves_into_the_tree_of_a_killed_run_stays(publication: Publication) -> None:
+    destination = publication.destination
+    with publication.pause_when(publication.is_removing_old_tree) as process:
+        (old_tree,) = destination.parent.glob(".quorumfs-staging-*")
+        os.utime(write_files(old_tree, {"restored": "restored"}) / "restored", (1, 1))
+        process.kill()
+    publication.cluster.run_client_command("sync", *publication.list_arguments())
+    assert (destination / "restored").exists()
+
+
+def test_local_file_of_another_user_keeps_its_owner(
+    cluster: Cluster, scratch_directory: Path
+) -> None:
+    run_sync(cluster, write_files(scratch_directory / "source", {"build": "new"}), "quorumfs:/t")
+    home = scratch_directory / "home"
+    run_as_user(cluster, home, "sync", "quorumfs:/t", "copy")
+    notes = write_files(home / "copy", {"notes": "notes"}) / "notes"
+    # It fails if fs.protected_hardlinks is set.
+    run_as_user(cluster, home, "sync", "--atomic", "quorumfs:/t", "copy", check=False)
+    assert (notes.read_text(), notes.stat().st_uid) == ("notes", 0)
+    assert not list(home.glob(".quorumfs-*"))
+
+
+def test_wildcard_protects_a_name_in_utf8(cluster: Cluster) -> None:
+    root = write_files(cluster.mount_node().path, {"source/build": "new", "t/café.psd": "art"})
+    run_sync(cluster, "--delete", "--exclude=caf?.psd", "quorumfs:/source", "quorumfs:/t")
+    assert read_files(root / "t") == {"build": "new", "café.psd": "art"}
+
+
+def test_created_parents_follow_the_default_acl(cluster: Cluster) -> None:
+    root = write_files(cluster.mount_node().path, {"source/build": "new", "team/file": ""})
+    os.setxattr(root / "team", DEFAULT_ACL, encode_acl("u::7,u:1000:7,g::7,m::7,o::0"))
+    run_sync(cluster, "quorumfs:/source", "quorumfs:/team/builds/42")
+    assert (root / "team/builds").stat().st_mode & 0o777 == 0o770
