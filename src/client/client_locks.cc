@@ -33,6 +33,10 @@ Task<Status> Client::set_lock(FileHandle& file, FileLock lock, bool waits) {
     auto acquisition = waits ? acquire_queued_lock(*session, file, lock)
                              : locks.set_lock(*session, file.caller_, file.get_inode(), lock);
     const Status status = co_await acquisition;
+    // The caller may go on to read what the holder has written.
+    if (status.has_error(ErrorCode::would_block) && is_lagging()) {
+      QFS_CO_TRY(co_await wait_for_newest_txid());
+    }
     // What the ended session may have been granted is gone, so the request is safe to repeat.
     if (!status.has_error(ErrorCode::session_expired)) co_return status;
   }
@@ -79,10 +83,15 @@ Task<Status> Client::wait_until_lockable(const Session& session, FileHandle& fil
 
 Task<Result<FileLock>> Client::test_lock(FileHandle& file, FileLock lock) {
   if (!file.reference_) co_return FileLock{.family = lock.family};
-  co_return take_answer<FileLock>(co_await components_->view.fetch_answer(
+  View& view = components_->view;
+  QueryResponse response = QFS_CO_TRY(co_await view.fetch_answer(
       {.caller = file.caller_,
        .query = query::TestLock{file.get_inode(), components_->get_session()->get_id(), lock}},
       Destination::master));
+  // A caller that sees an unlock must also see the changes before it.
+  view.require_txid(response.txid);
+  QFS_CO_TRY(co_await wait_for_view());
+  co_return take_answer<FileLock>(std::move(response));
 }
 
 Task<Status> Client::release_locks(FileHandle& file, LockFamily family, uint64_t owner) {

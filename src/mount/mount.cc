@@ -83,7 +83,9 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   FuseMetadataKernel metadata_kernel(loop, resources.device.get(),
                                      resources.state->init_request.bytes);
   std::optional<MetadataGrants> grants;
-  if (client::InodeHolder::is_supported(client) && resources.state->root.is_live()) {
+  // A change would use a cached name without a request, and so act on the view's file.
+  if (client::InodeHolder::is_supported(client) && !client.is_writable() &&
+      resources.state->root.is_live()) {
     grants.emplace(client, metadata_kernel, resources.state->metadata_grants,
                    MetadataGrants::get_max_count(memory_limit));
   }
@@ -100,6 +102,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    NodeTable(resources.state->root, &resources.state->node_slots),
                    DirectoryTable(resources.state->metadata_grants.directories),
                    options.flags.has_parameter("default_permissions") || grants ||
+                       (client.is_lagging() && client.is_writable()) ||
                        !can_identify_all_callers() || !keeps_entry_after_error(),
                    options.buffers_writes};
   FuseSession session(loop, state, resources, fence);

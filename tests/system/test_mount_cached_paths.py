@@ -12,7 +12,6 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -20,7 +19,7 @@ import pytest
 from harness import Cluster, pause_daemon, run_command, wait_until
 from harness.mount import Mount
 from harness.upcalls import UpcallCounter
-from mount_support import expect_errno, open_descriptor, run_in_processes, sum_metrics, switch_user
+from mount_support import expect_errno, open_descriptor, run_in_processes, switch_user
 from permission_support import ACCESS_ACL, encode_acl, get_outcome
 
 USER = 1001
@@ -48,6 +47,14 @@ def is_cached(mount: Mount, *paths: Path) -> bool:
 
 def wait_until_cached(mount: Mount, *paths: Path) -> None:
     wait_until(lambda: is_cached(mount, *paths), "the kernel has cached the paths")
+
+
+def look_up_paths(mount: Mount, *paths: Path) -> None:
+    """Lets the kernel cache all that it may of `paths`: only a read-only mount grants timeouts."""
+    if os.statvfs(mount.path).f_flag & os.ST_RDONLY:
+        wait_until_cached(mount, *paths)
+    for path in paths:
+        path.exists()
 
 
 def synchronize_view(writer: Path, reader: Path) -> None:
@@ -114,7 +121,7 @@ def test_each_change_ends_what_the_kernel_has_cached(cluster: Cluster, author: s
     for name in CHANGES:
         os.listdir(mount.path / name / "directory")
     paths = ["directory/file", "directory/new", "directory/inner/file", "other/inner"]
-    wait_until_cached(mount, *(mount.path / name / path for name in CHANGES for path in paths))
+    look_up_paths(mount, *(mount.path / name / path for name in CHANGES for path in paths))
     for name in CHANGES:
         assert describe_tree(mount.path / name) == describe_tree(writer / name)
 
@@ -128,25 +135,6 @@ def test_each_change_ends_what_the_kernel_has_cached(cluster: Cluster, author: s
         synchronize_view(writer, mount.path)
     for name in CHANGES:
         assert describe_tree(mount.path / name) == describe_tree(writer / name), name
-
-
-def test_own_rename_of_a_cached_directory_is_not_followed_like_another_hosts(
-    cluster: Cluster,
-) -> None:
-    mount = cluster.mount_node("cache-1", "--writable")
-
-    def count_rename_queries(directory: Path, has_failed_lookup: bool) -> int:
-        with ThreadPoolExecutor(1) as renamer:
-            if has_failed_lookup:
-                assert not renamer.submit(directory.exists).result()
-            directory.mkdir()
-            wait_until_cached(mount, directory)
-            first_count = sum_metrics(cluster, "queries_total")
-            renamer.submit(directory.rename, directory.with_suffix(".new")).result()
-        return sum_metrics(cluster, "queries_total") - first_count
-
-    count_rename_queries(mount.path / "first", has_failed_lookup=False)  # Caches the root.
-    assert count_rename_queries(mount.path / "second", has_failed_lookup=True) == 0
 
 
 def test_open_keeps_cached_attributes_and_updates_an_old_size(cluster: Cluster) -> None:
@@ -252,7 +240,7 @@ def test_view_never_goes_backward_for_starved_readers(
 
 
 def test_renames_between_busy_directories_never_fail(cluster: Cluster) -> None:
-    """Each revokes entries in both directories, while other calls hold or await their locks."""
+    """Other calls hold or await the locks of both directories."""
     mount = cluster.mount_node("cache-1", "--writable")
 
     def move_directories(root: Path, name: str) -> None:
@@ -268,7 +256,7 @@ def test_renames_between_busy_directories_never_fail(cluster: Cluster) -> None:
     directories = [root / name for root in roots for name in ("todo", "doing", "done")]
     for directory in directories:
         directory.mkdir(parents=True)
-    wait_until_cached(mount, *directories)
+    look_up_paths(mount, *directories)
     for root in roots:
         run_in_processes(*(functools.partial(move_directories, root, name) for name in "abcdefgh"))
 
@@ -277,12 +265,12 @@ def test_renames_between_busy_directories_never_fail(cluster: Cluster) -> None:
 def test_rename_of_a_cached_name_that_was_already_renamed_fails(
     cluster: Cluster, kind: str
 ) -> None:
-    """The kernel finds the source in its cache, and then the same inode at the destination."""
+    """The view has the source, and the masters have the same inode at the destination."""
     writer = cluster.mount_node("master-1").path
     (writer / "source").mkdir() if kind == "directory" else (writer / "source").touch()
     cluster.wait_for_equal_digests()
     mount = cluster.mount_node("cache-1", "--writable")
-    wait_until_cached(mount, mount.path / "source")
+    look_up_paths(mount, mount.path / "source")
     daemon_pid = mount.get_daemon_pid()
     os.kill(daemon_pid, signal.SIGSTOP)
     (writer / "source").rename(writer / "destination")
@@ -297,7 +285,7 @@ def test_entry_that_an_own_rename_has_moved_still_ends(cluster: Cluster) -> None
     create_tree(writer)
     mount = cluster.mount_node("cache-1", "--writable")
     synchronize_view(writer, mount.path)
-    wait_until_cached(mount, mount.path / "directory/inner", mount.path / "other")
+    look_up_paths(mount, mount.path / "directory/inner", mount.path / "other")
     (mount.path / "directory/inner").rename(mount.path / "other/inner")
     (writer / "other/inner").rename(writer / "other/new")
     synchronize_view(writer, mount.path)
@@ -332,7 +320,7 @@ def test_working_directory_that_sent_no_request_is_followed(
     create_tree(writer)
     mount = cluster.mount_node("cache-1", *options)
     synchronize_view(writer, mount.path)
-    wait_until_cached(mount, mount.path / "directory/inner/file")
+    look_up_paths(mount, mount.path / "directory/inner/file")
     with contextlib.chdir(mount.path / "directory/inner"):
         (writer / "directory").rename(writer / "other/directory")
         synchronize_view(writer, mount.path)
@@ -412,7 +400,7 @@ def test_lock_shows_the_changes_of_its_previous_holder(cluster: Cluster) -> None
     create_tree(writer)
     mount = cluster.mount_node("cache-1", "--writable")
     with open_descriptor(mount.path / "lock") as lock:
-        wait_until_cached(mount, mount.path / "directory/file", mount.path / "directory/new")
+        look_up_paths(mount, mount.path / "directory/file", mount.path / "directory/new")
         CHANGES["rename_file"](writer)
         os.lockf(lock, os.F_LOCK, 0)
         assert (mount.path / "directory/new").exists()

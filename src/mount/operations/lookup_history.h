@@ -14,7 +14,8 @@ class LookupHistory {
  public:
   struct Lookup {
     EntryTable::Entry entry;
-    InodeId inode{};  // Zero if the lookup failed or was answered with an alias.
+    InodeId inode{};            // Zero if the lookup failed or was answered with an alias.
+    uint64_t rename_count = 0;  // Of the whole history, at the time of the lookup.
   };
 
   // The last results for the last two distinct names.
@@ -32,7 +33,15 @@ class LookupHistory {
     return entry->second;
   }
 
-  // Returns the thread's last lookup of another name.
+  // Call it while an own rename holds the lock of `directory`. No other rename that is still in
+  // progress can have looked up a name there.
+  void record_rename(InodeId directory) {
+    if (last_renames_.size() >= kMaxDirectoryCount) last_renames_.clear();
+    last_renames_[directory] = ++rename_count_;
+  }
+
+  // Returns the thread's last lookup of another name. Its inode is zero if record_rename has proved
+  // that it belongs to another call.
   const Lookup& record_lookup(pid_t thread_id, InodeId parent, std::string_view name,
                               InodeId inode) {
     Lookups& lookups = get_lookups(thread_id);
@@ -43,15 +52,23 @@ class LookupHistory {
       lookups.current.entry.name = name;
     }
     lookups.current.inode = inode;
+    lookups.current.rename_count = rename_count_;
+    const auto rename = last_renames_.find(lookups.previous.entry.parent);
+    if (rename != last_renames_.end() && rename->second > lookups.previous.rename_count) {
+      lookups.previous.inode = {};
+    }
     return lookups.previous;
   }
 
  private:
   // A thread is forgotten only after this many other threads have made lookups.
   static constexpr size_t kMaxThreadCount = 16384;
+  static constexpr size_t kMaxDirectoryCount = 65536;
 
   absl::flat_hash_map<pid_t, Lookups> recent_;
   absl::flat_hash_map<pid_t, Lookups> older_;
+  absl::flat_hash_map<InodeId, uint64_t> last_renames_;  // Values of `rename_count_`, by directory.
+  uint64_t rename_count_ = 0;
 };
 
 }  // namespace quorumfs::mount

@@ -1,3 +1,4 @@
+#include "client/view/view.h"
 #include "mount/operations/node_aliases.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
@@ -23,11 +24,31 @@ Task<Status> check_special_file_access(Request& request, const Attributes& file)
   co_return {};
 }
 
+// The kernel names the file of a change by the inode that it has looked up. So the view of a
+// writable mount may resolve only the paths of calls that are known to change nothing.
+Task<bool> needs_master_lookup(const Request& request) {
+  MountState& mount = request.mount;
+  if (!request.node.is_live() || !mount.client.is_lagging() || !mount.client.is_writable()) {
+    co_return false;
+  }
+  co_return co_await find_path_use(mount.runtime, request.context.pid) == PathUse::unknown ||
+      co_await is_changing_path(mount.runtime, request.context.pid);
+}
+
+// It returns once the view shows the answer.
+Task<Result<Attributes>> look_up_at_master(client::Client& client, Caller caller,
+                                           Location location) {
+  co_return client::take_answer<Attributes>(co_await client.get_view().send_query(
+      {.caller = std::move(caller), .query = query::GetAttributes{std::move(location)}},
+      client::Destination::master));
+}
+
 // Most lookups under a lease do not depend on the caller's groups, which cost a read of /proc.
 Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   client::Client& client = request.mount.client;
   const Node& parent = request.node;
-  if (parent.is_live()) {
+  const bool needs_master = co_await needs_master_lookup(request);
+  if (parent.is_live() && !needs_master) {
     const Caller caller = request.get_minimal_caller();
     MetadataGrants* grants = request.mount.grants;
     auto answer = grants != nullptr ? grants->find_cached_entry(caller, parent.inode, name)
@@ -40,9 +61,10 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   bool needs_groups = !request.is_access_certain(X_OK);
   while (true) {
     const uint64_t rename_count = directories.get_rename_count();
-    auto file =
-        co_await client.lookup(needs_groups ? request.get_caller() : request.get_minimal_caller(),
-                               parent.inode, name, parent.view_txid);
+    const Caller caller = needs_groups ? request.get_caller() : request.get_minimal_caller();
+    auto lookup = needs_master ? look_up_at_master(client, caller, {parent.inode, name})
+                               : client.lookup(caller, parent.inode, name, parent.view_txid);
+    auto file = co_await lookup;
     // The mode may have changed since.
     if (file.has_error(ErrorCode::access_denied) && !std::exchange(needs_groups, true)) continue;
     if (!file || !parent.is_live() || directories.get_rename_count() == rename_count ||

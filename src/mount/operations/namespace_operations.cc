@@ -23,10 +23,44 @@ void record_locked_entry(Request& request, const Node& parent, std::string_view 
   mount.nodes.release_id(node_id, 1);
 }
 
+// Returns the inode that the caller has just looked up at `location`, or zero if it is no
+// directory.
+InodeId find_target_directory(const Request& request, const Location& location) {
+  MountState& mount = request.mount;
+  const EntryTable::Entry entry{location.base, location.path};
+  const LookupHistory::Lookup& lookup = mount.lookups.get_lookups(request.context.pid).current;
+  const std::optional<Node> node =
+      lookup.entry == entry
+          ? mount.assigned_entries.find_node(entry, lookup.inode).value_or(Node{lookup.inode})
+          : mount.assigned_entries.find_node(entry);
+  const bool may_be_directory =
+      node && (node->alias_number != 0 || mount.cached_directories.has_directory(node->inode));
+  return may_be_directory ? node->inode : InodeId{};
+}
+
+// Runs a `change` that removes or replaces `location`. After its success the kernel treats the
+// directory `target` as deleted for good, so it must not succeed if that has only been moved.
+// stale_inode makes the kernel repeat the call with a new lookup.
+Task<Result<MutationResult>> run_removal(Request& request, Operation change, Location location,
+                                         InodeId target) {
+  client::Client& client = request.mount.client;
+  if (target != InodeId{}) {
+    const Preconditions preconditions{precondition::NameMapsTo{location, target}};
+    auto result = co_await request.run_mutation(change, preconditions);
+    if (!result.has_error(ErrorCode::stale_inode)) co_return result;
+    const auto file = convert_stale_directory(co_await client.get_attributes({}, target));
+    if (!file && !file.has_error(ErrorCode::not_found)) co_return file.error();
+    if (file && S_ISDIR(file->mode) && file->link_count > 0) co_return result;
+  }
+  co_return convert_stale_directory(co_await request.run_mutation(std::move(change)));
+}
+
 Task<Status> remove_entry(Request& request, std::string_view name, Operation change) {
   if (name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
   record_locked_entry(request, request.node, name);
-  QFS_CO_TRY(convert_stale_directory(co_await request.run_mutation(std::move(change))));
+  const Location location{request.node.inode, std::string(name)};
+  QFS_CO_TRY(co_await run_removal(request, std::move(change), location,
+                                  find_target_directory(request, location)));
   request.mount.assigned_entries.record_removal(request.node, name);
   co_return {};
 }
@@ -45,16 +79,14 @@ Result<operation::RenameMode> to_rename_mode(unsigned flags) {
 }
 
 // Returns the inode that the kernel has found at `location` for a rename, or zero.
-InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups& lookups,
-                           const Location& location) {
+InodeId find_renamed_inode(const LookupHistory::Lookups& lookups, const Location& location) {
   InodeId inode{};
   for (const LookupHistory::Lookup* lookup : {&lookups.previous, &lookups.current}) {
     if (lookup->entry.parent == location.base && lookup->entry.name == location.path) {
       inode = lookup->inode;
     }
   }
-  const MetadataGrants* grants = request.mount.grants;
-  return grants != nullptr ? grants->find_cached_inode(location, inode) : inode;
+  return inode;
 }
 
 }  // namespace
@@ -109,26 +141,26 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   if (!new_parent.is_live() || name == kSnapshotDirectoryName) co_return ErrorCode::read_only;
   record_locked_entry(request, request.node, name);
   record_locked_entry(request, new_parent, new_name);
-  // Clearing the history avoids a needless alias.
-  const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
   const bool exchanges = mode == operation::RenameMode::exchange;
+  const InodeId target = mode == operation::RenameMode::replace
+                             ? find_target_directory(request, rename.destination)
+                             : InodeId{};
+  // Clearing the history avoids needless aliases.
+  const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
+  request.mount.lookups.record_rename(request.node.inode);
+  request.mount.lookups.record_rename(new_parent.inode);
   const std::array moved_inodes{
-      find_renamed_inode(request, lookups, rename.source),
-      exchanges ? find_renamed_inode(request, lookups, rename.destination) : InodeId{}};
-  MetadataGrants* grants = request.mount.grants;
-  if (grants != nullptr) QFS_CO_TRY(grants->admit_rename(request.context.pid, rename));
-  auto mutation = request.mount.working_directories.run_rename(request.run_mutation(rename));
-  auto change = grants != nullptr ? grants->run_rename(rename, moved_inodes, std::move(mutation))
-                                  : std::move(mutation);
+      find_renamed_inode(lookups, rename.source),
+      exchanges ? find_renamed_inode(lookups, rename.destination) : InodeId{}};
   const MonotonicTime start_time = request.mount.runtime.get_time();
-  QFS_CO_TRY(convert_stale_directory(co_await change));
+  QFS_CO_TRY(co_await request.mount.working_directories.run_rename(
+      run_removal(request, rename, rename.destination, target)));
+  QFS_CO_TRY(co_await request.mount.cache.wait_for_view(request.upcall));
   if (request.mount.kernel_checks_permissions) {
     const std::array parents{request.node.inode, exchanges ? new_parent.inode : InodeId{}};
     co_await request.mount.moves.prepare_rename(request.upcall, parents, start_time);
   }
-  request.upcall.has_waited_for_view = grants != nullptr;
-  request.upcall.own_txid = 0;  // No lookup may show the old names once they are recorded as moved.
   // The kernel moves the entries that it looked up, even if the names have changed since.
   request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name, exchanges);
   DirectoryTable& directories = request.mount.cached_directories;

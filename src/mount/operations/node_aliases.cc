@@ -102,15 +102,8 @@ Task<bool> is_second_rename_name(Request& request, std::string_view name,
   const pid_t thread_id = request.context.pid;
   LookupHistory& history = request.mount.lookups;
   const InodeId inode = file ? file->inode : InodeId{};
-  // The first name needs no lookup if it was granted. A rename's lock keeps it from expiring.
-  const SavedEntry* revoked =
-      file && request.mount.grants != nullptr
-          ? request.mount.grants->get_barriers().find_other_entry(inode, request.node.inode, name)
-          : nullptr;
-  if (thread_id == kAnonymousThreadId) co_return revoked != nullptr;  // See assign_node.
-  if (revoked != nullptr) {
-    history.record_lookup(thread_id, revoked->get_parent(), revoked->get_name(), inode);
-  }
+  // For anonymous callers, see assign_node.
+  if (thread_id == kAnonymousThreadId || !request.mount.client.is_writable()) co_return false;
   const LookupHistory::Lookup& previous =
       history.record_lookup(thread_id, request.node.inode, name, inode);
   if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;

@@ -44,9 +44,10 @@ struct Request {
   }
 
   // Fails with read_only unless `node` is live.
-  Task<Result<MutationResult>> run_mutation(Operation operation) {
+  Task<Result<MutationResult>> run_mutation(Operation operation, Preconditions preconditions = {}) {
     if (!node.is_live()) co_return ErrorCode::read_only;
-    auto result = co_await mount.client.mutate(get_caller(), std::move(operation));
+    auto result = co_await mount.client.mutate(get_caller(), std::move(operation), {},
+                                               std::move(preconditions));
     if (result) upcall.own_txid = result->txid;
     co_return result;
   }

@@ -17,11 +17,8 @@ import struct
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.24")
 
 ROUND_COUNT = 20
 FLOCK_FORMAT = "hhqqi4x"

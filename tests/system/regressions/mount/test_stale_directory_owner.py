@@ -15,11 +15,8 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.13")
 
 USER_ID, GROUP_ID = 1000, 2000
 CALLS: dict[str, Callable[..., Any]] = {

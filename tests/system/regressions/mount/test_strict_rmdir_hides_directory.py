@@ -13,11 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, start_call, try_call
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.1")
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 ROUND_COUNT, EXCHANGE_COUNT = 40, 21
