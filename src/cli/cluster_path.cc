@@ -7,17 +7,25 @@ std::string remove_cluster_prefix(std::string_view operand) {
   return std::string(operand);
 }
 
+Result<std::string> parse_cluster_operand(std::string_view operand) {
+  std::string path = remove_cluster_prefix(operand);
+  if (!path.empty()) return path;
+  return make_error(ErrorCode::invalid_argument, "the cluster path is empty; the root is /");
+}
+
 Task<Result<client::ResolvedPath>> resolve_existing_operand(client::PathContext context,
                                                             std::string_view operand) {
-  return resolve_existing_path(std::move(context), remove_cluster_prefix(operand),
-                               client::FinalLink::follow);
+  std::string path = QFS_CO_TRY(parse_cluster_operand(operand));
+  co_return co_await resolve_existing_path(std::move(context), std::move(path),
+                                           client::FinalLink::follow);
 }
 
 Task<Result<client::ResolvedPath>> resolve_changed_operand(client::Client& client,
                                                            std::string operand, Txid base_txid,
                                                            Txid target_txid) {
+  const std::string path = QFS_CO_TRY(parse_cluster_operand(operand));
   const auto resolve_at = [&](Txid txid) {
-    return resolve_path(make_path_context(client, {}, txid), remove_cluster_prefix(operand),
+    return resolve_path(make_path_context(client, {}, txid), path,
                         client::FinalLink::follow_if_slash);
   };
   auto resolved = co_await resolve_at(target_txid);

@@ -10,6 +10,9 @@ constexpr std::string_view kClusterPrefix = "quorumfs:";
 
 std::string remove_cluster_prefix(std::string_view operand);
 
+// Returns the path. Refuses an empty one, as from an unset shell variable, which is not the root.
+Result<std::string> parse_cluster_operand(std::string_view operand);
+
 // For a command that has no meaning for a symbolic link itself, and so always follows one.
 Task<Result<client::ResolvedPath>> resolve_existing_operand(client::PathContext context,
                                                             std::string_view operand);

@@ -15,11 +15,13 @@ namespace {
 constexpr size_t kMaxBatchRecordCount = 2048;
 constexpr uint64_t kMaxBatchSize = 64 * kMiB;
 
-// The progress of a stream is stored as two snapshots: one from before the first change, and one
-// from after the phase of removals. Their names are that of the staging directory and a suffix.
+// The progress of a stream is stored as three snapshots: from before the first change, from after
+// the phase of removals, and from after that of links and files. Their names are that of the
+// staging directory and a suffix.
 constexpr std::string_view kStagingPrefix = ".receive-";
 constexpr const char* kStartedSuffix = "-started";
 constexpr const char* kStagedSuffix = "-staged";
+constexpr const char* kLinkedSuffix = "-linked";
 
 constexpr const char* kTrialOrigin = "trial";
 
@@ -81,7 +83,9 @@ Task<Status> apply_group(RecordApplier& applier, RecordGroup& group) {
   co_return co_await run_concurrently(std::move(writes));
 }
 
-Task<Status> apply_phase(Runtime& runtime, RecordApplier& applier, BackupStream& stream) {
+// Of a phase that `is_finished`, only the declarations are needed.
+Task<Status> apply_phase(Runtime& runtime, RecordApplier& applier, BackupStream& stream,
+                         bool is_finished) {
   ProgressLine progress;
   RecordApplier::Selection selection;
   while (true) {
@@ -92,7 +96,11 @@ Task<Status> apply_phase(Runtime& runtime, RecordApplier& applier, BackupStream&
     batch.groups.front().selection = selection;
     std::vector<Task<Status>> tasks;
     tasks.reserve(batch.groups.size());
-    for (RecordGroup& group : batch.groups) tasks.push_back(apply_group(applier, group));
+    for (RecordGroup& group : batch.groups) {
+      if (is_finished)
+        std::erase_if(group.records, std::not_fn(holds_any<backup::DeclareDirectory>));
+      tasks.push_back(apply_group(applier, group));
+    }
     QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
     if (batch.ends_phase) co_return {};
     selection = batch.groups.back().selection;
@@ -116,65 +124,92 @@ Task<Status> verify_totals(client::Client& client, BackupStream& stream, InodeId
                        expected->file_count, totals.directory_count, expected->directory_count);
 }
 
-Task<Status> create_snapshot(client::Client& client, operation::CreateSnapshot create) {
-  const auto result = co_await client.mutate({}, create);
-  if (result) co_return {};
-  co_return make_error(result.error().code, R"(cannot create snapshot "{}": {})",
-                       escape_bytes(create.name), result.error());
+Status check_snapshot_result(const Result<MutationResult>& result, std::string_view name) {
+  if (result) return {};
+  return make_error(result.error().code, R"(cannot create snapshot "{}": {})", escape_bytes(name),
+                    result.error());
 }
 
-Task<Status> delete_progress(client::Client& client, std::string staging_name) {
-  for (const char* suffix : {kStartedSuffix, kStagedSuffix}) {
-    const auto result =
-        co_await client.mutate({}, operation::DeleteSnapshot{staging_name + suffix});
+// Ends the origin of every snapshot that a receive into `root` creates.
+std::string format_root_suffix(InodeId root) { return fmt::format(" root={}", root); }
+
+std::string format_progress_origin(InodeId root) { return "progress" + format_root_suffix(root); }
+
+// The creation time, in nanoseconds, tells apart equal txids of different clusters.
+std::string format_sender_origin(const backup::SnapshotIdentity& snapshot, InodeId root) {
+  return fmt::format("txid={} create_time={}{}", snapshot.txid,
+                     snapshot.create_time.time_since_epoch().count(), format_root_suffix(root));
+}
+
+std::string format_origin(const backup::SnapshotIdentity& snapshot, InodeId root) {
+  return snapshot.origin.empty() ? format_sender_origin(snapshot, root)
+                                 : snapshot.origin + format_root_suffix(root);
+}
+
+Task<Status> create_snapshot(const ReceiveLock& lock, std::string name, std::string origin) {
+  const operation::CreateSnapshot create{.name = name, .origin = std::move(origin)};
+  co_return check_snapshot_result(co_await lock.run_mutation(create), name);
+}
+
+Task<Status> record_progress(const ReceiveLock& lock, const RecordApplier::Options& attempt,
+                             const char* suffix) {
+  return create_snapshot(lock, attempt.staging_name + suffix, format_progress_origin(attempt.root));
+}
+
+// Includes the progress of other streams into `root`. That of version 0.2.0 has no origin.
+Task<Status> delete_progress(client::Client& client, const ReceiveLock& lock, InodeId root,
+                             std::string staging_name) {
+  auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
+  std::ranges::sort(snapshots, {}, &SnapshotInfo::txid);  // Without its start, progress is void.
+  for (const SnapshotInfo& snapshot : snapshots) {
+    if (snapshot.origin != format_progress_origin(root) &&
+        !snapshot.name.starts_with(staging_name)) {
+      continue;
+    }
+    const auto result = co_await lock.run_mutation(operation::DeleteSnapshot{snapshot.name});
     if (!result && !result.has_error(ErrorCode::not_found)) co_return result.error();
   }
   co_return {};
 }
 
-Task<Status> apply_stream(client::Client& client, BackupStream& stream,
+Task<Status> apply_stream(client::Client& client, const ReceiveLock& lock, BackupStream& stream,
                           const RecordApplier::Options& attempt) {
   Runtime& runtime = client.get_runtime();
-  RecordApplier applier(client, attempt);
+  RecordApplier applier(client, lock, attempt);
   QFS_CO_TRY(co_await applier.create_staging_directory());
-  QFS_CO_TRY(co_await apply_phase(runtime, applier, stream));  // Removals.
-  if (attempt.staged_txid == 0) {
-    QFS_CO_TRY(co_await create_snapshot(client, {attempt.staging_name + kStagedSuffix}));
-  }
-  QFS_CO_TRY(co_await apply_phase(runtime, applier, stream));  // Links and files.
+  QFS_CO_TRY(co_await apply_phase(runtime, applier, stream, attempt.is_linked));  // Removals.
+  if (attempt.staged_txid == 0) QFS_CO_TRY(co_await record_progress(lock, attempt, kStagedSuffix));
+  QFS_CO_TRY(co_await apply_phase(runtime, applier, stream, attempt.is_linked));  // Files.
+  if (!attempt.is_linked) QFS_CO_TRY(co_await record_progress(lock, attempt, kLinkedSuffix));
   QFS_CO_TRY(co_await applier.remove_staging_directory());
-  QFS_CO_TRY(co_await apply_phase(runtime, applier, stream));  // The metadata of directories.
+  QFS_CO_TRY(co_await apply_phase(runtime, applier, stream, false));  // Directories.
   co_return co_await verify_totals(client, stream, attempt.root);
 }
 
-// The creation time, in nanoseconds, tells apart equal txids of different clusters.
-std::string format_origin(const backup::SnapshotIdentity& snapshot, InodeId root) {
-  return fmt::format("txid={} create_time={} root={}", snapshot.txid,
-                     snapshot.create_time.time_since_epoch().count(), root);
+// Returns the newest snapshot in which `root` is `base`. A stream of version 0.2.0 has left the
+// sender's identity in it, even if the sender had itself received that snapshot.
+Result<SnapshotInfo> find_base(const std::vector<SnapshotInfo>& snapshots,
+                               const backup::SnapshotIdentity& base, InodeId root) {
+  SnapshotInfo newest;
+  for (const SnapshotInfo& snapshot : snapshots) {
+    const bool is_base = snapshot.origin == format_origin(base, root) ||
+                         snapshot.origin == format_sender_origin(base, root);
+    if (is_base && snapshot.txid > newest.txid) newest = snapshot;
+  }
+  if (newest.txid != 0) return newest;
+  return make_error(ErrorCode::not_found,
+                    R"(wrong base: the stream needs the received snapshot "{}" (created {}))",
+                    escape_bytes(base.name), format_time(base.create_time));
 }
 
-// Returns the txid of the snapshot in which `root` is the stream's base, or zero for a full stream.
-Task<Result<Txid>> check_base(client::Client& client, const backup::Header& header, InodeId root,
-                              bool is_resumed) {
+// Without a `base`, returns true if `root` is empty.
+Task<Result<bool>> matches_base(client::Client& client, InodeId root,
+                                const std::optional<SnapshotInfo>& base) {
+  if (!base) {
+    co_return QFS_CO_TRY(co_await client.query({}, query::ListDirectory{{root}})).entries.empty();
+  }
   const auto totals = QFS_CO_TRY(co_await client.query({}, query::GetDirectoryTotals{{root}}));
-  if (!header.base) {
-    const auto page = QFS_CO_TRY(co_await client.query({}, query::ListDirectory{{root}}));
-    if (is_resumed || page.entries.empty()) co_return 0;
-    co_return make_error(ErrorCode::not_empty, "a full stream needs an empty directory");
-  }
-  const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
-  const auto base =
-      std::ranges::find(snapshots, format_origin(*header.base, root), &SnapshotInfo::origin);
-  if (base == snapshots.end()) {
-    co_return make_error(ErrorCode::not_found,
-                         R"(wrong base: the stream needs the received snapshot "{}" (created {}))",
-                         escape_bytes(header.base->name), format_time(header.base->create_time));
-  }
-  if (is_resumed || totals.last_change_txid <= base->txid) co_return base->txid;
-  co_return make_error(ErrorCode::invalid_argument,
-                       "wrong base: the directory has changed since snapshot \"{}\"; if another "
-                       "stream was interrupted, receive that one again",
-                       escape_bytes(base->name));
+  co_return totals.last_change_txid <= base->txid;
 }
 
 // Equal for all streams between the same snapshots that are received into `root`.
@@ -184,45 +219,52 @@ std::string make_staging_name(const backup::Header& header, InodeId root) {
   return fmt::format("{}{:016x}", kStagingPrefix, compute_checksum(identity));
 }
 
-// Reads the progress of an interrupted attempt, or checks the base and records the start.
-Task<Result<RecordApplier::Options>> begin_attempt(client::Client& client,
-                                                   const backup::Header& header, InodeId root) {
-  RecordApplier::Options attempt{.root = root, .staging_name = make_staging_name(header, root)};
-  const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
-  const auto find_newest_txid = [&](std::string SnapshotInfo::* field, const std::string& value) {
-    Txid txid = 0;
-    for (const SnapshotInfo& snapshot : snapshots) {
-      if (snapshot.*field == value) txid = std::max(txid, snapshot.txid);
-    }
-    return txid;
+// Progress counts only if no other receive into the root has begun or finished since its start.
+void read_progress(const std::vector<SnapshotInfo>& snapshots, RecordApplier::Options& attempt) {
+  const auto find_txid = [&](const char* suffix) -> Txid {
+    const auto snapshot =
+        std::ranges::find(snapshots, attempt.staging_name + suffix, &SnapshotInfo::name);
+    return snapshot == snapshots.end() ? 0 : snapshot->txid;
   };
-  // An attempt can finish without deleting its progress.
-  attempt.is_resumed =
-      find_newest_txid(&SnapshotInfo::name, attempt.staging_name + kStartedSuffix) >
-      find_newest_txid(&SnapshotInfo::origin, format_origin(header.snapshot, root));
-  attempt.base_txid = QFS_CO_TRY(co_await check_base(client, header, root, attempt.is_resumed));
-  if (attempt.is_resumed) {
-    attempt.staged_txid =
-        find_newest_txid(&SnapshotInfo::name, attempt.staging_name + kStagedSuffix);
-  } else {
-    QFS_CO_TRY(co_await delete_progress(client, attempt.staging_name));
-    QFS_CO_TRY(co_await create_snapshot(client, {attempt.staging_name + kStartedSuffix}));
-  }
-  co_return attempt;
+  const Txid started_txid = find_txid(kStartedSuffix);
+  const auto is_later_receive = [&](const SnapshotInfo& snapshot) {
+    return snapshot.txid > started_txid && !snapshot.name.starts_with(attempt.staging_name) &&
+           snapshot.origin.ends_with(format_root_suffix(attempt.root));
+  };
+  if (started_txid == 0 || std::ranges::any_of(snapshots, is_later_receive)) return;
+  attempt.is_resumed = true;
+  attempt.staged_txid = find_txid(kStagedSuffix);
+  attempt.is_linked = find_txid(kLinkedSuffix) != 0;
 }
 
-// A killed process holds the lock until its session expires, which also ends its pending mutations.
-Task<Result<std::unique_ptr<client::FileHandle>>> lock_directory(client::Client& client,
-                                                                 InodeId root) {
-  auto directory = QFS_CO_TRY(co_await client.open_file({}, {root}, R_OK));
-  const FileLock lock{.family = LockFamily::flock, .type = LockType::exclusive};
-  Status status = co_await client.set_lock(*directory, lock, false);
-  if (status.has_error(ErrorCode::would_block)) {
-    fmt::print(stderr, "Waiting for another receive to finish, or for its session to expire\n");
-    status = co_await client.set_lock(*directory, lock, true);
+// Checks the base and records the start, or reads the progress of an interrupted attempt.
+Task<Result<RecordApplier::Options>> begin_attempt(client::Client& client, const ReceiveLock& lock,
+                                                   const backup::Header& header, InodeId root) {
+  const auto snapshots = QFS_CO_TRY(co_await list_all_snapshots(client));
+  std::optional<SnapshotInfo> base;
+  if (header.base) base = QFS_CO_TRY(find_base(snapshots, *header.base, root));
+  RecordApplier::Options attempt{.root = root,
+                                 .base_txid = base ? base->txid : 0,
+                                 .staging_name = make_staging_name(header, root)};
+  if (QFS_CO_TRY(co_await matches_base(client, root, base))) {
+    QFS_CO_TRY(co_await delete_progress(client, lock, root, attempt.staging_name));
+    QFS_CO_TRY(co_await record_progress(lock, attempt, kStartedSuffix));
+    co_return attempt;
   }
-  QFS_CO_TRY(status);
-  co_return directory;
+  read_progress(snapshots, attempt);
+  if (attempt.is_linked) co_return attempt;
+  if (attempt.is_resumed) {
+    // Whoever removed the staging directory has abandoned the attempt.
+    const query::GetAttributes lookup{{root, attempt.staging_name}};
+    const auto staging_directory = co_await client.query({}, lookup);
+    if (staging_directory) co_return attempt;
+    if (!staging_directory.has_error(ErrorCode::not_found)) co_return staging_directory.error();
+  }
+  if (!base) co_return make_error(ErrorCode::not_empty, "a full stream needs an empty directory");
+  co_return make_error(ErrorCode::invalid_argument,
+                       "wrong base: the directory has changed since snapshot \"{}\"; if another "
+                       "stream was interrupted, receive that one again",
+                       escape_bytes(base->name));
 }
 
 // A trial finds a wrong credential, and a name that is invalid or in use, before any change.
@@ -235,7 +277,8 @@ Task<Status> check_snapshot_name(client::Client& client, std::string name) {
                          R"(snapshot "{}" already exists: choose another name with --name)",
                          escape_bytes(name));
   }
-  QFS_CO_TRY(co_await create_snapshot(client, {name, 1min, kTrialOrigin}));
+  const operation::CreateSnapshot trial{name, 1min, kTrialOrigin};
+  QFS_CO_TRY(check_snapshot_result(co_await client.mutate({}, trial), name));
   co_await release_temporary_snapshot(client, name);
   co_return {};
 }
@@ -250,13 +293,26 @@ Task<bool> is_received(client::Client& client, const backup::Header& header, Ino
 
 }  // namespace
 
+backup::SnapshotIdentity make_snapshot_identity(const SnapshotInfo& snapshot) {
+  backup::SnapshotIdentity identity{snapshot.name, snapshot.txid, snapshot.create_time};
+  if (const std::string suffix = format_root_suffix(kRootInode);
+      snapshot.origin.ends_with(suffix) && snapshot.origin != format_progress_origin(kRootInode)) {
+    identity.origin = snapshot.origin.substr(0, snapshot.origin.size() - suffix.size());
+  }
+  return identity;
+}
+
 Task<Status> receive_backup(client::Client& client, const backup::Header& header,
                             BackupStream& stream, Location destination, std::string snapshot_name) {
   auto directory = co_await client.query({}, query::GetAttributes{destination});
   if (directory && co_await is_received(client, header, directory->inode, snapshot_name)) {
     // The writer of a pipe would fail if the rest were not read.
     QFS_CO_TRY(co_await client.get_runtime().offload([&] { return skip_records(stream); }));
-    co_return co_await delete_progress(client, make_staging_name(header, directory->inode));
+    const InodeId root = directory->inode;
+    const ReceiveLock lock = QFS_CO_TRY(co_await ReceiveLock::lock_directory(client, root));
+    if (!co_await is_received(client, header, root, snapshot_name))
+      co_return {};  // Not its progress.
+    co_return co_await delete_progress(client, lock, root, make_staging_name(header, root));
   }
   QFS_CO_TRY(co_await check_snapshot_name(client, snapshot_name));
   if (!header.base && directory.has_error(ErrorCode::not_found)) {
@@ -264,16 +320,16 @@ Task<Status> receive_backup(client::Client& client, const backup::Header& header
         co_await client.mutate({}, operation::Create{destination, S_IFDIR | S_IRWXU}));
   }
   const InodeId root = QFS_CO_TRY(directory).inode;
-  const auto locked_directory = QFS_CO_TRY(co_await lock_directory(client, root));
-  const RecordApplier::Options attempt = QFS_CO_TRY(co_await begin_attempt(client, header, root));
-  if (const Status status = co_await apply_stream(client, stream, attempt); !status) {
+  const ReceiveLock lock = QFS_CO_TRY(co_await ReceiveLock::lock_directory(client, root));
+  const RecordApplier::Options attempt =
+      QFS_CO_TRY(co_await begin_attempt(client, lock, header, root));
+  if (const Status status = co_await apply_stream(client, lock, stream, attempt); !status) {
     co_return make_error(status.error().code,
                          "{}; the directory is partly restored: receive the stream again to finish",
                          status.error());
   }
-  QFS_CO_TRY(co_await create_snapshot(
-      client, {.name = snapshot_name, .origin = format_origin(header.snapshot, root)}));
-  co_return co_await delete_progress(client, attempt.staging_name);
+  QFS_CO_TRY(co_await create_snapshot(lock, snapshot_name, format_origin(header.snapshot, root)));
+  co_return co_await delete_progress(client, lock, root, attempt.staging_name);
 }
 
 }  // namespace quorumfs::cli

@@ -41,6 +41,7 @@ class BackupSender {
 
   Task<Status> send_records() {
     QFS_CO_TRY(co_await send_phase(&BackupSender::queue_removal));
+    selected_inode_ = {};
     QFS_CO_TRY(co_await send_phase(&BackupSender::queue_file));
     // The receiver's staging directory changes the root, so it is sent even if it is unchanged.
     queue_directory(QFS_CO_TRY(co_await query_target(query::GetAttributes{})));
@@ -105,6 +106,11 @@ class BackupSender {
     } else if (is_removed || change.kind == ChangeKind::renamed) {
       queue_record(backup::DetachLink{change.base_path});
     }
+    if (const Attributes& file = change.attributes;
+        !is_removed && S_ISREG(file.mode) && !change.base_path.empty() &&
+        std::exchange(selected_inode_, file.inode) != file.inode) {
+      reads_.push_back(read_truncation({file, change.base_path}, add_slot()));
+    }
     co_return {};
   }
 
@@ -161,6 +167,19 @@ class BackupSender {
     }
     selection.attributes.was_renamed = false;  // The stream's format does not have it.
     records.emplace_back(std::move(selection));
+    co_return {};
+  }
+
+  // Files shrink before any grows, so that a quota that both snapshots fit admits the stream.
+  Task<Status> read_truncation(backup::SelectFile selection, RecordList& records) {
+    const Location location{selection.attributes.inode};
+    const uint64_t size = selection.attributes.size;
+    selection.attributes =
+        QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{location}, base_txid_));
+    if (std::exchange(selection.attributes.size, size) <= size) co_return {};
+    QFS_CO_TRY(co_await read_selection(std::move(selection), records));
+    auto xattrs = QFS_CO_TRY(co_await client_.read_xattrs({}, location, base_txid_));
+    records.emplace_back(backup::SetMetadata{std::move(xattrs)});
     co_return {};
   }
 

@@ -17,6 +17,11 @@ struct SnapshotIdentity {
   std::string name;
   Txid txid = 0;
   WallTime create_time;
+  // Set if the sender received the snapshot into its root: identifies it in the cluster that took
+  // it.
+  std::string origin;
+
+  static constexpr size_t kMinFieldCount = 3;
 };
 
 struct Header {

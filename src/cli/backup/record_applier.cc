@@ -31,8 +31,26 @@ Result<InodeId> find_declared_directory(const absl::flat_hash_map<InodeId, Inode
 
 }  // namespace
 
-RecordApplier::RecordApplier(client::Client& client, Options options)
+Task<Result<ReceiveLock>> ReceiveLock::lock_directory(client::Client& client, InodeId root) {
+  auto directory = QFS_CO_TRY(co_await client.open_file({}, {root}, R_OK));
+  const FileLock lock{.family = LockFamily::flock, .type = LockType::exclusive};
+  Status status = co_await client.set_lock(*directory, lock, false);
+  if (status.has_error(ErrorCode::would_block)) {
+    fmt::print(stderr, "Waiting for another receive to finish, or for its session to expire\n");
+    status = co_await client.set_lock(*directory, lock, true);
+  }
+  QFS_CO_TRY(status);
+  co_return ReceiveLock(client, root, std::move(directory));
+}
+
+Task<Result<MutationResult>> ReceiveLock::run_mutation(Operation operation, Buffer data) const {
+  return client_->mutate_file(*directory_, std::move(operation), std::move(data),
+                              {precondition::LockHeld{root_, LockFamily::flock}});
+}
+
+RecordApplier::RecordApplier(client::Client& client, const ReceiveLock& lock, Options options)
     : client_(client),
+      lock_(lock),
       options_(std::move(options)),
       staging_location_{options_.root, options_.staging_name},
       directories_{{kRootInode, options_.root}} {}
@@ -171,7 +189,7 @@ Task<Status> RecordApplier::run_record(const backup::SetMetadata& metadata, Sele
   if (!S_ISLNK(model.mode)) update.mode = model.mode & ALLPERMS;
   if (S_ISREG(model.mode)) update.size = model.size;
   const Attributes file =
-      QFS_CO_TRY(client::get_result_attributes(co_await client_.mutate({}, std::move(update))));
+      QFS_CO_TRY(client::get_result_attributes(co_await lock_.run_mutation(std::move(update))));
 
   // Even a new file can have some: the ACLs that it has inherited.
   if (file.has_xattrs) {
@@ -234,7 +252,7 @@ Location RecordApplier::locate_staged_directory(InodeId sender_inode) const {
 }
 
 Task<Result<Attributes>> RecordApplier::create_file(operation::Create create) {
-  const auto result = co_await client_.mutate({}, create);
+  const auto result = co_await lock_.run_mutation(create);
   if (options_.is_resumed && result.has_error(ErrorCode::already_exists)) {
     co_return co_await client_.query({}, query::GetAttributes{create.location});
   }
@@ -253,7 +271,7 @@ Task<Status> RecordApplier::run_mutation_once(Operation operation, ErrorCode rep
 }
 
 Task<Status> RecordApplier::run_mutation(Operation operation, Buffer data) {
-  return client::discard_result(client_.mutate({}, std::move(operation), std::move(data)));
+  return client::discard_result(lock_.run_mutation(std::move(operation), std::move(data)));
 }
 
 }  // namespace quorumfs::cli

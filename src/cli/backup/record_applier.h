@@ -7,6 +7,24 @@
 
 namespace quorumfs::cli {
 
+// The exclusive flock on the directory that receives a stream.
+class ReceiveLock {
+ public:
+  // A killed process holds the lock until its session expires.
+  static Task<Result<ReceiveLock>> lock_directory(client::Client& client, InodeId root);
+
+  // Changes nothing once the lock is lost.
+  Task<Result<MutationResult>> run_mutation(Operation operation, Buffer data = {}) const;
+
+ private:
+  ReceiveLock(client::Client& client, InodeId root, std::unique_ptr<client::FileHandle> directory)
+      : client_(&client), root_(root), directory_(std::move(directory)) {}
+
+  client::Client* client_;
+  InodeId root_;
+  std::unique_ptr<client::FileHandle> directory_;
+};
+
 // Turns the records of a backup stream into mutations below one directory. Detached links and new
 // directories wait in a staging directory, so that renames need no particular order.
 class RecordApplier {
@@ -25,9 +43,10 @@ class RecordApplier {
     bool is_resumed = false;  // An earlier attempt may have applied any of the records.
     // The snapshot that an earlier attempt created after the phase of removals, or zero.
     Txid staged_txid = 0;
+    bool is_linked = false;  // An earlier attempt has finished the phase of links and files.
   };
 
-  RecordApplier(client::Client& client, Options options);
+  RecordApplier(client::Client& client, const ReceiveLock& lock, Options options);
 
   Task<Status> create_staging_directory();
   Task<Status> remove_staging_directory();
@@ -61,6 +80,7 @@ class RecordApplier {
   Task<Status> run_mutation_once(Operation operation, ErrorCode repeat_error);
 
   client::Client& client_;
+  const ReceiveLock& lock_;
   const Options options_;
   const Location staging_location_;
   InodeId staging_directory_{};

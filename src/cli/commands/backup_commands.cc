@@ -35,7 +35,7 @@ Status open_stream(const std::string& path, std::FILE* file) {
 
 Task<Result<backup::SnapshotIdentity>> identify_snapshot(client::Client& client, std::string name) {
   const SnapshotInfo snapshot = QFS_CO_TRY(co_await find_snapshot(client, std::move(name)));
-  co_return backup::SnapshotIdentity{snapshot.name, snapshot.txid, snapshot.create_time};
+  co_return make_snapshot_identity(snapshot);
 }
 
 // Returns the regular file that `path` leads to or would create. Returns nothing for a device, a
@@ -128,9 +128,9 @@ Task<Status> run_receive(client::Client& client, const BackupOptions& options) {
   const backup::Header header = QFS_CO_TRY(stream.read_header());
   const std::string& name =
       options.snapshot_name.empty() ? header.snapshot.name : options.snapshot_name;
+  const std::string path = QFS_CO_TRY(parse_cluster_operand(options.destination));
   const auto destination =
-      co_await resolve_path(make_path_context(client, {}),
-                            remove_cluster_prefix(options.destination), client::FinalLink::follow);
+      co_await resolve_path(make_path_context(client, {}), path, client::FinalLink::follow);
   Status status = destination ? destination->check_writable() : destination.error();
   if (status) status = co_await receive_backup(client, header, stream, destination->location, name);
   if (!status) co_return add_path_to_error(status.error(), options.destination);

@@ -1,5 +1,6 @@
 #include "cli/commands/command_table.h"
 
+#include <charconv>
 #include <filesystem>
 
 #include "cli/commands/command.h"
@@ -40,6 +41,37 @@ void add_all_commands(CLI::App& program) {
   });
 }
 
+// CLI11 splits a value of the form "[a,b]". No argument contains this byte, so it can hide the "]".
+constexpr char kBracketEscape = '\0';
+
+std::string remove_bracket_escape(std::string value) {
+  if (value.ends_with(kBracketEscape)) value.pop_back();
+  return value;
+}
+
+// CLI11 would read "010" as 8, "" as 0, and an unsigned "-1" as the maximum.
+template <typename Integer>
+std::string normalize_decimal(const std::string& text) {
+  Integer value = 0;
+  const char* const end = text.data() + text.size();
+  const auto result = std::from_chars(text.data(), end, value);
+  if (result.ec == std::errc() && result.ptr == end) return std::to_string(value);
+  throw CLI::ValidationError(fmt::format(R"("{}" is not a decimal integer in range)", text));
+}
+
+// Corrects CLI11's conversions for every option of `parser` and its commands.
+void add_value_transforms(CLI::App& parser) {
+  for (CLI::Option* option : parser.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT")) option->transform(normalize_decimal<int64_t>);
+    if (type_name.starts_with("UINT") || type_name == "TXID") {
+      option->transform(normalize_decimal<uint64_t>);
+    }
+    option->transform(remove_bracket_escape);  // The last one added runs first.
+  }
+  for (CLI::App* command : parser.get_subcommands({})) add_value_transforms(*command);
+}
+
 }  // namespace
 
 int run_command_line(std::vector<std::string> arguments) {
@@ -54,6 +86,10 @@ int run_command_line(std::vector<std::string> arguments) {
     configure_mount_helper(program);
   } else {
     add_all_commands(program);
+  }
+  add_value_transforms(program);
+  for (std::string& argument : arguments) {
+    if (argument.ends_with(']')) argument += kBracketEscape;
   }
   try {
     program.parse(std::vector<std::string>(arguments.rbegin(), arguments.rend() - 1));

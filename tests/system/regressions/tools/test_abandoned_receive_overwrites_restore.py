@@ -13,12 +13,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, create_directory, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, write_files
-
-pytestmark = mark_known_bug("abandoned_receive_overwrites_restore")
 
 
 def check_refusal(context: Context) -> str:

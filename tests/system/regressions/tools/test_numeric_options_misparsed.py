@@ -12,11 +12,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.18")
 
 
 def start_cluster(context: Context) -> Cluster:

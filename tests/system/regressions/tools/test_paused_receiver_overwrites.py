@@ -18,12 +18,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, try_call, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("1.17")
 
 BLOCK_COUNT = 80  # The receiver applies batches of 64 MiB.
 FIRST_PART_SIZE = 70 * MIB

@@ -12,11 +12,8 @@ With --control, step 2 is omitted.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("5.4")
 
 
 def check_second_restore(context: Context) -> str:

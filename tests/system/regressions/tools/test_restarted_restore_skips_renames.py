@@ -18,11 +18,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.3")
 
 
 def read_tree(root: Path) -> dict[str, str]:

@@ -13,11 +13,8 @@ With --control, step 3 runs on the original cluster.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.16")
 
 
 def check_backup_chain(context: Context) -> str:

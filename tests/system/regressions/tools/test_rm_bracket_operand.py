@@ -7,11 +7,8 @@ Expected: /old stays. If the exit status is 0, /[old] is gone.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.copying import read_files, start_cluster, write_files
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.18")
 
 
 def check_removal(context: Context) -> str:
