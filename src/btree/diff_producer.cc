@@ -36,6 +36,7 @@ class BatchBuilder {
 
   PageLoader& get_loader() { return loader_; }
 
+  bool has_leaves() const { return !batch_.ranges.empty(); }
   bool is_finished() const { return batch_.is_last || is_full(); }
 
   void walk_tree() {
@@ -153,8 +154,11 @@ Task<Result<DiffBatch>> DiffProducer::produce_batch() {
   QFS_CO_TRY(check_range(options_.range));
   BatchBuilder builder(state_, *root_, options_, statistics_);
   while (true) {
-    QFS_CO_TRY(co_await state_.read_pinned_root(root_, builder.get_loader(),
-                                                [&] { builder.walk_tree(); }));
+    const Status status =
+        co_await state_.read_pinned_root(root_, builder.get_loader(), [&] { builder.walk_tree(); });
+    // The batch ends before a damaged page, since other nodes may lack the leaves that precede it.
+    if (status.has_error(ErrorCode::corruption) && builder.has_leaves()) break;
+    QFS_CO_TRY(status);
     if (builder.is_finished()) break;
     co_await state_.runtime.yield();
   }

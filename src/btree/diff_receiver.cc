@@ -84,10 +84,10 @@ Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs) {
 
 }  // namespace
 
-DiffReceiver::DiffReceiver(Tree& tree, DiffBase base) : tree_(tree), state_(tree.get_state()) {
+DiffReceiver::DiffReceiver(Tree& tree, DiffBase base) : tree_(tree), state_(tree.get_state()), base_(base) {
   QFS_ASSERT(!state_.receiver_base);
   state_.receiver_base = state_.history.pin_head();
-  if (base == DiffBase::empty_tree) {
+  if (base != DiffBase::current_root) {
     state_.history.clear_head();
     dropped_snapshots_ = tree.list_snapshots();
   }
@@ -154,6 +154,9 @@ void DiffReceiver::commit() {
   for (const PinnedRoot& root : retained_snapshots_) state_.snapshots[root->txid] = root;
   retained_snapshots_.clear();
   state_.receiver_base.reset();
+  if (base_ == DiffBase::damaged_tree) {
+    state_.reset_generation = state_.history.discard_cleared_roots();
+  }
   state_.writer.set_write_behind(false);
 }
 

@@ -8,6 +8,9 @@ namespace quorumfs::btree {
 enum class DiffBase : uint8_t {
   current_root,
   empty_tree,  // Replaces every record and snapshot, for a tree that has diverged.
+  // Like empty_tree, and the commit frees all earlier pages without reading any. Reads of roots that
+  // were pinned before it then fail with txid_not_covered.
+  damaged_tree,
 };
 
 // Builds a new version under a hidden root while the visible root keeps serving reads, pins and
@@ -52,6 +55,7 @@ class DiffReceiver {
  private:
   Tree& tree_;
   TreeState& state_;
+  const DiffBase base_;
   std::vector<PinnedRoot> retained_snapshots_;
   std::vector<Txid> dropped_snapshots_;
   Txid min_target_txid_ = 0;

@@ -42,6 +42,7 @@ void PageAllocator::free_page(PageNumber page_number) {
   const size_t index = page_number / kWordBits;
   QFS_ASSERT((used_[index] & get_mask(page_number)) != 0, "page_number={}", page_number);
   used_[index] &= ~get_mask(page_number);
+  if (index < marked_.size()) marked_[index] &= ~get_mask(page_number);
   --used_count_;
   if (is_checkpointed(page_number)) {
     ++pending_count_;
@@ -53,9 +54,14 @@ void PageAllocator::free_page(PageNumber page_number) {
   spare_word_end_ = std::max(spare_word_end_, index + 1);
 }
 
-void PageAllocator::free_all_pages() {
-  std::ranges::fill(used_, 0);
-  count_pages();
+std::vector<PageNumber> PageAllocator::list_marked_pages() const {
+  std::vector<PageNumber> pages;
+  for (size_t index = 0; index < marked_.size(); ++index) {
+    for (uint64_t word = marked_[index]; word != 0; word &= word - 1) {
+      pages.push_back(index * kWordBits + std::countr_zero(word));
+    }
+  }
+  return pages;
 }
 
 bool PageAllocator::is_checkpointed(PageNumber page_number) const {

@@ -28,8 +28,11 @@ class PageAllocator {
 
   PageNumber allocate_page();
   void free_page(PageNumber page_number);
-  void free_all_pages();
   bool is_checkpointed(PageNumber page_number) const;
+
+  // Marks the pages in use. Freeing a page removes its mark.
+  void mark_used_pages() { marked_ = used_; }
+  std::vector<PageNumber> list_marked_pages() const;
 
   // Protects the pages in use, in addition to those of earlier checkpoints, and returns them.
   PageBitmap begin_checkpoint();
@@ -57,6 +60,7 @@ class PageAllocator {
 
   PageBitmap used_;
   PageBitmap checkpointed_;
+  PageBitmap marked_;
   PageBitmap backed_;           // Pages that may occupy disk space.
   size_t free_word_begin_ = 0;  // No reusable page is in a lower word.
   size_t spare_word_end_ = 0;   // No spare page is in this word or a higher one.

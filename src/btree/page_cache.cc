@@ -41,6 +41,11 @@ Task<Result<std::shared_ptr<Frame>>> PageCache::read_page(const PagePointer& poi
   co_return frame;
 }
 
+void PageCache::record_failure(const PagePointer& pointer) {
+  ++failure_count_;
+  if (failed_pages_.insert_or_assign(pointer.page_number, pointer).second) page_failed_.notify_all();
+}
+
 Frame& PageCache::create_frame(PageNumber page_number, Generation birth_generation) {
   const std::lock_guard lock(structure_latch_);
   discard_frame(page_number);
@@ -86,13 +91,6 @@ void PageCache::discard_frame(PageNumber page_number) {
   unlink_frame(*iterator->second);
   frames_.erase(iterator);
   get_lookaside_entry(page_number) = {};
-}
-
-void PageCache::discard_all_frames() {
-  const std::lock_guard lock(structure_latch_);
-  for (const auto& [page_number, frame] : frames_) unlink_frame(*frame);
-  frames_.clear();
-  std::ranges::fill(lookaside_table_, LookasideEntry());
 }
 
 void PageCache::evict_frames() {
@@ -184,11 +182,9 @@ Task<Status> PageCache::read_frame(std::shared_ptr<Frame> frame) {
   for (int attempt = 0; attempt < kReadAttemptCount && !status; ++attempt) {
     status = co_await file_->read_block(offset, page_size_, consume_page);
   }
-  // Like a page with a wrong checksum, it is replaced from other nodes, and its next write heals
-  // it.
   if (!status) {
-    co_return make_error(ErrorCode::corruption,
-                         "tree page is unreadable: page_number={} offset={}: {}",
+    co_return make_error(ErrorCode::io_error,
+"tree page is unreadable: page_number={} offset={}: {}",
                          frame->page_number, offset, status.error());
   }
   if (*is_intact) co_return {};
@@ -204,11 +200,14 @@ Task<> PageCache::load_frame(std::shared_ptr<Frame> frame) {
   // A page that was freed during the read is no error: its readers retry from a newer root.
   if (!contains_frame(*frame)) co_return;
   if (!status) {
-    frame->load_status = status;
+    // An unreadable page is repaired like one with a wrong checksum: its next write heals it.
+    frame->load_status = Error{ErrorCode::corruption, status.error().message};
+    record_failure({frame->page_number, frame->birth_generation});
     discard_frame(frame->page_number);
     co_return;
   }
   const std::lock_guard lock(structure_latch_);
+  failed_pages_.erase(frame->page_number);
   frame->is_loaded = true;
   frame->state = Frame::State::clean;
   policy_.insert_frame(*frame);

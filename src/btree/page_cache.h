@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "base/semaphore.h"
 #include "base/task_scope.h"
 #include "btree/block_pool.h"
@@ -54,8 +56,14 @@ class PageCache {
   // Returns the page's frame, and starts to load it if it is absent.
   std::shared_ptr<Frame> request_frame(const PagePointer& pointer);
 
-  // Reads and verifies the copy on disk, without caching it.
+  // Reads and verifies the copy on disk, without caching it. Fails with io_error or `corruption`.
   Task<Result<std::shared_ptr<Frame>>> read_page(const PagePointer& pointer);
+
+  // The pages that could not be loaded, until page_repair.h has dealt with them.
+  std::map<PageNumber, PagePointer>& get_failed_pages() { return failed_pages_; }
+  Notifier& get_failure_notifier() { return page_failed_; }
+  uint64_t get_failure_count() const { return failure_count_; }
+  void record_failure(const PagePointer& pointer);
 
   // Returns a dirty frame with uninitialized bytes for a newly allocated page.
   Frame& create_frame(PageNumber page_number, Generation birth_generation);
@@ -71,8 +79,6 @@ class PageCache {
   Frame& copy_frame(Frame& frame, PageNumber page_number, Generation birth_generation);
 
   void discard_frame(PageNumber page_number);
-  void discard_all_frames();
-  void replace_file(std::shared_ptr<File> file) { file_ = std::move(file); }
   void evict_frames();
 
   // Every frame that is dirty now has a dirty_sequence in [begin, end).
@@ -118,6 +124,9 @@ class PageCache {
   uint64_t next_dirty_sequence_ = 0;
   uint64_t read_count_ = 0;
   uint64_t write_count_ = 0;
+  std::map<PageNumber, PagePointer> failed_pages_;
+  uint64_t failure_count_ = 0;
+  Notifier page_failed_;
   Semaphore read_slots_;
   TaskScope tasks_;
 };

@@ -30,9 +30,11 @@ Frame* PageLoader::find_leaf(const PagePointer& pointer) {
 
 Task<Status> PageLoader::load_misses() {
   QFS_ASSERT(access_ == PageAccess::exclusive);
-  for (const std::shared_ptr<Frame>& frame : std::exchange(misses_, {})) {
+  const auto frames = std::exchange(misses_, {});
+  for (const std::shared_ptr<Frame>& frame : frames) {
     while (frame->state == Frame::State::loading) co_await frame->load_finished.wait();
-    QFS_CO_TRY(frame->load_status);
+    // A later miss may be a read-ahead. If the operation needs that page, it misses it again.
+    if (frame == frames.front()) QFS_CO_TRY(frame->load_status);
     held_frames_.push_back(frame);
   }
   co_return {};

@@ -21,12 +21,6 @@ class PageWriter {
   // While enabled, pages are written soon after their change. For pages that change only once.
   void set_write_behind(bool is_enabled) { writes_behind_ = is_enabled; }
 
-  // Continues with `file`, which holds no page.
-  void replace_file(std::shared_ptr<File> file) {
-    file_ = std::move(file);
-    file_size_ = 0;
-  }
-
   // Call after pages became dirty or spare.
   void schedule_work();
 

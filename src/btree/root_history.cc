@@ -16,17 +16,24 @@ class PageFinder {
   PageFinder(PageLoader& loader, const PagePointer& root) : loader_(loader), root_(root) {}
 
   // `key` lies in the page's range. The result is meaningless after a miss.
-  bool contains_page(PageNumber page_number, size_t level, std::string_view key) {
-    if (root_.page_number == page_number) return true;
-    if (parent_ && ++index_ < parent_->get_entry_count() && is_current_child(page_number)) {
+  bool contains_page(const PagePointer& page, size_t level, std::string_view key) {
+    if (root_.page_number == page.page_number) return true;
+    if (parent_ && ++index_ < parent_->get_entry_count() && is_current_child(page.page_number)) {
       return true;
     }
-    TreePath path;
-    if (!path.descend_to_key(loader_, root_, key, level + 1)) return false;
-    if (path.get_last_page().get_level() != level + 1) return false;
-    parent_ = path.get_last_page();
-    index_ = parent_->find_child_index(key);
-    return is_current_child(page_number);
+    // No page is older than its descendants. So an abandoned copy of a damaged tree is freed
+    // without a read of that tree.
+    for (PagePointer ancestor = root_; ancestor.birth_generation >= page.birth_generation;) {
+      Frame* const frame = loader_.find_frame(ancestor);
+      if (frame == nullptr || frame->get_page().get_level() <= level) return false;
+      const size_t index = frame->get_page().find_child_index(key);
+      ancestor = frame->get_page().get_child(index);
+      if (frame->get_page().get_level() > level + 1) continue;
+      parent_ = frame->get_page();
+      index_ = index;
+      return is_current_child(page.page_number);
+    }
+    return false;
   }
 
  private:
@@ -48,7 +55,7 @@ std::vector<PagePointer> list_dead_children(const Page& page, Generation generat
   for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
     const PagePointer child = page.get_child(index);
     if (child.birth_generation > generation &&
-        !successor.contains_page(child.page_number, page.get_level() - 1,
+        !successor.contains_page(child, page.get_level() - 1,
                                  page.read_key(index, key_buffer))) {
       children.push_back(child);
     }
@@ -80,6 +87,8 @@ PinnedRoot RootHistory::pin_head() {
 
 void RootHistory::clear_head() {
   pin_head();
+  clear_generation_ = allocator_.get_generation();
+  allocator_.mark_used_pages();
   create_empty_head();
 }
 
@@ -88,13 +97,18 @@ void RootHistory::revert_head(const PinnedRoot& root) {
   head_ = *root;
 }
 
-void RootHistory::reset_history() {
+Generation RootHistory::discard_cleared_roots() {
   tasks_.cancel_all();
-  roots_.clear();
+  if (has_unowned_pages()) {
+    for (const PageNumber page_number : dead_pages_) free_page(page_number);
+  }
   reclaimed_root_.reset();
   dead_pages_.clear();
-  create_empty_head();
+  roots_.erase(roots_.begin(), roots_.lower_bound(clear_generation_));
+  for (const PageNumber page_number : allocator_.list_marked_pages()) free_page(page_number);
   tasks_.spawn(run_reclaimer());
+  on_pages_freed_();
+  return clear_generation_;
 }
 
 PinnedRoot RootHistory::retain_root(const Root& root) {
@@ -149,6 +163,7 @@ void RootHistory::create_empty_head() {
 
 void RootHistory::free_page(PageNumber page_number) {
   allocator_.free_page(page_number);
+  cache_.get_failed_pages().erase(page_number);
   const Frame* frame = cache_.find_frame(page_number);
   const bool is_needed_by_checkpoint = frame != nullptr && frame->state == Frame::State::dirty &&
                                        allocator_.is_checkpointed(page_number);
@@ -168,7 +183,6 @@ Task<> RootHistory::run_reclaimer() {
     for (; status && !released.empty(); released.pop_back()) {
       status = co_await reclaim_root(released.back());
     }
-    has_damaged_root_ = status.has_error(ErrorCode::corruption);
     if (!status) {
       QFS_LOG(error, "cannot free the pages of a released root: {}", status.error());
       co_await runtime_.sleep_for(kRetryInterval);
@@ -209,7 +223,7 @@ Task<Status> RootHistory::collect_dead_pages(PagePointer root) {
       const Page page = frame->get_page();
       entry_count = page.get_entry_count();
       PageFinder successor(loader, get_successor());
-      if (pointer == root && successor.contains_page(root.page_number, page.get_level(), {})) {
+      if (pointer == root && successor.contains_page(root, page.get_level(), {})) {
         return;
       }
       const auto children = list_dead_children(page, predecessor_generation, successor);

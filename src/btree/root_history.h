@@ -32,8 +32,11 @@ class RootHistory {
   void clear_head();
   void revert_head(const PinnedRoot& root);
 
-  // Forgets all roots, without freeing their pages, and starts with an empty head.
-  void reset_history();
+  // Forgets the roots from before the last clear_head, pinned or not, and frees their pages without
+  // reading any. The head must not have been reverted since. Returns the first remaining generation.
+  Generation discard_cleared_roots();
+
+  void create_empty_head();
 
   // Adds a root of a checkpoint. It is released unless the caller keeps the result.
   PinnedRoot retain_root(const Root& root);
@@ -54,9 +57,6 @@ class RootHistory {
   // True while some allocated pages belong to no root. A checkpoint would leak them.
   bool has_unowned_pages() const { return !reclaimed_root_ && !dead_pages_.empty(); }
 
-  // True if a damaged page of a released root prevents reclamation.
-  bool has_damaged_root() const { return has_damaged_root_; }
-
  private:
   struct RetainedRoot {
     Root root;
@@ -69,7 +69,6 @@ class RootHistory {
   };
 
   Generation get_newest_generation() const { return roots_.empty() ? 0 : roots_.rbegin()->first; }
-  void create_empty_head();
   void free_page(PageNumber page_number);
 
   Task<> run_reclaimer();
@@ -83,11 +82,11 @@ class RootHistory {
   PageAllocator& allocator_;
   const std::function<void()> on_pages_freed_;
   Root head_;
+  Generation clear_generation_ = 0;  // That of the last clear_head.
   std::map<Generation, RetainedRoot> roots_;
   std::optional<ReclaimedRoot> reclaimed_root_;
   absl::btree_set<PageNumber> dead_pages_;  // Those that only the reclaimed root refers to.
   size_t slice_page_count_ = 0;
-  bool has_damaged_root_ = false;
   // Shared with the deleters of the pins, which may outlive this object.
   const std::shared_ptr<Notifier> root_released_ = std::make_shared<Notifier>();
   TaskScope tasks_;

@@ -177,27 +177,6 @@ Txid Tree::get_checkpoint_txid() const { return state_->checkpoint_root->txid; }
 
 PinnedRoot Tree::pin_checkpoint_root() const { return state_->checkpoint_root; }
 
-Task<Status> Tree::reset() {
-  TreeState& state = *state_;
-  Semaphore::Permit permit = co_await state.checkpoint_mutex.acquire();
-  QFS_CO_TRY(state.check_head_visible());
-  if (get_checkpoint_txid() > 0) {
-    QFS_CO_TRY(co_await rename_damaged_files(state.disk, state.options.directory));
-    state.may_have_damaged_files = true;
-    TreeOptions options = state.options;
-    options.page_size = state.store.get_page_size();
-    state.store = QFS_CO_TRY(co_await CheckpointStore::open(state.runtime, state.disk, options));
-    state.cache.replace_file(state.store.get_page_file());
-    state.writer.replace_file(state.store.get_page_file());
-  }
-  state.cache.discard_all_frames();
-  state.allocator.free_all_pages();
-  state.reset_generation = state.allocator.get_generation();
-  state.history.reset_history();
-  state.snapshots.clear();
-  co_return co_await run_checkpoint(state, std::move(permit), {});
-}
-
 TreeStatistics Tree::get_statistics() const {
   const TreeState& state = *state_;
   const size_t page_size = state.cache.get_page_size();

@@ -30,7 +30,7 @@ struct TreeStatistics {
 };
 
 // A copy-on-write B+tree on disk, behind a bounded page cache. See also tree_reader.h,
-// diff_producer.h, diff_receiver.h, range_digest.h and verify.h.
+// diff_producer.h, diff_receiver.h, range_digest.h, verify.h and page_repair.h.
 //
 // The Tree must outlive every object and task that refers to it, except PinnedRoot handles. A
 // damaged page fails the operation that needs it with `corruption`. A failed write aborts the
@@ -80,11 +80,6 @@ class Tree {
   // Both describe the last durable checkpoint.
   Txid get_checkpoint_txid() const;
   PinnedRoot pin_checkpoint_root() const;
-
-  // Durably makes this an empty tree at txid 0, without snapshots, and reads no page: see
-  // damaged_files.h. Reads of roots that were pinned earlier then fail with txid_not_covered. Fails
-  // with `busy` while a DiffReceiver is active.
-  Task<Status> reset();
 
   TreeStatistics get_statistics() const;
 

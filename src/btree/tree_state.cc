@@ -46,14 +46,14 @@ TreeState::TreeState(Runtime& tree_runtime, Disk& tree_disk, TreeOptions tree_op
   if (checkpoint_root) {
     history.get_head() = *checkpoint_root;
   } else {
-    history.reset_history();
+    history.create_empty_head();
     checkpoint_root = history.pin_head();
   }
 }
 
 Status TreeState::check_pin(const PinnedRoot& root) const {
   if (root->generation >= reset_generation) return {};
-  return make_error(ErrorCode::txid_not_covered, "the tree was reset after txid={} was pinned",
+  return make_error(ErrorCode::txid_not_covered, "the tree was replaced after txid={} was pinned",
                     root->txid);
 }
 

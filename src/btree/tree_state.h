@@ -18,7 +18,7 @@ struct TreeState {
   const Root& get_visible_root() { return receiver_base ? *receiver_base : history.get_head(); }
   PinnedRoot pin_visible_root() { return receiver_base ? receiver_base : history.pin_head(); }
 
-  // Fails with txid_not_covered if the tree was reset after `root` was pinned.
+  // Fails with txid_not_covered if the tree was replaced after `root` was pinned.
   Status check_pin(const PinnedRoot& root) const;
 
   // Fails with `busy` if the head is the hidden root of a DiffReceiver.

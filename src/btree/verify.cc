@@ -55,6 +55,7 @@ class RootVerifier {
     } else {
       QFS_LOG(error, "tree page is damaged: {}", stored.error());
       ++report_.damaged_page_count;
+      cache.record_failure(pointer);
     }
     co_return {};
   }
@@ -100,7 +101,6 @@ Task<Result<VerifyReport>> verify_tree(Tree& tree) {
     verified_generation = root->generation;
   }
   if (report.repaired_page_count > 0) co_await state.writer.flush_pages();
-  if (state.history.has_damaged_root()) ++report.damaged_page_count;
   co_return report;
 }
 

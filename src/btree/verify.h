@@ -8,7 +8,7 @@ struct VerifyReport {
   uint64_t page_count = 0;
   uint64_t byte_count = 0;
   uint64_t repaired_page_count = 0;  // Rewritten from memory. Includes superblocks and manifests.
-  uint64_t damaged_page_count = 0;   // Not repairable: reset the tree and resync it from base 0.
+  uint64_t damaged_page_count = 0;   // They need another copy: see page_repair.h.
 };
 
 // Reads every page of the live tree, the snapshots, the pinned roots and the last checkpoint from

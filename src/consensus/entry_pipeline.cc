@@ -116,7 +116,8 @@ Task<> EntryPipeline::restart_execution() {
 Task<> EntryPipeline::resync_state() {
   const Txid minimum_txid = std::max(state_.log.get_base().txid, state_.applied.txid);
   std::vector<NodeDescriptor> sources = replica_.find_resync_sources(minimum_txid);
-  if (!sources.empty()) {
+  // Damage may be repaired without a master that is as far: from a slave, or page by page.
+  if (!sources.empty() || !state_.has_log_gap()) {
     const Status status = co_await state_machine_.resync_state(std::move(sources), minimum_txid);
     if (status) {
       replica_.report_resync(state_machine_.get_applied_state());

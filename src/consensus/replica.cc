@@ -238,9 +238,10 @@ Status Replica::propose(ProposedCommand command) {
 }
 
 // Entries after a gap stay in memory. Writing them would discard the earlier entries on disk, and
-// acknowledging them would count a copy that cannot be applied if the other masters are lost.
+// acknowledging them would count a copy that cannot be applied if the other masters are lost. The
+// latter also holds while the state is damaged.
 bool Replica::has_unwritten_entries() const {
-  return !state_.has_log_gap() && !state_.log.is_durable(state_.log.get_last().txid);
+  return !state_.needs_resync() && !state_.log.is_durable(state_.log.get_last().txid);
 }
 
 HardState Replica::prepare_hard_state() {
@@ -282,7 +283,11 @@ void Replica::report_applied(const AppliedState& applied) {
 }
 
 void Replica::report_resync(const AppliedState& applied) {
-  state_.is_state_damaged = false;
+  if (std::exchange(state_.is_state_damaged, false) && applied.position != state_.applied) {
+    // Only apply stores the chunks in an entry, so those of the skipped ones must be fetched.
+    state_.acknowledged_txid = std::max(
+        state_.acknowledged_txid, std::min(state_.log.get_durable_txid(), applied.position.txid));
+  }
   clock_.record_state_time(applied.time);
   state_.observe_term(applied.position.term);
   report_applied(applied);

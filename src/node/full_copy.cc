@@ -1,5 +1,7 @@
 #include "node/full_copy.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "btree/tree_reader.h"
 #include "btree/verify.h"
@@ -15,14 +17,17 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
       resync_(runtime_, environment.network, parts.tree, [this] { record_resync(); }),
       pins_(runtime_, parts.tree, parts.feed,
             [this](Txid txid) { parts_.chunks.retain_chunks(txid); }),
-      tree_service_(runtime_, parts.server, parts.tree, parts.feed, pins_,
-                    std::bind_front(&FullCopy::report_damage, this)),
-      executor_(runtime_, parts.tree, pins_, parts.path_cache,
-                std::bind_front(&FullCopy::report_damage, this)),
+      tree_service_(runtime_, parts.server, parts.tree, parts.feed, pins_),
+      executor_(runtime_, parts.tree, pins_, parts.path_cache),
       checkpointer_(runtime_, parts.tree, parts.chunks, checkpoint_interval,
                     std::bind_front(&FullCopy::record_checkpoint, this)),
       reserve_(runtime_, environment.data_disk, parts.tree, parts.chunks, checkpointer_,
-               std::bind_front(&FullCopy::record_measurement, this)) {
+               std::bind_front(&FullCopy::record_measurement, this)),
+      page_repairer_(runtime_, environment.network, parts.tree,
+                     {.list_sources = std::bind_front(&FullCopy::list_repair_sources, this),
+                      .request_copy = [this] {
+                        if (!is_resyncing_) callbacks_.request_resync();
+                      }}) {
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
 }
 
@@ -33,26 +38,54 @@ Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
   if (!reserve_.admit_transaction()) co_await reserve_.wait_for_checkpoint_start();
   if (!embedded_chunks.empty()) co_await parts_.chunks.wait_for_buffer_space();
   if (const Status status = co_await parts_.tree.apply(changes); !status) {
-    if (status.has_error(ErrorCode::corruption)) report_damage(status.error());
+    if (status.has_error(ErrorCode::corruption)) report_apply_failure();
     co_return status;
   }
   parts_.chunks.record_transaction(changes, embedded_chunks);
   co_return {};
 }
 
-Task<Status> FullCopy::run_resync(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
-  QFS_CO_TRY(co_await resync_.run(std::move(sources), minimum_txid));
+Task<Status> FullCopy::run_resync(std::vector<NodeDescriptor> sources, Txid minimum_txid,
+                                  bool may_keep_state) {
+  using enum replication::PageRepairer::Outcome;
+  const auto outcome = co_await page_repairer_.repair_pages();
+  const bool is_damaged = outcome == needs_copy || has_malformed_records_;
+  const Txid txid = parts_.tree.get_txid();
+  const bool is_blocked =
+      apply_failure_ && apply_failure_->txid == txid && (outcome != intact || is_damaged);
+  if (is_blocked && !is_damaged) {
+    co_return make_error(ErrorCode::unavailable, "no node can repair a damaged tree page now");
+  }
+  may_keep_state &= txid >= minimum_txid && !is_blocked;
+  if (may_keep_state && !is_damaged) co_return {};
+
+  if (is_damaged) {
+    QFS_LOG(error, "the tree is damaged and will be copied from other nodes: txid={}", txid);
+    parts_.feed.report_damage();
+  }
+  is_resyncing_ = true;
+  const absl::Cleanup finish_resync = [this] { is_resyncing_ = false; };
+  const Status status = co_await resync_.run(std::move(sources), minimum_txid, is_damaged ? &parts_.self : nullptr);
+  if (!status) co_return may_keep_state ? Status() : status;
   QFS_ASSERT(parts_.tree.get_txid() >= minimum_txid, "txid={} minimum_txid={}",
              parts_.tree.get_txid(), minimum_txid);
-  resync_finished_.notify_all();
+  apply_failure_.reset();
+  has_malformed_records_ = false;
   co_return {};
 }
 
-void FullCopy::report_damage(const Error& error) {
-  QFS_LOG(error, "the tree is damaged and will be copied from other nodes: {}", error);
-  resync_.report_damage();
-  parts_.feed.report_damage();
-  callbacks_.request_resync();
+void FullCopy::report_apply_failure() {
+  const ApplyFailure failure{parts_.tree.get_txid(), btree::count_page_failures(parts_.tree)};
+  // A failure that repeats although every page was readable comes from the records themselves.
+  has_malformed_records_ = std::exchange(apply_failure_, failure) == failure;
+}
+
+std::vector<NodeDescriptor> FullCopy::list_repair_sources() const {
+  std::vector<NodeDescriptor> nodes = callbacks_.list_nodes();
+  std::erase_if(nodes, [this](const NodeDescriptor& node) {
+    return node.id == parts_.self.id || node.role == NodeRole::cache;
+  });
+  return nodes;
 }
 
 Task<> FullCopy::verify_opened_tree() {
@@ -64,9 +97,7 @@ Task<> FullCopy::verify_opened_tree() {
     if (!report) {
       co_await runtime_.sleep_for(kRetryInterval);
     } else if (report->damaged_page_count > 0) {
-      report_damage(make_error(ErrorCode::corruption,
-                               "the restored tree has damaged pages: count={}",
-                               report->damaged_page_count));
+      callbacks_.request_resync();
     }
   }
 }
@@ -84,6 +115,8 @@ void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("page_cache_bytes", tree.cached_bytes);
   metrics.emplace_back("page_reads_total", tree.page_read_count);
   metrics.emplace_back("page_writes_total", tree.page_write_count);
+  metrics.emplace_back("damaged_pages", btree::count_failed_pages(parts_.tree));
+  metrics.emplace_back("restored_pages_total", page_repairer_.get_restored_count());
   metrics.emplace_back("checkpoints_total", tree.checkpoint_count);
   metrics.emplace_back("checkpoint_txid", parts_.tree.get_checkpoint_txid());
   reserve_.append_metrics(metrics);
@@ -112,15 +145,38 @@ void FullCopy::record_checkpoint(Txid txid) {
   if (callbacks_.on_checkpoint) callbacks_.on_checkpoint(txid);
 }
 
+// A pass that finds damage is repeated, since it skips the pages below a damaged one.
 Task<Status> FullCopy::scrub_pages(ScrubProgress& progress) {
-  const btree::VerifyReport report = QFS_CO_TRY(co_await btree::verify_tree(parts_.tree));
-  progress.page_count += report.page_count;
-  if (report.damaged_page_count > 0) {
-    report_damage(make_error(ErrorCode::corruption, "scrub found damaged pages: count={}",
-                             report.damaged_page_count));
-    co_await resync_finished_.wait();
+  constexpr int kMaxPassCount = 8;
+  for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
+    const Result<btree::VerifyReport> report = co_await btree::verify_tree(parts_.tree);
+    if (report.has_error(ErrorCode::txid_not_covered)) {
+      ++progress.repaired_count;  // The damaged tree was replaced meanwhile.
+      continue;
+    }
+    QFS_CO_TRY(report);
+    progress.page_count = report->page_count;
+    progress.repaired_count += report->repaired_page_count;
+    QFS_CO_TRY(co_await wait_for_page_repairs());
+    progress.repaired_count += report->damaged_page_count;
+    if (report->damaged_page_count == 0) co_return {};
   }
-  progress.repaired_count += report.repaired_page_count + report.damaged_page_count;
+  co_return make_error(ErrorCode::corruption, "each pass finds damaged tree pages: pass_count={}",
+                       kMaxPassCount);
+}
+
+// The time of a resync does not count toward the timeout.
+Task<Status> FullCopy::wait_for_page_repairs() {
+  constexpr Duration kPollInterval = 20ms;
+  for (Duration timeout = 10s; btree::count_failed_pages(parts_.tree) > 0;) {
+    if (timeout <= 0s) {
+      co_return make_error(ErrorCode::corruption,
+                           "no reachable node has a good copy of some tree pages: page_count={}",
+                           btree::count_failed_pages(parts_.tree));
+    }
+    co_await runtime_.sleep_for(kPollInterval);
+    if (!is_resyncing_) timeout -= kPollInterval;
+  }
   co_return {};
 }
 

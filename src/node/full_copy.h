@@ -3,7 +3,9 @@
 #include "node/disk_reserve.h"
 #include "node/node.h"
 #include "node/tree_query_executor.h"
+#include "replication/resync/page_repairer.h"
 #include "replication/resync/resync.h"
+#include "replication/resync/tree_service.h"
 
 namespace quorumfs::node {
 
@@ -13,6 +15,7 @@ class FullCopy {
  public:
   // Everything in it outlives the FullCopy.
   struct Parts {
+    const NodeDescriptor& self;
     RpcServer& server;
     btree::Tree& tree;
     replication::ChunkReplica& chunks;
@@ -23,6 +26,7 @@ class FullCopy {
   struct Callbacks {
     // The role must stop serving and call run_resync.
     std::function<void()> request_resync;
+    std::function<std::vector<NodeDescriptor>()> list_nodes;  // Those that may repair a page.
     std::function<void(Txid)> on_checkpoint;  // Optional.
   };
 
@@ -33,12 +37,16 @@ class FullCopy {
   Task<Status> apply_transaction(const btree::ChangeSet& changes,
                                  std::span<const fs::EmbeddedChunk> embedded_chunks);
 
-  // The result is durable after wait_for_checkpoint.
-  Task<Status> run_resync(std::vector<NodeDescriptor> sources, Txid minimum_txid);
+  // Repairs the tree, and brings it to the state of `sources`. With `may_keep_state`, a tree at or
+  // after `minimum_txid` that can apply transactions needs no source. The result is durable after
+  // wait_for_checkpoint.
+  Task<Status> run_resync(std::vector<NodeDescriptor> sources, Txid minimum_txid,
+                          bool may_keep_state = false);
   Task<> wait_for_checkpoint() { return checkpointer_.wait_for_checkpoint(); }
 
-  // Reports a page that cannot be read.
-  void report_damage(const Error& error);
+  // Reports that the next transaction cannot be applied because of `corruption`. The role must then
+  // call run_resync.
+  void report_apply_failure();
 
   // Reads every page of the tree that was found at start, once, and reports any damage. A copy of a
   // running node can pair a superblock with pages that were reused later, and nothing else shows
@@ -53,6 +61,15 @@ class FullCopy {
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
+  struct ApplyFailure {
+    Txid txid = 0;
+    uint64_t page_failure_count = 0;
+
+    bool operator==(const ApplyFailure&) const = default;
+  };
+
+  std::vector<NodeDescriptor> list_repair_sources() const;
+  Task<Status> wait_for_page_repairs();
   void record_measurement();
   void record_resync();
   void record_checkpoint(Txid txid);
@@ -68,9 +85,12 @@ class FullCopy {
   TreeQueryExecutor executor_;
   Checkpointer checkpointer_;
   DiskReserve reserve_;
-  Notifier resync_finished_;
+  std::optional<ApplyFailure> apply_failure_;
+  bool has_malformed_records_ = false;
+  bool is_resyncing_ = false;
   bool is_opened_tree_verified_ = parts_.tree.get_txid() == 0;
   Semaphore verification_mutex_{1};
+  replication::PageRepairer page_repairer_;
 };
 
 }  // namespace quorumfs::node

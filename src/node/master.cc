@@ -253,8 +253,10 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
   for (const NodeDescriptor& node : options_.nodes) {
     if (node.role == NodeRole::slave && !has_forked_) sources.push_back(node);
   }
+  const bool had_forked = has_forked_;
   QFS_CO_TRY(co_await full_copy_->run_resync(std::move(sources),
-                                             std::max(minimum_txid, applied_state_.position.txid)));
+                                             std::max(minimum_txid, applied_state_.position.txid), /*may_keep_state=*/!had_forked));
+  if (has_forked_ && !had_forked) co_return make_error(ErrorCode::retry, "a fork was detected");
   has_forked_ = false;
   co_await full_copy_->wait_for_checkpoint();
   if (const Status status = co_await load_applied_state(); !status) {
@@ -290,7 +292,7 @@ Task<Status> Master::open_full_copy() {
       {runtime_, environment_.network, server_, environment_.data_disk},
       {.self = options_.self.id,
        .get_sources = list_masters,
-       .fallback_sources = std::move(slaves),
+       .fallback_sources = slaves,
        .is_live = [this] { return is_live(); }},
       *tree_,
       {.get_membership = [this]() -> const consensus::Membership& {
@@ -302,12 +304,16 @@ Task<Status> Master::open_full_copy() {
 
   full_copy_.emplace(
       environment_,
-      FullCopy::Parts{server_, *tree_, *chunks_, feed_, &executions_.get_path_cache()},
+      FullCopy::Parts{options_.self, server_, *tree_, *chunks_, feed_, &executions_.get_path_cache()},
       options_.checkpoint_interval,
       FullCopy::Callbacks{.request_resync =
                               [this] {
                                 if (log_) log_->request_resync();
                               },
+.list_nodes = [list_masters, slaves] {
+ std::vector<NodeDescriptor> nodes = list_masters();
+ nodes.insert(nodes.end(), slaves.begin(), slaves.end());
+ return nodes; },
                           .on_checkpoint =
                               [this](Txid txid) {
                                 if (log_) log_->report_checkpoint(txid);
@@ -340,7 +346,7 @@ Task<Status> Master::load_applied_state() {
 // A resync cannot help a master whose build is too old or whose disk fails to read.
 Task<Error> Master::handle_read_error(Error error) {
   if (error.code != ErrorCode::corruption) co_await runtime_.abort_process(error);
-  full_copy_->report_damage(error);
+  full_copy_->report_apply_failure();
   co_return error;
 }
 

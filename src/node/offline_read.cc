@@ -9,10 +9,10 @@ constexpr Duration kReplayStallTimeout = 2s;
 }  // namespace
 
 Task<Status> wait_until_readable_offline(const QueryRequest& request, replication::ChangeFeed& feed,
-                                         Txid commit_txid, bool is_damaged) {
-  if (is_damaged) {
+                                         Txid commit_txid, bool has_forked) {
+  if (has_forked) {
     co_return make_error(ErrorCode::unavailable,
-                         "the node's tree is damaged or differs from that of the other nodes");
+                         "the node's tree differs from that of the other nodes");
   }
   while (request.minimum_txid == 0 && feed.get_txid() < commit_txid) {
     if (!co_await feed.wait_for_txid(feed.get_txid() + 1, kReplayStallTimeout)) break;

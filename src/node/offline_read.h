@@ -10,8 +10,8 @@ namespace quorumfs::node {
 //
 // `commit_txid` is the highest txid that the node knows to be committed. A client's first query
 // waits for it while the node replays its log. Fails with `unavailable` if the tree is empty,
-// `is_damaged`, or behind the request's minimum_txid.
+// `has_forked`, or is behind the request's minimum_txid.
 Task<Status> wait_until_readable_offline(const QueryRequest& request, replication::ChangeFeed& feed,
-                                         Txid commit_txid, bool is_damaged);
+                                         Txid commit_txid, bool has_forked);
 
 }  // namespace quorumfs::node

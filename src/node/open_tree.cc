@@ -8,10 +8,18 @@
 namespace quorumfs::node {
 namespace {
 
-Task<Status> check_volume(btree::Tree& tree) {
-  btree::TreeReader reader(tree);
+// A page or a manifest that is unreadable during an outage of the device looks damaged. The next
+// attempt either succeeds, or fails to read the superblocks, which stops the node.
+constexpr int kOpenAttemptCount = 3;
+constexpr Duration kRetryInterval = 100ms;
+
+Task<Result<std::unique_ptr<btree::Tree>>> open_and_check(const Environment& environment,
+                                                          const btree::TreeOptions& options) {
+  auto tree =
+      QFS_CO_TRY(co_await btree::Tree::open(environment.runtime, environment.data_disk, options));
+  btree::TreeReader reader(*tree);
   QFS_CO_TRY(co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); }));
-  co_return {};
+  co_return std::move(tree);
 }
 
 }  // namespace
@@ -20,9 +28,10 @@ Task<Result<std::unique_ptr<btree::Tree>>> open_tree(const Environment& environm
                                                      const NodeOptions& options) {
   const btree::TreeOptions tree_options{.page_size = options.tree_page_size,
                                         .cache_size = options.page_cache_size};
-  auto tree = co_await btree::Tree::open(environment.runtime, environment.data_disk, tree_options);
-  if (tree) {
-    if (const Status status = co_await check_volume(**tree); !status) tree = status.error();
+  auto tree = co_await open_and_check(environment, tree_options);
+  for (int count = 1; count < kOpenAttemptCount && tree.has_error(ErrorCode::corruption); ++count) {
+    co_await environment.runtime.sleep_for(kRetryInterval);
+    tree = co_await open_and_check(environment, tree_options);
   }
   if (tree && (*tree)->get_statistics().page_size != options.tree_page_size) {
     co_return make_error(ErrorCode::invalid_argument,

@@ -87,6 +87,7 @@ Error ReadNode::report_digest_mismatch(Digest upstream_digest) {
                  feed_.get_txid(), to_string(feed_.get_root_digest()), to_string(upstream_digest));
   QFS_LOG(error, "{}", error);
   request_repair();
+  fork_repair_number_ = requested_repair_count_;
   return error;
 }
 
@@ -126,7 +127,7 @@ replication::ChunkOptions ReadNode::get_chunk_options() {
 
 bool ReadNode::is_readable() const {
   return first_readable_txid_.has_value() && feed_.get_txid() >= *first_readable_txid_ &&
-         !needs_repair();
+         !has_forked() && (!needs_repair() || !upstream_.get_route().is_live);
 }
 
 replication::FeedRoute ReadNode::get_route() const {

@@ -34,12 +34,13 @@ class ReadNode : public Node {
   // Cancels all handlers and the follower. The destructor of a subclass must call it.
   void stop_serving();
 
-  // Refuses queries until the next catch_up has finished.
+  // Refuses queries until the next catch_up has finished, unless no upstream node is live.
   void request_repair();
   bool needs_repair() const { return finished_repair_count_ < requested_repair_count_; }
 
   // Requests a repair because the feed's root digest is not `upstream_digest`.
   Error report_digest_mismatch(Digest upstream_digest);
+  bool has_forked() const { return finished_repair_count_ < fork_repair_number_; }
 
   Task<Status> wait_until_readable(const QueryRequest& request);
   replication::ChunkEnvironment get_chunk_environment();
@@ -79,6 +80,7 @@ class ReadNode : public Node {
   Semaphore backlog_query_slots_{kBacklogQueriesPerIteration};
   uint64_t requested_repair_count_ = 0;
   uint64_t finished_repair_count_ = 0;
+  uint64_t fork_repair_number_ = 0;  // The repair that the last digest mismatch requested.
   TaskScope tasks_;
 };
 

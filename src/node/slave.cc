@@ -56,14 +56,14 @@ Task<Status> Slave::open_and_serve() {
   QFS_CO_TRY(co_await bind_tree_volume(get_environment().network.get_process_identity(), *tree_));
   chunks_ = QFS_CO_TRY(co_await replication::open_slave_chunks(get_chunk_environment(),
                                                                get_chunk_options(), *tree_));
-  full_copy_.emplace(get_environment(), FullCopy::Parts{get_server(), *tree_, *chunks_, get_feed()},
+  full_copy_.emplace(get_environment(), FullCopy::Parts{get_options().self, get_server(), *tree_, *chunks_, get_feed()},
                      get_options().checkpoint_interval,
-                     FullCopy::Callbacks{.request_resync = [this] { request_repair(); }});
+                     FullCopy::Callbacks{.request_resync = [this] { request_repair(); }, .list_nodes = [this] { return get_upstream().list_nodes(); }});
   queries_.emplace(runtime, get_server(), full_copy_->get_executor(), *chunks_, get_feed(),
                    [this](const QueryRequest& request) {
                      if (!request.is_offline) return wait_until_readable(request);
                      return wait_until_readable_offline(request, get_feed(), tree_->get_txid(),
-                                                        needs_repair());
+                                                        has_forked());
                    });
   scrubs_.emplace(runtime, get_server(), std::bind_front(&FullCopy::run_scrub, &*full_copy_));
   checkpoints_.spawn(checkpoint_after_quorum_loss());

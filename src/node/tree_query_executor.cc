@@ -8,13 +8,11 @@ namespace quorumfs::node {
 using replication::PinPurpose;
 
 TreeQueryExecutor::TreeQueryExecutor(Runtime& runtime, btree::Tree& tree,
-                                     replication::PinService& pins, fs::PathCache* path_cache,
-                                     replication::ReportDamage report_damage)
+                                     replication::PinService& pins, fs::PathCache* path_cache)
     : runtime_(runtime),
       tree_(tree),
       pins_(pins),
-      path_cache_(path_cache),
-      report_damage_(std::move(report_damage)) {}
+      path_cache_(path_cache) {}
 
 Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& request) {
   if (request.view_txid == 0) {
@@ -26,11 +24,21 @@ Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& req
       request.view_txid == 0 ? read_answer(reader, request, path_cache_) : read_view(request));
   if (request.view_txid != 0 && response.has_error(ErrorCode::txid_not_covered)) co_return response;
   if (!response) {
-    if (response.has_error(ErrorCode::corruption)) report_damage_(response.error());
+    if (request.is_offline && response.has_error(ErrorCode::corruption)) {
+      const auto* listing = std::get_if<query::ListDirectory>(&request.query);
+      if (listing != nullptr && listing->includes_attributes) {
+        // One damaged inode must not hide the other entries.
+        QueryRequest names_request = request;
+        std::get<query::ListDirectory>(names_request.query).includes_attributes = false;
+        co_return co_await run_query(names_request);
+      }
+      co_return QueryResponse{request.view_txid == 0 ? tree_.get_txid() : request.view_txid,
+                              Error{ErrorCode::io_error, response.error().message}};
+    }
     co_return make_error(ErrorCode::unavailable, "cannot read the tree: {}", response.error());
   }
   if (response->txid == 0) {
-    co_return make_error(ErrorCode::unavailable, "the tree was emptied for repair");
+    co_return make_error(ErrorCode::unavailable, "the tree is empty");
   }
   if (request.view_txid == 0 && needs_retained_view(request, *response)) pins_.pin_newest_view();
   co_return response;

@@ -5,16 +5,16 @@
 #include "node/query_batcher.h"
 #include "node/query_executor.h"
 #include "replication/pins/pin_service.h"
-#include "replication/resync/tree_service.h"
 
 namespace quorumfs::node {
 
 // Answers from the tree of a master or a slave: its newest root, a snapshot, or a pinned
-// txid. If the tree cannot be read, a query fails with `unavailable`.
+// txid. If the tree cannot be read, a query fails with `unavailable`, so that another node is
+// asked. An offline query has no other node, and is answered with io_error.
 class TreeQueryExecutor final : public QueryExecutor, private QueryBatcher::Source {
  public:
   TreeQueryExecutor(Runtime& runtime, btree::Tree& tree, replication::PinService& pins,
-                    fs::PathCache* path_cache, replication::ReportDamage report_damage);
+                    fs::PathCache* path_cache);
 
   Task<Result<QueryResponse>> run_query(const QueryRequest& request) override;
   uint64_t get_batched_count() const override { return batcher_.get_answered_count(); }
@@ -35,7 +35,6 @@ class TreeQueryExecutor final : public QueryExecutor, private QueryBatcher::Sour
   btree::Tree& tree_;
   replication::PinService& pins_;
   fs::PathCache* const path_cache_;
-  const replication::ReportDamage report_damage_;
   fs::ChangedFileCache changed_files_;
   QueryBatcher batcher_{runtime_, *this};
 };

@@ -54,7 +54,7 @@ TEST_F(VerifyTest, RewritesDamagedPagesAndMetadataFromMemory) {
   node.expect_model();
 }
 
-TEST_F(VerifyTest, DamagedTreeIsResetWithoutReadsAndResynced) {
+TEST_F(VerifyTest, DamagedTreeIsReplacedWithoutReads) {
   ModeledTree peer(simulation);
   peer.resync_from(node);
   flip_bit_in_root(node.tree->pin_root());
@@ -66,9 +66,8 @@ TEST_F(VerifyTest, DamagedTreeIsResetWithoutReadsAndResynced) {
 
   const PinnedRoot snapshot = node.tree->pin_snapshot(2);
   const uint64_t read_count = disk.get_statistics().read_count;
-  node.run_checked(node.tree->reset());
-  EXPECT_EQ(disk.get_statistics().read_count, read_count + 2);  // The new file's superblocks.
-  node.resync_from(peer);
+  node.resync_from(peer, DiffBase::damaged_tree);
+  EXPECT_EQ(disk.get_statistics().read_count, read_count);
   EXPECT_TRUE(node.read_records(snapshot).has_error(ErrorCode::txid_not_covered));
   EXPECT_EQ(run_verify().damaged_page_count, 0);
   node.expect_model();
@@ -98,7 +97,8 @@ TEST_F(VerifyTest, DamagedTreeStaysUntilItsReplacementIsCheckpointed) {
   peer.resync_from(node);
   const Digest digest = node.tree->get_digest();
   const std::vector<std::string> paths = disk.list_paths();
-  node.run_checked(node.tree->reset());
+  node.lose_power();
+  node.tree = node.run_checked(Tree::create(node.machine, disk, {}));
   node.lose_power();
   node.tree = node.run_checked(Tree::create(node.machine, disk, {}));  // Damaged again.
   node.run_checked(node.tree->write_checkpoint());

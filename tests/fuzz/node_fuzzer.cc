@@ -85,6 +85,7 @@ std::vector<Step> make_peer_steps(uint8_t node_index) {
       {PinRootRequest{}},
       {DiffRequest{.root_txid = 3}},
       {SplitRangeRequest{.root_txid = 3}},
+      {FetchRangeRequest{{.range = {"a", "z"}, .txid = 3}}},
       {WaitForRecallsRequest{}},
       {ScrubRequest{}},
       {RemoveMasterRequest{"master-2"}},

@@ -20,7 +20,7 @@ using AnyRequest = std::variant<
     replication::FetchChunkBatchRequest, replication::ProbeChunksRequest,
     replication::GetFeedPositionRequest, replication::PollFeedRequest, replication::FillRequest,
     replication::PinRootRequest, replication::DiffRequest, replication::SplitRangeRequest,
-    PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage>;
+    PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage, replication::FetchRangeRequest>;
 
 // In this order they succeed on an empty volume, apart from those that name an inode number.
 inline std::vector<Operation> list_example_operations() {

@@ -1,12 +1,11 @@
 #include "node/open_tree.h"
 #include "node/query_service.h"
 #include "node/tree_query_executor.h"
+#include "replication/resync/tree_service.h"
 #include "scripted_cluster.h"
 
 namespace quorumfs::node {
 namespace {
-
-void fail_on_damage(const Error& error) { QFS_ASSERT(false, "{}", error); }
 
 // It never checkpoints, so it applies all entries again after a restart.
 class ScriptedMaster final : public Node {
@@ -20,8 +19,8 @@ class ScriptedMaster final : public Node {
         feed_(environment.runtime, server_, options.feed_size,
               [this] { return replication::FeedRoute{has_caught_up_}; }),
         pins_(environment.runtime, *tree_, feed_, [](Txid) {}),
-        tree_service_(environment.runtime, server_, *tree_, feed_, pins_, fail_on_damage),
-        executor_(environment.runtime, *tree_, pins_, /*path_cache=*/nullptr, fail_on_damage) {}
+        tree_service_(environment.runtime, server_, *tree_, feed_, pins_),
+        executor_(environment.runtime, *tree_, pins_, /*path_cache=*/nullptr) {}
   ~ScriptedMaster() override { server_.stop(); }
 
   Task<Status> open_and_serve(const NodeOptions& options) {
@@ -51,7 +50,7 @@ class ScriptedMaster final : public Node {
       while (tree_->get_txid() < entries_.size()) {
         const fs::AppliedEntry& entry = entries_[tree_->get_txid()];
         const Status status = co_await tree_->apply(entry.changes.change_set);
-        if (!status) fail_on_damage(status.error());
+        QFS_ASSERT(status, "{}", status.error());
         chunks_->record_transaction(entry.changes.change_set, entry.embedded_chunks);
         feed_.publish_entry({entry.changes, tree_->get_digest(), entry.embedded_chunks});
       }

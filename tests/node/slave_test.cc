@@ -45,7 +45,7 @@ TEST_F(SlaveTest, ResyncsTreeAndChunksAfterGap) {
   expect_readable_without_master("build/250");
 }
 
-TEST_F(SlaveTest, RefusesQueriesAndRebuildsTreeAfterPageDamage) {
+TEST_F(SlaveTest, RestoresADamagedLeafWithoutAWrongAnswer) {
   create_files("build", 2000, 2000);
   start_and_converge();
   cut_power(slave);
@@ -53,9 +53,14 @@ TEST_F(SlaveTest, RefusesQueriesAndRebuildsTreeAfterPageDamage) {
   start_and_converge();
 
   const query::ListDirectory listing{{.path = "build"}, 0, 4000, true};
-  EXPECT_TRUE(run_query(slave, listing).has_error(ErrorCode::unavailable));
-  ASSERT_TRUE(wait_for_convergence());
-  EXPECT_TRUE(run_query(slave, listing));
+  const auto first_response = run_query(slave, listing);
+  EXPECT_TRUE(first_response || first_response.has_error(ErrorCode::unavailable));
+  simulation.run_for(100ms);
+  const auto response = run_query(slave, listing);
+  ASSERT_TRUE(response);
+  if (first_response) EXPECT_EQ(encode_to_buffer(*first_response), encode_to_buffer(*response));
+  const std::vector<Metric> metrics = slave.node->get_status().metrics;
+  EXPECT_EQ(std::ranges::find(metrics, "restored_pages_total", &Metric::name)->value, 1);
   simulation.run_for(60s);
   expect_readable_without_master("build/250");
 }

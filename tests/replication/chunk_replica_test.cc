@@ -184,16 +184,6 @@ TEST_F(ChunkReclamation, KeepsChunksThatAreNewerThanTree) {
   EXPECT_EQ(count_missing_chunks(nodes[0]), 0U);
 }
 
-TEST_F(ChunkReclamation, DoesNotReadEmptyTableWhileTreeIsRebuilt) {
-  for (int index = 0; index < 10; ++index) write_embedded_chunk(20'000);
-  wait_for_data(nodes[0]);
-  ChunkTableReader table(nodes[0].machine, *nodes[0].tree);
-  EXPECT_EQ(simulation.run_task(table.list_chunks({}, 100)).value().size(), 10U);
-  ASSERT_TRUE(simulation.run_task(nodes[0].tree->reset()));
-  EXPECT_TRUE(
-      simulation.run_task(table.list_chunks({}, 100)).has_error(ErrorCode::txid_not_covered));
-}
-
 class ChunkFaults : public ChunkCluster, public testing::WithParamInterface<uint64_t> {
  protected:
   ChunkFaults() : ChunkCluster(GetParam()) {}

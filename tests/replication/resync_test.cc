@@ -42,7 +42,7 @@ struct Replica {
   RpcServer server{machine, machine.get_network()};
   ChangeFeed feed{machine, server, kKiB, [] { return FeedRoute{.is_live = true}; }};
   PinService pins{machine, *tree, feed, [](Txid) {}};
-  TreeService service{machine, server, *tree, feed, pins, [](const Error&) { ADD_FAILURE(); }};
+  TreeService service{machine, server, *tree, feed, pins};
   Resync resync{machine, machine.get_network(), *tree,
                 [this] { feed.reset_position(tree->get_txid(), tree->get_digest()); }};
 };

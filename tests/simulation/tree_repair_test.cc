@@ -150,7 +150,7 @@ TEST_P(TreeRepair, ReadThatWaitsForTheDiskDuringTheDetectionIsRefused) {
 }
 
 // The first read finds the damage. Those that follow it have passed the read barrier and wait for
-// the slow disk while the tree is emptied.
+// the slow disk while the leaf is restored.
 TEST_P(TreeRepair, ReadsInProgressNeverSeeTheEmptiedTree) {
   SimulatedDisk& disk = node.get_machine().get_disk();
   const SparseBytes& file = disk.get_contents("tree/pages");

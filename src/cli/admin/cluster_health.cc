@@ -42,6 +42,10 @@ std::optional<std::string> describe_backlog(const NodeStatus& status) {
 
 std::vector<std::string> find_data_problems(const NodeStatus& status) {
   std::vector<std::string> problems;
+  if (const double count = find_metric(status, "damaged_pages").value_or(0); count > 0) {
+    problems.push_back(fmt::format("has {:.0f} damaged tree page{} that it has not repaired yet",
+                                   count, count == 1 ? "" : "s"));
+  }
   if (status.node.role == NodeRole::cache || status.data_complete) return problems;
   const double lost_count = find_metric(status, "lost_chunks").value_or(0);
   if (lost_count > 0) {

@@ -67,15 +67,24 @@ class ClusterTree final : public FileTree {
 
   Task<Result<std::vector<TreeFile>>> read_directory(const TreeFile& directory,
                                                      ListingCursor& cursor) override {
-    if (cursor.includes_contents) co_return co_await fetch_entries(directory, cursor);
+    if (cursor.includes_contents) {
+      auto files = co_await fetch_entries(directory, cursor);
+      if (!files.has_error(ErrorCode::io_error)) co_return files;
+      co_return co_await find_intact_entries(directory, cursor);
+    }
     const DirectoryPage page = QFS_CO_TRY(co_await run_query(
         directory, query::ListDirectory{locate_file(directory), cursor.offset, kPageEntryCount,
                                         /*includes_attributes=*/true}));
     std::vector<TreeFile> files;
     files.reserve(page.entries.size());
     for (const DirectoryEntry& entry : page.entries) {
-      if (!entry.attributes) co_return ErrorCode::access_denied;
-      files.push_back(make_child(directory, entry.name, *entry.attributes));
+      if (entry.attributes) {
+        files.push_back(make_child(directory, entry.name, *entry.attributes));
+      } else {
+        // The lookup tells a missing search permission from a damaged inode.
+        TreeFile file = QFS_CO_TRY(co_await find_child(directory, entry.name));
+        files.push_back(std::move(file));
+      }
       cursor.offset = entry.offset;
     }
     cursor.is_finished = page.is_last;
@@ -296,6 +305,26 @@ class ClusterTree final : public FileTree {
     }
     cursor.offset = range.end_offset;
     cursor.is_finished = range.end_offset == kEndOfDirectory;
+    co_return files;
+  }
+
+  // Looks up each entry by itself, so that a damaged page of an offline node costs only its files.
+  Task<Result<std::vector<TreeFile>>> find_intact_entries(const TreeFile& directory,
+                                                          ListingCursor& cursor) {
+    const DirectoryPage page = QFS_CO_TRY(
+        co_await run_query(directory, query::ListDirectory{locate_file(directory), cursor.offset}));
+    std::vector<TreeFile> files;
+    for (const DirectoryEntry& entry : page.entries) {
+      if (Result<TreeFile> file = co_await find_child(directory, entry.name)) {
+        files.push_back(file.take_value());
+      } else if (file.has_error(ErrorCode::io_error)) {
+        cursor.damaged_entries.emplace_back(join_path(directory.path, entry.name), file.error());
+      } else {
+        co_return file.error();
+      }
+      cursor.offset = entry.offset;
+    }
+    cursor.is_finished = page.is_last;
     co_return files;
   }
 

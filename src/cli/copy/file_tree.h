@@ -38,6 +38,8 @@ struct ListingCursor {
   bool is_finished = false;
   uint64_t offset = 0;
   std::shared_ptr<DIR> stream;
+  // Only with `includes_contents`: the paths that were left out because their inodes are damaged.
+  std::vector<std::pair<std::string, Error>> damaged_entries;
 };
 
 // In the argument of FileTree::install_file, the group that a new file gets anyway.

@@ -345,6 +345,12 @@ Task<Status> TreeCopier::list_next_page(const std::shared_ptr<Directory>& direct
     if (fetch_cache_ != nullptr) directory->digest.add_entry(entry);
     queue_entry(directory, std::move(entry));
   }
+  if (directory->cursor.is_finished && !directory->cursor.damaged_entries.empty()) {
+    for (const auto& [path, error] : directory->cursor.damaged_entries) {
+      context_.record_failure(path, error);
+    }
+    co_return {};
+  }
   const std::optional<Checksum> digest = directory->digest.get_value();
   if (fetch_cache_ != nullptr && directory->cursor.is_finished && digest) {
     fetch_cache_->put_record(

@@ -5,26 +5,14 @@
 
 namespace quorumfs::replication {
 
-Txid ChunkTableReader::observe_txid() {
-  highest_txid_ = std::max(highest_txid_, tree_.get_txid());
-  return highest_txid_;
-}
-
-Status ChunkTableReader::check_tree_is_current() {
-  if (observe_txid() == tree_.get_txid()) return {};
-  return make_error(ErrorCode::txid_not_covered,
-                    "the tree is being rebuilt: txid={} expected_txid={}", tree_.get_txid(),
-                    highest_txid_);
-}
+Txid ChunkTableReader::observe_txid() { return tree_.get_txid(); }
 
 template <typename Function>
 Task<std::invoke_result_t<Function&, btree::RecordSource&>> ChunkTableReader::read_tree(
     Function function) {
   co_await runtime_.yield();
   btree::TreeReader reader(tree_);
-  auto result = co_await btree::run_read(reader, [&] { return function(reader); });
-  QFS_CO_TRY(check_tree_is_current());
-  co_return result;
+  co_return co_await btree::run_read(reader, [&] { return function(reader); });
 }
 
 Task<Result<ChunkTableReader::SegmentState>> ChunkTableReader::find_segment(SegmentId id) {
@@ -74,7 +62,6 @@ Task<Result<std::vector<fs::ChunkRecord>>> ChunkTableReader::list_segment_chunks
 Task<Result<ChunkTableReader::ChangedSegments>> ChunkTableReader::diff_segments(
     Txid base_txid, std::string begin_key) {
   co_await runtime_.yield();
-  QFS_CO_TRY(check_tree_is_current());
   btree::DiffProducer producer(
       tree_, tree_.pin_root(),
       {.base_txid = base_txid, .range = {std::move(begin_key), fs::get_segment_key_range().end}});

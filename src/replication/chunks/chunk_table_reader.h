@@ -13,8 +13,6 @@ namespace quorumfs::replication {
 
 // Reads the chunk table for background tasks. Each call yields to the event loop, and then reads
 // the newest root.
-// A read fails with txid_not_covered while the tree is older than it has been, which it is when it
-// is rebuilt after damage: an empty table would make all data look like garbage.
 class ChunkTableReader {
  public:
   struct SegmentState {
@@ -29,7 +27,7 @@ class ChunkTableReader {
 
   ChunkTableReader(Runtime& runtime, btree::Tree& tree) : runtime_(runtime), tree_(tree) {}
 
-  // Returns the highest txid that the tree has had at any call.
+  // Returns the txid of the tree, which never falls.
   Txid observe_txid();
 
   Task<Result<SegmentState>> find_segment(SegmentId id);
@@ -47,14 +45,11 @@ class ChunkTableReader {
   Task<Result<ChangedSegments>> diff_segments(Txid base_txid, std::string begin_key);
 
  private:
-  Status check_tree_is_current();
-
   template <typename Function>
   Task<std::invoke_result_t<Function&, btree::RecordSource&>> read_tree(Function function);
 
   Runtime& runtime_;
   btree::Tree& tree_;
-  Txid highest_txid_ = 0;
 };
 
 }  // namespace quorumfs::replication

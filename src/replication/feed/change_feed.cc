@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMaxPollTimeout = 10s;
 constexpr Duration kUrgencyDuration = 1s;
+constexpr uint64_t kMaxResponseSize = kMaxFrameSize - kMiB;  // The sizes are estimates.
 
 uint64_t get_chunk_bytes(const std::vector<fs::EmbeddedChunk>& chunks) {
   uint64_t size = 0;
@@ -126,10 +127,19 @@ Task<Result<FeedBatch>> ChangeFeed::handle_poll(PollFeedRequest request) {
   FeedBatch batch{.position = get_position(), .base_digest = find_root_digest(request.after_txid)};
   uint64_t size = 0;
   for (Txid txid = request.after_txid; txid < txid_ && size < kMaxFeedBatchSize; ++txid) {
-    const FeedTransaction& transaction = batch.transactions.emplace_back(
-        encode_transaction(slots_[txid - get_base_txid()], request.includes_chunks));
-    size += sizeof transaction + transaction.encoded_changes.size() +
-            get_chunk_bytes(transaction.embedded_chunks);
+    FeedTransaction transaction =
+        encode_transaction(slots_[txid - get_base_txid()], request.includes_chunks);
+    const uint64_t transaction_size = sizeof transaction + transaction.encoded_changes.size() +
+                                      get_chunk_bytes(transaction.embedded_chunks);
+    if (size + transaction_size > kMaxResponseSize) {
+      if (size > 0) break;
+      // The follower catches up by diff, which has no limit.
+      co_return make_error(ErrorCode::txid_not_covered,
+                           "the transaction is too large for the feed: txid={} size={}", txid + 1,
+                           transaction_size);
+    }
+    size += transaction_size;
+    batch.transactions.push_back(std::move(transaction));
   }
   sent_bytes_ += size;
   co_return batch;

@@ -42,7 +42,7 @@ struct FeedBatch {
 };
 
 // Returns the transactions that follow `after_txid`, waiting up to `timeout` for the first one.
-// Fails with txid_not_covered if the node no longer holds it.
+// Fails with txid_not_covered if the node no longer holds it, or if it exceeds a frame.
 struct PollFeedRequest {
   static constexpr MessageType kType{81};
   using Response = FeedBatch;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "btree/diff.h"
+#include "btree/page_repair.h"
 #include "btree/range_digest.h"
 #include "protocol/message_type.h"
 
@@ -57,6 +58,14 @@ struct SplitRangeRequest {
 
   Txid root_txid = 0;
   btree::KeyRange range;
+};
+
+// Returns the result of btree::read_range_version, with which the caller repairs a leaf.
+struct FetchRangeRequest {
+  static constexpr MessageType kType{87};
+  using Response = std::vector<btree::DiffRecord>;
+
+  btree::RangeVersion version;
 };
 
 }  // namespace quorumfs::replication

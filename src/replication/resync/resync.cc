@@ -30,7 +30,8 @@ Task<> renew_pin(Runtime& runtime, RpcChannel& channel, Txid txid) {
 
 }  // namespace
 
-Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid) {
+Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid, const NodeDescriptor* damaged_node) {
+  is_damaged_ = damaged_node != nullptr;
   minimum_txid_ = std::max({minimum_txid_, minimum_txid, tree_.get_txid()});
   const absl::Cleanup release_receiver = [this, floor_txid = minimum_txid_] {
     receiver_.reset();
@@ -38,6 +39,7 @@ Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid) {
     minimum_txid_ = floor_txid;
   };
   ResyncSources sources(runtime_, network_, nodes);
+  if (is_damaged_) sources.add_local_node(*damaged_node);
   co_return co_await run_passes(sources);
 }
 
@@ -65,6 +67,7 @@ Task<Status> Resync::run_passes(ResyncSources& sources) {
     if (is_finished.value_or(false)) co_return {};
     if (progress_time_ != previous_progress_time) failed_count = 0;
     if (is_finished) continue;
+    if (is_finished.has_error(ErrorCode::corruption)) co_return is_finished.error();
     if (!receiver_ && is_finished.has_error(ErrorCode::unavailable)) co_return is_finished.error();
 
     const Duration max_stall_duration = std::min(progress_time_ - start_time, kMaxStallDuration);
@@ -79,7 +82,7 @@ Task<Result<bool>> Resync::run_next_pass(ResyncSources& sources) {
   sources.select_all_nodes();
   // A tree that cannot tell its history is too damaged to be a last copy.
   const Result<HistoryId> history_id = co_await read_history_id(tree_, tree_.get_txid());
-  if (!history_id.has_error(ErrorCode::corruption)) {
+  if (!is_damaged_ || !history_id.has_error(ErrorCode::corruption)) {
     QFS_CO_TRY(co_await sources.require_history({tree_.get_txid(), minimum_txid_},
                                                 QFS_CO_TRY(history_id)));
   }
@@ -97,13 +100,13 @@ Task<Result<bool>> Resync::run_next_pass(ResyncSources& sources) {
   }
   const Duration duration = runtime_.get_time() - start_time;
   const bool is_shorter = duration < std::exchange(previous_pass_duration_, duration);
-  if (is_damaged_ || (duration > kFinalPassDuration && is_shorter)) co_return false;
+  if (duration > kFinalPassDuration && is_shorter) co_return false;
   commit_target(target.tree);
   co_return true;
 }
 
 Task<Status> Resync::run_pass(const ResyncTarget& target) {
-  QFS_CO_TRY(co_await prepare_receiver(target.tree));
+  if (!receiver_) create_receiver(target.tree);
   std::erase_if(snapshots_, [&](Txid txid) {
     if (std::ranges::binary_search(target.tree.snapshots, txid, {}, &RootSummary::txid))
       return false;
@@ -123,20 +126,15 @@ Task<Status> Resync::run_pass(const ResyncTarget& target) {
   co_return co_await run_stage(target, target.tree.root);
 }
 
-Task<Status> Resync::prepare_receiver(const TreeSummary& target) {
-  if (is_damaged_) {
-    QFS_LOG(warning, "discarding the damaged tree: txid={}", tree_.get_txid());
-    receiver_.reset();
-    QFS_CO_TRY(co_await tree_.reset());
-    is_damaged_ = false;
-    on_switch_();
+void Resync::create_receiver(const TreeSummary& target) {
+  using enum btree::DiffBase;
+  if (is_damaged_ || has_diverged_ || !has_equal_snapshots(target)) {
+    receiver_.emplace(tree_, is_damaged_ ? damaged_tree : empty_tree);
+    snapshots_.clear();
+  } else {
+    receiver_.emplace(tree_, current_root);
+    snapshots_ = tree_.list_snapshots();
   }
-  if (receiver_) co_return {};
-  const bool keeps_records = !has_diverged_ && has_equal_snapshots(target);
-  receiver_.emplace(tree_,
-                    keeps_records ? btree::DiffBase::current_root : btree::DiffBase::empty_tree);
-  snapshots_ = keeps_records ? tree_.list_snapshots() : std::vector<Txid>();
-  co_return {};
 }
 
 bool Resync::has_equal_snapshots(const TreeSummary& target) const {

@@ -18,11 +18,11 @@ class Resync {
 
   // Atomically switches to a recent root of `nodes`, at or after `minimum_txid` and every earlier
   // txid of the tree. The result is durable after the next checkpoint. Nothing else may
-  // change the tree meanwhile. After an error the tree is unchanged, or empty if it was damaged.
-  Task<Status> run(std::vector<NodeDescriptor> nodes, Txid minimum_txid);
-
-  // Reports an unreadable page. The next run empties the tree once it has found a source.
-  void report_damage() { is_damaged_ = true; }
+  // change the tree meanwhile. After an error the tree is unchanged.
+  //
+  // With `damaged_node`, which is this node, it copies all records and needs no page of the tree.
+  // That stays readable until the switch, and is a source for what is damaged on `nodes`.
+  Task<Status> run(std::vector<NodeDescriptor> nodes, Txid minimum_txid, const NodeDescriptor* damaged_node = nullptr);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 
@@ -30,7 +30,7 @@ class Resync {
   Task<Status> run_passes(ResyncSources& sources);
   Task<Result<bool>> run_next_pass(ResyncSources& sources);
   Task<Status> run_pass(const ResyncTarget& target);
-  Task<Status> prepare_receiver(const TreeSummary& target);
+  void create_receiver(const TreeSummary& target);
   bool has_equal_snapshots(const TreeSummary& target) const;
   Task<Status> run_stage(const ResyncTarget& target, RootSummary root);
   void commit_target(const TreeSummary& target);

@@ -125,6 +125,10 @@ Task<Result<ResyncTarget>> ResyncSources::pin_target(Txid minimum_txid) {
     }
     if (channels.size() > best.channels.size()) best = {candidate.second, std::move(channels)};
   }
+  if (local_channel_) {
+    const auto tree = co_await local_channel_->call(PinRootRequest(), kCallTimeout);
+    if (tree && *tree == best.tree) best.channels.push_back(&*local_channel_);
+  }
   co_return best;
 }
 

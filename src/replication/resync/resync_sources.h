@@ -20,6 +20,11 @@ class ResyncSources {
   // Ignores the caches in `nodes`.
   ResyncSources(Runtime& runtime, Network& network, const std::vector<NodeDescriptor>& nodes);
 
+  // Adds this node as the last source of each target that it has too.
+  void add_local_node(const NodeDescriptor& node) {
+    local_channel_.emplace(runtime_, network_, node, TrafficClass::bulk);
+  }
+
   void select_all_nodes();
 
   // Keeps the nodes that answer `request` promptly with `id`. Fails with `unavailable`.
@@ -37,6 +42,7 @@ class ResyncSources {
   Runtime& runtime_;
   Network& network_;
   std::deque<RpcChannel> channels_;
+  std::optional<RpcChannel> local_channel_;
   std::vector<RpcChannel*> selected_channels_;
 };
 

@@ -26,24 +26,26 @@ void TreeService::add_handler(RpcServer& server, RoleSet roles) {
       roles, [this](const PeerIdentity&, Request request) -> Task<Response> {
         Response response = co_await handle_request(std::move(request));
         if (!response.has_error(ErrorCode::corruption)) co_return response;
-        report_damage_(response.error());
         co_return make_error(ErrorCode::unavailable, "tree is damaged: {}", response.error());
       });
 }
 
 TreeService::TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree, ChangeFeed& feed,
-                         PinService& pins, ReportDamage report_damage)
+                         PinService& pins)
     : runtime_(runtime),
       tree_(tree),
       feed_(feed),
-      pins_(pins),
-      report_damage_(std::move(report_damage)) {
+      pins_(pins) {
   feed.set_publish_observer([this] { complete_pending_pins(); });
   add_handler<PinRootRequest>(server, kNodeAndAdminRoles);
   add_handler<DiffRequest>(server, kNodeAndAdminRoles);
   add_handler<SplitRangeRequest>(server, kNodeAndAdminRoles);
   add_handler<GetHistoryIdRequest>(server, kNodeRoles);
   add_handler<FillRequest>(server, kNodeAndAdminRoles);
+  server.add_data_handler<FetchRangeRequest>(
+      kNodeRoles, [this](const PeerIdentity&, FetchRangeRequest request) {
+        return btree::read_range_version(tree_, std::move(request.version));
+      });
 }
 
 void TreeService::append_metrics(std::vector<Metric>& metrics) const {
@@ -89,9 +91,9 @@ Task<Result<DiffResponse>> TreeService::handle_request(DiffRequest request) {
   response.statistics = producer.get_statistics();
   diff_bytes_ += response.statistics.byte_count;
   if (request.includes_split_key && !response.batch.is_last) {
-    const auto parts = QFS_CO_TRY(co_await btree::split_range(
-        tree_, root, {response.batch.covered_range.end, request.range.end}));
-    if (parts.size() > 1) response.split_key = parts[parts.size() / 2].range.begin;
+    const auto parts = co_await btree::split_range(
+        tree_, root, {response.batch.covered_range.end, request.range.end});
+    if (parts && parts->size() > 1) response.split_key = (*parts)[parts->size() / 2].range.begin;
   }
   co_return response;
 }

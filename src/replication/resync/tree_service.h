@@ -11,15 +11,12 @@
 
 namespace quorumfs::replication {
 
-// Tells a node's role that its own tree has a damaged page.
-using ReportDamage = std::function<void(const Error&)>;
-
 // Serves diffs and cache fills from the tree of a master or a slave. `feed` must publish each
 // transaction of `tree`.
 class TreeService {
  public:
   TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree, ChangeFeed& feed,
-              PinService& pins, ReportDamage report_damage);
+              PinService& pins);
   ~TreeService() { feed_.set_publish_observer({}); }
 
   void append_metrics(std::vector<Metric>& metrics) const;
@@ -39,7 +36,6 @@ class TreeService {
   btree::Tree& tree_;
   ChangeFeed& feed_;
   PinService& pins_;
-  const ReportDamage report_damage_;
   std::multimap<Txid, Future<Result<TreeSummary>>> pending_pins_;
   Semaphore diff_turn_{1};
   uint64_t diff_bytes_ = 0;
