@@ -84,7 +84,8 @@ Task<Status> edit_ranges(TreeState& state, std::span<const DiffRange> diffs) {
 
 }  // namespace
 
-DiffReceiver::DiffReceiver(Tree& tree, DiffBase base) : tree_(tree), state_(tree.get_state()), base_(base) {
+DiffReceiver::DiffReceiver(Tree& tree, DiffBase base)
+    : tree_(tree), state_(tree.get_state()), base_(base) {
   QFS_ASSERT(!state_.receiver_base);
   state_.receiver_base = state_.history.pin_head();
   if (base != DiffBase::current_root) {

@@ -8,8 +8,8 @@ namespace quorumfs::btree {
 enum class DiffBase : uint8_t {
   current_root,
   empty_tree,  // Replaces every record and snapshot, for a tree that has diverged.
-  // Like empty_tree, and the commit frees all earlier pages without reading any. Reads of roots that
-  // were pinned before it then fail with txid_not_covered.
+  // Like empty_tree, and the commit frees all earlier pages without reading any. Reads of roots
+  // that were pinned before it then fail with txid_not_covered.
   damaged_tree,
 };
 

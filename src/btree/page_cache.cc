@@ -43,7 +43,8 @@ Task<Result<std::shared_ptr<Frame>>> PageCache::read_page(const PagePointer& poi
 
 void PageCache::record_failure(const PagePointer& pointer) {
   ++failure_count_;
-  if (failed_pages_.insert_or_assign(pointer.page_number, pointer).second) page_failed_.notify_all();
+  if (failed_pages_.insert_or_assign(pointer.page_number, pointer).second)
+    page_failed_.notify_all();
 }
 
 Frame& PageCache::create_frame(PageNumber page_number, Generation birth_generation) {
@@ -184,7 +185,7 @@ Task<Status> PageCache::read_frame(std::shared_ptr<Frame> frame) {
   }
   if (!status) {
     co_return make_error(ErrorCode::io_error,
-"tree page is unreadable: page_number={} offset={}: {}",
+                         "tree page is unreadable: page_number={} offset={}: {}",
                          frame->page_number, offset, status.error());
   }
   if (*is_intact) co_return {};

@@ -128,18 +128,22 @@ Task<TreeDamage> find_damaged_pages(Tree& tree) {
 
 Task<Result<std::vector<DiffRecord>>> read_range_version(Tree& tree, RangeVersion version) {
   std::vector<PinnedRoot> roots = pin_all_roots(tree.get_state());
-  std::ranges::sort(roots, {}, [](const auto& root) { return std::pair(root->txid, root->generation); });
+  std::ranges::sort(roots, {},
+                    [](const auto& root) { return std::pair(root->txid, root->generation); });
   // The txids that have a version are consecutive, so only the nearest root on each side matters.
   const size_t later_index =
       std::ranges::upper_bound(roots, version.txid, {}, &Root::txid) - roots.begin();
-  Error error = make_error(tree.get_txid() < version.txid ? ErrorCode::unavailable : ErrorCode::not_found, "no root has the records: txid={}", version.txid);
+  Error error =
+      make_error(tree.get_txid() < version.txid ? ErrorCode::unavailable : ErrorCode::not_found,
+                 "no root has the records: txid={}", version.txid);
   for (size_t index = std::max<size_t>(later_index, 1) - 1;
        index < std::min(later_index + 1, roots.size()); ++index) {
     const Result<Digest> digest = co_await compute_range_digest(tree, roots[index], version.range);
     if (!digest) error = digest.error();
     if (!digest || *digest != version.digest) continue;
     TreeReader reader(tree, roots[index]);
-    co_return co_await run_read(reader, [&] { return read_page_of_records(reader, version.range); });
+    co_return co_await run_read(reader,
+                                [&] { return read_page_of_records(reader, version.range); });
   }
   co_return error;
 }

@@ -55,8 +55,7 @@ std::vector<PagePointer> list_dead_children(const Page& page, Generation generat
   for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
     const PagePointer child = page.get_child(index);
     if (child.birth_generation > generation &&
-        !successor.contains_page(child, page.get_level() - 1,
-                                 page.read_key(index, key_buffer))) {
+        !successor.contains_page(child, page.get_level() - 1, page.read_key(index, key_buffer))) {
       children.push_back(child);
     }
   }

@@ -33,7 +33,8 @@ class RootHistory {
   void revert_head(const PinnedRoot& root);
 
   // Forgets the roots from before the last clear_head, pinned or not, and frees their pages without
-  // reading any. The head must not have been reverted since. Returns the first remaining generation.
+  // reading any. The head must not have been reverted since. Returns the first remaining
+  // generation.
   Generation discard_cleared_roots();
 
   void create_empty_head();

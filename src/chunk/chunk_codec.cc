@@ -192,6 +192,27 @@ Status verify_chunk(std::string_view encoded, const ChunkReference& chunk) {
   return verify_blocks(header.blocks, encoded.substr(header.size));
 }
 
+Result<Buffer> merge_damaged_copies(std::span<const Buffer> copies, const ChunkReference& chunk) {
+  BufferChain parts;
+  Result<Header> header = ErrorCode::corruption;
+  for (auto copy = copies.begin(); !header && copy != copies.end(); ++copy) {
+    header = parse_expected_header(copy->view(), {chunk, 0, chunk.logical_size});
+    if (header) parts.push_back(copy->slice(0, header->size));
+  }
+  QFS_TRY(header);
+  size_t offset = header->size;
+  for (const Block& block : header->blocks) {
+    const auto source = std::ranges::find_if(copies, [&](const Buffer& copy) {
+      return copy.size() == chunk.stored_size &&
+             compute_checksum(copy.view().substr(offset, block.stored_size)) == block.checksum;
+    });
+    if (source == copies.end()) return ErrorCode::corruption;
+    parts.push_back(source->slice(offset, block.stored_size));
+    offset += block.stored_size;
+  }
+  return flatten_chain(parts);
+}
+
 Result<Buffer> decode_chunk(const Buffer& encoded) {
   const Header header = QFS_TRY(parse_whole_chunk(encoded.view()));
   return decode_blocks(header.blocks, encoded.slice(header.size, encoded.size() - header.size));

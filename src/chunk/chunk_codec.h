@@ -3,6 +3,8 @@
 // end to end. Every function is thread-safe and fails with `corruption` on malformed input.
 #pragma once
 
+#include <span>
+
 #include "base/result.h"
 #include "protocol/file_types.h"
 
@@ -30,6 +32,9 @@ Result<ChunkReference> describe_prefix(std::string_view prefix);
 
 // Checks that `encoded` is an intact copy of `chunk`.
 Status verify_chunk(std::string_view encoded, const ChunkReference& chunk);
+
+// Returns an intact copy of `chunk` if its header and each block is intact in one of `copies`.
+Result<Buffer> merge_damaged_copies(std::span<const Buffer> copies, const ChunkReference& chunk);
 
 // Verifies and decodes a whole chunk. Shares the memory of `encoded` if no block is compressed.
 Result<Buffer> decode_chunk(const Buffer& encoded);

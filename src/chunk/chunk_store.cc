@@ -163,6 +163,22 @@ Task<std::vector<Result<Buffer>>> ChunkStore::read_chunks(std::span<const ChunkR
       });
 }
 
+Task<Buffer> ChunkStore::read_damaged_copy(ChunkReference chunk) {
+  Result<Buffer> copy = co_await files_.read_range(chunk.id, chunk.stored_size, ReadPath::uncached);
+  if (copy.has_error(ErrorCode::io_error)) {
+    std::string bytes(chunk.stored_size, '\0');
+    for (size_t offset = 0, size = 0; offset < bytes.size(); offset += size) {
+      const ChunkId begin{chunk.id.segment, chunk.id.offset + offset};
+      size = std::min(kDiskBlockSize - begin.offset % kDiskBlockSize, bytes.size() - offset);
+      const Result<Buffer> block = co_await files_.read_range(begin, size, ReadPath::uncached);
+      if (block) block->view().copy(bytes.data() + offset, size);
+    }
+    copy = Buffer::copy_from(bytes);
+  }
+  const bool has_data = copy && copy->view().find_first_not_of('\0') != std::string_view::npos;
+  co_return has_data ? *copy : Buffer();
+}
+
 Task<bool> ChunkStore::has_header(ChunkReference chunk) {
   if (buffer_.find_chunk(chunk)) co_return true;
   const Result<Buffer> prefix = co_await read_prefix(chunk);

@@ -42,6 +42,10 @@ class ChunkStore : public ChunkSource {
   Task<std::vector<Result<Buffer>>> read_chunks(std::span<const ChunkReference> chunks,
                                                 ReadPath path = ReadPath::cached);
 
+  // Returns the unverified bytes at the location of `chunk`, with zeros for those that cannot be
+  // read, or no bytes if nothing is left of it.
+  Task<Buffer> read_damaged_copy(ChunkReference chunk);
+
   // A cheap test for the presence of `chunk`, which does not read its blocks.
   Task<bool> has_header(ChunkReference chunk);
 

@@ -1,6 +1,7 @@
 #include "chunk/disk_cache.h"
 
 #include "base/log.h"
+#include "chunk/chunk_codec.h"
 #include "chunk/state_file.h"
 
 namespace quorumfs::chunk {
@@ -103,6 +104,32 @@ Task<Result<Buffer>> DiskCache::read_chunk(ChunkReference chunk) {
 Task<Result<ChunkSlice>> DiskCache::read_slice(ChunkRange range) {
   range.chunk = QFS_CO_TRY(locate_chunk(range.chunk));
   co_return co_await store_.read_slice(range);
+}
+
+Task<DiskCache::ScrubTotals> DiskCache::scrub_chunks() {
+  ScrubTotals totals;
+  const SegmentId last_id = current_segment_;
+  for (auto segment = segments_.begin(); segment != segments_.end() && segment->first <= last_id;) {
+    const std::vector<IndexEntry> entries = segment->second.entries;
+    ChunkId local_id{segment->first};
+    co_await store_.get_buffer().wait_until_written();
+    for (const IndexEntry& entry : entries) {
+      const auto is_current = [&] {
+        return local_ids_.contains(entry.id) && local_ids_.at(entry.id) == local_id;
+      };
+      const Result<Buffer> encoded =
+          co_await store_.get_files().read_range(local_id, entry.stored_size, ReadPath::uncached);
+      if (is_current()) {
+        ++totals.chunk_count;
+        totals.size += entry.stored_size;
+        if (!encoded || !validate_chunk(encoded->view()))
+          totals.damaged_count += local_ids_.erase(entry.id);
+      }
+      local_id.offset += entry.stored_size;
+    }
+    segment = segments_.upper_bound(local_id.segment);
+  }
+  co_return totals;
 }
 
 Task<Status> DiskCache::load_segment(SegmentId id) {

@@ -27,6 +27,15 @@ class DiskCache : public ChunkSource {
   Task<Result<Buffer>> read_chunk(ChunkReference chunk) override;
   Task<Result<ChunkSlice>> read_slice(ChunkRange range) override;
 
+  struct ScrubTotals {
+    uint64_t chunk_count = 0;
+    uint64_t size = 0;
+    uint64_t damaged_count = 0;
+  };
+
+  // Reads every chunk from the disk, and drops the damaged ones.
+  Task<ScrubTotals> scrub_chunks();
+
   uint64_t get_size() const { return size_; }
 
   // By how much the capacity exceeds the space on the disk, or zero until the cache has filled

@@ -13,6 +13,25 @@ namespace {
 
 constexpr size_t kConcurrentStampReadCount = 32;
 
+// A file whose inode is damaged can be neither removed nor renamed, so its successor has this
+// suffix.
+constexpr std::string_view kReplacementSuffix = ".replacement";
+
+// Nothing is overwritten or replaced because of an error that lasts for less time.
+constexpr Duration kTransientErrorDuration = 3s;
+
+// Repeats `operation` while it fails with io_error, for kTransientErrorDuration.
+template <typename Operation>
+auto retry_transient_errors(Runtime& runtime, Operation operation) -> decltype(operation()) {
+  const MonotonicTime deadline = runtime.get_time() + kTransientErrorDuration;
+  while (true) {
+    const bool is_last = runtime.get_time() >= deadline;
+    auto result = co_await operation();
+    if (is_last || !result.has_error(ErrorCode::io_error)) co_return result;
+    co_await runtime.sleep_for(kTransientErrorDuration / 8);
+  }
+}
+
 // A power loss or a restore from a backup can leave several files of one segment. The first counts.
 constexpr std::array kLayouts{SegmentLayout::framed, SegmentLayout::bare, SegmentLayout::compacted};
 
@@ -39,9 +58,10 @@ Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::strin
                                                           SegmentLayout layout) {
   const auto names = QFS_CO_TRY(co_await disk.list_directory(directory));
   absl::btree_set<SegmentId> ids;
-  for (const std::string& name : names) {
+  for (std::string_view name : names) {
+    while (name.ends_with(kReplacementSuffix)) name.remove_suffix(kReplacementSuffix.size());
     uint64_t id = 0;
-    if (absl::SimpleHexAtoi(name.substr(0, name.find('.')), &id) &&
+    if (absl::SimpleHexAtoi(std::string(name.substr(0, name.find('.'))), &id) &&
         get_segment_path(directory, SegmentId{id}, layout) ==
             fmt::format("{}/{}", directory, name)) {
       ids.insert(SegmentId{id});
@@ -51,6 +71,13 @@ Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::strin
 }
 
 Task<Status> SegmentFiles::load_segments() {
+  const auto names = QFS_CO_TRY(co_await disk_.list_directory(directory_));
+  for (std::string_view name : names) {
+    while (name.ends_with(kReplacementSuffix)) {
+      name.remove_suffix(kReplacementSuffix.size());
+      replaced_paths_.insert(fmt::format("{}/{}", directory_, name));
+    }
+  }
   std::vector<SegmentId> ids;
   for (const SegmentLayout layout : kLayouts) {
     const auto listed_ids = QFS_CO_TRY(co_await list_segment_ids(disk_, directory_, layout));
@@ -63,6 +90,10 @@ Task<Status> SegmentFiles::load_segments() {
     for (size_t index = first_index; index < ids.size(); index += kConcurrentStampReadCount) {
       const auto opened = co_await open_uncached_file(ids[index]);
       if (opened.has_error(ErrorCode::not_found)) continue;
+      if (opened.has_error(ErrorCode::io_error)) {
+        QFS_LOG(warning, "a segment file counts as empty: {}", opened.error());
+        continue;
+      }
       QFS_CO_TRY(opened);
       const auto stamp = co_await read_segment_stamp(*opened->file, ids[index], opened->layout);
       segments_.at(ids[index]).stamp = stamp;
@@ -79,8 +110,13 @@ Task<Status> SegmentFiles::load_segments() {
 
 std::string SegmentFiles::get_path(SegmentId id) const {
   const auto segment = segments_.find(id);
-  return get_segment_path(directory_, id,
-                          segment == segments_.end() ? layout_ : segment->second.layout);
+  return get_path(id, segment == segments_.end() ? layout_ : segment->second.layout);
+}
+
+std::string SegmentFiles::get_path(SegmentId id, SegmentLayout layout) const {
+  std::string path = get_segment_path(directory_, id, layout);
+  while (replaced_paths_.contains(path)) path += kReplacementSuffix;
+  return path;
 }
 
 Task<> SegmentFiles::check_stamps(std::span<const SegmentId> ids) {
@@ -213,7 +249,11 @@ Task<Status> SegmentFiles::remove_segment(SegmentId id) {
   // The blocks are freed when the last descriptor closes, so close ours first.
   close_file(id);
   for (const SegmentLayout layout : kLayouts) {
-    const Status status = co_await disk_.remove_file(get_segment_path(directory_, id, layout));
+    std::string path = get_segment_path(directory_, id, layout);
+    for (; replaced_paths_.contains(path); path += kReplacementSuffix) {
+      std::ignore = co_await disk_.remove_file(path);
+    }
+    const Status status = co_await disk_.remove_file(path);
     if (!status.has_error(ErrorCode::not_found)) QFS_CO_TRY(status);
   }
   co_return {};
@@ -258,6 +298,16 @@ Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_file(SegmentId id, Acces
   if (segment->access >= access) co_return segment->open_file;
   segment->map.reset();  // The name may refer to another file now.
   Result<OpenFile> opened = co_await open_existing_file(id, is_aligned_segment(id));
+  if (opened.has_error(ErrorCode::io_error) && access == Access::write) {
+    opened = co_await retry_transient_errors(
+        runtime_, [&] { return open_existing_file(id, is_aligned_segment(id)); });
+    if (opened.has_error(ErrorCode::io_error)) {
+      record_loss(id, "it cannot be opened");
+      replaced_paths_.insert(get_path(id));
+      segments_.erase(id);
+      opened = ErrorCode::not_found;
+    }
+  }
   if (opened.has_error(ErrorCode::not_found) && access == Access::write) {
     opened = co_await create_file(id);
   } else if (opened && access >= Access::sync && segment->access < Access::sync) {
@@ -364,16 +414,21 @@ Task<Status> SegmentFiles::write_to_file(ChunkId begin, BufferChain data) {
   for (const uint64_t boundary : {written.offset, written.offset + written.size}) {
     if (boundary % kDiskBlockSize == 0) continue;
     const uint64_t block_offset = align_down(boundary, kDiskBlockSize);
-    if (!co_await clear_unreadable_block(*opened.file, block_offset)) continue;
+    if (!co_await clear_unreadable_block(*segment, *opened.file, block_offset)) continue;
     record_loss(begin.segment, "one of its blocks is unreadable");
     co_return co_await write_to_file(begin, std::move(data));
   }
   co_return status;
 }
 
-// Returns true if the block was unreadable and now holds zeros.
-Task<bool> SegmentFiles::clear_unreadable_block(File& file, uint64_t offset) {
-  if (co_await read_with_retries(file, offset, kDiskBlockSize)) co_return false;
+// Returns true if the block was unreadable, and has recovered or now holds zeros.
+Task<bool> SegmentFiles::clear_unreadable_block(ActiveSegment& segment, File& file,
+                                                uint64_t offset) {
+  const auto read_block = [&] { return read_with_retries(file, offset, kDiskBlockSize); };
+  if (co_await read_block()) co_return false;
+  if (!segment.has_bad_blocks && co_await retry_transient_errors(runtime_, read_block))
+    co_return true;
+  segment.has_bad_blocks = true;
   const Buffer zeros = Buffer::copy_from(std::string(kDiskBlockSize, '\0'));
   co_return (co_await file.write(offset, {zeros})).has_value();
 }

@@ -116,6 +116,7 @@ class SegmentFiles {
     OpenFile open_file;
     Access access = Access::none;
     CachedMap map;
+    bool has_bad_blocks = false;
     uint64_t last_use_number = 0;
     uint64_t started_write_count = 0;
     uint64_t finished_write_count = 0;
@@ -127,6 +128,7 @@ class SegmentFiles {
   };
 
   std::shared_ptr<ActiveSegment> acquire_segment(SegmentId id);
+  std::string get_path(SegmentId id, SegmentLayout layout) const;
   void close_idle_files();
   Task<Result<OpenFile>> open_file(SegmentId id, Access access);
   Task<Result<OpenFile>> open_uncached_file(SegmentId id);
@@ -141,7 +143,7 @@ class SegmentFiles {
   Task<const SegmentMap*> load_map(SegmentId id, const OpenFile& opened);
   Task<Result<Buffer>> read_file(const OpenFile& opened, ChunkId begin, size_t size,
                                  uint64_t alignment);
-  Task<bool> clear_unreadable_block(File& file, uint64_t offset);
+  Task<bool> clear_unreadable_block(ActiveSegment& segment, File& file, uint64_t offset);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -149,6 +151,7 @@ class SegmentFiles {
   const SegmentLayout layout_;
   absl::btree_map<SegmentId, Segment> segments_;
   absl::btree_map<SegmentId, std::shared_ptr<ActiveSegment>> active_segments_;
+  absl::btree_set<std::string> replaced_paths_;  // Of files that could not be opened.
   std::function<void()> on_loss_;
   uint64_t loss_count_ = 0;
   uint64_t use_count_ = 0;

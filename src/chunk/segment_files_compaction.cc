@@ -69,7 +69,7 @@ Task<Status> SegmentFiles::write_compacted_file(SegmentId id, const SegmentMap& 
   if (!is_unchanged()) co_return ErrorCode::retry;
   close_file(id);  // Later operations wait for `name_mutex`.
   const std::string old_path = get_path(id);
-  const std::string new_path = get_segment_path(directory_, id, SegmentLayout::compacted);
+  const std::string new_path = get_path(id, SegmentLayout::compacted);
   QFS_CO_TRY(co_await disk_.rename_file(get_compaction_path(), new_path));
   segments_.at(id).layout = SegmentLayout::compacted;
   segments_.at(id).is_map_lost = false;

@@ -243,6 +243,7 @@ void LogStore::record_batch(const BatchHeader& header, const EntryBatch& batch) 
 
 Task<> LogStore::write_superblock(HardState hard_state, CommitHistory commit_history,
                                   Txid checkpoint_txid) {
+  const Semaphore::Permit permit = co_await slot_mutex_.acquire();
   while (can_release_space(checkpoint_txid)) {
     superblock_.start = start_points_.front().cursor;
     start_points_.pop_front();
@@ -259,6 +260,46 @@ Task<> LogStore::write_superblock(HardState hard_state, CommitHistory commit_his
   slot_index_ = (slot_index_ + 1) % LogFile::kSlotCount;
   co_await file_->write_slot(slot_index_, encode_superblock(superblock_));
   advance_counter();
+}
+
+Task<uint64_t> LogStore::repair_superblocks() {
+  const Semaphore::Permit permit = co_await slot_mutex_.acquire();
+  uint64_t repaired_count = 0;
+  for (size_t index = 0; index < LogFile::kSlotCount; ++index) {
+    const Buffer block = (co_await file_->read_slot(index)).value_or(Buffer());
+    const Result<Superblock> stored = decode_superblock(block.view());
+    if (stored && (index != slot_index_ || stored->write_sequence == superblock_.write_sequence)) {
+      continue;
+    }
+    QFS_LOG(warning, "rewriting a damaged superblock of the log: index={}", index);
+    co_await file_->write_slot(index, encode_superblock(superblock_));
+    ++repaired_count;
+  }
+  co_return repaired_count;
+}
+
+Task<bool> LogStore::find_damaged_batch() {
+  const uint64_t end_offset = end_.offset;
+  Buffer blocks;
+  for (RingCursor cursor = reported_damage_end_; cursor.offset < end_offset;) {
+    // Released space may have been overwritten, also during the read.
+    if (cursor.offset <= superblock_.start.offset && cursor != superblock_.start) {
+      cursor = superblock_.start;
+      blocks = {};
+    } else if (blocks.size() < get_max_batch_size()) {
+      blocks = co_await file_->read_ring(cursor.offset, get_read_size());
+    } else if (const auto header = decode_batch_header(blocks.view(), superblock_.salt);
+               header && header->cursor == cursor && decode_batch(*header, blocks)) {
+      const size_t size = get_batch_size(header->payload_size);
+      blocks = blocks.slice(size, blocks.size() - size);
+      cursor = get_cursor_after(*header);
+    } else {
+      QFS_LOG(warning, "the log has a damaged batch: offset={}", cursor.offset);
+      reported_damage_end_ = end_;
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 bool LogStore::can_release_space(Txid checkpoint_txid) const {

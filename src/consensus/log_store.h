@@ -6,6 +6,7 @@
 // against itself, and may be an empty mount point in place of the disk that the counter describes.
 #pragma once
 
+#include "base/semaphore.h"
 #include "consensus/log_file.h"
 #include "consensus/log_format.h"
 #include "consensus/recovered_log.h"
@@ -28,6 +29,11 @@ class LogStore {
 
   // Writes its first two arguments, and releases the space of the entries up to `checkpoint_txid`.
   Task<> write_superblock(HardState hard_state, CommitHistory commit_history, Txid checkpoint_txid);
+
+  // Both may run beside the writes. The first rewrites the damaged superblocks, and returns their
+  // number. The second reads the live batches, and reports each damage once.
+  Task<uint64_t> repair_superblocks();
+  Task<bool> find_damaged_batch();
 
   bool has_space() const;
   bool is_half_full() const { return get_used_size() >= superblock_.ring_size / 2; }
@@ -62,6 +68,8 @@ class LogStore {
   size_t slot_index_ = 0;  // Of superblock_.
   uint64_t write_sequence_ = 0;
   RingCursor end_;
+  RingCursor reported_damage_end_;
+  Semaphore slot_mutex_{1};
   std::deque<StartPoint> start_points_;  // After superblock_.start, ascending.
   Txid end_txid_ = 0;                    // Of the last entry before end_.
   Txid commit_txid_ = 0;                 // The highest in any batch.

@@ -78,6 +78,9 @@ class LogDriver final : public ReplicatedLog {
     co_await runtime_.wait_until(end_recorded_, deadline);
   }
 
+  Task<uint64_t> repair_superblocks() override { return store_->repair_superblocks(); }
+  Task<bool> find_damaged_batch() override { return store_->find_damaged_batch(); }
+
   void request_resync() override {
     replica_.report_damage();
     run_step();  // No further request may be served.

@@ -67,6 +67,11 @@ class ReplicatedLog {
   // Reports that the local state is damaged. The master stops serving until resync_state succeeds.
   virtual void request_resync() = 0;
 
+  // Both read the log from the disk. The first returns the number of superblocks that it rewrote.
+  // A damaged batch is harmless after a checkpoint of the durable entries and record_end.
+  virtual Task<uint64_t> repair_superblocks() = 0;
+  virtual Task<bool> find_damaged_batch() = 0;
+
   // Both work on any serving master, are idempotent, and return once the change is complete. After
   // `timeout` the change may still complete. A new member votes once it holds the tree and the
   // data. A removal is complete when a majority of the remaining members holds every earlier chunk.

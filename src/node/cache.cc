@@ -26,8 +26,7 @@ class Cache final : public ReadNode {
         ranges_(get_record_capacity(get_options())),
         filler_(environment.runtime, get_server(), ranges_, get_feed(), get_upstream()),
         executor_(environment.runtime, ranges_, filler_, snapshots_, get_upstream()),
-        scrubs_(environment.runtime, get_server(),
-                [this](ScrubProgress& progress) { return filler_.scrub_ranges(progress); }) {}
+        scrubs_(environment.runtime, get_server(), std::bind_front(&Cache::run_scrub, this)) {}
   ~Cache() override { stop_serving(); }
 
   Task<Status> open_and_serve();
@@ -36,6 +35,7 @@ class Cache final : public ReadNode {
  private:
   Task<Status> apply_entry(replication::FeedEntry entry) override;
   Task<Status> catch_up() override;
+  Task<Status> run_scrub(ScrubProgress& progress);
   Task<> save_ranges_periodically();
   Task<> measure_space_periodically();
 
@@ -97,6 +97,11 @@ Task<Status> Cache::catch_up() {
   snapshots_.clear_ranges();  // They may come from a fork.
   filler_.skip_to_position(position.txid, position.root_digest);
   co_return {};
+}
+
+Task<Status> Cache::run_scrub(ScrubProgress& progress) {
+  co_await chunks_->scrub_chunks(progress);
+  co_return co_await filler_.scrub_ranges(progress);
 }
 
 Task<> Cache::measure_space_periodically() {

@@ -65,7 +65,8 @@ Task<Status> FullCopy::run_resync(std::vector<NodeDescriptor> sources, Txid mini
   }
   is_resyncing_ = true;
   const absl::Cleanup finish_resync = [this] { is_resyncing_ = false; };
-  const Status status = co_await resync_.run(std::move(sources), minimum_txid, is_damaged ? &parts_.self : nullptr);
+  const Status status =
+      co_await resync_.run(std::move(sources), minimum_txid, is_damaged ? &parts_.self : nullptr);
   if (!status) co_return may_keep_state ? Status() : status;
   QFS_ASSERT(parts_.tree.get_txid() >= minimum_txid, "txid={} minimum_txid={}",
              parts_.tree.get_txid(), minimum_txid);

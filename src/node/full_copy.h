@@ -27,7 +27,7 @@ class FullCopy {
     // The role must stop serving and call run_resync.
     std::function<void()> request_resync;
     std::function<std::vector<NodeDescriptor>()> list_nodes;  // Those that may repair a page.
-    std::function<void(Txid)> on_checkpoint;  // Optional.
+    std::function<void(Txid)> on_checkpoint;                  // Optional.
   };
 
   FullCopy(Environment environment, Parts parts, Duration checkpoint_interval, Callbacks callbacks);

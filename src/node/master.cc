@@ -74,6 +74,7 @@ class Master final : public Node, private consensus::StateMachine {
   void run_maintenance(const fs::AppliedEntry& entry);
   void stop_maintenance();
   Task<Status> run_scrub(ScrubProgress& progress);
+  Task<Status> scrub_log(ScrubProgress& progress);
   Task<> checkpoint_when_log_fills();
   bool is_live() const;
 
@@ -207,6 +208,7 @@ NodeStatus Master::get_status() {
 Task<> Master::shut_down() {
   server_.stop();
   tasks_.cancel_all();
+  scrubs_.cancel_scrub();
   upgrades_.reset();
   capacity_.reset();
   mutations_.reset();
@@ -255,7 +257,8 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
   }
   const bool had_forked = has_forked_;
   QFS_CO_TRY(co_await full_copy_->run_resync(std::move(sources),
-                                             std::max(minimum_txid, applied_state_.position.txid), /*may_keep_state=*/!had_forked));
+                                             std::max(minimum_txid, applied_state_.position.txid),
+                                             /*may_keep_state=*/!had_forked));
   if (has_forked_ && !had_forked) co_return make_error(ErrorCode::retry, "a fork was detected");
   has_forked_ = false;
   co_await full_copy_->wait_for_checkpoint();
@@ -302,22 +305,25 @@ Task<Status> Master::open_full_copy() {
            [this] { return !log_ || log_->get_status().disk_state == consensus::DiskState::stale; },
        .propose_command = std::bind_front(&Master::propose_command, this)}));
 
-  full_copy_.emplace(
-      environment_,
-      FullCopy::Parts{options_.self, server_, *tree_, *chunks_, feed_, &executions_.get_path_cache()},
-      options_.checkpoint_interval,
-      FullCopy::Callbacks{.request_resync =
-                              [this] {
-                                if (log_) log_->request_resync();
-                              },
-.list_nodes = [list_masters, slaves] {
- std::vector<NodeDescriptor> nodes = list_masters();
- nodes.insert(nodes.end(), slaves.begin(), slaves.end());
- return nodes; },
-                          .on_checkpoint =
-                              [this](Txid txid) {
-                                if (log_) log_->report_checkpoint(txid);
-                              }});
+  full_copy_.emplace(environment_,
+                     FullCopy::Parts{options_.self, server_, *tree_, *chunks_, feed_,
+                                     &executions_.get_path_cache()},
+                     options_.checkpoint_interval,
+                     FullCopy::Callbacks{.request_resync =
+                                             [this] {
+                                               if (log_) log_->request_resync();
+                                             },
+                                         .list_nodes =
+                                             [list_masters, slaves] {
+                                               std::vector<NodeDescriptor> nodes = list_masters();
+                                               nodes.insert(nodes.end(), slaves.begin(),
+                                                            slaves.end());
+                                               return nodes;
+                                             },
+                                         .on_checkpoint =
+                                             [this](Txid txid) {
+                                               if (log_) log_->report_checkpoint(txid);
+                                             }});
   co_return {};
 }
 
@@ -375,7 +381,22 @@ void Master::stop_maintenance() {
 
 Task<Status> Master::run_scrub(ScrubProgress& progress) {
   QFS_CO_TRY(co_await full_copy_->run_scrub(progress));
+  QFS_CO_TRY(co_await scrub_log(progress));
   co_return co_await digests_.confirm_digest();
+}
+
+Task<Status> Master::scrub_log(ScrubProgress& progress) {
+  constexpr Duration kTimeout = 10s;
+  progress.repaired_count += co_await log_->repair_superblocks();
+  if (!co_await log_->find_damaged_batch()) co_return {};
+  if (const Status status = co_await feed_.wait_for_txid(log_->get_status().durable_txid, kTimeout);
+      !status) {
+    co_return make_error(ErrorCode::corruption, "the log has damaged entries: {}", status.error());
+  }
+  co_await full_copy_->wait_for_checkpoint();
+  co_await log_->record_end(runtime_.get_time() + kTimeout);
+  ++progress.repaired_count;
+  co_return {};
 }
 
 Task<> Master::checkpoint_when_log_fills() {

@@ -11,6 +11,7 @@ namespace quorumfs::node {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kConfirmationTimeout = 5s;
 constexpr Duration kTopologyInterval = 5s;
 // A client whose query is refused asks a master, which is sooner than a change of upstream.
 constexpr Duration kMinStallTimeout = 40ms;
@@ -89,6 +90,20 @@ Error ReadNode::report_digest_mismatch(Digest upstream_digest) {
   request_repair();
   fork_repair_number_ = requested_repair_count_;
   return error;
+}
+
+// Each batch from a live node, even an empty one, is compared with the feed's digest.
+Task<Status> ReadNode::confirm_digest() {
+  const MonotonicTime start_time = environment_.runtime.get_time();
+  while (last_batch_time_ <= start_time || !is_readable()) {
+    if (environment_.runtime.get_time() >= start_time + kConfirmationTimeout) {
+      co_return make_error(ErrorCode::no_quorum,
+                           "no live upstream node confirms the root digest: txid={}",
+                           feed_.get_txid());
+    }
+    co_await environment_.runtime.sleep_for(kRetryInterval);
+  }
+  co_return {};
 }
 
 // Only a feed that is stalled, or recovers from that, sends the client to a master. Any other one

@@ -42,6 +42,9 @@ class ReadNode : public Node {
   Error report_digest_mismatch(Digest upstream_digest);
   bool has_forked() const { return finished_repair_count_ < fork_repair_number_; }
 
+  // Fails unless a live upstream node confirms the root digest soon.
+  Task<Status> confirm_digest();
+
   Task<Status> wait_until_readable(const QueryRequest& request);
   replication::ChunkEnvironment get_chunk_environment();
   replication::ChunkOptions get_chunk_options();

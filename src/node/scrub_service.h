@@ -15,6 +15,8 @@ class ScrubService {
 
   ScrubService(Runtime& runtime, RpcServer& server, RunScrub run_scrub);
 
+  void cancel_scrub() { tasks_.cancel_all(); }
+
  private:
   Task<Result<ScrubProgress>> handle_request(ScrubRequest request);
   Task<> run_to_completion(ScrubProgress& progress);

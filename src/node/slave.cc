@@ -37,6 +37,7 @@ class Slave final : public ReadNode {
 
  private:
   Task<Status> apply_entry(replication::FeedEntry entry) override;
+  Task<Status> run_scrub(ScrubProgress& progress);
   Task<> checkpoint_after_quorum_loss();
   Task<Status> catch_up() override {
     return full_copy_->run_resync(get_upstream().list_nodes(), 0);
@@ -56,16 +57,19 @@ Task<Status> Slave::open_and_serve() {
   QFS_CO_TRY(co_await bind_tree_volume(get_environment().network.get_process_identity(), *tree_));
   chunks_ = QFS_CO_TRY(co_await replication::open_slave_chunks(get_chunk_environment(),
                                                                get_chunk_options(), *tree_));
-  full_copy_.emplace(get_environment(), FullCopy::Parts{get_options().self, get_server(), *tree_, *chunks_, get_feed()},
-                     get_options().checkpoint_interval,
-                     FullCopy::Callbacks{.request_resync = [this] { request_repair(); }, .list_nodes = [this] { return get_upstream().list_nodes(); }});
+  full_copy_.emplace(
+      get_environment(),
+      FullCopy::Parts{get_options().self, get_server(), *tree_, *chunks_, get_feed()},
+      get_options().checkpoint_interval,
+      FullCopy::Callbacks{.request_resync = [this] { request_repair(); },
+                          .list_nodes = [this] { return get_upstream().list_nodes(); }});
   queries_.emplace(runtime, get_server(), full_copy_->get_executor(), *chunks_, get_feed(),
                    [this](const QueryRequest& request) {
                      if (!request.is_offline) return wait_until_readable(request);
                      return wait_until_readable_offline(request, get_feed(), tree_->get_txid(),
                                                         has_forked());
                    });
-  scrubs_.emplace(runtime, get_server(), std::bind_front(&FullCopy::run_scrub, &*full_copy_));
+  scrubs_.emplace(runtime, get_server(), std::bind_front(&Slave::run_scrub, this));
   checkpoints_.spawn(checkpoint_after_quorum_loss());
   co_return start_serving();
 }
@@ -79,6 +83,11 @@ Task<> Slave::checkpoint_after_quorum_loss() {
       continue;
     co_await full_copy_->wait_for_checkpoint();
   }
+}
+
+Task<Status> Slave::run_scrub(ScrubProgress& progress) {
+  QFS_CO_TRY(co_await full_copy_->run_scrub(progress));
+  co_return co_await confirm_digest();
 }
 
 NodeStatus Slave::get_status() {

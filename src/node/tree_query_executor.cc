@@ -9,10 +9,7 @@ using replication::PinPurpose;
 
 TreeQueryExecutor::TreeQueryExecutor(Runtime& runtime, btree::Tree& tree,
                                      replication::PinService& pins, fs::PathCache* path_cache)
-    : runtime_(runtime),
-      tree_(tree),
-      pins_(pins),
-      path_cache_(path_cache) {}
+    : runtime_(runtime), tree_(tree), pins_(pins), path_cache_(path_cache) {}
 
 Task<Result<QueryResponse>> TreeQueryExecutor::run_query(const QueryRequest& request) {
   if (request.view_txid == 0) {

@@ -150,6 +150,7 @@ void RpcChannel::handle_frame(Buffer frame) {
 
 void RpcChannel::close_connection(const Error& reason) {
   if (state_ == State::disconnected) return;
+  ++close_count_;
   peer_version_ = 0;
   const bool is_refusal =
       reason.code == ErrorCode::unauthorized || reason.code == ErrorCode::version_mismatch;

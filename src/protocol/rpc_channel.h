@@ -68,6 +68,8 @@ class RpcChannel {
   void reset_connection();
 
   bool is_connected() const { return state_ == State::connected; }
+  // While it stays the same, all responses come from one process.
+  uint64_t get_close_count() const { return close_count_; }
   size_t get_queued_size() const { return is_connected() ? connection_->get_queued_size() : 0; }
   // Returns the peer's newest wire version, or zero until the current connection has shown it.
   uint32_t get_peer_version() const { return peer_version_; }
@@ -104,6 +106,7 @@ class RpcChannel {
   std::unique_ptr<Connection> connection_;
   Error connect_error_;
   uint32_t peer_version_ = 0;
+  uint64_t close_count_ = 0;
   uint64_t received_frame_count_ = 0;
   Duration backoff_{};
   MonotonicTime next_connect_time_;

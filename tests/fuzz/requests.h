@@ -20,7 +20,8 @@ using AnyRequest = std::variant<
     replication::FetchChunkBatchRequest, replication::ProbeChunksRequest,
     replication::GetFeedPositionRequest, replication::PollFeedRequest, replication::FillRequest,
     replication::PinRootRequest, replication::DiffRequest, replication::SplitRangeRequest,
-    PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage, replication::FetchRangeRequest>;
+    PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage,
+    replication::FetchRangeRequest, replication::InspectChunksRequest>;
 
 // In this order they succeed on an empty volume, apart from those that name an inode number.
 inline std::vector<Operation> list_example_operations() {

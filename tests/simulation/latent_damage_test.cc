@@ -131,7 +131,9 @@ TEST_P(LatentDamage, MasterAcknowledgesNothingWhileItCopiesItsTree) {
   simulation.run_for(1s);
   ASSERT_EQ(nodes[1]->get_status().state, NodeState::catching_up);
   bool is_committed = false;
-  const auto write_file = [&]() -> Task<> { is_committed = (co_await create_file(20'000)).has_value(); };
+  const auto write_file = [&]() -> Task<> {
+    is_committed = (co_await create_file(20'000)).has_value();
+  };
   TaskScope writes;
   writes.spawn(write_file());
   simulation.run_for(2s);

@@ -181,8 +181,8 @@ Task<std::optional<Result<FileData>>> FileReader::read_cached_extents(const File
   if (!contents) co_return std::nullopt;
   auto bytes = co_await read_extents(*contents, offset, file_end, is_sequential);
   if (bytes) co_return FileData{std::move(*bytes), version};
-  if (bytes.has_error(ErrorCode::timeout)) co_return bytes.error();
   cache.remove_extents(version.attributes);
+  if (bytes.has_error(ErrorCode::timeout)) co_return bytes.error();
   co_return std::nullopt;
 }
 

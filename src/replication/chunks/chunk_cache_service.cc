@@ -43,6 +43,13 @@ class CacheChunkService final : public ChunkService {
     metrics.emplace_back("chunk_disk_cache_missing_bytes", disk_cache_.get_missing_space());
   }
 
+  Task<> scrub_chunks(ScrubProgress& progress) override {
+    const chunk::DiskCache::ScrubTotals totals = co_await disk_cache_.scrub_chunks();
+    progress.chunk_count += totals.chunk_count;
+    progress.chunk_bytes += totals.size;
+    progress.repaired_count += totals.damaged_count;
+  }
+
  private:
   Task<Result<CachePlacement>> warm_chunk(ChunkReference chunk) {
     // This verifies a stored copy, but inserts nothing after a memory hit or if the disk is behind.

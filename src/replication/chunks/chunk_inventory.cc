@@ -8,6 +8,13 @@ namespace {
 
 constexpr const char* kLegacyWatermarkPath = "chunks/backfill.state";
 
+constexpr const char* kLostChunksPath = "chunks/lost.state";
+
+struct LostChunk {
+  ChunkId id;
+  Txid birth_txid = 0;
+};
+
 // Bounds what a restart reads again.
 constexpr Duration kStampInterval = 2s;
 
@@ -35,6 +42,10 @@ Task<> ChunkInventory::open_inventory(std::function<void()> on_reset) {
     if (legacy_txid_ > 0 && segment.layout == chunk::SegmentLayout::bare && !segment.stamp) {
       unproven_segments_.insert(id);
     }
+  }
+  if (const auto lost_chunks =
+          co_await chunk::decode_state_file<std::vector<LostChunk>>(disk_, kLostChunksPath)) {
+    for (const auto& [id, birth_txid] : *lost_chunks) lost_birth_txids_[id] = birth_txid;
   }
   on_reset_ = std::move(on_reset);
   files_.set_loss_handler([this] { reset_to_stamps(); });
@@ -91,18 +102,31 @@ void ChunkInventory::record_unavailable(const fs::ChunkRecord& record, bool is_d
       record.chunk.id, UnavailableChunk{record.birth_txid, record.chunk.stored_size});
   UnavailableChunk& chunk = position->second;
   if (is_new) {
+    chunk.record_time = runtime_.get_time();
     awaited_birth_txids_.insert(chunk.birth_txid);
     unavailable_bytes_ += chunk.stored_size;
     unstamped_segments_.try_emplace(record.chunk.id.segment);
   }
   if (chunk.is_lost()) return;
   chunk.denial_count = is_denied_by_all ? chunk.denial_count + 1 : 0;
+  const auto verdict = lost_birth_txids_.find(record.chunk.id);
+  if (verdict != lost_birth_txids_.end() && verdict->second == record.birth_txid) {
+    chunk.denial_count = UnavailableChunk::kLostDenialCount;
+  }
   if (!chunk.is_lost()) return;
+  lost_birth_txids_[record.chunk.id] = record.birth_txid;
+  has_unsaved_losses_ = true;
   awaited_birth_txids_.erase(awaited_birth_txids_.find(chunk.birth_txid));
   progress_made_.notify_all();
 }
 
+Duration ChunkInventory::get_unavailable_duration(ChunkId id) const {
+  const auto chunk = unavailable_.find(id);
+  return chunk == unavailable_.end() ? Duration() : runtime_.get_time() - chunk->second.record_time;
+}
+
 void ChunkInventory::forget_unavailable(ChunkId id) {
+  has_unsaved_losses_ |= lost_birth_txids_.erase(id) > 0;
   const auto node = unavailable_.extract(id);
   if (!node) return;
   const UnavailableChunk& chunk = node.mapped();
@@ -157,6 +181,7 @@ void ChunkInventory::reset_to_stamps() {
 Task<> ChunkInventory::save_stamps() {
   while (true) {
     co_await runtime_.sleep_for(kStampInterval);
+    if (has_unsaved_losses_) co_await save_lost_chunks();
     const uint64_t loss_count = files_.get_loss_count();
     std::vector<std::pair<SegmentId, Txid>> stamps;
     absl::erase_if(unstamped_segments_, [&](const auto& entry) {
@@ -181,6 +206,19 @@ Task<Status> ChunkInventory::save_stamp(SegmentId id, Txid txid, uint64_t loss_c
   const auto [record, change_txid] = QFS_CO_TRY(co_await table_.find_segment(id));
   if (record.is_sealed && txid >= change_txid) txid = chunk::SegmentStamp::kFinalTxid;
   co_return co_await files_.write_stamp(id, {txid, identity_.get_volume()}, loss_count);
+}
+
+Task<> ChunkInventory::save_lost_chunks() {
+  absl::erase_if(lost_birth_txids_, [this](const auto& entry) {
+    return entry.second <= examined_txid_ && !unavailable_.contains(entry.first);
+  });
+  std::vector<LostChunk> chunks;
+  chunks.reserve(lost_birth_txids_.size());
+  for (const auto& [id, birth_txid] : lost_birth_txids_) chunks.push_back({id, birth_txid});
+  has_unsaved_losses_ = false;
+  if (!co_await chunk::write_state_file(disk_, kLostChunksPath, encode_to_buffer(chunks))) {
+    has_unsaved_losses_ = true;
+  }
 }
 
 Task<> ChunkInventory::audit_stamps() {

@@ -49,23 +49,29 @@ class ChunkInventory {
   void record_held(ChunkId id, uint64_t reset_count);
 
   // The chunk is neither here nor on a source that answered. It is lost once every master has
-  // denied having it twice, which a transient read error does not cause.
+  // denied having it twice, which a transient read error does not cause. That verdict outlasts a
+  // restart, after which some masters may be down.
   void record_unavailable(const fs::ChunkRecord& record, bool is_denied_by_all);
 
   // The chunk was freed.
   void forget_unavailable(ChunkId id);
 
   struct UnavailableChunk {
-    bool is_lost() const { return denial_count >= 2; }
+    static constexpr uint32_t kLostDenialCount = 2;
+
+    bool is_lost() const { return denial_count >= kLostDenialCount; }
 
     Txid birth_txid = 0;
     uint32_t stored_size = 0;
     uint32_t denial_count = 0;
+    MonotonicTime record_time;
   };
 
   const absl::btree_map<ChunkId, UnavailableChunk>& get_unavailable_chunks() const {
     return unavailable_;
   }
+  bool is_lost(ChunkId id) const { return lost_birth_txids_.contains(id); }
+  Duration get_unavailable_duration(ChunkId id) const;  // Zero unless it is unavailable.
   uint64_t get_unavailable_bytes() const { return unavailable_bytes_; }
   uint64_t get_lost_count() const { return unavailable_.size() - awaited_birth_txids_.size(); }
 
@@ -85,6 +91,7 @@ class ChunkInventory {
   Task<> save_stamps();
   Task<Status> save_stamp(SegmentId id, Txid txid, uint64_t loss_count);
   Task<> audit_stamps();
+  Task<> save_lost_chunks();
 
   Runtime& runtime_;
   Disk& disk_;
@@ -104,6 +111,8 @@ class ChunkInventory {
   absl::btree_map<ChunkId, UnavailableChunk> unavailable_;
   absl::btree_multiset<Txid> awaited_birth_txids_;  // Of those that are not lost.
   uint64_t unavailable_bytes_ = 0;
+  absl::btree_map<ChunkId, Txid> lost_birth_txids_;  // Includes the verdicts of earlier processes.
+  bool has_unsaved_losses_ = false;
 
   absl::btree_set<SegmentId> unproven_segments_;
   Txid legacy_txid_ = 0;

@@ -45,6 +45,21 @@ struct FetchChunkBatchRequest {
   Txid birth_txid = 0;
 };
 
+// What a node knows about a chunk of which it has no good copy.
+struct ChunkInspection {
+  bool is_obsolete = false;  // A committed transaction has freed it, or every master has denied it.
+  Buffer damaged_copy;       // See ChunkStore::read_damaged_copy.
+};
+
+// Masters and slaves only. It has the limits of FetchChunkBatchRequest, and follows one that
+// returned no copy.
+struct InspectChunksRequest {
+  static constexpr MessageType kType{68};
+  using Response = std::vector<ChunkInspection>;
+
+  std::vector<fs::ChunkRecord> records;
+};
+
 constexpr size_t kMaxProbeChunkCount = 512;
 
 // Masters and slaves only. Returns 1 for each chunk that the node appears to have, and otherwise 0.

@@ -66,6 +66,7 @@ class ChunkPeer {
 
   RpcChannel& get_channel() { return channel_.rpc; }
   const NodeDescriptor& get_node() const { return link_.get_node(); }
+  bool is_silent() const { return link_.is_silent(); }
   const RequestMonitor& get_monitor() const { return monitor_; }
 
   // As RequestMonitor::get_hedge_delay, and also zero if the node is silent.

@@ -126,9 +126,21 @@ Task<Result<Buffer>> ChunkReader::read_any_copy(ChunkReference chunk) {
       delay = std::max(
           delay, minimum_delay + std::min(runtime_.get_time() - start_time, kMaxHedgeBackoff));
     }
-    co_await read.try_source(fetch_copy(peer, chunk), delay);
+    co_await read.try_source(fetch_copy(peer, chunk), delay, peer);
   }
-  Buffer encoded = QFS_CO_TRY(co_await read.take_result());
+  // A client finds out that a chunk has moved only by not_found, so that must not take a timeout.
+  const bool may_be_freed =
+      !read.has_succeeded() && (options_.sources_may_forward ||
+                                co_await options_.get_local_state(chunk.id) == LocalState::freed);
+  if (!co_await read.wait_for_result(
+          [&] { return may_be_freed && read.is_denied_by_majority(); })) {
+    co_return ErrorCode::not_found;
+  }
+  Result<Buffer> copy = co_await read.take_result();
+  if (!copy && read.has_found_damage()) {
+    if (Result<Buffer> merged = co_await options_.merge_copies(chunk)) copy = std::move(merged);
+  }
+  Buffer encoded = QFS_CO_TRY(std::move(copy));
   options_.on_fetch({chunk, encoded});
   co_return encoded;
 }

@@ -30,6 +30,9 @@ class ChunkReader {
     std::function<Task<LocalState>(ChunkId)> get_local_state = [](ChunkId) -> Task<LocalState> {
       co_return LocalState::held;
     };
+    // Called if the sources have only damaged copies. The result is verified.
+    std::function<Task<Result<Buffer>>(ChunkReference)> merge_copies =
+        [](ChunkReference) -> Task<Result<Buffer>> { co_return ErrorCode::corruption; };
     std::function<void(ChunkId)> on_local_failure = [](ChunkId) {};
     std::function<void(const chunk::EncodedChunk&)> on_fetch = [](const chunk::EncodedChunk&) {};
   };

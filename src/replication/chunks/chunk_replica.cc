@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "chunk/chunk_codec.h"
 #include "fs/schema/key.h"
 #include "replication/chunks/chunk_backfiller.h"
 #include "replication/chunks/chunk_reader.h"
@@ -39,13 +40,14 @@ class FullChunkReplica final : public MasterChunkReplica {
                  .memory_cache_size = options_.memory_cache_size,
                  .minimum_hedge_delay = kMinHedgeDelay,
                  .get_local_state = std::bind_front(&FullChunkReplica::get_local_state, this),
+                 .merge_copies = std::bind_front(&FullChunkReplica::merge_copies, this),
                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         reclaimer_(environment, table_, store_, std::move(propose_seal)),
         remote_reclaimer_(
             environment, tree, store_, reclaimer_, [this] { return list_sources(); },
             options_.is_live),
         inventory_(environment, table_, store_),
-        fetcher_(environment, table_, store_, reader_.get_memory_cache(),
+        fetcher_(environment, table_, store_, inventory_, reader_.get_memory_cache(),
                  {.list_sources = [this] { return list_backfill_sources(); },
                   .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         copy_counter_(environment, store_, inventory_, fetcher_),
@@ -67,7 +69,8 @@ class FullChunkReplica final : public MasterChunkReplica {
   }
 
   void start_replicator(MasterChunkCallbacks callbacks) {
-    majority_proof_.emplace(environment_, inventory_, options_.self, callbacks.get_membership);
+    majority_proof_.emplace(environment_, inventory_, store_, options_.self,
+                            callbacks.get_membership);
     replicator_.emplace(environment_, options_.self, std::move(callbacks),
                         std::bind_front(&FullChunkReplica::write_pushed_chunk, this));
   }
@@ -179,6 +182,14 @@ class FullChunkReplica final : public MasterChunkReplica {
     if (records && records->empty()) co_return freed;
     const bool is_held = records && inventory_.is_held(records->front());
     co_return is_held ? held : incomplete;
+  }
+
+  Task<Result<Buffer>> merge_copies(ChunkReference chunk) {
+    const auto records = QFS_CO_TRY(co_await table_.find_chunks({&chunk.id, 1}));
+    if (records.empty() || records.front().chunk != chunk) co_return ErrorCode::not_found;
+    const std::vector<Buffer> copies = QFS_CO_TRY(co_await fetcher_.fetch_chunks(records));
+    QFS_CO_TRY(chunk::verify_chunk(copies.front().view(), chunk));
+    co_return copies.front();
   }
 
   std::optional<std::vector<NodeDescriptor>> list_backfill_sources() {

@@ -140,6 +140,14 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(std::shared_ptr<T
   };
   while (callbacks_.get_membership().epoch == transfer->membership_epoch) {
     const MonotonicTime now = runtime_.get_time();
+    for (Copy& copy : transfer->copies) {
+      // The peer may have restarted without the chunk. No transaction lists it yet, so the peer
+      // cannot notice that.
+      if (copy.peer && Copy::is_durable(copy) &&
+          copy.close_count != copy.peer->get_channel().get_close_count()) {
+        copy.state = CopyState::absent;
+      }
+    }
     const bool is_stored = transfer->has_majority(Copy::is_durable);
     if (!transfer->copies.empty() && !transfer->has_majority(has_space))
       co_return ErrorCode::no_space;
@@ -195,6 +203,7 @@ void ChunkReplicator::start_copy(const std::shared_ptr<Transfer>& transfer, Copy
   if (!get_monitor(copy).has_capacity()) return;
   if (copy.peer && get_monitor(copy).get_pending_size() >= window_.get_max_peer_size()) return;
   copy.state = CopyState::in_transit;
+  if (copy.peer) copy.close_count = copy.peer->get_channel().get_close_count();
   tasks_.spawn(send_copy(transfer, copy, sends_parts));
 }
 

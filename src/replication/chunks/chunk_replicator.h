@@ -50,6 +50,7 @@ class ChunkReplicator {
     bool is_voter = false;
     CopyState state = CopyState::absent;
     bool is_disk_full = false;  // It is not tried again.
+    uint64_t close_count = 0;   // Of the peer's channel, when the copy was sent.
     size_t failure_count = 0;
     MonotonicTime retry_time;
   };

@@ -57,6 +57,10 @@ class ChunkService {
   virtual Task<Result<ChunkSlice>> read_slice(ChunkRange range) = 0;
 
   virtual void append_metrics(std::vector<Metric>& metrics) const = 0;
+
+  // Verifies every chunk and repairs bad copies. Adds to the chunk counts, `repaired_count` and
+  // `problems` of `progress` as it runs.
+  virtual Task<> scrub_chunks(ScrubProgress& progress) = 0;
 };
 
 // A full copy. In the background it fetches the chunks that its tree lists, and releases the rest.
@@ -99,10 +103,6 @@ class ChunkReplica : public ChunkService {
   // True if the node is live and known to hold every chunk. Only those that were born in the last
   // 3 s, while it was live, may still be on their way.
   virtual bool is_data_complete() const = 0;
-
-  // Verifies every chunk and repairs bad copies. Adds to the chunk counts, `repaired_count` and
-  // `problems` of `progress` as it runs.
-  virtual Task<> scrub_chunks(ScrubProgress& progress) = 0;
 };
 
 // A full copy that also takes new chunks.

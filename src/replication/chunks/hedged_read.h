@@ -2,6 +2,7 @@
 
 #include "base/task_scope.h"
 #include "io/runtime.h"
+#include "replication/chunks/chunk_peers.h"
 
 namespace quorumfs::replication {
 
@@ -13,15 +14,38 @@ class HedgedRead {
   HedgedRead(Runtime& runtime, TaskScope& scope) : runtime_(runtime), scope_(scope) {}
 
   // Does nothing after a success. Otherwise starts `attempt`, and returns when any attempt finishes
-  // or `hedge_delay` has passed.
-  Task<> try_source(Task<Result<T>> attempt, Duration hedge_delay) {
+  // or `hedge_delay` has passed. `peer` is the source, unless that is local.
+  Task<> try_source(Task<Result<T>> attempt, Duration hedge_delay,
+                    std::shared_ptr<ChunkPeer> peer = nullptr) {
     if (has_succeeded()) co_return;
     ++attempt_count_;
-    scope_.spawn(run_attempt(std::move(attempt), state_));
+    state_->pending_peers.push_back(peer);
+    scope_.spawn(run_attempt(std::move(attempt), state_, std::move(peer)));
     co_await runtime_.wait_for(state_->attempt_finished, hedge_delay);
   }
 
   bool has_succeeded() const { return state_->value.has_value(); }
+
+  // Waits for the result. Returns false instead once `may_give_up()` holds while only silent peers
+  // have yet to answer.
+  template <typename Predicate>
+  Task<bool> wait_for_result(Predicate may_give_up) {
+    constexpr Duration kPollInterval = 20ms;
+    const auto is_silent = [](const auto& peer) { return peer && peer->is_silent(); };
+    while (!has_succeeded() && !state_->pending_peers.empty()) {
+      if (!may_give_up()) {
+        co_await state_->attempt_finished.wait();
+      } else if (std::ranges::all_of(state_->pending_peers, is_silent)) {
+        co_return false;
+      } else {
+        co_await runtime_.wait_for(state_->attempt_finished, kPollInterval);
+      }
+    }
+    co_return true;
+  }
+
+  bool has_found_damage() const { return state_->damaged_count > 0; }
+  bool is_denied_by_majority() const { return state_->not_found_count * 2 > attempt_count_; }
 
   // Returns the first success. Otherwise fails with not_found if most sources said so, since some
   // may be down, or else with `corruption` if every copy is damaged, or else with `unavailable`.
@@ -30,7 +54,7 @@ class HedgedRead {
       co_await state_->attempt_finished.wait();
     }
     if (has_succeeded()) co_return std::move(*state_->value);
-    if (state_->not_found_count * 2 > attempt_count_) co_return ErrorCode::not_found;
+    if (is_denied_by_majority()) co_return ErrorCode::not_found;
     const bool have_all_answered =
         state_->not_found_count + state_->damaged_count == attempt_count_;
     co_return have_all_answered && state_->damaged_count > 0 ? ErrorCode::corruption
@@ -43,11 +67,14 @@ class HedgedRead {
     size_t failure_count = 0;
     size_t not_found_count = 0;
     size_t damaged_count = 0;
+    absl::InlinedVector<std::shared_ptr<ChunkPeer>, 2> pending_peers;
     Notifier attempt_finished;
   };
 
-  static Task<> run_attempt(Task<Result<T>> attempt, std::shared_ptr<State> state) {
+  static Task<> run_attempt(Task<Result<T>> attempt, std::shared_ptr<State> state,
+                            std::shared_ptr<ChunkPeer> peer) {
     Result<T> result = co_await attempt;
+    state->pending_peers.erase(std::ranges::find(state->pending_peers, peer));
     if (!result) {
       ++state->failure_count;
       if (result.has_error(ErrorCode::not_found)) ++state->not_found_count;

@@ -26,14 +26,18 @@ Task<> ask_voter(std::shared_ptr<ChunkPeer> peer, Txid txid, std::shared_ptr<Pol
 }  // namespace
 
 MajorityProof::MajorityProof(ChunkEnvironment environment, const ChunkInventory& inventory,
-                             NodeId self, GetMembership get_membership)
+                             chunk::ChunkStore& store, NodeId self, GetMembership get_membership)
     : runtime_(environment.runtime),
       self_(self),
       get_membership_(std::move(get_membership)),
       peers_(runtime_, environment.network) {
   environment.server.add_request_handler<GetProvenTxidRequest>(
-      kMasterRoles, [&inventory](const PeerIdentity&, GetProvenTxidRequest) -> Task<Result<Txid>> {
-        co_return inventory.get_unproven_segments().empty() ? inventory.get_complete_txid() : 0;
+      kMasterRoles,
+      [&inventory, &store](const PeerIdentity&, GetProvenTxidRequest) -> Task<Result<Txid>> {
+        const Txid txid =
+            inventory.get_unproven_segments().empty() ? inventory.get_complete_txid() : 0;
+        co_await store.sync_buffered_chunks();
+        co_return txid;
       });
 }
 

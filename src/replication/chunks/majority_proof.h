@@ -11,8 +11,8 @@ class MajorityProof {
  public:
   using GetMembership = std::function<const consensus::Membership&()>;
 
-  MajorityProof(ChunkEnvironment environment, const ChunkInventory& inventory, NodeId self,
-                GetMembership get_membership);
+  MajorityProof(ChunkEnvironment environment, const ChunkInventory& inventory,
+                chunk::ChunkStore& store, NodeId self, GetMembership get_membership);
 
   // Returns once a majority of the voters, without this master, each holds every chunk that was
   // born at or before `txid`.

@@ -15,8 +15,8 @@ constexpr Duration kTransientErrorDuration = 3s;
 constexpr Duration kMinCopyInterval = 1s;
 constexpr Duration kMaxCopyInterval = 10min;
 
-// Sends `request` on all `channels`, and returns true as soon as `accept` does for a result. Removes
-// the channels that time out, so that a silent node delays only one call.
+// Sends `request` on all `channels`, and returns true as soon as `accept` does for a result.
+// Removes the channels that time out, so that a silent node delays only one call.
 template <typename Request, typename Predicate>
 Task<bool> call_until_accepted(std::list<RpcChannel>& channels, Request request, Predicate accept) {
   size_t pending_count = channels.size();
@@ -30,7 +30,8 @@ Task<bool> call_until_accepted(std::list<RpcChannel>& channels, Request request,
     call_finished.notify_all();
   };
   TaskScope calls;
-  for (auto channel = channels.begin(); channel != channels.end();) calls.spawn(call_node(channel++));
+  for (auto channel = channels.begin(); channel != channels.end();)
+    calls.spawn(call_node(channel++));
   while (pending_count > 0 && !is_accepted) co_await call_finished.wait();
   co_return is_accepted;
 }

@@ -30,7 +30,8 @@ Task<> renew_pin(Runtime& runtime, RpcChannel& channel, Txid txid) {
 
 }  // namespace
 
-Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid, const NodeDescriptor* damaged_node) {
+Task<Status> Resync::run(std::vector<NodeDescriptor> nodes, Txid minimum_txid,
+                         const NodeDescriptor* damaged_node) {
   is_damaged_ = damaged_node != nullptr;
   minimum_txid_ = std::max({minimum_txid_, minimum_txid, tree_.get_txid()});
   const absl::Cleanup release_receiver = [this, floor_txid = minimum_txid_] {

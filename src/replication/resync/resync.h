@@ -22,7 +22,8 @@ class Resync {
   //
   // With `damaged_node`, which is this node, it copies all records and needs no page of the tree.
   // That stays readable until the switch, and is a source for what is damaged on `nodes`.
-  Task<Status> run(std::vector<NodeDescriptor> nodes, Txid minimum_txid, const NodeDescriptor* damaged_node = nullptr);
+  Task<Status> run(std::vector<NodeDescriptor> nodes, Txid minimum_txid,
+                   const NodeDescriptor* damaged_node = nullptr);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 

@@ -32,10 +32,7 @@ void TreeService::add_handler(RpcServer& server, RoleSet roles) {
 
 TreeService::TreeService(Runtime& runtime, RpcServer& server, btree::Tree& tree, ChangeFeed& feed,
                          PinService& pins)
-    : runtime_(runtime),
-      tree_(tree),
-      feed_(feed),
-      pins_(pins) {
+    : runtime_(runtime), tree_(tree), feed_(feed), pins_(pins) {
   feed.set_publish_observer([this] { complete_pending_pins(); });
   add_handler<PinRootRequest>(server, kNodeAndAdminRoles);
   add_handler<DiffRequest>(server, kNodeAndAdminRoles);
