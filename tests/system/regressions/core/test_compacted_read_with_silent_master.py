@@ -22,11 +22,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, pause_processes, run_command, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.21")
 
 CHUNK_COUNT = 32
 CHUNK_SIZE = 960 << 10

@@ -25,7 +25,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, Cluster, poll_until, run_command, try_call, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case, send_signal
 from regressions.support.node_files import (
@@ -35,8 +34,6 @@ from regressions.support.node_files import (
     repeat_contents,
 )
 from regressions.support.nodes import read_node_log
-
-pytestmark = mark_known_bug("1.2")
 
 BLOCK_SIZE = 30000
 WRITER_COUNT = 4

@@ -22,7 +22,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, create_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.nodes import (
@@ -31,8 +30,6 @@ from regressions.support.nodes import (
     stop_nodes,
     wait_until_healthy,
 )
-
-pytestmark = mark_known_bug("1.1")
 
 LINK_COUNT = 3000
 

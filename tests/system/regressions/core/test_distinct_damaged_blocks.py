@@ -16,7 +16,6 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.nodes import (
     get_node_directory,
     get_status_summary,
@@ -26,8 +25,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import MASTERS, Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.30")
 
 NAMES = MASTERS[:3]
 BLOCK_SIZE = 65_536

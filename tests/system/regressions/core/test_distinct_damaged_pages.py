@@ -20,12 +20,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, poll_until, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.node_files import find_offsets, flip_bit, get_data_directory
-
-pytestmark = mark_known_bug("1.1")
 
 FILE_COUNT = 3000
 RECOVERY_TIMEOUT = 40

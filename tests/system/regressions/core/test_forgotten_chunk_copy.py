@@ -18,12 +18,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import pause_processes, run_command, start_call, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case, send_signal
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("1.28")
 
 
 def check_forgotten_copy(context: Context) -> str:

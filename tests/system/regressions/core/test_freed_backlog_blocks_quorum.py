@@ -18,12 +18,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, Cluster, poll_until, run_command, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.node_files import get_allocated_size
-
-pytestmark = mark_known_bug("3.3")
 
 FILE_SIZE = 192 * MIB
 RECOVERY_TIMEOUT = 40

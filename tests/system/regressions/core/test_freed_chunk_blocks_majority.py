@@ -18,7 +18,6 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, MIB, Cluster, poll_until, run_command, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.nodes import (
@@ -29,8 +28,6 @@ from regressions.support.nodes import (
     stop_nodes,
     wait_until_healthy,
 )
-
-pytestmark = mark_known_bug("3.3")
 
 
 def get_chunk_bytes(cluster: Cluster, name: str) -> int:

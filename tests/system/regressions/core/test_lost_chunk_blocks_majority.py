@@ -12,12 +12,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, MIB, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("3.3")
 
 NAMES = MASTERS[:3]
 

@@ -15,12 +15,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
-
-pytestmark = mark_known_bug("1.29")
 
 TARGETS = {
     f"d{index // 100:03d}/link-{index:05d}": f"target-{index:05d}-" + "x" * 200

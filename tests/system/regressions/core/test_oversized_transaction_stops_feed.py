@@ -15,11 +15,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, poll_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.2")
 
 FILE_COUNT = 700
 LINE_SIZES = ([1000] * 54 + [2000]) * 2

@@ -19,12 +19,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, MIB, try_call, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.deployment import Deployment
-
-pytestmark = mark_known_bug("2.18")
 
 SUPERBLOCK_OFFSETS = (0, 4096)
 PAYLOAD_OFFSET = 24

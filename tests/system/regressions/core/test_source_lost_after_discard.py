@@ -18,12 +18,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory, run_command, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
-
-pytestmark = mark_known_bug("1.1")
 
 NAMES = MASTERS[:3]
 TARGETS = [os.urandom(1900).hex() for _ in range(6000)]  # More than the log holds.

@@ -21,7 +21,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import READ, FaultyDisks, erase_directory
 from regressions.support.nodes import (
     find_pid,
@@ -33,8 +32,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import MASTERS, MIB, Cluster, create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.1")
 
 NAMES = MASTERS[:3]
 ROUND_COUNT = 8

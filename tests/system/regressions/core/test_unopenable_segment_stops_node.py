@@ -15,12 +15,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, MIB, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("3.27")
 
 NAMES = MASTERS[:3]
 ACCESS_TIME_OFFSET = 8
