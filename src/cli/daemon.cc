@@ -34,12 +34,12 @@ Status run_as_daemon(
   const pid_t pid = fork();
   if (pid < 0) return make_system_error(errno, "fork");
   if (pid == 0) {
-    setsid();
     // Interrupting a command that still waits must cancel it.
     prctl(PR_SET_PDEATHSIG, SIGTERM);
     if (getppid() != parent_pid) _exit(1);
     const Status status = serve([&] {
       prctl(PR_SET_PDEATHSIG, 0);
+      setsid();  // Not earlier: autofs blocks all but the automounter's process group.
       detach_from_caller();
       std::ignore = write(status_pipe[1], &kReadyByte, 1);
     });

@@ -47,6 +47,9 @@ bool apply_option(MountArguments& arguments, const std::string& option) {
     arguments.mount.snapshot_name = option.substr(key.size() + 1);
   } else if (option == "soft") {
     arguments.mount.is_hard = false;
+  } else if (option == "allow_suid" || option == "allow_dev") {
+    // mount(8) does not pass on `suid` and `dev`, which are its own defaults.
+    arguments.mount.flags.apply_option(option.substr(option.find('_') + 1));
   } else if (option == "nowait") {
     arguments.mount.waits_for_cluster = false;
   } else if (!arguments.mount.flags.apply_option(option)) {

@@ -56,11 +56,11 @@ def get_options(path: Path) -> set[str]:
 def test_generic_options_reach_the_kernel(cluster: Cluster, mount_point: Path) -> None:
     base_options = {"user_id=0", "group_id=0", "allow_other", "default_permissions"}
     expected_by_options = {
-        "defaults,_netdev,nofail,X-mount.mkdir,iversion,silent": "rw,relatime",
-        "suid,dev,strictatime": "rw",
+        "defaults,_netdev,nofail,X-mount.mkdir,iversion,silent": "rw,nosuid,nodev,relatime",
+        "allow_suid,allow_dev,strictatime": "rw",
         "ro,nosuid,nodev,noexec,noatime,nodiratime": "ro,nosuid,nodev,noexec,noatime,nodiratime",
-        "sync,dirsync,lazytime,suid,nodev": "rw,sync,dirsync,lazytime,nodev,relatime",
-        "nosymfollow,nolazytime,async": "rw,relatime,nosymfollow",
+        "sync,dirsync,lazytime,allow_suid,nodev": "rw,sync,dirsync,lazytime,nodev,relatime",
+        "nosymfollow,nolazytime,async": "rw,nosuid,nodev,relatime,nosymfollow",
     }
     for options, expected in expected_by_options.items():
         run_mount("-t", "quorumfs", "-o", options, cluster.config_path, mount_point)
@@ -89,6 +89,19 @@ def test_suid_dev_and_nosymfollow_take_effect(cluster: Cluster) -> None:
     assert (default / "link").stat().st_size > 0
     with expect_errno(errno.ELOOP):
         (changed / "link").stat()
+
+
+@pytest.mark.parametrize(
+    "options, expected",
+    [("defaults", {"nosuid", "nodev"}), ("allow_suid", {"nodev"}), ("allow_dev", {"nosuid"})],
+)
+def test_fstab_entry_must_ask_for_suid_and_dev(
+    cluster: Cluster, mount_point: Path, options: str, expected: set[str]
+) -> None:
+    fstab = cluster.directory / "fstab"
+    fstab.write_text(f"{cluster.config_path} {mount_point} quorumfs {options} 0 0\n")
+    run_mount("--fstab", fstab, mount_point)
+    assert get_options(mount_point) & {"nosuid", "nodev"} == expected
 
 
 @pytest.mark.parametrize("uses_fstab", [False, True])

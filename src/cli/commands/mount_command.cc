@@ -99,8 +99,6 @@ void add_mount_command(CLI::App& program) {
 void configure_mount_helper(CLI::App& program) {
   const auto arguments = std::make_shared<MountArguments>();
   arguments->mount.waits_for_cluster = true;
-  // These are the defaults of mount(8), which therefore passes on only their opposites.
-  for (const char* option : {"suid", "dev"}) arguments->mount.flags.apply_option(option);
   set_command_function(program, [arguments] { return mount_filesystem(*arguments); });
   program.add_option("CONFIG", arguments->config_path, "The client configuration")->required();
   add_shared_options(program, *arguments);

@@ -42,6 +42,22 @@ bool run_job_step(Transaction& transaction, JobKind kind, uint64_t subject) {
   }
 }
 
+// Changes of a file may wait for its punches, so no file's punches wait for all of another's.
+std::optional<uint64_t> select_job_subject(Transaction& transaction, JobKind kind) {
+  const Key prefix(KeySpace::job, kind);
+  std::optional<uint64_t> subject;
+  const auto take_first = [&](KeyParser key, std::string_view) {
+    subject = key.read_integer<uint64_t>();
+    return false;
+  };
+  const bool rotates = kind == JobKind::punch_extents && transaction.has_semantics(3);
+  uint64_t& next_subject = transaction.get_volume().next_punched_inode;
+  if (rotates) transaction.scan_prefix(prefix, Key(prefix, next_subject), take_first);
+  if (!subject) transaction.scan_prefix(prefix, take_first);
+  if (rotates && subject) next_subject = *subject + 1;
+  return subject;
+}
+
 // The kinds take turns, so that a long job of one does not hold up the others.
 void run_jobs(Transaction& transaction) {
   if (!transaction.has_prefix(Key(KeySpace::job))) return;
@@ -51,9 +67,9 @@ void run_jobs(Transaction& transaction) {
   for (size_t step = 0; step < kMaxJobStepCount; ++step) {
     if (transaction.get_write_count() >= kMaxJobWriteCount) return;
     const auto kind = static_cast<JobKind>((transaction.get_txid() + step) % kind_count);
-    const Key prefix(KeySpace::job, kind);
-    for (const uint64_t subject : transaction.list_components<uint64_t>(prefix, 1)) {
-      if (run_job_step(transaction, kind, subject)) transaction.erase_record(Key(prefix, subject));
+    const std::optional<uint64_t> subject = select_job_subject(transaction, kind);
+    if (subject && run_job_step(transaction, kind, *subject)) {
+      transaction.erase_record(Key(KeySpace::job, kind, *subject));
     }
   }
 }

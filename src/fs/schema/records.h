@@ -51,6 +51,7 @@ struct Volume {
   bool is_reserve_in_use = false;     // See SetCapacity.
   uint64_t subtree_lease_count = 0;   // Void ones included.
   uint64_t max_embedded_bytes = 0;    // See SetCapacity.
+  uint64_t next_punched_inode = 0;    // The punch_extents jobs take turns, from this subject on.
 
   uint64_t get_used_bytes() const {
     return live_chunk_bytes + dead_chunk_bytes + inline_bytes + inode_count * kRecordOverhead;

@@ -13,13 +13,10 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, run_command, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
 from regressions.support.node_files import repeat_contents
-
-pytestmark = mark_known_bug("punch_starves_writes")
 
 LARGE_SIZE, SMALL_SIZE = 1_500_000 * 4096, 512 * 1024
 

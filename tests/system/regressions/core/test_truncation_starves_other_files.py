@@ -17,12 +17,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.node_files import repeat_contents
-
-pytestmark = mark_known_bug("3.26")
 
 BLOCK_SIZE = 4096
 EXTENT_COUNT = 750_000

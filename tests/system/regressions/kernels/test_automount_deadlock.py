@@ -13,7 +13,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.connectors import NEEDS_GUEST, is_mounted, mount_cluster, start_cluster
 from regressions.support.cluster import run_command, wait_until
 from regressions.support.runner import (
@@ -24,8 +23,6 @@ from regressions.support.runner import (
     list_descendants,
     run_case,
 )
-
-pytestmark = mark_known_bug("automount_deadlock")
 
 
 def run_scenario(is_direct: bool, context: Context) -> str:
