@@ -188,6 +188,8 @@ void CacheOwner::record_lock_holder(uint64_t node_id) {
   if (const auto inode = find_inode(node_id)) {
     inode->end_rollback();
     inode->record_lock_holder();
+  } else {
+    closed_files_.record_lock_holder(node_id);
   }
 }
 

@@ -18,7 +18,7 @@ ClosedFile CachedInode::make_closed_file() const {
                   .has_anonymous_callers = has_anonymous_callers_,
                   .page_origin = page_origin_};
   for (const LateReply& reply : late_replies_) {
-    if ((reply.is_fetch() || reply.kind == LateReply::Kind::attributes) &&
+    if ((reply.is_fetch() || reply.is_blocked() || reply.kind == LateReply::Kind::attributes) &&
         !context_.replies.is_superseded(reply)) {
       file.late_replies.push_back(reply);
     }
@@ -300,7 +300,7 @@ Task<> CachedInode::drop_pages(ByteRange range) {
     if (*is_finished) range.begin = part.end;
   }
   is_dropping_ = false;
-  if (is_whole_file && !has_pages_) page_origin_.record_drop();
+  if (is_whole_file && !has_pages_) record_complete_drop();
   update_page_writer();
 }
 

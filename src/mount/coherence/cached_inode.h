@@ -20,8 +20,8 @@ namespace quorumfs::mount {
 // held version meanwhile. So a reply is right whenever it is applied. See journal/late-replies.md.
 //
 // A caller may have finished unnoticed, and wait for a lock whose holder waits for that proof. A
-// request that holds the inode's lock is itself the proof for most replies, and the hold of a
-// `status` ends when its caller is blocked.
+// request that holds the inode's lock is itself the proof for most replies, and a hold ends when
+// its caller is blocked or keeps running in the kernel. See journal/mount-waits.md.
 class CachedInode : public std::enable_shared_from_this<CachedInode> {
  public:
   CachedInode(CacheContext& context, uint64_t node_id, const client::FileVersion& version,
@@ -256,7 +256,10 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool is_conflicting(const LateReply& reply) const;
   Task<> wait_until_awaiting_callers();
   void retire_replies(absl::FunctionRef<bool(LateReply&)> has_finished);
+  bool needs_proof() const;
   bool check_caller(LateReply& reply);
+  void end_hold(LateReply& reply);
+  void record_complete_drop();
   void check_conflicting_replies();
   void start_seek(pid_t thread_id);
   Task<> watch_replies(std::shared_ptr<CachedInode> self);

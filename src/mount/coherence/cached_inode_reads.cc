@@ -39,8 +39,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
   };
 
   const auto may_zero_pages = [&](const LateReply& reply) {
-    return reply.kind == LateReply::Kind::blocked_status && is_conflicting(reply) &&
-           reply.size < range.end;
+    return reply.is_blocked() && is_conflicting(reply) && reply.cleared_offset < range.end;
   };
 
   const MonotonicTime start_time = context_.runtime.get_time();
@@ -102,7 +101,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
 // the thread repeats it synchronously, which shows that it has finished.
 bool CachedInode::is_awaited_readahead(pid_t thread_id) {
   return std::ranges::any_of(late_replies_, [&](LateReply& reply) {
-    return reply.kind == LateReply::Kind::blocked_status && reply.progress.thread_id == thread_id &&
+    return reply.is_blocked() && reply.progress.thread_id == thread_id &&
            context_.replies.check_reply(reply) == ReplyState::blocked;
   });
 }
@@ -113,7 +112,8 @@ bool CachedInode::is_awaited_readahead(pid_t thread_id) {
 Task<Status> CachedInode::wait_briefly_for_callers(MonotonicTime start_time) {
   // The end of a suspension can make a reply conflict.
   if (!is_watching_replies_) check_conflicting_replies();
-  if (!is_awaiting_callers() && !has_late_write() && !has_reply(LateReply::Kind::blocked_status))
+  if (!is_awaiting_callers() && !has_late_write() &&
+      std::ranges::none_of(late_replies_, &LateReply::is_blocked))
     co_return {};
   if (!read_deadline_) read_deadline_ = context_.runtime.get_time() + kCallerTimeout;
   if (context_.runtime.get_time() >= std::max(*read_deadline_, start_time + kLaterReadTimeout)) {

@@ -14,12 +14,15 @@ constexpr Duration kMaxCheckInterval = 16ms;
 // receive, or one that it is answering.
 constexpr Duration kReadArrivalTime = 10ms;
 constexpr Duration kReadAnswerTime = 250ms;
+constexpr Duration kLockProbeTime = 50ms;  // For start_seek, whose proof delays no READ.
 // Beyond it, the replies to writes are no longer told apart by their threads.
 constexpr size_t kMaxReplyCount = 32;
 
 }  // namespace
 
 void CachedInode::record_late_reply(LateReply reply, bool truncates) {
+  if (reply.kind == Kind::attributes && !is_raising())
+    reply.cleared_offset = std::min(min_size_, reply.size);
   if (truncates) {
     // The kernel drops the pages itself, and discards the replies to earlier requests.
     min_size_ = max_size_ = min_append_offset_ = reply.size;
@@ -85,7 +88,7 @@ bool CachedInode::is_held_against(const client::FileVersion& version) const {
 bool CachedInode::is_conflicting(const LateReply& reply) const {
   if (!is_readable()) return false;
   if (reply.kind == Kind::write) return reply.size > get_target_size();
-  if (reply.kind == Kind::blocked_status) return true;
+  if (reply.is_blocked()) return true;
   return deferred_version_ || reply.size != std::max(get_target_size(), requested_size_);
 }
 
@@ -98,6 +101,12 @@ bool CachedInode::is_awaiting_callers() const {
 bool CachedInode::has_late_write() const {
   return absl::c_any_of(late_replies_, [this](const LateReply& reply) {
     return reply.kind == Kind::write && is_conflicting(reply);
+  });
+}
+
+bool CachedInode::needs_proof() const {
+  return absl::c_any_of(late_replies_, [this](const LateReply& reply) {
+    return reply.kind != Kind::blocked_status && is_conflicting(reply);
   });
 }
 
@@ -178,27 +187,51 @@ void CachedInode::retire_replies(absl::FunctionRef<bool(LateReply&)> has_finishe
   check_conflicting_replies();
 }
 
-// Returns true if the caller has finished. Otherwise it may end the hold of a fetch. A READ
-// whose page the caller waits for must then fail, so the held version answers the READs first.
+// Returns true if the caller has finished. A caller that is blocked or running in the kernel may be
+// in a later call, and wait for a lock whose holder waits for this proof. So its hold ends. A READ
+// whose page it waits for must then fail, so the held version answers the READs first.
 bool CachedInode::check_caller(LateReply& reply) {
   const ReplyState state = context_.replies.check_reply(reply);
-  // A refresher may wait for a write-back that a truncation holds back.
-  const bool may_be_blocked = reply.kind == Kind::refresh
-                                  ? is_truncating_ && state != ReplyState::applied
-                                  : reply.kind == Kind::status && state == ReplyState::blocked;
+  const bool has_resumed = state == ReplyState::blocked || state == ReplyState::running;
+  // An lseek takes no further lock. Without pages, no caller has work left that takes long.
+  if (state == ReplyState::applied || (has_resumed && reply.kind == Kind::seek) ||
+      (state == ReplyState::running && reply.has_dropped_pages)) {
+    return true;
+  }
+  // A refresher may wait for a write-back that a truncation holds back. A creator may block before
+  // it sets the size.
+  const bool may_be_blocked = reply.kind == Kind::refresh ? is_truncating_
+                                                          : has_resumed && reply.holds_version() &&
+                                                                reply.kind != Kind::create;
   if (!may_be_blocked) {
     reply.blocked_time.reset();
-    return state == ReplyState::applied;
+    return false;
   }
   const MonotonicTime now = context_.runtime.get_time();
   if (!reply.blocked_time) reply.blocked_time = now;
-  const Duration delay = page_reads_.empty() ? kReadArrivalTime : kReadAnswerTime;
-  if (!has_had_page_reads_ || now >= *reply.blocked_time + delay) {
-    reply.kind = Kind::blocked_status;
-    context_.kernel.discard_replies(node_id_);
-    record_stale_pages(kWholeFile);
-  }
+  const Duration delay = !page_reads_.empty() ? kReadAnswerTime
+                         : reply.is_fetch()   ? kReadArrivalTime
+                                              : kLockProbeTime;
+  if (!has_had_page_reads_ || now >= *reply.blocked_time + delay) end_hold(reply);
   return false;
+}
+
+void CachedInode::end_hold(LateReply& reply) {
+  if (reply.kind == Kind::attributes) widen_bounds(reply.size);
+  if (reply.is_fetch()) reply.cleared_offset = reply.size;
+  reply.kind = reply.is_fetch() ? Kind::blocked_status : Kind::blocked_change;
+  context_.kernel.discard_replies(node_id_);
+  stale_range_ = kWholeFile;  // Also the pages from before the file was opened.
+}
+
+// From now on, CPU time of a caller is not that of a removal of pages.
+void CachedInode::record_complete_drop() {
+  page_origin_.record_drop();
+  for (LateReply& reply : late_replies_) {
+    if (reply.is_blocked() && !std::exchange(reply.has_dropped_pages, true)) {
+      reply.progress.initial_user_ticks.reset();
+    }
+  }
 }
 
 void CachedInode::check_conflicting_replies() {
@@ -212,7 +245,7 @@ void CachedInode::check_conflicting_replies() {
     conflicts_changed_.notify_all();
     if (!page_reads_.empty()) context_.state_changed.notify_all();
   }
-  if ((is_awaiting_callers() || has_late_write()) && !std::exchange(is_watching_replies_, true)) {
+  if (needs_proof() && !std::exchange(is_watching_replies_, true)) {
     context_.tasks.spawn(watch_replies(shared_from_this()));
   }
 }
@@ -228,7 +261,7 @@ void CachedInode::start_seek(pid_t thread_id) {
 // /proc cannot tell whether a running thread has finished, and does not show every thread. The
 // GETATTR of an lseek holds the inode's lock, and so is a proof for all that hold it too.
 Task<> CachedInode::watch_replies(std::shared_ptr<CachedInode> /*self*/) {
-  for (Duration interval = kMinCheckInterval; is_awaiting_callers() || has_late_write();
+  for (Duration interval = kMinCheckInterval; needs_proof();
        interval = std::min(2 * interval, kMaxCheckInterval)) {
     const auto reply = absl::c_find_if(late_replies_, [this](const LateReply& each) {
       return !each.is_fetch() && is_conflicting(each);

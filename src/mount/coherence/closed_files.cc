@@ -34,11 +34,16 @@ void ClosedFiles::record_reply(uint64_t node_id, LateReply reply) {
   } else {
     file.min_size = file.max_size = reply.size;
   }
-  remove_replies(file.late_replies, [&](const LateReply& other) {
-    // Both callers of `attributes` hold the inode's lock.
-    return replies_.is_superseded(other) || (other.kind == reply.kind && !other.is_fetch());
-  });
+  remove_replies(file.late_replies,
+                 [&](const LateReply& other) { return replies_.is_superseded(other); });
   file.late_replies.push_back(std::move(reply));
+}
+
+void ClosedFiles::record_lock_holder(uint64_t node_id) {
+  const auto entry = files_.find(node_id);
+  if (entry == files_.end()) return;
+  remove_replies(entry->second.late_replies,
+                 [](const LateReply& reply) { return !reply.is_fetch(); });
 }
 
 ClosedFile ClosedFiles::take_file(uint64_t node_id) {

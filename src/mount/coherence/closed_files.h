@@ -28,6 +28,9 @@ class ClosedFiles {
   // caller has finished with the former, so that is discarded unless it keeps the size.
   void record_reply(uint64_t node_id, LateReply reply);
 
+  // See CachedInode::record_lock_holder.
+  void record_lock_holder(uint64_t node_id);
+
   // For the first open and the last close.
   ClosedFile take_file(uint64_t node_id);
   void add_file(uint64_t node_id, ClosedFile file);

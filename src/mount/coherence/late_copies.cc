@@ -42,7 +42,8 @@ Task<> LateCopies::watch_threads() {
       continue;
     }
     absl::erase_if(busy_threads_, [this](auto& thread) {
-      return kernel_.check_reply(thread.second) == ReplyState::applied;
+      const ReplyState state = kernel_.check_reply(thread.second);
+      return state == ReplyState::applied || state == ReplyState::running;
     });
     if (busy_threads_.empty()) break;
     co_await runtime_.wait_for(state_changed_, interval);

@@ -19,16 +19,20 @@ struct LateReply {
     create,   // It sets the size.
     status,   // Of a LOOKUP or GETATTR that may change the size, and then acts like `attributes`.
     refresh,  // The same for a thread of the Kernel.
-    // A discarded `status` or `refresh` whose caller is blocked in the kernel. It may yet zero or
-    // remove the pages beyond `size`, so the kernel gets none of them.
+    // A discarded `status` or `refresh` whose caller is blocked or running in the kernel. It may
+    // yet zero or remove the pages beyond `size`, so the kernel gets none of them.
     blocked_status,
+    // The same for `attributes` or `pages`, from `cleared_offset` on. Its caller has set the size,
+    // and may still hold the inode's lock.
+    blocked_change,
   };
 
   bool is_fetch() const {
     return kind == Kind::status || kind == Kind::refresh || kind == Kind::blocked_status;
   }
   bool is_own() const { return !progress.is_written; }  // It is or was a `refresh`.
-  bool holds_version() const { return kind != Kind::write && kind != Kind::blocked_status; }
+  bool holds_version() const { return kind != Kind::write && !is_blocked(); }
+  bool is_blocked() const { return kind == Kind::blocked_status || kind == Kind::blocked_change; }
 
   Kind kind = Kind::attributes;
   uint64_t size = 0;
@@ -38,6 +42,8 @@ struct LateReply {
   // included. After a second, a use of the inode does not prove that the creator has run.
   uint32_t entry_count = 0;
   std::optional<MonotonicTime> blocked_time;  // Since which each check found the caller blocked.
+  uint64_t cleared_offset = 0;                // The caller changes no byte of a page before it.
+  bool has_dropped_pages = false;  // It `is_blocked`, and the kernel has no page left to remove.
 };
 
 using LateReplies = absl::InlinedVector<LateReply, 1>;

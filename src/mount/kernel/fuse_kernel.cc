@@ -29,7 +29,7 @@ constexpr size_t kBatchThreadCount = 4;
 constexpr Duration kCheckInterval = 1ms;
 // A thread also sleeps uninterruptibly for short locks, so one observation does not suffice.
 constexpr size_t kMinBlockedCheckCount = 3;
-// Of CPU time in user mode. One tick could be a rounding step.
+// Of CPU time. One tick could be a rounding step.
 constexpr uint64_t kMinProgressTicks = 2;
 constexpr int kFuseHandleType = 0x81;  // The kernel's FILEID_INO64_GEN.
 
@@ -309,10 +309,15 @@ ReplyState FuseKernel::check_reply(SentReply& reply) {
   if (!*reply.is_written) return ReplyState::pending;
   const std::optional<ThreadState> thread = read_thread_state(reply.thread_id);
   if (!thread) return ReplyState::unobservable;
-  if (!reply.initial_user_ticks) reply.initial_user_ticks = thread->user_ticks;
+  if (!reply.initial_user_ticks) {
+    reply.initial_user_ticks = thread->user_ticks;
+    reply.initial_system_ticks = thread->system_ticks;
+  }
   const bool has_progressed = thread->user_ticks >= *reply.initial_user_ticks + kMinProgressTicks;
   if (has_progressed || thread->activity == ThreadActivity::idle) return ReplyState::applied;
-  return thread->activity == ThreadActivity::blocked ? ReplyState::blocked : ReplyState::pending;
+  if (thread->activity == ThreadActivity::blocked) return ReplyState::blocked;
+  const bool has_run = thread->system_ticks >= reply.initial_system_ticks + kMinProgressTicks;
+  return has_run ? ReplyState::running : ReplyState::pending;
 }
 
 Task<std::vector<pid_t>> FuseKernel::list_busy_threads() {

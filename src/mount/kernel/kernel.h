@@ -41,7 +41,9 @@ constexpr ByteRange kWholeFile{0, UINT64_MAX};
 struct SentReply {
   pid_t thread_id = kAnonymousThreadId;
   std::shared_ptr<WriteFlag> is_written;
-  std::optional<uint64_t> initial_user_ticks;  // Maintained by Kernel::check_reply.
+  // Kernel::check_reply sets both while the first is nullopt.
+  std::optional<uint64_t> initial_user_ticks;
+  uint64_t initial_system_ticks = 0;
 };
 
 // A thread that is blocked in a call on a descriptor of the file with `inode_number`.
@@ -53,6 +55,7 @@ struct FileUser {
 enum class ReplyState : uint8_t {
   pending,
   blocked,  // The caller has run since, and now waits for a lock of the kernel.
+  running,  // It has used more CPU time in the kernel than any step but a removal of pages takes.
   applied,
   unobservable,
 };
