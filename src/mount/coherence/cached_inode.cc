@@ -73,6 +73,11 @@ void CachedInode::initialize_size(std::optional<uint64_t> only_sent_size) {
     min_size_ = 0;
     return;
   }
+  // posix_fadvise sends READs through a write-only handle too.
+  if (handle_count_ > 0) {
+    min_size_ = 0;
+    return request_size(version_.attributes.size);
+  }
   if (!is_current) context_.kernel.raise_size_without_readers(node_id_, version_.attributes.size);
   widen_bounds(version_.attributes.size);
   min_size_ = version_.attributes.size;

@@ -96,7 +96,7 @@ class Kernel {
   // Returns once the kernel's size is at least `size`. It waits for no READ.
   virtual Task<> raise_size(uint64_t node_id, uint64_t size) = 0;
 
-  // The same for a file of which no READ can be in progress.
+  // The same for a file without a handle, so that no READ or write-back can lock a page.
   virtual void raise_size_without_readers(uint64_t node_id, uint64_t size) = 0;
 
   // start_page_drop and raise_size for many files, without a thread for each. The first returns
