@@ -111,6 +111,10 @@ class KernelModel final : public mount::Kernel {
   Task<Result<uint64_t>> refresh_size(uint64_t node_id, mount::FileUser user) override;
   Task<Result<uint64_t>> read_size(uint64_t node_id, mount::FileUser user) override;
   void start_seek(uint64_t node_id, mount::FileUser user, Callback on_finished) override;
+  bool can_observe_thread(pid_t thread_id) override {
+    return thread_id != mount::kAnonymousThreadId;
+  }
+  Task<bool> is_in_dynamic_linker(pid_t /*thread_id*/) override { co_return false; }
   mount::ReplyState check_reply(mount::SentReply& reply) override;
   Task<std::vector<pid_t>> list_busy_threads() override;
   mount::ThreadRole get_thread_role(pid_t thread_id) const override;

@@ -237,7 +237,8 @@ SentReply CacheOwner::track_reply(Upcall& upcall) {
     upcall.is_reply_written = std::make_shared<WriteFlag>();
     context_.replies.record_request(upcall.thread_id, upcall.is_reply_written);
   }
-  return {upcall.thread_id, upcall.is_reply_written};
+  const bool is_observable = context_.kernel.can_observe_thread(upcall.thread_id);
+  return {is_observable ? upcall.thread_id : kAnonymousThreadId, upcall.is_reply_written};
 }
 
 void CacheOwner::record_late_reply(Upcall& upcall, LateReply reply, bool truncates) {
@@ -264,7 +265,7 @@ Task<Status> CacheOwner::refresh_for_anonymous_caller(uint64_t node_id,
 }
 
 Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file, bool seeks_end) {
-  const bool is_anonymous = upcall.thread_id == kAnonymousThreadId;
+  const bool is_anonymous = !context_.kernel.can_observe_thread(upcall.thread_id);
   const auto inode = find_inode(upcall.node_id);
   if (!inode || !(seeks_end || inode->is_readable())) {
     const Attributes attributes = QFS_CO_TRY(co_await context_.client.get_attributes({}, file));

@@ -66,6 +66,10 @@ class CacheOwner final : public client::ExternalCache {
   // only the handle of a program or library does, or one of a file that may already be mapped.
   bool keep_pages(uint64_t node_id, uint32_t access_mask, bool is_program);
 
+  Task<bool> is_in_dynamic_linker(pid_t thread_id) {
+    return context_.kernel.is_in_dynamic_linker(thread_id);
+  }
+
   // Call it for a request that has opened the file with O_APPEND.
   void record_appender(const Upcall& upcall);
 

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <span>
 
+#include "io/event_loop.h"
 #include "mount/kernel/proc_files.h"
 
 namespace quorumfs::mount {
@@ -265,10 +266,10 @@ Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id) {
 }
 
 // Reading the map waits for any mmap of the process, which may itself wait for the daemon.
-Task<bool> is_in_dynamic_linker(Runtime& runtime, pid_t thread_id) {
-  const SystemCall call = co_await read_system_call(runtime, thread_id);
+Task<bool> is_in_dynamic_linker(EventLoop& loop, WorkerPool& threads, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(loop, thread_id);
   if (call.size() <= kProgramCounterIndex) co_return false;
-  co_return co_await runtime.offload([thread_id, address = call[kProgramCounterIndex]] {
+  co_return co_await loop.offload_to(threads, [thread_id, address = call[kProgramCounterIndex]] {
     std::ifstream maps(make_proc_path(thread_id, "maps"));
     std::string line;
     uint64_t begin = 0;

@@ -10,6 +10,11 @@
 #include "mount/kernel/kernel.h"
 #include "protocol/file_types.h"
 
+namespace quorumfs {
+class EventLoop;
+class WorkerPool;
+}  // namespace quorumfs
+
 namespace quorumfs::mount {
 
 // Returns true if /proc numbers threads as the kernel's requests do.
@@ -71,7 +76,8 @@ Task<DirectoryCall> find_directory_call(Runtime& runtime, pid_t thread_id);
 Task<ReadCall> find_read_call(Runtime& runtime, pid_t thread_id);
 
 // Returns true if the thread is blocked in a system call that glibc's dynamic linker has made.
-Task<bool> is_in_dynamic_linker(Runtime& runtime, pid_t thread_id);
+// No READ or WRITE may need `threads`.
+Task<bool> is_in_dynamic_linker(EventLoop& loop, WorkerPool& threads, pid_t thread_id);
 
 // Returns true for RWF_APPEND and false for RWF_NOAPPEND, if `user` is blocked in a pwritev2 of its
 // file with one of them.

@@ -26,6 +26,7 @@ namespace {
 // Each unanswered READ can block a thread, and its answer may depend on the job of another.
 constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kBatchThreadCount = 4;
+constexpr size_t kMaxMapThreadCount = 64;
 constexpr Duration kCheckInterval = 1ms;
 // A thread also sleeps uninterruptibly for short locks, so one observation does not suffice.
 constexpr size_t kMinBlockedCheckCount = 3;
@@ -169,7 +170,9 @@ FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_
       generation_(generation),
       mount_point_(std::move(mount_point)),
       can_observe_callers_(has_own_proc_filesystem()),
-      threads_("fuse-notify", kMaxThreadCount) {}
+      has_hidden_threads_(!read_thread_state(/*thread_id=*/1)),
+      threads_("fuse-notify", kMaxThreadCount),
+      map_threads_("proc-maps", kMaxMapThreadCount) {}
 
 uint64_t FuseKernel::get_page_size() const { return getpagesize(); }
 
@@ -300,6 +303,16 @@ ThreadRole FuseKernel::get_thread_role(pid_t thread_id) const {
   return entry == roles_.end() ? ThreadRole::caller : entry->second;
 }
 
+bool FuseKernel::can_observe_thread(pid_t thread_id) {
+  return can_observe_callers_ && thread_id != kAnonymousThreadId &&
+         (!has_hidden_threads_ || read_thread_state(thread_id));
+}
+
+Task<bool> FuseKernel::is_in_dynamic_linker(pid_t thread_id) {
+  if (!can_observe_callers_) co_return false;
+  co_return co_await mount::is_in_dynamic_linker(loop_, map_threads_, thread_id);
+}
+
 // Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
 // interruptibly nor runs in user mode.
 ReplyState FuseKernel::check_reply(SentReply& reply) {
@@ -321,7 +334,7 @@ ReplyState FuseKernel::check_reply(SentReply& reply) {
 }
 
 Task<std::vector<pid_t>> FuseKernel::list_busy_threads() {
-  co_return co_await loop_.offload(read_busy_threads);
+  co_return co_await loop_.offload_to(threads_, read_busy_threads);
 }
 
 Task<ReadCall> FuseKernel::classify_call(pid_t thread_id) {

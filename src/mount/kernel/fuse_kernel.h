@@ -34,6 +34,8 @@ class FuseKernel final : public Kernel {
   Task<Result<uint64_t>> refresh_size(uint64_t node_id, FileUser user) override;
   Task<Result<uint64_t>> read_size(uint64_t node_id, FileUser user) override;
   void start_seek(uint64_t node_id, FileUser user, Callback on_finished) override;
+  bool can_observe_thread(pid_t thread_id) override;
+  Task<bool> is_in_dynamic_linker(pid_t thread_id) override;
   ReplyState check_reply(SentReply& reply) override;
   Task<std::vector<pid_t>> list_busy_threads() override;
   ThreadRole get_thread_role(pid_t thread_id) const override;
@@ -68,11 +70,13 @@ class FuseKernel final : public Kernel {
   const uint32_t generation_;
   const std::string mount_point_;
   const bool can_observe_callers_;
+  const bool has_hidden_threads_;           // As with the hidepid option of /proc.
   std::atomic<bool> is_privileged_ = true;  // Until an open shows otherwise.
   mutable std::mutex roles_mutex_;
   absl::flat_hash_map<pid_t, ThreadRole> roles_;
   std::atomic<size_t> role_count_ = 0;  // Spares most requests the mutex.
   WorkerPool threads_;
+  WorkerPool map_threads_;  // They wait for the mmap_lock of callers.
 };
 
 }  // namespace quorumfs::mount

@@ -92,7 +92,7 @@ bool FuseMetadataKernel::has_queued_requests() const {
 }
 
 Task<std::vector<pid_t>> FuseMetadataKernel::list_busy_threads() {
-  co_return co_await loop_.offload(read_busy_threads);
+  co_return co_await loop_.offload_to(threads_, read_busy_threads);
 }
 
 std::optional<ThreadState> FuseMetadataKernel::read_caller_state(pid_t thread_id) {

@@ -116,6 +116,8 @@ class Kernel {
   // descriptor as refresh_size does, or if the kernel has applied no reply to the inode yet.
   virtual void start_seek(uint64_t node_id, FileUser user, Callback on_finished) = 0;
 
+  virtual bool can_observe_thread(pid_t thread_id) = 0;
+  virtual Task<bool> is_in_dynamic_linker(pid_t thread_id) = 0;
   virtual ReplyState check_reply(SentReply& reply) = 0;
 
   // See read_busy_threads.

@@ -68,7 +68,7 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   const bool is_program =
       access_mask == X_OK ||
       (access_mask == R_OK && mount.cache.has_current_pages(request.upcall.node_id) &&
-       co_await is_in_dynamic_linker(mount.runtime, request.context.pid));
+       co_await mount.cache.is_in_dynamic_linker(request.context.pid));
   mount.files.get_object(reply.fh).is_program = is_program;
   const bool keeps_pages = mount.cache.keep_pages(request.upcall.node_id, access_mask, is_program);
   if (is_program) reply.open_flags = 0;
