@@ -66,7 +66,11 @@ Task<Result<MountModel::Descriptor>> MountModel::answer_open(Upcall& upcall, Ino
   client::FileHandle& opened = *handle;
   QFS_CO_TRY(cache_.add_opened_handle(upcall, opened, access_mask_));
   const Descriptor descriptor = add_file(upcall.node_id, std::move(handle));
-  co_await cache_.finish_open(upcall.node_id);
+  if (const Status status = co_await cache_.finish_open(upcall.node_id); !status) {
+    cache_.remove_handle(descriptor.node_id, descriptor.handle, access_mask_);
+    files_.erase(descriptor.handle);
+    co_return status.error();
+  }
   co_return descriptor;
 }
 

@@ -130,10 +130,11 @@ Status CacheOwner::add_opened_handle(const Upcall& upcall, const client::FileHan
   return {};
 }
 
-Task<> CacheOwner::finish_open(uint64_t node_id) {
+Task<Status> CacheOwner::finish_open(uint64_t node_id) {
   const auto inode = find_inode(node_id);
-  co_await inode->update_kernel();
+  QFS_CO_TRY(co_await inode->update_under_lock());
   co_await inode->wait_for_refresh();
+  co_return {};
 }
 
 Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
@@ -301,7 +302,7 @@ Task<Result<Attributes>> CacheOwner::raise_to_current_size(CachedInode& inode, b
   }
   if (seeks_end && inode.is_awaiting_callers())
     QFS_CO_TRY(co_await inode.wait_for_callers(deadline));
-  if (inode.may_have_smaller_size(attributes.size)) co_await inode.update_kernel();
+  if (inode.may_have_smaller_size(attributes.size)) QFS_CO_TRY(co_await inode.update_under_lock());
   co_return (needs_version && seeks_end) ? inode.get_version().attributes : attributes;
 }
 
@@ -342,9 +343,12 @@ Task<Result<BufferChain>> CacheOwner::read_file(uint64_t node_id, client::FileHa
   client::FileData data =
       QFS_CO_TRY(co_await write_buffers_.read_file(file, range.begin, range.end - range.begin));
   const auto inode = find_inode(node_id);
+  if (!context_.client.is_lagging() && inode->may_show_older_pages(data.version)) {
+    QFS_CO_TRY(co_await inode->drop_older_pages(data.version));
+  }
   if (inode->may_have_smaller_size(data.version.attributes.size)) {
     inode->record_version(data.version);
-    co_await inode->update_kernel();
+    QFS_CO_TRY(co_await inode->update_under_lock());
   }
   co_return std::move(data.bytes);
 }

@@ -45,7 +45,7 @@ class CacheOwner final : public client::ExternalCache {
   // add_opened_handle, finish_open must follow. A created handle's reply must follow at once.
   Status add_opened_handle(const Upcall& upcall, const client::FileHandle& file,
                            uint32_t access_mask);
-  Task<> finish_open(uint64_t node_id);
+  Task<Status> finish_open(uint64_t node_id);
   Status add_created_handle(Upcall& upcall, const client::FileHandle& file, uint32_t access_mask,
                             uint64_t handle);
   void remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask);

@@ -151,12 +151,12 @@ Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& resu
   co_return {};
 }
 
-// A caller that raises the size itself goes on to remove the pages between the two sizes.
+// It raises the size before the caller does: see CachedInode::prepare_attribute_reply.
 Task<Status> CacheOwner::finish_allocation(Upcall& upcall, const MutationResult& result,
                                            ByteRange punched_range, uint64_t end_offset) {
   const auto inode = find_inode(upcall.node_id);
   if (!punched_range.is_empty()) inode->set_preallocated_range({});
-  if (inode->is_mappable() && inode->may_have_smaller_size(end_offset)) {
+  if (inode->is_readable() && inode->may_have_smaller_size(end_offset)) {
     co_await inode->wait_for_fetches(end_offset);
     co_await update_inodes(record_change(upcall.node_id, result, punched_range, true));
     QFS_CO_TRY(co_await wait_for_view(upcall));

@@ -82,7 +82,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<> update_kernel();
   void start_update();
 
-  // The same for a request that holds the inode's lock. It fails like wait_for_callers.
+  // The same for a request that may hold a lock of the kernel. It fails like wait_for_callers.
   Task<Status> update_under_lock();
 
   // The same for a caller that a truncation may wait for. If there is a fence, it raises that and
@@ -216,6 +216,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<Status> wait_for_callers(MonotonicTime deadline);
 
   // cached_inode_reads.cc
+
+  // The masters can return a `version` before its invalidation or its own result has arrived. No
+  // later call may get older contents from the kernel's pages.
+  bool may_show_older_pages(const client::FileVersion& version) const;
+  Task<Status> drop_older_pages(client::FileVersion version);
 
   // Answers a READ into the page cache.
   Task<Result<BufferChain>> read_pages(client::FileHandle& file, ByteRange range, pid_t thread_id);

@@ -11,13 +11,38 @@ constexpr Duration kCallerTimeout = 1s;
 constexpr Duration kLaterReadTimeout = 20ms;
 constexpr Duration kRetryInterval = 2ms;
 
+// For this long, an own write that a read has overtaken may still report the range that it changed.
+constexpr Duration kResultTimeout = 20ms;
+constexpr Duration kResultCheckInterval = 250us;
+
 Task<> sleep_for(Runtime& runtime, Duration duration) { co_await runtime.sleep_for(duration); }
 
 bool includes_version(const client::FileVersion& version, const client::FileVersion& other) {
   return version.txid >= other.txid || version.attributes == other.attributes;
 }
 
+bool has_newer_contents(const client::FileVersion& version, const client::FileVersion& other) {
+  return is_newer(version, other) && version.attributes.modify_time != other.attributes.modify_time;
+}
+
 }  // namespace
+
+bool CachedInode::may_show_older_pages(const client::FileVersion& version) const {
+  // A READ that begins later gets the newest version, unless a reply holds an older one.
+  return is_readable() &&
+         (has_pages_ || is_updating_ || !page_reads_.empty() || deferred_version_) &&
+         has_newer_contents(version, get_oldest_version());
+}
+
+Task<Status> CachedInode::drop_older_pages(client::FileVersion version) {
+  const MonotonicTime deadline = context_.runtime.get_time() + kResultTimeout;
+  while (!deferred_version_ && has_newer_contents(version, version_) &&
+         context_.runtime.get_time() < deadline) {
+    co_await context_.runtime.sleep_for(kResultCheckInterval);
+  }
+  if (has_newer_contents(version, version_)) record_version(version, kWholeFile);
+  co_return co_await update_under_lock();
+}
 
 Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, ByteRange range,
                                                   pid_t thread_id) {

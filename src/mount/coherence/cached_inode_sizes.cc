@@ -137,6 +137,7 @@ Task<Result<Attributes>> CachedInode::fetch_newest_version() {
 }
 
 // A caller that raises the size itself goes on to remove the pages between the two sizes.
+// Until it has, Linux 7.3 also limits the size that stat returns to the cached one.
 Task<Result<uint64_t>> CachedInode::prepare_attribute_reply() {
   const MonotonicTime deadline = context_.get_call_deadline();
   for (uint64_t raised_size = 0; is_readable();) {
@@ -145,7 +146,7 @@ Task<Result<uint64_t>> CachedInode::prepare_attribute_reply() {
       if (co_await context_.runtime.wait_until(state_changed_, deadline)) continue;
       co_return make_error(ErrorCode::timeout, "the change ran, but an earlier call has not ended");
     }
-    if (size <= raised_size || !is_mappable() || !may_have_smaller_size(size)) co_return size;
+    if (size <= raised_size || !may_have_smaller_size(size)) co_return size;
     co_await raise_size(raised_size = size);
   }
   co_return version_.attributes.size;

@@ -62,7 +62,7 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
   absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };
   if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
-  co_await mount.cache.finish_open(request.upcall.node_id);
+  QFS_CO_TRY(co_await mount.cache.finish_open(request.upcall.node_id));
   // Each mmap of a handle with direct I/O drops all pages. A library's first open cannot keep any,
   // so only a file with pages costs a look at /proc.
   const bool is_program =
