@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kSnapshotCacheSeconds = 3600;
 constexpr size_t kMaxConcurrentUpdateCount = 16;
 
+constexpr Duration kReleaseCheckInterval = 1ms;
+constexpr size_t kReleaseCheckCount = 100;
+
 Task<Status> visit_remaining(size_t& next_index, size_t count,
                              const std::function<Task<>(size_t)>& function) {
   while (next_index < count) co_await function(next_index++);
@@ -170,6 +173,26 @@ void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t acces
     restart_state_.remove_grant(*std::exchange(node->second.grant_index, std::nullopt));
   }
   close_unused_node(node_id);
+}
+
+bool CacheOwner::is_text_busy(InodeId file, uint32_t access_mask) const {
+  if (!context_.fence.is_available() || (access_mask & (W_OK | X_OK)) == 0) return false;
+  return std::ranges::any_of(list_inodes(file), [access_mask](const auto& inode) {
+    return access_mask == X_OK ? inode->is_writable() : inode->is_executed();
+  });
+}
+
+// Readahead and write-back keep their handle open.
+Task<> CacheOwner::wait_for_releases(InodeId file, uint32_t access_mask) {
+  const MonotonicTime deadline = context_.get_call_deadline();
+  for (size_t count = 0; count < kReleaseCheckCount && is_text_busy(file, access_mask) &&
+                         context_.runtime.get_time() < deadline;) {
+    co_await context_.runtime.sleep_for(kReleaseCheckInterval);
+    if (!has_early_writes(file) &&
+        std::ranges::none_of(list_inodes(file), &CachedInode::has_page_reads)) {
+      ++count;
+    }
+  }
 }
 
 bool CacheOwner::keep_pages(uint64_t node_id, uint32_t access_mask, bool is_program) {

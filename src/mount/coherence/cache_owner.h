@@ -50,6 +50,12 @@ class CacheOwner final : public client::ExternalCache {
                             uint64_t handle);
   void remove_handle(uint64_t node_id, uint64_t handle, uint32_t access_mask);
 
+  // True if `access_mask` would write a running program, or run a file that is open for writing.
+  // Linux 7.3 omits that check under the fence. A RELEASE can arrive after its close has returned,
+  // so call the second first.
+  bool is_text_busy(InodeId file, uint32_t access_mask) const;
+  Task<> wait_for_releases(InodeId file, uint32_t access_mask);
+
   // True if all pages that the kernel has of an open file are of its version.
   bool has_current_pages(uint64_t node_id) const {
     return find_inode(node_id)->has_current_pages();

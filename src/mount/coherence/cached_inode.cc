@@ -33,6 +33,7 @@ bool CachedInode::has_other_mapper(uint32_t access_mask) const {
 void CachedInode::add_handle(uint32_t access_mask) {
   ++handle_count_;
   if ((access_mask & R_OK) != 0) ++reader_count_;
+  if ((access_mask & W_OK) != 0) ++writer_count_;
   if (access_mask == X_OK) ++executor_count_;
   // No earlier SETATTR was answered so as to spare the stores to a mapping.
   if (access_mask == (R_OK | W_OK) && mapper_count_++ == 0 && !deferred_version_ &&
@@ -45,6 +46,7 @@ void CachedInode::add_handle(uint32_t access_mask) {
 void CachedInode::remove_handle(uint32_t access_mask) {
   --handle_count_;
   if ((access_mask & R_OK) != 0) --reader_count_;
+  if ((access_mask & W_OK) != 0) --writer_count_;
   if (access_mask == X_OK) --executor_count_;
   if (reader_count_ + executor_count_ == 0) has_pages_ = false;  // The next open drops them.
   if (!is_readable()) {

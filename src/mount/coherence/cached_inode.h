@@ -48,6 +48,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool may_have_smaller_size(uint64_t size) const { return min_size_ < size || is_raising(); }
   bool is_open() const { return handle_count_ > 0; }
   bool is_readable() const { return reader_count_ > 0; }
+  bool is_executed() const { return executor_count_ > 0; }
+  bool is_writable() const { return writer_count_ > 0; }
+  bool has_page_reads() const { return !page_reads_.empty(); }
   bool has_pages() const { return has_pages_; }
   bool is_mappable() const { return mapper_count_ > 0; }  // With PROT_WRITE and MAP_SHARED.
   // True if it would be mappable without one of its handles with `access_mask`.
@@ -283,6 +286,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   const uint64_t node_id_;
   uint32_t handle_count_ = 0;
   uint32_t reader_count_ = 0;
+  uint32_t writer_count_ = 0;
   uint32_t executor_count_ = 0;
   uint32_t mapper_count_ = 0;  // Of the handles that allow a writable shared mapping.
 

@@ -80,7 +80,10 @@ void RequestRunner::send_error(Request& request, const Error& error) {
     QFS_LOG(warning, "request failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
             error);
   }
-  send_reply(request, to_errno(error.code));
+  const uint32_t opcode = request.get_header().opcode;
+  const bool is_text_busy =
+      error.code == ErrorCode::busy && (opcode == FUSE_OPEN || opcode == FUSE_SETATTR);
+  send_reply(request, is_text_busy ? ETXTBSY : to_errno(error.code));
 }
 
 void RequestRunner::send_reply(Request& request, int error_number, BufferChain body) {

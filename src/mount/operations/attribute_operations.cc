@@ -79,6 +79,10 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                                            fuse_file_info info) {
   operation::SetAttributes update = make_update(request.node, values, field_mask);
   update.is_open = update.size && info.fh != 0;
+  if (update.size && !update.is_open && request.node.is_live()) {
+    co_await request.mount.cache.wait_for_releases(request.node.inode, W_OK);
+    if (request.mount.cache.is_text_busy(request.node.inode, W_OK)) co_return ErrorCode::busy;
+  }
   // A write sets the modification time and clears set-ID bits. A truncation blocks write-back.
   const bool sets_id_bit = (update.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
   if (request.node.is_live() && !update.size && (update.modify_time || sets_id_bit)) {

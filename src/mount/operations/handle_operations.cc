@@ -49,10 +49,12 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   MountState& mount = request.mount;
   const Node& node = request.node;
   const uint32_t access_mask = to_access_mask(info.flags);
+  if (node.is_live()) co_await mount.cache.wait_for_releases(node.inode, access_mask);
   auto handle = QFS_CO_TRY(co_await open_handle(request, access_mask));
   request.upcall.has_waited_for_view = true;  // In the client's open.
   if (!node.is_live()) co_return register_file(mount, node, std::move(handle), access_mask);
 
+  if (mount.cache.is_text_busy(node.inode, access_mask)) co_return ErrorCode::busy;
   client::FileHandle& file = *handle;
   const Attributes& attributes = file.get_version().attributes;
   if (mount.grants != nullptr && node.has_own_id() && mount.grants->is_only_version(attributes)) {
