@@ -3,6 +3,7 @@
 #include "base/task_scope.h"
 #include "client/client.h"
 #include "mount/coherence/late_copies.h"
+#include "mount/coherence/readahead_limiter.h"
 #include "mount/coherence/reply_tracker.h"
 #include "mount/coherence/served_pages.h"
 #include "mount/coherence/write_buffers.h"
@@ -44,6 +45,7 @@ struct CacheContext {
   const size_t max_served_size;  // Of `served_pages`.
   ServedPages served_pages{kernel.get_page_size()};
   ReplyTracker replies{kernel};
+  ReadaheadLimiter readahead{runtime, kernel.get_page_size()};
   LateCopies late_copies{runtime, kernel, fence};
   MonotonicTime lease_deadline = MonotonicTime::max();
   bool is_suspended = false;  // There is no fence, and `lease_deadline` is near or has passed.

@@ -378,7 +378,9 @@ Task<Result<BufferChain>> CacheOwner::read_file(uint64_t node_id, client::FileHa
 
 Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::FileHandle& file,
                                                  ByteRange range) {
-  return find_inode(upcall.node_id)->read_pages(file, range, upcall.thread_id);
+  return context_.readahead.run_read(
+      find_inode(upcall.node_id)->read_pages(file, range, upcall.thread_id), range,
+      upcall.thread_id);
 }
 
 // A lagging client reads nothing until all files are updated, so the kernel shows the old version

@@ -296,6 +296,7 @@ Task<> CachedInode::drop_pages(ByteRange range) {
   const bool is_whole_file = range == kWholeFile;
   if (is_whole_file) has_pages_ = false;
   is_dropping_ = true;
+  context_.readahead.add_drop();
   update_page_writer();
   for (ByteRange part; !(part = find_unlocked_range(range)).is_empty();) {
     const auto is_finished = std::make_shared<bool>(false);
@@ -306,6 +307,7 @@ Task<> CachedInode::drop_pages(ByteRange range) {
     while (!*is_finished && find_unlocked_range(part) == part) co_await state_changed_.wait();
     if (*is_finished) range.begin = part.end;
   }
+  context_.readahead.remove_drop();
   is_dropping_ = false;
   if (is_whole_file && !has_pages_) record_complete_drop();
   update_page_writer();

@@ -17,7 +17,6 @@ namespace {
 
 constexpr size_t kMaxBatchMessageCount = 64;
 constexpr size_t kMaxBatchSize = 2 * kMiB;
-constexpr unsigned kMaxBackgroundRequestCount = 256;
 
 // libfuse 3.14 cannot request these. FUSE_DIRECT_IO_ALLOW_MMAP is bit 36, from Linux 6.6 on.
 constexpr uint32_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
