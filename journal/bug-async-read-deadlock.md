@@ -8,4 +8,4 @@
 - **Fix.** The mount no longer requests `FUSE_ASYNC_DIO`, so the caller's own thread takes those locks. Separate reply threads were rejected: a
   request does not show whether it is asynchronous, and any number of them can block. Direct I/O also takes no background slot any more.
 - **Cost.** `io_submit` blocks, so one thread has a queue depth of 1. An asynchronous write that fails halfway is now a short write, like a `pwrite`.
-- **Test.** `regressions/stress/test_async_read_deadlocks_daemon.py`.
+- **Test.** `regressions/mount/test_async_read_deadlocks_daemon.py`.

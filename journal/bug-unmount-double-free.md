@@ -6,4 +6,4 @@
   erased from a destroyed set.
 - **Fix.** `~WorkingDirectories` cancels those tasks, and removes itself as the follower.
 - **Cost.** None.
-- **Test.** `regressions/stress/test_unmount_double_free.py`, which fails only on the `asan` build.
+- **Test.** `regressions/mount/test_unmount_double_free.py`, which fails only on the `asan` build.
