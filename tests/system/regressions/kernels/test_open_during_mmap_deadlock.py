@@ -15,12 +15,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, Cluster, poll_until, run_command, start_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount, Worker, find_blocked_worker, read_kernel_stack
-
-pytestmark = mark_known_bug("3.15")
 
 LOAD_DURATION = 20
 CALL_TIMEOUT = 30

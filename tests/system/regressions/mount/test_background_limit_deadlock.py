@@ -15,12 +15,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount, Worker, find_blocked_worker, read_kernel_stack
-
-pytestmark = mark_known_bug("3.12")
 
 BLOCK_SIZE = 32768
 CONTROL_BATCH_SIZE = 32 * BLOCK_SIZE

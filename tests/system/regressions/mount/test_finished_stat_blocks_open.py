@@ -15,12 +15,9 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import poll_until, start_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import create_mounts
-
-pytestmark = mark_known_bug("3.11")
 
 CALL_TIMEOUT = 30  # Three client timeouts.
 MAX_CALL_DURATION = 5

@@ -18,12 +18,9 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.containers import read_with_sendfile
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.15")
 
 LOAD_DURATION, MAX_VIOLATION_COUNT, MAX_SIZE = 15, 5, 1 << 19
 

@@ -16,11 +16,8 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, start_call, wait_until
 from regressions.support.runner import BINARY, Case, Context, check_behavior, list_mounts, run_case
-
-pytestmark = mark_known_bug("3.16")
 
 LOAD_DURATION, HANG_TIMEOUT = 20, 30
 

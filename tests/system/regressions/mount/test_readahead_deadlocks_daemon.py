@@ -11,12 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount, Worker, find_blocked_worker, read_kernel_stack
-
-pytestmark = mark_known_bug("3.6")
 
 CALL_TIMEOUT = 25
 USER_ID = 1001

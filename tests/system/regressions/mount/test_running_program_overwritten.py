@@ -12,11 +12,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_views, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.2")
 
 
 def replace_running_program(context: Context) -> str:

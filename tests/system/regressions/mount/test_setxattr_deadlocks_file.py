@@ -12,12 +12,9 @@ from typing import Any
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount, Worker, find_blocked_worker, read_kernel_stack
-
-pytestmark = mark_known_bug("3.9")
 
 LOAD_DURATION = 20
 CALL_TIMEOUT = 25

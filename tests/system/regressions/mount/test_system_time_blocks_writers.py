@@ -14,12 +14,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until, start_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount
-
-pytestmark = mark_known_bug("3.11")
 
 MAX_LATENCY = 5
 
