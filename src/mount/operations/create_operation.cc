@@ -79,7 +79,9 @@ Task<Result<Attributes>> open_deferred_file(MountState& mount, const DeferredCre
   } else {
     QFS_CO_TRY(mount.cache.add_opened_handle(upcall, file, operation.access_mask));
     open_file.handle = std::move(handle);
-    co_await mount.cache.finish_open(upcall.node_id);
+    // Its caller has the handle already, so this cannot fail.
+    while (!co_await mount.cache.finish_open(upcall.node_id)) {
+    }
   }
   co_return file.get_attributes_at_open();
 }

@@ -13,11 +13,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.14")
 
 LOAD_DURATION, MAX_LATENCY = 20, 8
 
