@@ -12,7 +12,8 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 | LOOKUP, READDIR, CREATE, MKDIR, MKNOD, SYMLINK | The directory's |
 | LINK, UNLINK, RMDIR, RENAME | Those of the directories and of the files |
 | READ into the page cache, write-back | Its pages, perhaps a background slot, `mmap_lock`, and the lock of any inode that is written from a mapping |
-| OPEN, READ into a buffer, SETLK | None that the daemon needs |
+| READ into a buffer | A background slot if it is asynchronous, as for such a WRITE |
+| OPEN, SETLK | None that the daemon needs |
 
 ## The waits
 
@@ -41,5 +42,6 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 - A caller without a CPU holds its file's version, so other hosts' changes of that file time out.
 - The daemon cannot see that an anonymous caller is blocked, and a blocked creator may not have set the size yet. If a GETATTR, GETXATTR or change
   of a name holds the inode's lock meanwhile, it fails at its deadline.
+- 256 asynchronous WRITEs can wait for a drop that needs a background slot. Such READs fail after 1 s. Neither was observed.
 - The event loop reads `/proc/PID/stat`. On 6.12 that takes `exec_update_lock`, under which `execve` closes descriptors and so sends a FLUSH.
   This follows from the source, and was not observed.

@@ -49,8 +49,8 @@ def test_kernel_shows_the_stored_part_of_a_failed_asynchronous_write(
         open_descriptor(own_path, os.O_WRONLY | os.O_DIRECT) as descriptor,
         open_descriptor(own_path, os.O_RDONLY) as reader,
     ):
-        written_size = write_with_io_uring(descriptor, b"x" * 2 * QUOTA_SIZE, 0)
-        assert 0 < written_size <= QUOTA_SIZE and path.read_bytes() == b"x" * written_size
+        with expect_errno(errno.EDQUOT):
+            write_with_io_uring(descriptor, b"x" * 2 * QUOTA_SIZE, 0)
         assert read_with_sendfile(reader) == path.read_bytes()[:MAX_FILE_SIZE]
 
 

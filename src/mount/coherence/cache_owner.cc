@@ -366,14 +366,20 @@ Task<Result<BufferChain>> CacheOwner::read_file(uint64_t node_id, client::FileHa
   client::FileData data =
       QFS_CO_TRY(co_await write_buffers_.read_file(file, range.begin, range.end - range.begin));
   const auto inode = find_inode(node_id);
-  if (!context_.client.is_lagging() && inode->may_show_older_pages(data.version)) {
-    QFS_CO_TRY(co_await inode->drop_older_pages(data.version));
-  }
-  if (inode->may_have_smaller_size(data.version.attributes.size)) {
-    inode->record_version(data.version);
-    QFS_CO_TRY(co_await inode->update_under_lock());
-  }
-  co_return std::move(data.bytes);
+  const bool has_older_pages =
+      !context_.client.is_lagging() && inode->may_show_older_pages(data.version);
+  const uint64_t size = data.version.attributes.size;
+  if (!has_older_pages && !inode->may_have_smaller_size(size)) co_return std::move(data.bytes);
+  const auto update_kernel = [&]() -> Task<Result<BufferChain>> {
+    if (has_older_pages) QFS_CO_TRY(co_await inode->drop_older_pages(data.version));
+    if (inode->may_have_smaller_size(size)) {
+      inode->record_version(data.version);
+      QFS_CO_TRY(co_await inode->update_under_lock());
+    }
+    co_return std::move(data.bytes);
+  };
+  // It occupies a background slot if it is asynchronous, but must fail only as a last resort.
+  co_return co_await context_.readahead.run_read(update_kernel(), {}, kAnonymousThreadId);
 }
 
 Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::FileHandle& file,

@@ -104,6 +104,8 @@ class CacheOwner final : public client::ExternalCache {
   // `seeks_end`, the size is no larger either.
   Task<Result<Attributes>> get_attributes(Upcall& upcall, InodeId file, bool seeks_end);
 
+  bool has_mappable_pages() const { return context_.served_pages.get_memory_size() > 0; }
+
   // Answer a READ into the caller's buffer, and one into the page cache.
   Task<Result<BufferChain>> read_file(uint64_t node_id, client::FileHandle& file, ByteRange range);
   Task<Result<BufferChain>> read_pages(const Upcall& upcall, client::FileHandle& file,

@@ -219,11 +219,11 @@ Status FuseSession::start_serving() {
 
 void FuseSession::configure_connection(void* session, fuse_conn_info* connection) {
   // Without FUSE_CAP_ATOMIC_O_TRUNC, a truncating open sends a SETATTR, whose caller holds the
-  // inode's lock and takes the size from the reply. With FUSE_CAP_ASYNC_DIO, the thread that writes
-  // the reply to an asynchronous READ would wait for the locks of the caller's pages.
-  connection->want = connection->capable &
-                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_POSIX_LOCKS |
-                      FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK);
+  // inode's lock and takes the size from the reply.
+  connection->want =
+      connection->capable &
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_EXPLICIT_INVAL_DATA |
+       FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK);
   // This implies default_permissions. Without it, the kernel passes ACLs on and caches none.
   if (static_cast<FuseSession*>(session)->state_.kernel_checks_permissions) {
     connection->want |= FUSE_CAP_POSIX_ACL;

@@ -26,6 +26,17 @@ bool can_block_cleanup(const Request& request) {
          (header.opcode == FUSE_GETATTR && header.nodeid == FUSE_ROOT_ID);
 }
 
+// The kernel ends an asynchronous READ inside the write of its reply, and locks each page of the
+// caller's buffer there. Nothing shows whether a READ into a buffer is asynchronous.
+bool may_lock_mapped_pages(const Request& request) {
+  if (request.get_header().opcode != FUSE_READ || !request.mount.cache.has_mappable_pages()) {
+    return false;
+  }
+  fuse_read_in input{};
+  std::memcpy(&input, request.message.data() + sizeof(fuse_in_header), sizeof(input));
+  return (input.read_flags & FUSE_READ_LOCKOWNER) != 0;
+}
+
 bool must_abandon_request(const Request& request) {
   const pid_t thread_id = request.context.pid;
   if (request.is_interrupted && has_interrupting_signal(thread_id)) return true;
@@ -90,8 +101,10 @@ void RequestRunner::send_reply(Request& request, int error_number, BufferChain b
   fuse_req_interrupt_func(request.handle, nullptr, nullptr);
   fuse_reply_none(std::exchange(request.handle, nullptr));  // Only frees libfuse's state.
   request.state_changed.notify_all();
-  replies_.send_reply({request.get_header().unique, request.context.pid, error_number,
-                       std::move(body), std::move(request.upcall.is_reply_written)});
+  Reply reply{request.get_header().unique, request.context.pid, error_number, std::move(body),
+              std::move(request.upcall.is_reply_written)};
+  if (may_lock_mapped_pages(request)) return replies_.send_blocking_reply(std::move(reply));
+  replies_.send_reply(std::move(reply));
 }
 
 }  // namespace quorumfs::mount

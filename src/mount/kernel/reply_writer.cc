@@ -9,13 +9,24 @@ constexpr size_t kMaxInlineReplyCount = 2;
 // Copying a larger reply to the caller takes longer than waking another thread.
 constexpr size_t kMaxInlineReplySize = 256 * kKiB;
 
+// Queued replies must not occupy all background slots, since a write-back needs one.
+constexpr size_t kMaxBlockingThreadCount = 1024;
+
 }  // namespace
 
 ReplyWriter::ReplyWriter(EventLoop& loop, FuseDevice& device)
     : loop_(loop),
+      device_(device),
       follower_(loop, device),
       batch_write_(loop, [this] { write_batch(); }),
-      threads_(device) {}
+      threads_(device),
+      blocking_threads_("fuse-read-reply", kMaxBlockingThreadCount) {}
+
+void ReplyWriter::send_blocking_reply(Reply reply) {
+  blocking_threads_.submit_job([this, reply = std::move(reply)]() mutable {
+    ReplyMessage(std::move(reply)).write_to(device_);
+  });
+}
 
 void ReplyWriter::send_reply(Reply reply) {
   follower_.record_caller(reply.thread_id);

@@ -19,6 +19,9 @@ class ReplyWriter {
 
   void send_reply(Reply reply);
 
+  // For a reply whose write may wait for the answer to another request.
+  void send_blocking_reply(Reply reply);
+
   // True while one thread makes most requests. No other then waits for the loop.
   bool has_dominant_caller() const { return follower_.has_dominant_caller(); }
 
@@ -26,10 +29,12 @@ class ReplyWriter {
   void write_batch();
 
   EventLoop& loop_;
+  FuseDevice& device_;
   CallerFollower follower_;
   std::vector<Reply> batch_;  // The replies of this iteration of the loop.
   DeferredCall batch_write_;
   ReplyThreads threads_;
+  WorkerPool blocking_threads_;
 };
 
 }  // namespace quorumfs::mount
