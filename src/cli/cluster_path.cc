@@ -1,5 +1,7 @@
 #include "cli/cluster_path.h"
 
+#include "base/text.h"
+
 namespace quorumfs::cli {
 
 std::string remove_cluster_prefix(std::string_view operand) {
@@ -29,9 +31,18 @@ Task<Result<client::ResolvedPath>> resolve_changed_operand(client::Client& clien
                         client::FinalLink::follow_if_slash);
   };
   auto resolved = co_await resolve_at(target_txid);
-  if (base_txid != 0 && !(resolved && resolved->attributes)) {
+  if (base_txid != 0) {
     auto base = co_await resolve_at(base_txid);
-    if (base && base->attributes) resolved = std::move(base);
+    if (base.has_error(ErrorCode::timeout)) co_return base;
+    if (base && base->attributes) {
+      if (resolved && resolved->attributes && resolved->path != base->path) {
+        co_return make_error(ErrorCode::invalid_argument,
+                             "a symbolic link has changed, so the path led to {} at txid {} and "
+                             "leads to {} now; use a common ancestor",
+                             escape_bytes(base->path), base_txid, escape_bytes(resolved->path));
+      }
+      resolved = std::move(base);
+    }
   }
   if (resolved) QFS_CO_TRY(resolved->check_writable());  // A snapshot has no changes.
   co_return resolved;

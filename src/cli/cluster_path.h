@@ -19,6 +19,7 @@ Task<Result<client::ResolvedPath>> resolve_existing_operand(client::PathContext 
 
 // Resolves the path whose changes are to be listed: at `target_txid` if it exists there, and else
 // at `base_txid` unless that is zero. The result has no attributes if it exists in neither.
+// Fails if symbolic links lead it to different paths at the two txids.
 Task<Result<client::ResolvedPath>> resolve_changed_operand(client::Client& client,
                                                            std::string operand, Txid base_txid,
                                                            Txid target_txid);

@@ -1,5 +1,7 @@
 #include "client/client_thread.h"
 
+#include <openssl/ssl.h>
+
 #include "io/loop_thread.h"
 #include "io/tls_network.h"
 
@@ -23,6 +25,8 @@ struct ClientThread::State {
 };
 
 Result<std::unique_ptr<ClientThread>> ClientThread::start(const std::string& credential_directory) {
+  // The client's threads may still use OpenSSL while `exit` runs its handlers.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
   Credential credential = QFS_TRY(load_credential(credential_directory));
   std::unique_ptr<ClientThread> client_thread(new ClientThread);
   State& state = *client_thread->state_;

@@ -52,19 +52,23 @@ void ProcessIdentity::set_own_incarnation(uint64_t incarnation) {
 }
 
 Status ProcessIdentity::check_sender(const PeerIdentity& peer, const SenderStamp& stamp) {
+  const bool is_from_master = peer.role == CredentialRole::master;
+  if (!is_master_ && is_from_master && stamp.is_volume_confirmed) {
+    is_volume_replaced_ = !can_be_same_volume(stamp_.volume, stamp.volume);
+    if (is_volume_replaced_) stamp_.is_volume_confirmed = false;
+  }
   if (!can_be_same_volume(stamp_.volume, stamp.volume)) {
     return make_error(ErrorCode::volume_mismatch,
                       "it belongs to another volume, as after a reinstall or with the directory of "
                       "another cluster: its_volume={} own_volume={}",
                       format_volume_id(stamp.volume), format_volume_id(stamp_.volume));
   }
-  const bool is_from_master = peer.role == CredentialRole::master;
   if (is_master_) {
     if (!is_from_master) return {};
     record_master_volume(peer.name, stamp);
     return check_incarnation(peer, stamp.incarnation);
   }
-  if (stamp.is_volume_confirmed && (is_from_master || peer.role == CredentialRole::read_node)) {
+  if (stamp.is_volume_confirmed && !is_volume_replaced_ && (is_from_master || peer.role == CredentialRole::read_node)) {
     adopt_volume(stamp.volume);
     confirm_volume();
   }
@@ -120,6 +124,7 @@ std::vector<std::string> ProcessIdentity::list_refusals(MonotonicTime now) const
 void ProcessIdentity::reset() {
   stamp_ = {};
   is_master_ = false;
+  is_volume_replaced_ = false;
   adoption_threshold_ = 1;
   master_volumes_.clear();
   member_incarnations_.clear();

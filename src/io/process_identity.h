@@ -31,6 +31,9 @@ class ProcessIdentity {
   // Records that a quorum of the masters serves this process's volume.
   void confirm_volume() { stamp_.is_volume_confirmed = true; }
 
+  // True if the last serving master that this process has heard from has another volume.
+  bool is_volume_replaced() const { return is_volume_replaced_; }
+
   // Only a master calls these.
   void set_own_incarnation(uint64_t incarnation);
   void set_adoption_threshold(size_t master_count) { adoption_threshold_ = master_count; }
@@ -70,6 +73,7 @@ class ProcessIdentity {
 
   SenderStamp stamp_;
   bool is_master_ = false;
+  bool is_volume_replaced_ = false;  // Never on a master.
   size_t adoption_threshold_ = 1;
   std::map<std::string, VolumeId> master_volumes_;  // By name, until this process has a volume.
   Incarnations member_incarnations_;

@@ -1,5 +1,7 @@
 #include "io/tls_network.h"
 
+#include <map>
+
 #include "base/log.h"
 #include "base/semaphore.h"
 #include "base/text.h"
@@ -17,6 +19,7 @@ using ConnectionResult = Result<std::unique_ptr<Connection>>;
 constexpr Duration kHandshakeTimeout = 5s;
 // At the limit of sockets, an incoming handshake waits only this long for each message of its peer.
 constexpr Duration kSaturatedInputTimeout = 500ms;
+constexpr Duration kNameRefreshTimeout = 100ms;  // Then the previous result is used.
 constexpr Duration kAcceptRetryDelay = 20ms;
 constexpr Duration kConnectionCheckInterval = 500ms;
 constexpr Duration kCredentialPollInterval = 2s;
@@ -45,6 +48,14 @@ Result<TlsIdentity> create_identity(const Credential& credential) {
                      QFS_TRY(create_tls_context(credential))};
 }
 
+struct NameLookup {
+  // The last success, if there was one.
+  Result<std::vector<SocketAddress>> result = make_error(ErrorCode::timeout, "the name lookup timed out");
+  bool is_running = false;
+  MonotonicTime start_time;
+  Notifier finished;
+};
+
 class TlsNetwork final : public Network {
  public:
   TlsNetwork(EventLoop& loop, TlsIdentity identity) : loop_(loop), identity_(std::move(identity)) {
@@ -67,6 +78,13 @@ class TlsNetwork final : public Network {
     NetworkStatistics statistics = sockets_->get_statistics();
     statistics.credential_expiry_time = identity_.certificate.expiry_time;
     return statistics;
+  }
+
+  Task<> resolve_addresses(std::vector<std::string> addresses) {
+    for (const std::string& address : addresses) start_lookup(address);
+    for (auto& [address, lookup] : lookups_) {
+      if (lookup.is_running) co_await lookup.finished.wait();
+    }
   }
 
   bool can_accept() const { return sockets_->can_accept(); }
@@ -210,15 +228,31 @@ class TlsNetwork final : public Network {
     co_return co_await loop_.offload_to(handshake_pool_, [] { return Status(); });
   }
 
+  // A lookup outlives the connection attempt that started it, so a late result serves the next one.
   Task<Result<std::vector<SocketAddress>>> resolve_until(std::string address,
                                                          MonotonicTime deadline) {
-    auto lookup = loop_.offload_to(
-        resolver_pool_, [this, address, deadline]() -> Result<std::vector<SocketAddress>> {
-          // Skipping expired lookups bounds the queue while the name server is silent.
-          if (loop_.get_time() >= deadline) return ErrorCode::timeout;
-          return resolve_address(address);
-        });
-    co_return QFS_CO_TRY(co_await await_until(lookup, deadline, "name lookup"));
+    NameLookup& lookup = start_lookup(address);
+    if (lookup.result) deadline = std::min(deadline, lookup.start_time + kNameRefreshTimeout);
+    if (lookup.is_running) co_await loop_.wait_until(lookup.finished, deadline);
+    co_return lookup.result;
+  }
+
+  NameLookup& start_lookup(const std::string& address) {
+    NameLookup& lookup = lookups_[address];
+    if (!std::exchange(lookup.is_running, true)) {
+      lookup.start_time = loop_.get_time();
+      tasks_.spawn(run_lookup(address, lookup));
+    }
+    return lookup;
+  }
+
+  Task<> run_lookup(std::string address, NameLookup& lookup) {
+    auto result =
+        co_await loop_.offload_to(resolver_pool_, [address] { return resolve_address(address); });
+    // An outdated address is harmless, because the certificate identifies the peer.
+    if (result || !lookup.result) lookup.result = std::move(result);
+    lookup.is_running = false;
+    lookup.finished.notify_all();
   }
 
   Task<Result<FileDescriptor>> connect_socket(SocketAddress address, MonotonicTime deadline) {
@@ -234,6 +268,7 @@ class TlsNetwork final : public Network {
   MonotonicTime saturation_time_;  // When a connection last waited for a descriptor.
   WorkerPool handshake_pool_{"tls-handshake", kMaxHandshakeThreadCount};
   WorkerPool resolver_pool_{"resolver", kMaxResolverThreadCount};
+  std::map<std::string, NameLookup> lookups_;  // By address.
   Semaphore connect_mutex_{1};
   IoThreads bulk_threads_{{.thread_name = "bulk-io",
                            .max_thread_count = std::min(get_core_count(), kMaxBulkThreadCount)}};
@@ -306,6 +341,10 @@ Result<std::unique_ptr<Listener>> TlsNetwork::listen(const std::string& address,
 }
 
 }  // namespace
+
+Task<> resolve_addresses(Network& network, std::vector<std::string> addresses) {
+  return dynamic_cast<TlsNetwork&>(network).resolve_addresses(std::move(addresses));
+}
 
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential) {
   raise_descriptor_limit();

@@ -15,4 +15,8 @@ namespace quorumfs {
 // connections use a replacement there with the same name and role within a few seconds.
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential);
 
+// Waits for the name lookups, which can take longer than the timeout of a call that is not retried.
+// `network` is a result of create_tls_network.
+Task<> resolve_addresses(Network& network, std::vector<std::string> addresses);
+
 }  // namespace quorumfs

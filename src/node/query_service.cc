@@ -2,6 +2,7 @@
 
 #include "fs/operations/mutation_checks.h"
 #include "protocol/permissions.h"
+#include "io/process_identity.h"
 
 namespace quorumfs::node {
 namespace {
@@ -16,6 +17,10 @@ Status authorize_query(const PeerIdentity& peer, const QueryRequest& request) {
                     "listing changes needs an admin credential that allows root");
 }
 
+Task<Status> refuse_new_client() {
+  co_return make_error(ErrorCode::unavailable, "the masters serve another volume than this node's");
+}
+
 }  // namespace
 
 QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
@@ -25,7 +30,11 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
       executor_(executor),
       chunks_(chunks),
       feed_(feed),
-      wait_until_readable_(std::move(wait_until_readable)),
+      wait_until_readable_([&identity = server.get_network().get_process_identity(),
+   wait = std::move(wait_until_readable)](const QueryRequest& request) {
+        const bool is_new_client = request.minimum_txid == 0 && !request.is_offline;
+        return is_new_client && identity.is_volume_replaced() ? refuse_new_client() : wait(request);
+      }),
       revocations_(runtime, server.get_network(), executor, feed),
       subscriptions_(runtime, server, executor, feed, wait_until_readable_) {
   server.add_request_handler<QueryRequest>(kAllRoles,

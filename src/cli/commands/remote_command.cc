@@ -47,6 +47,9 @@ Status run_remote_task(const std::string& config_path,
   const client::ClientConfig config = QFS_TRY(client::load_client_config(config_path));
   EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
+  std::vector<std::string> addresses;
+  std::ranges::transform(config.options.nodes, std::back_inserter(addresses), &NodeDescriptor::address);
+  loop.run_task(resolve_addresses(*network, std::move(addresses)));
   AdminClient admin(loop, *network, config.options.nodes);
   return loop.run_task(create_task(admin));
 }

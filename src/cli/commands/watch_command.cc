@@ -61,6 +61,7 @@ class Watcher {
     const auto resolved = co_await resolve_changed_operand(client_, options_.path, cursor_, 0);
     if (!resolved) co_return add_path_to_error(resolved.error(), options_.path);
     path_ = resolved->path;
+    pins_ = std::make_unique<client::PinHolder>(client_, options_.retention, compute_checksum(path_), cursor_);
     const Result<Attributes> file = resolved->get_attributes();
     co_return file || options_.since_txid ? Status()
                                           : add_path_to_error(file.error(), options_.path);
@@ -84,7 +85,7 @@ class Watcher {
   Task<Result<Txid>> pin_next_cursor(Txid minimum_txid) {
     const bool can_wait = !options_.runs_once && (is_cursor_pinned_ || options_.since_txid);
     for (bool is_reported = false;; is_reported = true) {
-      const Result<Txid> txid = co_await pins_.pin_tree(minimum_txid);
+      const Result<Txid> txid = co_await pins_->pin_tree(minimum_txid);
       if (!can_wait || !txid.has_error(ErrorCode::no_space)) co_return txid;
       if (!is_reported) fmt::print(stderr, "quorumfs: waiting for space: {}\n", txid.error());
       co_await client_.get_runtime().sleep_for(options_.interval);
@@ -96,7 +97,7 @@ class Watcher {
     // The node decides whether it covers the txid of --since, which may have no pin.
     if (is_cursor_pinned_ ? co_await may_have_changes(txid) : options_.since_txid.has_value()) {
       if (const Status status = co_await print_changes_until(txid); !status) {
-        std::ignore = co_await pins_.renew_pins(kRetainedCursorCount, txid - 1);
+        std::ignore = co_await pins_->renew_pins(kRetainedCursorCount, txid - 1);
         co_return status;
       }
     }
@@ -104,7 +105,7 @@ class Watcher {
     is_cursor_pinned_ = true;
     const Json event = {{"event", "cursor"}, {"txid", cursor_}};
     QFS_CO_TRY(co_await print_text(client_, event.dump() + '\n'));
-    std::ignore = co_await pins_.renew_pins(kRetainedCursorCount);  // Or the next pin does it.
+    std::ignore = co_await pins_->renew_pins(kRetainedCursorCount);  // Or the next pin does it.
     co_return {};
   }
 
@@ -138,7 +139,7 @@ class Watcher {
   std::string path_;  // Without symbolic links.
   Txid cursor_ = options_.since_txid.value_or(0);
   bool is_cursor_pinned_ = false;
-  client::PinHolder pins_{client_, options_.retention, compute_checksum(path_), cursor_};
+  std::unique_ptr<client::PinHolder> pins_;  // Its label depends on `path_`.
 };
 
 Task<Status> run_watch(client::Client& client, const WatchOptions& options) {

@@ -19,7 +19,7 @@ namespace {
 Result<std::vector<NodeDescriptor>> read_registry(const std::filesystem::path& path) {
   if (!has_file(path)) return std::vector<NodeDescriptor>();
   client::ConfigFile file = QFS_TRY(client::ConfigFile::parse_file(path));
-  std::vector<NodeDescriptor> nodes = client::read_nodes_with_ids(file.get_root());
+  std::vector<NodeDescriptor> nodes = client::read_nodes_with_ids(file.get_root(), /*includes_removed=*/true);
   QFS_TRY(file.check_complete());
   return nodes;
 }
@@ -88,12 +88,14 @@ Status Deployment::begin_creation() const {
 Result<std::vector<NodeDescriptor>> Deployment::assign_node_ids(const ClusterConfig& cluster,
                                                                 bool is_new) const {
   std::vector<NodeDescriptor> registry = QFS_TRY(read_registry(get_registry_path()));
+  uint32_t last_id = 0;
+  for (const NodeDescriptor& node : registry) last_id = std::max(last_id, to_underlying(node.id));
   std::vector<NodeDescriptor> nodes;
   for (const NodeConfig& config : cluster.nodes) {
     NodeDescriptor& node = nodes.emplace_back(config.options.self);
     const auto known = std::ranges::find(registry, node.name, &NodeDescriptor::name);
     if (known == registry.end()) {
-      node.id = NodeId(registry.size() + 1);
+      node.id = NodeId(++last_id);
       registry.push_back(node);
     } else if (is_new) {
       node.id = known->id;

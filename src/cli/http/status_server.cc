@@ -1,6 +1,7 @@
 #include "cli/http/status_server.h"
 
 #include <httplib.h>
+#include <poll.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
@@ -10,6 +11,7 @@
 #include "cli/admin/status_report.h"
 #include "cli/http/metrics_format.h"
 #include "cli/http/status_page_assets.h"
+#include "io/file_descriptor.h"
 #include "protocol/enum_names.h"
 
 namespace quorumfs::cli {
@@ -17,7 +19,9 @@ namespace {
 
 // A connection occupies a thread, so each serves one request and must send it promptly.
 constexpr size_t kThreadCount = 8;
-constexpr time_t kSocketTimeoutSeconds = 1;
+constexpr size_t kMaxRequestSize = 64 * kKiB;
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kResponseTimeout = 5s;
 constexpr Duration kLoopTimeout = 5s;
 constexpr Duration kStopPollInterval = 50ms;
 
@@ -41,6 +45,66 @@ class BoundedThreadPool final : public httplib::TaskQueue {
  private:
   std::counting_semaphore<> idle_threads_{kThreadCount};
   httplib::ThreadPool threads_{kThreadCount};
+};
+
+// Limits the size and the total time of a request, and the total time of its response. The
+// library's own stream limits only the time of each system call.
+class BoundedStream final : public httplib::Stream {
+ public:
+  explicit BoundedStream(int descriptor) : descriptor_(descriptor) {}
+
+  bool is_readable() const override { return wait_for_events(POLLIN, request_deadline_); }
+  bool is_writable() const override { return true; }  // `write` waits.
+
+  ssize_t read(char* bytes, size_t size) override {
+    if (read_size_ == received_size_) {
+      if (received_size_ == request_.size() || !is_readable()) return -1;
+      const ssize_t count = recv(descriptor_, request_.data() + received_size_,
+                                 request_.size() - received_size_, MSG_DONTWAIT);
+      if (count <= 0) return count;
+      received_size_ += count;
+    }
+    size = request_.copy(bytes, std::min(size, received_size_ - read_size_), read_size_);
+    read_size_ += size;
+    return static_cast<ssize_t>(size);
+  }
+
+  ssize_t write(const char* bytes, size_t size) override {
+    response_deadline_ = std::min(response_deadline_, Clock::now() + kResponseTimeout);
+    if (!wait_for_events(POLLOUT, response_deadline_)) return -1;
+    return send(descriptor_, bytes, size, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+
+  // No route uses the addresses.
+  void get_remote_ip_and_port(std::string&, int&) const override {}
+  void get_local_ip_and_port(std::string&, int&) const override {}
+  int socket() const override { return descriptor_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  bool wait_for_events(int16_t events, Clock::time_point deadline) const {
+    pollfd entry{.fd = descriptor_, .events = events};
+    return poll(&entry, 1, std::max(0, static_cast<int>((deadline - Clock::now()) / 1ms))) > 0;
+  }
+
+  const int descriptor_;
+  const Clock::time_point request_deadline_ = Clock::now() + kRequestTimeout;
+  Clock::time_point response_deadline_ = Clock::time_point::max();
+  std::string request_ = std::string(kMaxRequestSize, '\0');
+  size_t received_size_ = 0;
+  size_t read_size_ = 0;
+};
+
+class BoundedServer final : public httplib::Server {
+  bool process_and_close_socket(int descriptor) override {
+    const FileDescriptor owner(descriptor);
+    BoundedStream stream(descriptor);
+    bool is_closed = false;
+    const bool is_served = process_request(stream, /*close_connection=*/true, is_closed, nullptr);
+    shutdown(descriptor, SHUT_RDWR);
+    return is_served;
+  }
 };
 
 template <typename T>
@@ -72,12 +136,9 @@ StatusServer::StatusServer(EventLoop& loop, Network& network, std::vector<NodeDe
       admin_(loop, network, std::move(nodes)),
       get_local_status_(std::move(get_local_status)),
       node_name_(get_local_status_().node.name),
-      server_(std::make_unique<httplib::Server>()) {
+      server_(std::make_unique<BoundedServer>()) {
   server_->new_task_queue = [] { return new BoundedThreadPool; };
-  server_->set_keep_alive_max_count(1)
-      .set_keep_alive_timeout(kSocketTimeoutSeconds)
-      .set_read_timeout(kSocketTimeoutSeconds)
-      .set_socket_options(set_socket_options)
+  server_->set_socket_options(set_socket_options)
       .set_pre_routing_handler(refuse_other_methods);
   add_routes();
 }

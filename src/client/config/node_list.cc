@@ -59,21 +59,21 @@ Status check_name(std::string_view name) {
                     escape_bytes(name), kMaxNodeNameSize);
 }
 
-std::vector<NodeDescriptor> read_nodes(const ConfigTable& root) {
+std::vector<NodeDescriptor> read_nodes(const ConfigTable& root, bool includes_removed) {
   const std::vector<ConfigTable> tables = root.find_tables("nodes");
   std::vector<NodeDescriptor> nodes;
   std::ranges::transform(tables, std::back_inserter(nodes), read_node);
   check_unique(tables, nodes, "name", &NodeDescriptor::name);
-  check_unique(tables, nodes, "address", &NodeDescriptor::address);
+  if (!includes_removed) check_unique(tables, nodes, "address", &NodeDescriptor::address);
   if (std::ranges::count(nodes, NodeRole::master, &NodeDescriptor::role) == 0) {
     root.add_error("nodes", R"(expected at least one [[nodes]] table with role = "master")");
   }
   return nodes;
 }
 
-std::vector<NodeDescriptor> read_nodes_with_ids(const ConfigTable& root) {
+std::vector<NodeDescriptor> read_nodes_with_ids(const ConfigTable& root, bool includes_removed) {
   const std::vector<ConfigTable> tables = root.find_tables("nodes");
-  std::vector<NodeDescriptor> nodes = read_nodes(root);
+  std::vector<NodeDescriptor> nodes = read_nodes(root, includes_removed);
   for (size_t index = 0; index < nodes.size(); ++index) {
     tables[index].require_keys({"id"});
     nodes[index].id = NodeId(tables[index].find_integer("id", 1, UINT32_MAX).value_or(0));

@@ -11,10 +11,11 @@ namespace quorumfs::client {
 Status check_name(std::string_view name);
 
 // Reads the name, role, address and rack of each table, and checks that there is a master and that
-// the names and addresses are unique. Leaves the IDs zero.
-std::vector<NodeDescriptor> read_nodes(const ConfigTable& root);
+// the names and addresses are unique. Leaves the IDs zero. A list that `includes_removed` nodes may
+// repeat an address.
+std::vector<NodeDescriptor> read_nodes(const ConfigTable& root, bool includes_removed = false);
 
 // Like read_nodes, for the files that `init` writes, in which each node also has a unique `id`.
-std::vector<NodeDescriptor> read_nodes_with_ids(const ConfigTable& root);
+std::vector<NodeDescriptor> read_nodes_with_ids(const ConfigTable& root, bool includes_removed = false);
 
 }  // namespace quorumfs::client

@@ -18,7 +18,7 @@ bool has_slot(uint64_t node_id) { return (get_high_half(node_id) & kSlotFlag) !=
 }  // namespace
 
 uint64_t Node::get_inode_number() const {
-  if (anchor == InodeId{}) return to_underlying(inode);
+  if (anchor == InodeId{} && view_txid == 0) return to_underlying(inode);
   const uint64_t view_hash =
       Random(Random(view_txid * 2 + (uses_time_names ? 1 : 0))() + to_underlying(anchor))();
   return to_underlying(inode) ^ (view_hash >> 2 | uint64_t{1} << 62);

@@ -11,12 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, run_command
 from regressions.support.programs import build_client_program
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.39")
 
 RUN_COUNT = 1500
 

@@ -16,12 +16,9 @@ import shutil
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.deployment import Deployment
-
-pytestmark = mark_known_bug("2.30")
 
 RUN_COUNT = 100
 

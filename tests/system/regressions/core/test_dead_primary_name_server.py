@@ -22,12 +22,9 @@ import urllib.request
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, poll_until, run_command, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.custom_deployment import Deployment
-
-pytestmark = mark_known_bug("3.18")
 
 TYPE_A = 1
 

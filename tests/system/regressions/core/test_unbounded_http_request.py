@@ -15,12 +15,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.custom_deployment import Deployment
-
-pytestmark = mark_known_bug("4.3")
 
 
 def connect_to_master(context: Context) -> tuple[Deployment, socket.socket]:

@@ -8,12 +8,9 @@ Control: the source is the same snapshot in `.snapshots` of a live mount.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("5.4")
 
 
 def restore_directory(context: Context) -> str:

@@ -13,11 +13,8 @@ import shutil
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, write_files
-
-pytestmark = mark_known_bug("watch_resumes_on_other_path")
 
 
 def check_removal(command: str, context: Context) -> str:

@@ -16,11 +16,8 @@ import json
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("5.3")
 
 RESUME_COUNT = 17
 

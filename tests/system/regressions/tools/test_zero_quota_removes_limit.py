@@ -10,11 +10,8 @@ import functools
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, write_files
-
-pytestmark = mark_known_bug("zero_quota_removes_limit")
 
 
 def check_limit(option: str, context: Context) -> str:
