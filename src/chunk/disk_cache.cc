@@ -69,8 +69,19 @@ void DiskCache::insert_chunk(const ChunkReference& chunk, const Buffer& encoded)
 }
 
 Task<Status> DiskCache::wait_for_space(Duration timeout) {
+  return wait_while([this] { return store_.get_buffer().is_full() || needs_eviction(); }, timeout);
+}
+
+Task<Status> DiskCache::wait_until_written(ChunkReference chunk, Duration timeout) {
+  const auto is_buffered = [this, local_chunk = locate_chunk(chunk)] {
+    return local_chunk && store_.get_buffer().find_chunk(*local_chunk);
+  };
+  return wait_while(is_buffered, timeout);
+}
+
+Task<Status> DiskCache::wait_while(std::function<bool()> is_pending, Duration timeout) {
   const MonotonicTime deadline = runtime_.get_time() + timeout;
-  while (store_.get_buffer().is_full() || needs_eviction()) {
+  while (is_pending()) {
     if (runtime_.get_time() >= deadline) {
       co_return make_error(ErrorCode::timeout, "the cache's disk is full or too slow: waited={}s",
                            to_seconds(timeout));

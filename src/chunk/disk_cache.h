@@ -20,6 +20,9 @@ class DiskCache : public ChunkSource {
   // Returns once insert_chunk will accept a chunk and no eviction is due, or fails with `timeout`.
   Task<Status> wait_for_space(Duration timeout);
 
+  // Returns once `chunk` is no longer only buffered, or fails with `timeout`.
+  Task<Status> wait_until_written(ChunkReference chunk, Duration timeout);
+
   std::optional<SegmentId> find_segment(ChunkId id) const;
   SegmentId get_oldest_segment() const;
   bool is_near_eviction(SegmentId id) const;
@@ -55,6 +58,7 @@ class DiskCache : public ChunkSource {
     uint64_t charged_size = 0;
   };
 
+  Task<Status> wait_while(std::function<bool()> is_pending, Duration timeout);
   Task<Status> load_segment(SegmentId id);
   ChunkId add_entry(SegmentId id, IndexEntry entry);
   Result<ChunkReference> locate_chunk(ChunkReference chunk) const;

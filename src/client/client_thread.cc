@@ -1,11 +1,20 @@
 #include "client/client_thread.h"
 
-#include <openssl/ssl.h>
+#include <openssl/crypto.h>
 
 #include "io/loop_thread.h"
 #include "io/tls_network.h"
 
 namespace quorumfs::client {
+namespace {
+
+// The client's threads may still use OpenSSL while `exit` runs its handlers. Only the first
+// initialization counts, so this one precedes any by the program.
+[[gnu::constructor(101)]] void disable_openssl_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+}  // namespace
 
 struct ClientThread::State {
   // The network and the tasks are created and destroyed on the loop's thread.
@@ -25,8 +34,6 @@ struct ClientThread::State {
 };
 
 Result<std::unique_ptr<ClientThread>> ClientThread::start(const std::string& credential_directory) {
-  // The client's threads may still use OpenSSL while `exit` runs its handlers.
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
   Credential credential = QFS_TRY(load_credential(credential_directory));
   std::unique_ptr<ClientThread> client_thread(new ClientThread);
   State& state = *client_thread->state_;

@@ -68,7 +68,8 @@ Status ProcessIdentity::check_sender(const PeerIdentity& peer, const SenderStamp
     record_master_volume(peer.name, stamp);
     return check_incarnation(peer, stamp.incarnation);
   }
-  if (stamp.is_volume_confirmed && !is_volume_replaced_ && (is_from_master || peer.role == CredentialRole::read_node)) {
+  if (stamp.is_volume_confirmed && !is_volume_replaced_ &&
+      (is_from_master || peer.role == CredentialRole::read_node)) {
     adopt_volume(stamp.volume);
     confirm_volume();
   }

@@ -50,7 +50,8 @@ Result<TlsIdentity> create_identity(const Credential& credential) {
 
 struct NameLookup {
   // The last success, if there was one.
-  Result<std::vector<SocketAddress>> result = make_error(ErrorCode::timeout, "the name lookup timed out");
+  Result<std::vector<SocketAddress>> result =
+      make_error(ErrorCode::timeout, "the name lookup timed out");
   bool is_running = false;
   MonotonicTime start_time;
   Notifier finished;

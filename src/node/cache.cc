@@ -77,6 +77,11 @@ NodeStatus Cache::get_status() {
   }
   filler_.append_metrics(status.metrics);
   status.metrics.emplace_back("cache_snapshot_record_bytes", snapshots_.get_size());
+  status.metrics.emplace_back("cache_range_uses_total", ranges_.get_use_numbers().next);
+  status.metrics.emplace_back("cache_first_retained_use", ranges_.get_use_numbers().first_retained);
+  status.metrics.emplace_back("cache_snapshot_range_uses_total", snapshots_.get_use_numbers().next);
+  status.metrics.emplace_back("cache_snapshot_first_retained_use",
+                              snapshots_.get_use_numbers().first_retained);
   chunks_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
   return status;

@@ -1,8 +1,8 @@
 #include "node/query_service.h"
 
 #include "fs/operations/mutation_checks.h"
-#include "protocol/permissions.h"
 #include "io/process_identity.h"
+#include "protocol/permissions.h"
 
 namespace quorumfs::node {
 namespace {
@@ -31,7 +31,7 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
       chunks_(chunks),
       feed_(feed),
       wait_until_readable_([&identity = server.get_network().get_process_identity(),
-   wait = std::move(wait_until_readable)](const QueryRequest& request) {
+                            wait = std::move(wait_until_readable)](const QueryRequest& request) {
         const bool is_new_client = request.minimum_txid == 0 && !request.is_offline;
         return is_new_client && identity.is_volume_replaced() ? refuse_new_client() : wait(request);
       }),

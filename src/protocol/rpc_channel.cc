@@ -18,7 +18,8 @@ Status check_peer_identity(const NodeDescriptor& node, const PeerIdentity& peer)
   const CredentialRole expected_role =
       node.role == NodeRole::master ? CredentialRole::master : CredentialRole::read_node;
   if (peer.name == node.name && peer.role == expected_role) return {};
-  return make_error(ErrorCode::unauthorized,
+  // Another node may have taken the address, which says nothing about this process's credential.
+  return make_error(ErrorCode::unreachable,
                     "certificate has another name or role: certificate_name={}", peer.name);
 }
 

@@ -105,7 +105,7 @@ TEST_F(Rpc, RefusesRequestOutsideRole) {
 
 TEST_F(Rpc, SendsNothingToServerWithAnotherName) {
   channel = create_channel("other-server");
-  EXPECT_TRUE(call_server(EchoRequest{}).has_error(ErrorCode::unauthorized));
+  EXPECT_TRUE(call_server(EchoRequest{}).has_error(ErrorCode::unreachable));
   EXPECT_EQ(handled_count, 0);
 }
 

@@ -206,7 +206,8 @@ Result<SnapshotInfo> find_base(const std::vector<SnapshotInfo>& snapshots,
 Task<Result<bool>> matches_base(client::Client& client, InodeId root,
                                 const std::optional<SnapshotInfo>& base) {
   if (!base) {
-    co_return QFS_CO_TRY(co_await client.query({}, query::ListDirectory{{root}})).entries.empty();
+    const auto page = QFS_CO_TRY(co_await client.query({}, query::ListDirectory{{root}}));
+    co_return page.entries.empty();
   }
   const auto totals = QFS_CO_TRY(co_await client.query({}, query::GetDirectoryTotals{{root}}));
   co_return totals.last_change_txid <= base->txid;

@@ -4,6 +4,7 @@
 
 #include "base/semaphore.h"
 #include "base/text.h"
+#include "cli/admin/cluster_health.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/progress_line.h"
@@ -60,6 +61,8 @@ class CacheWarmer {
 
   Task<Status> warm_tree(std::string path) {
     const client::PathContext context{std::bind_front(&CacheWarmer::send_query, this), caller_};
+    const NodeStatus initial_status =
+        QFS_CO_TRY(co_await channel_.call(GetStatusRequest{}, kRequestTimeout));
     // With this list, the cache can serve the unchanged parts of snapshots by itself too.
     QFS_CO_TRY(co_await run_query(query::ListSnapshots{.includes_temporary = true}));
     const client::ResolvedPath resolved =
@@ -79,7 +82,22 @@ class CacheWarmer {
     if (current.has_error(ErrorCode::stale_inode) || QFS_CO_TRY(current).link_count == 0) {
       co_return make_error(ErrorCode::not_found, "it was removed meanwhile");
     }
-    co_return {};
+    co_return co_await check_record_eviction(initial_status);
+  }
+
+  // A cache of version 0.2.0 lacks these metrics, and passes.
+  Task<Status> check_record_eviction(const NodeStatus& initial_status) {
+    const NodeStatus status =
+        QFS_CO_TRY(co_await channel_.call(GetStatusRequest{}, kRequestTimeout));
+    const auto has_evicted = [&](const std::string& prefix) {
+      return find_metric(status, prefix + "first_retained_use") >
+             find_metric(initial_status, prefix + "range_uses_total");
+    };
+    if (!has_evicted("cache_") && (view_txid_ == 0 || !has_evicted("cache_snapshot_")))
+      co_return {};
+    co_return make_error(
+        ErrorCode::no_space,
+        "the cache has evicted some of the records; page_cache_size may be too small");
   }
 
   // A file may be removed during the walk.

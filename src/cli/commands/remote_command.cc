@@ -48,7 +48,8 @@ Status run_remote_task(const std::string& config_path,
   EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
   std::vector<std::string> addresses;
-  std::ranges::transform(config.options.nodes, std::back_inserter(addresses), &NodeDescriptor::address);
+  std::ranges::transform(config.options.nodes, std::back_inserter(addresses),
+                         &NodeDescriptor::address);
   loop.run_task(resolve_addresses(*network, std::move(addresses)));
   AdminClient admin(loop, *network, config.options.nodes);
   return loop.run_task(create_task(admin));

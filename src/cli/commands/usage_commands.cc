@@ -102,7 +102,8 @@ void add_usage_commands(CLI::App& program) {
   // In SetQuota, zero means no limit.
   CLI::App& limits = *set.parser.add_option_group("Limits")->require_option();
   add_size_option(limits, "--size", set.options.max_bytes, "Limit of the total size", 1);
-  limits.add_option("--files", set.options.max_file_count, "Limit of the file count")->check(CLI::Range(uint64_t{1}, UINT64_MAX).description(""));
+  limits.add_option("--files", set.options.max_file_count, "Limit of the file count")
+      ->check(CLI::Range(uint64_t{1}, UINT64_MAX).description(""));
 }
 
 }  // namespace quorumfs::cli

@@ -61,7 +61,8 @@ class Watcher {
     const auto resolved = co_await resolve_changed_operand(client_, options_.path, cursor_, 0);
     if (!resolved) co_return add_path_to_error(resolved.error(), options_.path);
     path_ = resolved->path;
-    pins_ = std::make_unique<client::PinHolder>(client_, options_.retention, compute_checksum(path_), cursor_);
+    pins_ = std::make_unique<client::PinHolder>(client_, options_.retention,
+                                                compute_checksum(path_), cursor_);
     const Result<Attributes> file = resolved->get_attributes();
     co_return file || options_.since_txid ? Status()
                                           : add_path_to_error(file.error(), options_.path);

@@ -19,7 +19,8 @@ namespace {
 Result<std::vector<NodeDescriptor>> read_registry(const std::filesystem::path& path) {
   if (!has_file(path)) return std::vector<NodeDescriptor>();
   client::ConfigFile file = QFS_TRY(client::ConfigFile::parse_file(path));
-  std::vector<NodeDescriptor> nodes = client::read_nodes_with_ids(file.get_root(), /*includes_removed=*/true);
+  std::vector<NodeDescriptor> nodes =
+      client::read_nodes_with_ids(file.get_root(), /*includes_removed=*/true);
   QFS_TRY(file.check_complete());
   return nodes;
 }

@@ -138,8 +138,7 @@ StatusServer::StatusServer(EventLoop& loop, Network& network, std::vector<NodeDe
       node_name_(get_local_status_().node.name),
       server_(std::make_unique<BoundedServer>()) {
   server_->new_task_queue = [] { return new BoundedThreadPool; };
-  server_->set_socket_options(set_socket_options)
-      .set_pre_routing_handler(refuse_other_methods);
+  server_->set_socket_options(set_socket_options).set_pre_routing_handler(refuse_other_methods);
   add_routes();
 }
 

@@ -16,6 +16,7 @@ Status check_name(std::string_view name);
 std::vector<NodeDescriptor> read_nodes(const ConfigTable& root, bool includes_removed = false);
 
 // Like read_nodes, for the files that `init` writes, in which each node also has a unique `id`.
-std::vector<NodeDescriptor> read_nodes_with_ids(const ConfigTable& root, bool includes_removed = false);
+std::vector<NodeDescriptor> read_nodes_with_ids(const ConfigTable& root,
+                                                bool includes_removed = false);
 
 }  // namespace quorumfs::client

@@ -68,7 +68,7 @@ Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read
   }
 
   const uint64_t begin = read.offset;
-  const bool is_atomic = options.view_txid == 0 && end - begin <= kMaxChunkSize;
+  const bool is_atomic = options.view_txid == 0;
   QueryRequest request{
       .caller = std::move(caller), .view_txid = options.view_txid, .is_leased = options.is_leased};
   BufferChain chain;

@@ -99,7 +99,7 @@ void RangeCache::skip_to_txid(Txid txid) {
 }
 
 void RangeCache::add_pin(Pin& pin) {
-  pin.first_use_number = next_use_number_;
+  pin.first_use_number = use_numbers_->next;
   pins_.push_back(pin);
 }
 
@@ -129,7 +129,7 @@ RangeCache::Entry& RangeCache::add_entry(RecordRange range) {
 
 void RangeCache::mark_used(Entry& entry) {
   entry.has_shared_use.store(false, std::memory_order_relaxed);
-  entry.use_number = next_use_number_++;
+  entry.use_number = use_numbers_->next++;
   entry.unlink();
   eviction_order_.push_back(entry);
 }
@@ -153,6 +153,7 @@ void RangeCache::evict_entries() {
     }
     const bool is_pinned = !pins_.empty() && entry.use_number >= pins_.front().first_use_number;
     if (is_pinned && size_ <= capacity_ + kMaxExcessSize) return;
+    use_numbers_->first_retained = std::max(use_numbers_->first_retained, entry.use_number + 1);
     take_range(entry.range.keys.begin);
   }
 }

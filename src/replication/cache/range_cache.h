@@ -30,8 +30,17 @@ class RangeCache {
     uint64_t first_use_number = 0;
   };
 
-  explicit RangeCache(uint64_t capacity) : capacity_(capacity) {}
+  // Numbers the uses of ranges, in one cache or several.
+  struct UseNumbers {
+    uint64_t next = 0;
+    uint64_t first_retained = 0;  // No range with this number or a later one has been evicted.
+  };
 
+  explicit RangeCache(uint64_t capacity,
+                      std::shared_ptr<UseNumbers> use_numbers = std::make_shared<UseNumbers>())
+      : capacity_(capacity), use_numbers_(std::move(use_numbers)) {}
+
+  const UseNumbers& get_use_numbers() const { return *use_numbers_; }
   Txid get_txid() const { return txid_; }
   uint64_t get_size() const { return size_; }
   size_t get_range_count() const { return entries_.size(); }
@@ -98,7 +107,7 @@ class RangeCache {
   Txid txid_ = 0;
   uint64_t size_ = 0;
   uint64_t version_ = 0;
-  uint64_t next_use_number_ = 0;
+  const std::shared_ptr<UseNumbers> use_numbers_;
   AutoUnlinkList<Entry> eviction_order_;
   AutoUnlinkList<Pin> pins_;
   absl::btree_map<std::string, std::unique_ptr<Entry>, KeyOrder> entries_;  // By first key.

@@ -29,8 +29,8 @@ std::shared_ptr<RangeCache> SnapshotRanges::find_ranges(Txid snapshot_txid) {
 std::shared_ptr<RangeCache> SnapshotRanges::add_ranges(Txid snapshot_txid) {
   if (auto ranges = find_ranges(snapshot_txid)) return ranges;
   if (snapshots_.size() == kMaxSnapshotCount) snapshots_.pop_back();
-  snapshots_.emplace_front(snapshot_txid,
-                           std::make_shared<RangeCache>(capacity_ / kMaxSnapshotCount));
+  snapshots_.emplace_front(
+      snapshot_txid, std::make_shared<RangeCache>(capacity_ / kMaxSnapshotCount, use_numbers_));
   return snapshots_.front().second;
 }
 

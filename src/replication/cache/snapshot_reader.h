@@ -23,9 +23,12 @@ class SnapshotRanges {
 
   void clear_ranges() { snapshots_.clear(); }
   uint64_t get_size() const;
+  const RangeCache::UseNumbers& get_use_numbers() const { return *use_numbers_; }
 
  private:
   const uint64_t capacity_;
+  const std::shared_ptr<RangeCache::UseNumbers> use_numbers_ =
+      std::make_shared<RangeCache::UseNumbers>();
   std::list<std::pair<Txid, std::shared_ptr<RangeCache>>> snapshots_;  // The last used is first.
 };
 

@@ -60,6 +60,7 @@ class CacheChunkService final : public ChunkService {
         !segment || disk_cache_.is_near_eviction(*segment)) {
       disk_cache_.insert_chunk(chunk, encoded);
     }
+    QFS_CO_TRY(co_await disk_cache_.wait_until_written(chunk, kMaxSpaceWait));
     // The response must reflect the eviction that the insertion causes.
     QFS_CO_TRY(co_await disk_cache_.wait_for_space(kMaxSpaceWait));
     if (const std::optional<SegmentId> segment = disk_cache_.find_segment(chunk.id)) {

@@ -12,12 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.programs import build_client_program
 from regressions.support.cluster import Cluster, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.8")
 
 FILE_COUNT, FILE_SIZE, WRITE_SIZE = 20, 900_000, 1_500
 

@@ -12,11 +12,8 @@ succeeds. The control gives master-4 a new address.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import CommandResult, run_command
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.31")
 
 
 def run_init(context: Context, host_numbers: dict[str, int]) -> CommandResult:

@@ -16,7 +16,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, run_command, try_call
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
 from regressions.support.nodes import (
@@ -26,8 +25,6 @@ from regressions.support.nodes import (
     stop_nodes,
     write_new_file,
 )
-
-pytestmark = mark_known_bug("3.31")
 
 ROUND_COUNT = 25
 

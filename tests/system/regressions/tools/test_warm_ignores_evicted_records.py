@@ -10,12 +10,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, stop_masters, write_files
-
-pytestmark = mark_known_bug("warm_ignores_evicted_records")
 
 
 def check_warming(context: Context) -> str:

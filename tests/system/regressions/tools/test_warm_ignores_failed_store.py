@@ -10,12 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, poll_until, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import get_configured_path, start_cluster, write_files
-
-pytestmark = mark_known_bug("warm_ignores_failed_store")
 
 
 def get_stored_size(directory: Path) -> int:
