@@ -112,13 +112,13 @@ def compare_access(context: Context, read_file: Callable[[Path, Path | None], st
 
 READERS = {
     "acl_denies_user": functools.partial(
-        read_with_acl, encode_acl(1002, user_bits=0, other_bits=4), uid=1002
+        read_with_acl, acl=encode_acl(1002, user_bits=0, other_bits=4), uid=1002
     ),
     "acl_denies_group": functools.partial(
-        read_with_acl, encode_acl(1001, user_bits=4, other_bits=0), uid=1002
+        read_with_acl, acl=encode_acl(1001, user_bits=4, other_bits=0), uid=1002
     ),
     "acl_allows_user": functools.partial(
-        read_with_acl, encode_acl(1001, user_bits=4, other_bits=0), uid=1001
+        read_with_acl, acl=encode_acl(1001, user_bits=4, other_bits=0), uid=1001
     ),
     "rootless_owner": read_in_rootless_container,
 }
