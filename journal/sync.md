@@ -50,7 +50,7 @@ clones, and correcting the mode of a hard link would change the old tree early.
 A txid stored with the local copy says nothing about local changes, and an xattr or a file there would make the copy differ.
 So the cache stores a fact about the cluster: this directory had entries with this digest at this txid. A repeated fetch
 lists the local directory, as it must anyway. If the digest is equal, and the totals show no change below an ancestor since
-that txid, it needs no listing from the cluster. Such a fact cannot become wrong, so the cache is a lossy table of fixed
+that txid, it needs no listing from the cluster. Only a [restore of all masters](bug-fetch-cache-keeps-abandoned-history.md) can make such a fact wrong, so the cache is a lossy table of fixed
 size without locks or cleaning.
 
 **Wrong guess.** The first version asked for the totals only after the digests had matched. One locally deleted directory

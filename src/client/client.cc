@@ -5,6 +5,7 @@
 
 #include "client/client_components.h"
 #include "client/routing/routed_call.h"
+#include "protocol/admin_messages.h"
 #include "protocol/partial_seek.h"
 
 namespace quorumfs::client {
@@ -145,6 +146,13 @@ Task<Result<Txid>> Client::wait_for_newest_txid() {
   view.require_txid(txid);
   QFS_CO_TRY(co_await view.wait_for_txid(view.get_required_txid()));
   co_return txid;
+}
+
+Task<Result<double>> Client::fetch_master_metric(std::string name) {
+  const NodeStatus status =
+      QFS_CO_TRY(co_await call_cluster(components_->router, GetStatusRequest{}, {}));
+  const auto metric = std::ranges::find(status.metrics, name, &Metric::name);
+  co_return metric != status.metrics.end() ? metric->value : 0;
 }
 
 Task<Result<MutationResult>> Client::mutate(Caller caller, Operation operation, Buffer data,

@@ -88,6 +88,9 @@ class Client {
   // not_supported.
   Task<Result<Txid>> wait_for_newest_txid();
 
+  // Returns a metric of any master, or zero if that has none of this name.
+  Task<Result<double>> fetch_master_metric(std::string name);
+
   // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
   // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.
   // `preconditions` are ignored until the upgrade to semantics version 3 is finalized.

@@ -96,6 +96,7 @@ void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
 
 void MutationService::append_metrics(std::vector<Metric>& metrics) const {
   metrics_.append_metrics(metrics);
+  metrics.emplace_back("uptime_seconds", to_seconds(runtime_.get_time() - start_time_));
   metrics.emplace_back("written_bytes_total", written_bytes_);
   metrics.emplace_back("tentative_results_total", tentative_result_count_);
   metrics.emplace_back("pending_mutations", admission_.get_request_count());

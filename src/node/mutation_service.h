@@ -67,6 +67,7 @@ class MutationService {
   Task<> forward_loss_notifications();
 
   Runtime& runtime_;
+  const MonotonicTime start_time_ = runtime_.get_time();
   consensus::ReplicatedLog& log_;
   replication::MasterChunkReplica& chunks_;
   RevocationMonitor& revocations_;

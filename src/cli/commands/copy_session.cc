@@ -64,6 +64,9 @@ Task<Status> run_with_trees(client::Client& client, const client::TreePin* pin,
   CopyContext context{client, pin != nullptr ? *pinned_tree : *local_tree,
                       parse_operand(arguments.destination).is_in_cluster ? *live_tree : *local_tree,
                       *local_tree, *live_tree};
+  if (context.destination.is_cluster()) {
+    context.has_lost_chunks = QFS_CO_TRY(co_await client.fetch_master_metric("lost_chunks")) > 0;
+  }
   const MonotonicTime start_time = runtime.get_time();
   TaskScope tasks;
   tasks.spawn(stop_on_signal(signal, context));

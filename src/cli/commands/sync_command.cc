@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 
 #include "base/codec.h"
+#include "base/task_scope.h"
 #include "cli/cluster_path.h"
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
@@ -25,6 +26,23 @@ struct SyncOptions {
 bool is_transient(const Status& status) {
   return status.has_error(ErrorCode::interrupted) || status.has_error(ErrorCode::timeout) ||
          status.has_error(ErrorCode::no_quorum) || status.has_error(ErrorCode::txid_not_covered);
+}
+
+// Returns zero if no master answers.
+Task<Duration> fetch_master_uptime(client::Client& client) {
+  constexpr Duration kLaggingTimeout = 1s;  // A fetch through a slave or cache needs no master.
+  Duration uptime{};
+  Notifier call_finished;
+  const auto fetch_uptime = [&]() -> Task<> {
+    const double seconds = (co_await client.fetch_master_metric("uptime_seconds")).value_or(0);
+    uptime = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+    call_finished.notify_all();
+  };
+  TaskScope call;
+  call.spawn(fetch_uptime());
+  co_await client.get_runtime().wait_for(
+      call_finished, client.is_lagging() ? kLaggingTimeout : client.get_timeout());
+  co_return uptime;
 }
 
 class SyncCommand {
@@ -110,12 +128,16 @@ class SyncCommand {
     co_return bases;
   }
 
-  std::unique_ptr<FetchCache> open_fetch_cache() const {
-    if (tree_.is_cluster() || options_.compares_contents) return nullptr;
+  // A record from before the start of a master may belong to a history that a restore has
+  // abandoned.
+  Task<std::unique_ptr<FetchCache>> open_fetch_cache() const {
+    if (tree_.is_cluster() || options_.compares_contents) co_return nullptr;
+    const Duration uptime = co_await fetch_master_uptime(context_.client);
     const Caller caller = client::get_process_caller();
-    return FetchCache::open_user_cache(
+    co_return FetchCache::open_user_cache(
         compute_checksum(encode_to_string(caller) + encode_to_string(options_.exclude_patterns),
-                         context_.client.get_cluster_id()));
+                         context_.client.get_cluster_id()),
+        context_.client.get_runtime().get_wall_time(), uptime);
   }
 
   Task<Status> sync_in_place(const DirectoryPath& destination) {
@@ -126,7 +148,7 @@ class SyncCommand {
     }
     Placement placement =
         existing_ ? Placement{*existing_, "."} : QFS_CO_TRY(co_await create_parents(destination));
-    const std::unique_ptr<FetchCache> fetch_cache = open_fetch_cache();
+    const std::unique_ptr<FetchCache> fetch_cache = co_await open_fetch_cache();
     TreeCopier copier(context_, fetch_cache.get());
     co_return co_await copier.copy_tree(source_, std::move(placement), std::move(bases));
   }

@@ -16,6 +16,15 @@ void CopyContext::record_failure(const std::string& path, const Error& error) {
   }
 }
 
+void CopyContext::record_losses(const TreeFile& original,
+                                const std::vector<std::string>& descriptions) {
+  for (const std::string& description : descriptions) {
+    fmt::print(stderr, "quorumfs: the copy of {} lacks {}\n", escape_bytes(original.path),
+               description);
+  }
+  if (!descriptions.empty()) ++totals.metadata_failure_count;
+}
+
 void CopyContext::stop_copy(Error error) {
   if (status) status = std::move(error);
 }
@@ -24,11 +33,7 @@ Task<Status> CopyContext::copy_and_report_metadata(const TreeFile& original, con
                                                    std::vector<Xattr> xattrs) {
   const MetadataLosses losses =
       QFS_CO_TRY(co_await copy_metadata(destination, copy, original.attributes, std::move(xattrs)));
-  for (const std::string& description : losses.descriptions) {
-    fmt::print(stderr, "quorumfs: the copy of {} lacks {}\n", escape_bytes(original.path),
-               description);
-  }
-  if (!losses.descriptions.empty()) ++totals.metadata_failure_count;
+  record_losses(original, losses.descriptions);
   if (losses.has_other_owner) ++totals.other_owner_count;
   co_return {};
 }

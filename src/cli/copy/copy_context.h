@@ -38,6 +38,9 @@ struct CopyContext {
   // Reports and counts the failure of one file, or stops the copy if it affects_all_files.
   void record_failure(const std::string& path, const Error& error);
 
+  // Reports and counts the metadata that the copy of `original` lacks.
+  void record_losses(const TreeFile& original, const std::vector<std::string>& descriptions);
+
   // Makes the copy discard its unfinished files and fail with `error`.
   void stop_copy(Error error);
 
@@ -57,6 +60,7 @@ struct CopyContext {
   CopyPolicy policy;
   CopyTotals totals;
   Status status;
+  bool has_lost_chunks = false;  // So a file in the cluster is read before it is kept or cloned.
 };
 
 Error make_refusal(const TreeFile& existing, std::string_view relation);

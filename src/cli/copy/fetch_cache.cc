@@ -14,11 +14,12 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr uint64_t kSlotCount = 1 << 20;
-constexpr const char* kFileName = "fetched-listings-1";  // Another layout needs another name.
+constexpr const char* kFileName = "fetched-listings-2";  // Another layout needs another name.
 
 struct Slot {
   ListingRecord record;
-  Checksum checksum = 0;  // Of the record, with its key as the seed.
+  WallTime time;
+  Checksum checksum = 0;  // Of both, with the key as the seed.
 };
 
 template <typename T>
@@ -53,7 +54,8 @@ void ListingDigest::add_entry(const TreeFile& entry) {
   *sum_ += hash_object(fields, compute_checksum(entry.get_name()));
 }
 
-std::unique_ptr<FetchCache> FetchCache::open_user_cache(Checksum scope) {
+std::unique_ptr<FetchCache> FetchCache::open_user_cache(Checksum scope, WallTime now,
+                                                        Duration max_age) {
   std::filesystem::path directory = find_cache_directory();
   if (directory.empty()) return nullptr;
   directory /= "quorumfs";
@@ -62,7 +64,7 @@ std::unique_ptr<FetchCache> FetchCache::open_user_cache(Checksum scope) {
   auto file = open_descriptor(directory / kFileName, O_RDWR | O_CREAT | O_NOFOLLOW);
   struct stat status{};
   if (!file || fstat(file->get(), &status) != 0 || status.st_uid != geteuid()) return nullptr;
-  return std::unique_ptr<FetchCache>(new FetchCache(std::move(*file), scope));
+  return std::unique_ptr<FetchCache>(new FetchCache(std::move(*file), scope, now, max_age));
 }
 
 std::optional<ListingRecord> FetchCache::find_record(InodeId parent,
@@ -70,7 +72,8 @@ std::optional<ListingRecord> FetchCache::find_record(InodeId parent,
   const Checksum key = compute_key(parent, relative_path);
   Slot slot;
   if (pread(file_.get(), &slot, sizeof slot, get_slot_offset(key)) != sizeof slot ||
-      slot.checksum != hash_object(slot.record, key)) {
+      slot.checksum != hash_object(slot.record, hash_object(slot.time, key)) ||
+      slot.time < min_time_ || slot.time > now_) {
     return std::nullopt;
   }
   return slot.record;
@@ -79,7 +82,7 @@ std::optional<ListingRecord> FetchCache::find_record(InodeId parent,
 void FetchCache::put_record(InodeId parent, std::string_view relative_path,
                             const ListingRecord& record) const {
   const Checksum key = compute_key(parent, relative_path);
-  const Slot slot{record, hash_object(record, key)};
+  const Slot slot{record, now_, hash_object(record, hash_object(now_, key))};
   std::ignore = pwrite(file_.get(), &slot, sizeof slot, get_slot_offset(key));
 }
 

@@ -18,7 +18,8 @@ class ListingDigest {
   std::optional<Checksum> sum_ = 0;
 };
 
-// A fact about the cluster. It says nothing about any local copy, so it cannot become wrong.
+// A fact about the cluster. It says nothing about any local copy, so it becomes wrong only if all
+// masters are restored to an earlier state.
 struct ListingRecord {
   InodeId directory{};
   Txid txid = 0;  // The transaction at which the directory had this digest and change time.
@@ -30,8 +31,10 @@ struct ListingRecord {
 // collision, a torn write or an error, which only costs a listing.
 class FetchCache {
  public:
-  // Records are found only with the same `scope`. Returns null if there is no usable file.
-  static std::unique_ptr<FetchCache> open_user_cache(Checksum scope);
+  // Records are found only with the same `scope`, and if their age at `now` is at most `max_age`.
+  // Returns null if there is no usable file.
+  static std::unique_ptr<FetchCache> open_user_cache(Checksum scope, WallTime now,
+                                                     Duration max_age);
 
   // The directory is the entry of `parent` at `relative_path`. The root of a fetch is its own
   // parent.
@@ -40,12 +43,15 @@ class FetchCache {
                   const ListingRecord& record) const;
 
  private:
-  FetchCache(FileDescriptor file, Checksum scope) : file_(std::move(file)), scope_(scope) {}
+  FetchCache(FileDescriptor file, Checksum scope, WallTime now, Duration max_age)
+      : file_(std::move(file)), scope_(scope), now_(now), min_time_(now - max_age) {}
 
   Checksum compute_key(InodeId parent, std::string_view relative_path) const;
 
   const FileDescriptor file_;
   const Checksum scope_;
+  const WallTime now_;
+  const WallTime min_time_;
 };
 
 }  // namespace quorumfs::cli

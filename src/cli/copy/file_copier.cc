@@ -117,7 +117,10 @@ Task<Result<TreeFile>> FileCopier::update_file(const FileJob& job) {
     clone_source = nullptr;
   }
   const bool has_data = S_ISREG(job.source.attributes.mode) && job.source.attributes.size > 0;
-  if (has_data && source_.is_cluster() && destination_.is_cluster()) clone_source = &job.source;
+  if (has_data && source_.is_cluster() && destination_.is_cluster()) {
+    QFS_CO_TRY(co_await check_stored_data(job.source));
+    clone_source = &job.source;
+  }
 
   StagedFile staged(destination_, context_.client.get_runtime().get_random(), job.directory,
                     job.name);
@@ -183,7 +186,11 @@ Task<Result<bool>> FileCopier::is_equal_file(const TreeFile& source, const TreeF
     const Buffer target = QFS_CO_TRY(co_await read_initial_data(source, 0));
     co_return target.view() == QFS_CO_TRY(co_await destination_.read_symlink(other));
   }
-  if (!compares_contents) co_return original.modify_time == other.attributes.modify_time;
+  if (!compares_contents && original.modify_time != other.attributes.modify_time) co_return false;
+  if (const Status status = co_await check_stored_data(other); !status) {
+    co_return affects_all_files(status.error().code) ? Result<bool>(status.error()) : false;
+  }
+  if (!compares_contents) co_return true;
   const Semaphore::Permit permit = co_await memory_.acquire(std::min(original.size, kMaxChunkSize));
   QFS_CO_TRY(context_.status);
   const auto is_equal =
@@ -192,6 +199,23 @@ Task<Result<bool>> FileCopier::is_equal_file(const TreeFile& source, const TreeF
                     : have_equal_contents(context_.client, source, destination_, other));
   // If the source is the unreadable one, its copy fails too.
   co_return is_equal || affects_all_files(is_equal.error().code) ? is_equal : false;
+}
+
+// Fails if `file`, in any view of the destination's cluster, depends on a lost chunk.
+Task<Status> FileCopier::check_stored_data(const TreeFile& file) {
+  for (ByteRange run; context_.has_lost_chunks;) {
+    if (run.begin == run.end) {
+      const Result<ByteRange> next_run = co_await destination_.find_data(file, run.end);
+      if (next_run.has_error(ErrorCode::no_such_offset)) break;
+      run = QFS_CO_TRY(next_run);
+    }
+    const ByteRange range{run.begin, std::min(run.begin + kMaxChunkSize, run.end)};
+    const Semaphore::Permit permit = co_await memory_.acquire(range.end - range.begin);
+    QFS_CO_TRY(context_.status);
+    QFS_CO_TRY(co_await destination_.read_range(file, range));
+    run.begin = range.end;
+  }
+  co_return {};
 }
 
 // A new name whose contents fit in the call that creates it needs no staging.

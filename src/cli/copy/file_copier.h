@@ -52,6 +52,7 @@ class FileCopier {
   Task<Result<const TreeFile*>> find_equal_base(const FileJob& job);
   Task<Result<bool>> is_equal_file(const TreeFile& source, const TreeFile& other,
                                    bool compares_contents);
+  Task<Status> check_stored_data(const TreeFile& file);
 
   // `clone_source` is null if the data is to be transferred.
   Task<Result<TreeFile>> create_copy(const FileJob& job, const TreeFile* clone_source,

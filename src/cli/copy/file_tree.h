@@ -17,6 +17,7 @@ struct TreeFile {
   bool is_in_volume = false;
   std::shared_ptr<const FileDescriptor> descriptor;  // Keeps a local unnamed file in existence.
   bool is_mount_root = false;
+  bool is_time_clamped = false;    // WallTime cannot hold the local modification time.
   bool is_in_snapshot = false;     // `view_txid` is that of a snapshot, which masters can clone.
   std::optional<Buffer> contents;  // Of a small file or a symbolic link, if its listing had them.
   // In the cluster: an entry of this directory is removed or replaced only while this holds, and

@@ -24,19 +24,21 @@ constexpr const char* kDescriptorDirectory = "/proc/self/fd";
 constexpr size_t kPageEntryCount = 2048;
 
 TreeFile make_file(std::string path, const struct stat& status) {
-  return {.path = std::move(path),
-          .attributes = {.inode = InodeId{status.st_ino},
-                         .mode = status.st_mode,
-                         .link_count = static_cast<uint32_t>(status.st_nlink),
-                         .uid = status.st_uid,
-                         .gid = status.st_gid,
-                         .size = static_cast<uint64_t>(status.st_size),
-                         .allocated_size = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE,
-                         .device = status.st_rdev,
-                         .access_time = to_wall_time(status.st_atim),
-                         .modify_time = to_wall_time(status.st_mtim),
-                         .change_time = to_wall_time(status.st_ctim)},
-          .device = status.st_dev};
+  return {
+      .path = std::move(path),
+      .attributes = {.inode = InodeId{status.st_ino},
+                     .mode = status.st_mode,
+                     .link_count = static_cast<uint32_t>(status.st_nlink),
+                     .uid = status.st_uid,
+                     .gid = status.st_gid,
+                     .size = static_cast<uint64_t>(status.st_size),
+                     .allocated_size = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE,
+                     .device = status.st_rdev,
+                     .access_time = to_wall_time(status.st_atim),
+                     .modify_time = to_wall_time(status.st_mtim),
+                     .change_time = to_wall_time(status.st_ctim)},
+      .device = status.st_dev,
+      .is_time_clamped = to_timespec(to_wall_time(status.st_mtim)).tv_sec != status.st_mtim.tv_sec};
 }
 
 // `name` is relative to the descriptor `directory`, and `path` names the same file.
@@ -109,7 +111,10 @@ bool is_same_version(const Attributes& first, const Attributes& second) {
 // mixture.
 Status check_unchanged(const TreeFile& file, const FileDescriptor& descriptor) {
   const Attributes current = QFS_TRY(describe_descriptor(descriptor, file.path)).attributes;
-  if (is_same_version(current, file.attributes)) return {};
+  if (is_same_version(current, file.attributes) &&
+      current.change_time == file.attributes.change_time) {
+    return {};
+  }
   return make_error(ErrorCode::io_error, "the file changed during the copy");
 }
 
@@ -142,6 +147,21 @@ Status set_descriptor_mode_and_times(const FileDescriptor& descriptor, const std
   const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
   QFS_TRY(check_system_call(fchmod(descriptor.get(), model.mode & ALLPERMS), "chmod", path));
   return check_system_call(futimens(descriptor.get(), times), "futimens", path);
+}
+
+// Fails if the filesystem has clamped the modification time of `model` to its range.
+Result<uint32_t> get_verified_mode(const TreeFile& file, const Attributes& model) {
+  constexpr int64_t kMaxRoundingSeconds = 2;  // Of FAT.
+  const int64_t seconds = to_timespec(file.attributes.modify_time).tv_sec;
+  const int64_t expected_seconds = to_timespec(model.modify_time).tv_sec;
+  // A later write by another program sets both times.
+  if (std::abs(seconds - expected_seconds) <= kMaxRoundingSeconds ||
+      file.attributes.modify_time == file.attributes.change_time) {
+    return file.attributes.mode;
+  }
+  return make_error(ErrorCode::out_of_range,
+                    "the filesystem cannot hold the modification time: seconds={}",
+                    expected_seconds);
 }
 
 }  // namespace
@@ -421,14 +441,14 @@ Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& mode
   const std::string& path = file.path;
   if (file.descriptor) {
     QFS_TRY(set_descriptor_mode_and_times(*file.descriptor, path, model));
-    return QFS_TRY(describe_descriptor(*file.descriptor, path)).attributes.mode;
+    return get_verified_mode(QFS_TRY(describe_descriptor(*file.descriptor, path)), model);
   }
   const mode_t mode = model.mode & ALLPERMS;
   const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
   if (!S_ISLNK(model.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
   QFS_TRY(check_system_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW),
                             "utimensat", path));
-  return QFS_TRY(find_file(path)).attributes.mode;
+  return get_verified_mode(QFS_TRY(find_file(path)), model);
 }
 
 Status sync_data(const TreeFile& file) {

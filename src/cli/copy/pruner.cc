@@ -18,7 +18,13 @@ Task<Status> remove_files(CopyContext& context, const DirectoryPair& pair,
   while (!remainder.empty()) {
     const TreeFile& file = remainder.front();
     remainder = remainder.subspan(1);
-    QFS_CO_TRY(co_await remove_unless_excluded(context, pair.copy, pair.relative_path, file));
+    if (!pair.is_in_nested_mount) {
+      QFS_CO_TRY(co_await remove_unless_excluded(context, pair.copy, pair.relative_path, file));
+    } else if (!context.policy.excludes.excludes_entry(pair.relative_path, file.get_name(),
+                                                       S_ISDIR(file.attributes.mode))) {
+      report_removal_failure(file.path, make_error(ErrorCode::busy, "it is below a mount point"));
+      ++context.totals.deleted.failure_count;
+    }
   }
   co_return {};
 }

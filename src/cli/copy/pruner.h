@@ -9,7 +9,8 @@ namespace quorumfs::cli {
 struct DirectoryPair {
   TreeFile source;
   TreeFile copy;
-  std::string relative_path;  // As in ExcludeRules.
+  std::string relative_path;        // As in ExcludeRules.
+  bool is_in_nested_mount = false;  // `copy` is at or below a mount point inside the destination.
 };
 
 // Removes each entry of `pair.copy` that is neither excluded nor in `pair.source`, and keeps the

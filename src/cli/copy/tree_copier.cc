@@ -155,6 +155,9 @@ Task<> TreeCopier::run_job(Job job) {
   if (!status) {
     context_.record_failure(job.source.value_or(job.directory->source).path, status.error());
   }
+  if (status && job.source && job.source->is_time_clamped) {
+    context_.record_losses(*job.source, {"the modification time: it is not between 1678 and 2262"});
+  }
   co_await finish_entry(std::move(job.directory));
   --running_job_count_;
 }
@@ -208,6 +211,8 @@ Task<Status> TreeCopier::defer_replacement(const Job& job, const TreeFile& exist
   if (!context_.policy.deletes) {
     co_return make_refusal(existing, "a directory, which only --delete replaces");
   }
+  if (job.directory->is_in_nested_mount)
+    co_return make_refusal(existing, "a directory below a mount point");
   QFS_CO_TRY(co_await file_copier_.check_link_target(*job.source, existing));
   job.directory->is_modified = true;
   ++job.directory->unfinished_count;
@@ -287,6 +292,8 @@ Task<Result<std::shared_ptr<TreeCopier::Directory>>> TreeCopier::open_copy(const
       DirectoryIndex(tree, confine_changes(QFS_CO_TRY(std::move(copy)))));
   if (parent.parent) directory->relative_path = join_path(parent.relative_path, job.name);
   directory->last_change_txid = parent.last_change_txid;
+  directory->is_in_nested_mount =
+      parent.is_in_nested_mount || (parent.parent && directory->copy.get_directory().is_mount_root);
   if (is_new) {
     directory->is_modified = true;
     directory->copy.mark_empty();
@@ -435,7 +442,8 @@ Task<> TreeCopier::finish_entry(std::shared_ptr<Directory> directory) {
     if (!status) context_.record_failure(directory->source.path, status.error());
     if (context_.policy.deletes &&
         (directory->unmatched_count > 0 || !directory->copy.is_complete())) {
-      unpruned_directories_.push_back({directory->source, copy, directory->relative_path});
+      unpruned_directories_.push_back(
+          {directory->source, copy, directory->relative_path, directory->is_in_nested_mount});
     }
   }
 }

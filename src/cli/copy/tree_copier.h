@@ -35,6 +35,7 @@ class TreeCopier {
     size_t unfinished_count = 1;
     size_t unmatched_count = 0;  // The entries of `copy` that the source has not shown yet.
     bool is_modified = false;
+    bool is_in_nested_mount = false;  // See DirectoryPair.
     // The source's subtree has not changed after this txid. Zero if that is unknown.
     Txid last_change_txid = 0;
   };

@@ -11,12 +11,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, write_files
-
-pytestmark = mark_known_bug("copy_clamps_times")
 
 CONTROL_TIME = 1_000_000_000
 

@@ -12,12 +12,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, write_files
-
-pytestmark = mark_known_bug("exclude_matches_bytes")
 
 PATTERNS = {"question_mark": "caf?.psd", "bracket": "caf[eé].psd"}
 

@@ -15,7 +15,6 @@ import shutil
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import (
@@ -27,8 +26,6 @@ from regressions.support.master_set import (
     stop_masters,
     write_files,
 )
-
-pytestmark = mark_known_bug("fetch_cache_keeps_abandoned_history")
 
 
 def check_fetch(context: Context) -> str:

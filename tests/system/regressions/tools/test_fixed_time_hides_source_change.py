@@ -14,12 +14,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, pause_processes
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, write_files
-
-pytestmark = mark_known_bug("fixed_time_hides_source_change")
 
 SIZE = 256 * MIB
 FIXED_TIME = 315_532_800

@@ -9,12 +9,9 @@ Control: the source has no such directory.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import start_cluster, write_files
-
-pytestmark = mark_known_bug("sync_deletes_inside_mount_point")
 
 
 def check_deletion(context: Context) -> str:

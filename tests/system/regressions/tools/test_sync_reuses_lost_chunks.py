@@ -16,7 +16,6 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.master_set import (
@@ -27,8 +26,6 @@ from regressions.support.master_set import (
     stop_masters,
     write_files,
 )
-
-pytestmark = mark_known_bug("sync_reuses_lost_chunks")
 
 
 def check_sync(options: list[str], destination: str, context: Context) -> str:
