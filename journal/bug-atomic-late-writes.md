@@ -7,6 +7,6 @@
   the source would replace that. After the exchange it removes only entries that are as recorded, each under a precondition, and
   moves the others into the new tree until the directory can be removed. The old tree's name holds its inode and latest change
   time, so after a kill the next run saves the files with a later modification time.
-- **Cost:** Two more listings of the old tree, one request for each removed file, and up to 40 bytes of memory for each file.
+- **Cost:** Two more listings of the old tree, one request for each removed file, and up to 60 bytes of memory for each file.
 - **Open:** after such a kill, a file that was moved into the old tree with an old modification time is still removed.
 - **Test:** `tests/system/test_sync_concurrent_writes.py`.

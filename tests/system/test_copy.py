@@ -73,7 +73,9 @@ def test_time_after_the_year_2262_is_clamped(cluster: Cluster, scratch_directory
     original, copy = scratch_directory / "original", scratch_directory / "copy"
     original.touch()
     os.utime(original, (0, max_seconds + 10**9))
-    cluster.run_client_command("cp", original, "quorumfs:/file")
+    result = cluster.run_client_command("cp", original, "quorumfs:/file", check=False)
+    is_clamped = original.stat().st_mtime > max_seconds
+    assert (result.returncode, "modification time" in result.stderr) == (is_clamped, is_clamped)
     cluster.run_client_command("cp", "quorumfs:/file", copy)
     assert copy.stat().st_mtime == min(original.stat().st_mtime, max_seconds)
 

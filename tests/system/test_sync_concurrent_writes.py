@@ -73,7 +73,9 @@ class Publication:
     def is_removing_old_tree(self) -> bool:
         if self.destination.stat().st_ino == self.old_inode:
             return False
-        return not list(self.destination.parent.glob(".quorumfs-staging-*/build"))
+        # A kill within the removal of a kept link may leave it as another conflict file.
+        entries = self.destination.parent.glob(".quorumfs-staging-*/*")
+        return all(entry.name == "d" for entry in entries)
 
 
 @pytest.fixture(params=list(DEPTHS))
@@ -126,6 +128,35 @@ def test_writes_to_the_replaced_tree_stay(publication: Publication, is_killed: b
     conflicts = destination.glob("*.quorumfs-conflict-*")
     assert [path.read_text() for path in conflicts] == ["patched"]
     assert not publication.is_staged()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_kept_file_that_is_renamed_after_the_exchange_loses_its_old_name(
+    publication: Publication, is_killed: bool
+) -> None:
+    log = publication.destination / max(read_files(publication.destination), key=len)
+    with publication.pause_when(publication.is_removing_old_tree) as process:
+        log.write_text("rotated")
+        log.rename(log.with_name("rotated"))
+        if is_killed:
+            process.kill()
+    if is_killed:
+        publication.cluster.run_client_command("sync", *publication.list_arguments(), check=False)
+    else:
+        assert process.returncode == 0
+    assert (log.exists(), log.with_name("rotated").read_text()) == (False, "rotated")
+
+
+@pytest.mark.parametrize("name", ["extra", "both"])
+def test_user_deletes_an_own_unreadable_directory(
+    cluster: Cluster, scratch_directory: Path, name: str
+) -> None:
+    home, root = scratch_directory / "home", cluster.mount_node().path
+    write_files(root, {"1/extra/old": "", "1/both/old": "", "2/both/new": ""})
+    run_as_user(cluster, home, "sync", "quorumfs:/1", "quorumfs:/t")
+    (root / "t" / name).chmod(0)
+    run_as_user(cluster, home, "sync", "--atomic", "--delete", "quorumfs:/2", "quorumfs:/t")
+    assert read_files(root / "t") == {"both/new": ""}
 
 
 @mark_known_bug("1.32")

@@ -20,19 +20,22 @@ constexpr size_t kMaxPassCount = 64;
 
 bool is_directory(const TreeFile& file) { return S_ISDIR(file.attributes.mode); }
 
+Checksum compute_identity(const std::string& directory_path, const TreeFile& entry) {
+  return compute_checksum(encode_to_string(entry.attributes.inode) +
+                          join_path(directory_path, entry.get_name()));
+}
+
 // It omits the change time and the link count, which the run's own hard links change.
 Checksum compute_fingerprint(const std::string& directory_path, const TreeFile& entry) {
+  const Checksum identity = compute_identity(directory_path, entry);
+  if (is_directory(entry)) return identity;
   const Attributes& file = entry.attributes;
-  Attributes version{.inode = file.inode};
-  if (!is_directory(entry)) {
-    version = {.inode = file.inode,
-               .mode = file.mode,
-               .uid = file.uid,
-               .gid = file.gid,
-               .size = file.size,
-               .modify_time = file.modify_time};
-  }
-  return compute_checksum(encode_to_string(version) + join_path(directory_path, entry.get_name()));
+  const Attributes version{.mode = file.mode,
+                           .uid = file.uid,
+                           .gid = file.gid,
+                           .size = file.size,
+                           .modify_time = file.modify_time};
+  return compute_checksum(encode_to_string(version), identity);
 }
 
 // True if the file of a call was moved, changed or removed after its listing.
@@ -74,6 +77,7 @@ Task<Status> OldTree::visit_entries(const Directory& directory, Visitor visitor)
 }
 
 Task<Result<WallTime>> OldTree::record_entries(const TreeFile& root) {
+  latest_change_time_ = root.attributes.change_time;
   QFS_CO_TRY(co_await record_directory({root}));
   co_return latest_change_time_;
 }
@@ -90,7 +94,10 @@ Task<Status> OldTree::record_directory(Directory directory) {
   };
   Status status = co_await check_replaceable(directory.original);
   if (status) status = co_await visit_entries(directory, record_entry);
-  // What is not recorded is not removed.
+  if (status.has_error(ErrorCode::access_denied) && deletes_ &&
+      context_.policy.excludes.is_empty()) {
+    unreadable_paths_.push_back(directory.relative_path + '/');
+  }
   co_return is_outdated(status) || status.has_error(ErrorCode::access_denied) ? Status() : status;
 }
 
@@ -106,11 +113,17 @@ Task<Status> OldTree::check_replaceable(const TreeFile& directory) {
 }
 
 bool OldTree::is_recorded(const Directory& directory, const TreeFile& entry) const {
-  if (!assumed_time_) {
-    return recorded_entries_.contains(compute_fingerprint(directory.relative_path, entry));
-  }
+  if (recorded_entries_.contains(compute_fingerprint(directory.relative_path, entry))) return true;
+  if (!assumed_time_ && !is_unreadable(directory)) return false;
   const Attributes& file = entry.attributes;
-  return is_directory(entry) || std::min(file.modify_time, file.change_time) <= *assumed_time_;
+  return is_directory(entry) || std::min(file.modify_time, file.change_time) <=
+                                    assumed_time_.value_or(latest_change_time_);
+}
+
+bool OldTree::is_unreadable(const Directory& directory) const {
+  const std::string path = directory.relative_path + '/';
+  return std::ranges::any_of(unreadable_paths_,
+                             [&](const std::string& prefix) { return path.starts_with(prefix); });
 }
 
 bool OldTree::is_kept(const Directory& directory, const TreeFile& entry) const {
@@ -124,6 +137,7 @@ Task<Status> OldTree::keep_entries(const TreeFile& root, const TreeFile& staged_
 // For a directory that the source has too.
 Task<Status> OldTree::keep_extra_entries(Directory directory) {
   QFS_CO_TRY(context_.status);
+  if (is_unreadable(directory)) co_return {};
   const TreeFile& copy = *directory.replacement;
   bool is_modified = QFS_CO_TRY(co_await grant_owner_access(tree_, copy));
   const auto visit_entry = [&](const Match& match) -> Task<Status> {
@@ -155,7 +169,11 @@ Task<Status> OldTree::check_replacement(const Directory& parent, const Match& ma
     co_return make_refusal(entry, deletes_ ? "a directory, which may hold excluded files"
                                            : "a directory, which only --delete replaces");
   }
-  if (is_recorded(parent, entry) || has_same_inode(entry, copy)) co_return {};
+  if (has_same_inode(entry, copy)) {
+    shared_entries_.insert(compute_identity(parent.relative_path, entry));
+    co_return {};
+  }
+  if (is_recorded(parent, entry)) co_return {};
   co_return make_refusal(entry, "a file that was written during the run, so nothing was published");
 }
 
@@ -177,6 +195,7 @@ Task<Result<bool>> OldTree::keep_entry(const Directory& parent, const TreeFile& 
       co_await tree_.link_file(entry, *parent.replacement, std::string(entry.get_name()));
   if (status) {
     kept_entries_.insert(fingerprint);
+    shared_entries_.insert(compute_identity(parent.relative_path, entry));
     co_return true;
   }
   recorded_entries_.erase(fingerprint);
@@ -278,7 +297,8 @@ Task<Result<OldTree::RemovalResult>> OldTree::remove_entry(const Directory& pare
     const RemovalResult result =
         QFS_CO_TRY(co_await remove_directory(parent.original, std::move(directory)));
     if (result != RemovalResult::has_new_entries) co_return result;
-  } else if (is_recorded(parent, entry) || is_kept(parent, entry) ||
+  } else if (is_recorded(parent, entry) ||
+             shared_entries_.contains(compute_identity(parent.relative_path, entry)) ||
              (copy && has_same_inode(entry, *copy))) {
     QFS_CO_TRY(co_await tree_.remove_entry(parent.original, entry));
     if (!copy || has_directory) ++totals_.file_count;
@@ -302,7 +322,11 @@ Task<Result<OldTree::RemovalResult>> OldTree::remove_entry(const Directory& pare
 Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& match) {
   const auto& [entry, copy] = match;
   const TreeFile& receiver = *parent.replacement;
-  if (!copy || (is_kept(parent, *copy) && !is_directory(*copy) && !is_directory(entry))) {
+  // Another run may have kept this file, which was then renamed in the new tree.
+  const bool may_be_renamed =
+      assumed_time_ && !is_directory(entry) && entry.attributes.link_count > 1;
+  if (copy ? is_kept(parent, *copy) && !is_directory(*copy) && !is_directory(entry)
+           : !may_be_renamed) {
     co_return co_await tree_.move_entry(parent.original, entry,
                                         {receiver, std::string(entry.get_name()), copy},
                                         copy ? RenameMode::replace : RenameMode::no_replace);
@@ -314,7 +338,8 @@ Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& mat
   QFS_CO_TRY(
       co_await tree_.move_entry(parent.original, entry, {receiver, name}, RenameMode::no_replace));
   fmt::print(stderr, "quorumfs: {} was written while it was replaced; that version is now {}\n",
-             escape_bytes(copy->path), escape_bytes(join_path(receiver.path, name)));
+             escape_bytes(join_path(receiver.path, entry.get_name())),
+             escape_bytes(join_path(receiver.path, name)));
   ++totals_.failure_count;
   co_return {};
 }

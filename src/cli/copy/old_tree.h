@@ -48,6 +48,7 @@ class OldTree {
   Task<Status> record_directory(Directory directory);
   Task<Status> check_replaceable(const TreeFile& directory);
   bool is_recorded(const Directory& directory, const TreeFile& entry) const;
+  bool is_unreadable(const Directory& directory) const;
   bool is_kept(const Directory& directory, const TreeFile& entry) const;
 
   Task<Status> keep_extra_entries(Directory directory);
@@ -76,6 +77,9 @@ class OldTree {
   absl::flat_hash_set<Checksum> extended_paths_;  // Of the directories that have kept entries.
   std::vector<std::pair<Directory, TreeFile>>
       deleted_entries_;  // Kept, and then deleted by others.
+  // Files that both trees have under one name. A write through the new tree changes both.
+  absl::flat_hash_set<Checksum> shared_entries_;
+  std::vector<std::string> unreadable_paths_;  // Of directories that the run deletes whole.
   client::RemovalTotals totals_;
   bool has_removed_root_ = false;
   Semaphore mode_mutex_{1};
