@@ -18,6 +18,7 @@ from typing import Any, Callable
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.containers import read_with_sendfile
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
@@ -89,4 +90,37 @@ CASES = {
     ids=str,
 )
 def test_kernel_reads_go_backward(case: Case, is_control: bool) -> None:
+    run_case(case, is_control)
+
+
+def compare_mounts(
+    set_value: Callable[..., Any],
+    get_first: Callable[[int], int],
+    get_second: Callable[[int], int],
+    context: Context,
+) -> str:
+    """The first call is on another mount. An fstat uses a write-only file of the writer's."""
+    cluster = Cluster(context).start_nodes()
+    own_path, other_path = (cluster.mount_node(f"master-{index}") / "file" for index in (1, 2))
+    own_path.touch()
+    multiprocessing.get_context("fork").Process(target=raise_values, args=(own_path, set_value)).start()
+    if set_value is os.ftruncate:
+        files = os.open(other_path, os.O_RDONLY), os.open(own_path, os.O_WRONLY)
+    else:
+        files = os.open(own_path, os.O_RDONLY), os.open(other_path, os.O_RDONLY)
+    deadline = time.monotonic() + LOAD_DURATION
+    while True:
+        first = get_first(files[0])
+        second = get_first(files[0]) if context.is_control else get_second(files[1])
+        if second < first or time.monotonic() > deadline:
+            return check_behavior(second >= first, f"{first=} {second=}")
+
+
+@mark_known_bug("2.15")
+@pytest.mark.parametrize(
+    "case",
+    [Case(name, functools.partial(compare_mounts, *arguments[1:])) for name, arguments in CASES.items()],
+    ids=str,
+)
+def test_kernel_reads_follow_another_mount(case: Case, is_control: bool) -> None:
     run_case(case, is_control)

@@ -1,0 +1,39 @@
+"""A daemon cannot see that a caller outside its PID namespace is blocked on an inode's lock."""
+
+import concurrent.futures
+import os
+import time
+from collections.abc import Callable
+
+import pytest
+
+from harness import Cluster, mark_known_bug
+from kernel_cache_support import mount_kind
+from mount_support import open_descriptor
+
+pytestmark = pytest.mark.needs_root
+
+LOAD_DURATION = 3
+
+
+def repeat_call(call: Callable[[], object]) -> None:
+    deadline = time.monotonic() + LOAD_DURATION
+    while time.monotonic() < deadline:
+        call()
+
+
+@mark_known_bug("3.9")
+def test_setxattr_succeeds_beside_an_anonymous_seek(cluster: Cluster) -> None:
+    remote_path = cluster.mount_node("master-1").path / "log"
+    remote_path.touch()
+    with (
+        open_descriptor(mount_kind(cluster, "pid_namespace") / "log", os.O_RDONLY) as reader,
+        open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        calls: list[Callable[[], object]] = [
+            lambda: os.setxattr(reader, "user.state", b"active"),
+            lambda: os.lseek(reader, 0, os.SEEK_END),
+            lambda: os.write(writer, b"line"),
+        ]
+        list(pool.map(repeat_call, calls))
