@@ -32,7 +32,7 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 | `wait_for_releases` | OPEN; SETATTR (inode) | A RELEASE | 100 ms, or the call's deadline |
 | `flush_writes`, `wait_for_creates`, `wait_for_closed_files` | Any | The cluster | The client's timeout |
 | `is_in_dynamic_linker` | OPEN | `mmap_lock` | [Its own pool](bug-open-during-mmap.md) |
-| `EntryBarriers::pass_barrier` | GETATTR (perhaps the directory) | The directory's lock | Only a change of the directory holds it during a GETATTR: see bug 3.8 |
+| `EntryBarriers::pass_barrier` | GETATTR (perhaps the directory) | The directory's lock | Only a change holds it during a GETATTR, and a [writable mount has no barriers](bug-directory-setxattr.md) |
 | `MoveBarriers`, `try_close_directory`, `finish_changes` | LOOKUP, GETATTR, RENAME (directories); the view | That a caller has run | Blocking and system time count. No deadline |
 | `WorkingDirectories` | GETATTR, ACCESS, RENAME; the view | A walk, which needs directory locks | An obstructed walk is given up |
 | The event loop | | `/dev/fuse` | Its notifications [lock no page of an open file](bug-readahead-deadlock.md), and [neither do its replies](bug-async-read-deadlock.md) |

@@ -14,11 +14,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, start_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.8")
 
 ROUND_COUNT, FILE_COUNT, XATTR_COUNT, HANG_TIMEOUT = 40, 4, 5, 30
 

@@ -103,7 +103,9 @@ def compare_mounts(
     cluster = Cluster(context).start_nodes()
     own_path, other_path = (cluster.mount_node(f"master-{index}") / "file" for index in (1, 2))
     own_path.touch()
-    multiprocessing.get_context("fork").Process(target=raise_values, args=(own_path, set_value)).start()
+    multiprocessing.get_context("fork").Process(
+        target=raise_values, args=(own_path, set_value)
+    ).start()
     if set_value is os.ftruncate:
         files = os.open(other_path, os.O_RDONLY), os.open(own_path, os.O_WRONLY)
     else:
@@ -119,7 +121,10 @@ def compare_mounts(
 @mark_known_bug("2.15")
 @pytest.mark.parametrize(
     "case",
-    [Case(name, functools.partial(compare_mounts, *arguments[1:])) for name, arguments in CASES.items()],
+    [
+        Case(name, functools.partial(compare_mounts, *arguments[1:]))
+        for name, arguments in CASES.items()
+    ],
     ids=str,
 )
 def test_kernel_reads_follow_another_mount(case: Case, is_control: bool) -> None:
