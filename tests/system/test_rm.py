@@ -134,3 +134,18 @@ def test_removal_continues_after_a_takeover(cluster: Cluster, scratch_directory:
         cluster.kill_nodes(sequencer)
         assert "10000 files and 24 directories" in process.communicate(timeout=60)[0]
     assert os.listdir(cluster.mount_node().path) == []
+
+
+def test_unfinished_removal_blocks_no_restore(cluster: Cluster, scratch_directory: Path) -> None:
+    root = cluster.mount_node().path
+    (root / "art").mkdir()
+    (root / "art/file").touch()
+    os.setxattr(root / "art", "user.quorumfs.unfinished_removal", b"")
+    cluster.run_client_command("snapshot", "create", "s")
+    expect_failure(cluster, "has removed a part", "clone", "/art", "/refused")
+    for name, source in [("a", "quorumfs:/.snapshots/s/art"), ("b", f"{root}/art/.snapshots/s")]:
+        cluster.run_client_command("cp", source, f"quorumfs:/{name}")
+        assert (os.listdir(root / name), os.listxattr(root / name)) == (["file"], [])
+    copy = scratch_directory / "copy"
+    cluster.run_client_command("cp", "--offline", "--node=master-1", "quorumfs:/art", copy)
+    assert os.listdir(copy) == ["file"]

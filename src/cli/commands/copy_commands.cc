@@ -14,6 +14,7 @@ Task<Status> copy_operands(const CopyArguments& options, CopyContext& context) {
       co_await find_placement(context.destination, parse_operand(options.destination).path, source),
       options.destination));
   QFS_CO_TRY(co_await check_outside_source(context.live_tree, placement.directory, source));
+  context.policy.is_offline = options.is_offline;
   TreeCopier copier(context, /*fetch_cache=*/nullptr);
   co_return co_await copier.copy_tree(source, placement);
 }

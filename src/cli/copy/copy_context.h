@@ -14,6 +14,7 @@ struct CopyPolicy {
   bool replaces_first_base = false;     // The copy will be exchanged with that base.
   bool deletes = false;                 // Removes what the source lacks.
   bool needs_stable_source = false;     // A directory that changes during the copy is a failure.
+  bool is_offline = false;
   ExcludeRules excludes;
 };
 

@@ -63,10 +63,19 @@ Task<Status> TreeCopier::copy_tree(TreeFile source, Placement placement,
   co_return context_.status;
 }
 
+// Nobody can finish a removal in a snapshot or without a quorum, so a restore takes what is left.
+bool TreeCopier::is_source_frozen() const {
+  if (!context_.source.is_cluster()) {
+    return ('/' + source_root_.path).find(fmt::format("/{}/", kSnapshotDirectoryName)) !=
+           std::string::npos;
+  }
+  return context_.policy.is_offline || !source_root_.is_in_volume;
+}
+
 // The walk would find these conflicts only after it has changed files.
 Task<Status> TreeCopier::check_operands(const TreeFile& source, const Placement& placement) {
   if (!is_directory(source)) co_return {};
-  QFS_CO_TRY(co_await check_path_not_in_removal(context_.source, source));
+  if (!is_source_frozen()) QFS_CO_TRY(co_await check_path_not_in_removal(context_.source, source));
   if (context_.source.is_cluster()) co_return {};
   const auto existing =
       context_.policy.replaces_first_base
@@ -237,7 +246,7 @@ Task<Status> TreeCopier::copy_directory(const Job& job) {
   if (destination_root_ && is_same_file(*job.source, *destination_root_)) {
     co_return make_error(ErrorCode::invalid_argument, "cannot copy a directory into itself");
   }
-  QFS_CO_TRY(co_await check_not_in_removal(context_.source, *job.source));
+  if (!is_source_frozen()) QFS_CO_TRY(co_await check_not_in_removal(context_.source, *job.source));
   const std::shared_ptr<Directory> directory = QFS_CO_TRY(co_await open_copy(job));
   if (!context_.source.is_cluster() &&
       (context_.policy.deletes || context_.policy.needs_stable_source)) {
@@ -462,6 +471,8 @@ Task<Status> TreeCopier::finish_directory(const Directory& directory) {
     co_return {};
   }
   std::vector<Xattr> xattrs = QFS_CO_TRY(co_await context_.source.read_xattrs(source));
+  std::erase_if(xattrs,
+                [](const Xattr& xattr) { return xattr.name == kUnfinishedRemovalXattrName; });
   if (is_sync) QFS_CO_TRY(co_await remove_other_xattrs(tree, copy, xattrs));
   if (!is_sync && is_unfinished_copy(copy))
     QFS_CO_TRY(co_await remove_marker(tree, copy, kUnfinishedCopyXattrName));

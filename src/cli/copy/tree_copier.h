@@ -75,6 +75,7 @@ class TreeCopier {
 
   Task<> finish_entry(std::shared_ptr<Directory> directory);
   Task<Status> finish_directory(const Directory& directory);
+  bool is_source_frozen() const;
   bool may_delete() const;
   Task<> finish_copy();
   Task<> check_source_directories();
