@@ -4,16 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/print.h"
+
 namespace quorumfs::cli {
-
-namespace {
-
-// fmt::print would throw after a failed write. set_command_function reports the stream's error.
-void print_output(std::string_view text) {
-  std::ignore = std::fwrite(text.data(), 1, text.size(), stdout);
-}
-
-}  // namespace
 
 void print_table(const std::vector<TableRow>& rows) {
   std::vector<size_t> widths(rows.front().size());
@@ -27,7 +20,7 @@ void print_table(const std::vector<TableRow>& rows) {
     for (size_t column = 0; column < row.size(); ++column) {
       line += fmt::format("{:<{}}  ", row[column], widths[column]);
     }
-    print_output(line.erase(line.find_last_not_of(' ') + 1) + '\n');
+    print_to(stdout, "{}", line.erase(line.find_last_not_of(' ') + 1) + '\n');
   }
 }
 
@@ -35,6 +28,6 @@ std::string format_json(const Json& value) {
   return value.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
-void print_json(const Json& value) { print_output(format_json(value)); }
+void print_json(const Json& value) { print_to(stdout, "{}", format_json(value)); }
 
 }  // namespace quorumfs::cli

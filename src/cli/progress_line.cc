@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/print.h"
 #include "base/units.h"
 
 namespace quorumfs::cli {
@@ -15,16 +16,16 @@ constexpr Duration kLogInterval = 5s;
 }  // namespace
 
 ProgressLine::~ProgressLine() {
-  if (is_on_screen_) fmt::print(stderr, "{}", kClearLine);
+  if (is_on_screen_) print_to(stderr, "{}", kClearLine);
 }
 
 void ProgressLine::show_text(std::string_view text) {
   if (isatty(STDERR_FILENO) != 0) {
     is_on_screen_ = true;
-    fmt::print(stderr, "{}{}", kClearLine, text);
+    print_to(stderr, "{}{}", kClearLine, text);
   } else if (const auto now = std::chrono::steady_clock::now(); now >= print_time_ + kLogInterval) {
     print_time_ = now;
-    fmt::print(stderr, "{}\n", text);
+    print_to(stderr, "{}\n", text);
   }
 }
 

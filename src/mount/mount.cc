@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/huge_page_pool.h"
+#include "base/print.h"
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
 #include "mount/kernel/fuse_kernel.h"
@@ -44,7 +45,7 @@ Task<Result<Node>> wait_for_root(client::Client& client, const MountOptions& opt
     const bool is_down = root.has_error(ErrorCode::timeout) || root.has_error(ErrorCode::no_quorum);
     if (!is_down || !options.waits_for_cluster) co_return root;
     // The log of a background mount is syslog, where the waiting user would not look.
-    fmt::print(stderr, "quorumfs: waiting for the cluster: {}\n", root.error());
+    print_to(stderr, "quorumfs: waiting for the cluster: {}\n", root.error());
   }
 }
 

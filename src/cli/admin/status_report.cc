@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "protocol/enum_names.h"
 
@@ -77,26 +78,26 @@ std::vector<TableRow> build_status_table(const std::vector<NodeStatus>& statuses
 
 void print_cluster_status(const ClusterStatus& cluster) {
   const ClusterHealth health = assess_health(cluster);
-  fmt::print("{}\n", health.summary);
-  for (const std::string& problem : health.problems) fmt::print("  - {}\n", problem);
+  print_to(stdout, "{}\n", health.summary);
+  for (const std::string& problem : health.problems) print_to(stdout, "  - {}\n", problem);
   if (std::ranges::any_of(cluster.nodes, awaits_finalization)) {
-    fmt::print("An upgrade is not finalized: see quorumfs upgrade status.\n");
+    print_to(stdout, "An upgrade is not finalized: see quorumfs upgrade status.\n");
   }
   if (const auto& usage = cluster.usage) {
-    fmt::print(
-        "Space: {} live in {} inodes, {} only in snapshots, {} waiting to be freed, of {}.\n",
-        format_size(usage->live_bytes), usage->inode_count, format_size(usage->snapshot_bytes),
-        format_size(usage->reclaimable_bytes), format_size(usage->capacity_bytes));
+    print_to(stdout,
+             "Space: {} live in {} inodes, {} only in snapshots, {} waiting to be freed, of {}.\n",
+             format_size(usage->live_bytes), usage->inode_count, format_size(usage->snapshot_bytes),
+             format_size(usage->reclaimable_bytes), format_size(usage->capacity_bytes));
   }
   const auto count_unreleased = [](const NodeStatus& node) {
     return find_metric(node, "unreleased_chunks").value_or(0);
   };
   const auto slowest = std::ranges::max_element(cluster.nodes, {}, count_unreleased);
   if (slowest != cluster.nodes.end() && count_unreleased(*slowest) > 0) {
-    fmt::print("Deleted data still takes disk space: up to {:.0f} chunks, on {}.\n",
-               count_unreleased(*slowest), slowest->node.name);
+    print_to(stdout, "Deleted data still takes disk space: up to {:.0f} chunks, on {}.\n",
+             count_unreleased(*slowest), slowest->node.name);
   }
-  fmt::print("\n");
+  print_to(stdout, "\n");
   print_table(build_status_table(cluster.nodes));
 }
 

@@ -207,7 +207,8 @@ Task<Result<bool>> matches_base(client::Client& client, InodeId root,
                                 const std::optional<SnapshotInfo>& base) {
   if (!base) {
     const auto page = QFS_CO_TRY(co_await client.query({}, query::ListDirectory{{root}}));
-    co_return page.entries.empty();
+    const bool is_empty = page.entries.empty();
+    co_return is_empty;
   }
   const auto totals = QFS_CO_TRY(co_await client.query({}, query::GetDirectoryTotals{{root}}));
   co_return totals.last_change_txid <= base->txid;

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/print.h"
 #include "base/task_scope.h"
 #include "base/text.h"
 #include "client/path_access.h"
@@ -36,7 +37,7 @@ Task<Result<ReceiveLock>> ReceiveLock::lock_directory(client::Client& client, In
   const FileLock lock{.family = LockFamily::flock, .type = LockType::exclusive};
   Status status = co_await client.set_lock(*directory, lock, false);
   if (status.has_error(ErrorCode::would_block)) {
-    fmt::print(stderr, "Waiting for another receive to finish, or for its session to expire\n");
+    print_to(stderr, "Waiting for another receive to finish, or for its session to expire\n");
     status = co_await client.set_lock(*directory, lock, true);
   }
   QFS_CO_TRY(status);

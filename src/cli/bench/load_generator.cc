@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/print.h"
 #include "base/random.h"
 #include "base/task_scope.h"
 #include "client/path_access.h"
@@ -96,7 +97,7 @@ class LoadGenerator {
                            std::chrono::system_clock::now() + (start_time_ - Clock::now())};
     auto workers = options_.rate > 0 ? start_open_loop() : start_closed_loop();
     std::this_thread::sleep_until(start_time_);
-    fmt::print(stderr, "Measuring for {:g} s\n", to_seconds(options_.duration));
+    print_to(stderr, "Measuring for {:g} s\n", to_seconds(options_.duration));
     // Workers record their errors and do not return them.
     std::ignore = wait_for_tasks(std::move(workers), [this] { return describe_progress(); });
     for (size_t group = 0; group < schedules_.size(); ++group) {

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/output.h"
 
@@ -95,21 +96,21 @@ Json describe_run(const BenchOptions& options, const Measurements& measurements)
 }
 
 void print_summary(const Json& run) {
-  fmt::print("{:.0f} ops/s, {:.0f} mutations/s, {}/s read, {}/s written, {} errors in {:.1f} s\n",
-             run["ops_per_second"].get<double>(), run["mutations_per_second"].get<double>(),
-             format_size(run["read_bytes_per_second"]),
-             format_size(run["written_bytes_per_second"]), run["errors"].get<uint64_t>(),
-             run["elapsed_seconds"].get<double>());
+  print_to(stdout,
+           "{:.0f} ops/s, {:.0f} mutations/s, {}/s read, {}/s written, {} errors in {:.1f} s\n",
+           run["ops_per_second"].get<double>(), run["mutations_per_second"].get<double>(),
+           format_size(run["read_bytes_per_second"]), format_size(run["written_bytes_per_second"]),
+           run["errors"].get<uint64_t>(), run["elapsed_seconds"].get<double>());
   for (const char* section : {"latency", "latency_by_operation"}) {
-    fmt::print("\n{:16}{:>11}{:>11}{:>11}{:>11}{:>11}\n", "", "count", "p50 ms", "p99 ms",
-               "p99.9 ms", "max ms");
+    print_to(stdout, "\n{:16}{:>11}{:>11}{:>11}{:>11}{:>11}\n", "", "count", "p50 ms", "p99 ms",
+             "p99.9 ms", "max ms");
     for (const auto& [name, row] : run[section].items()) {
       if (row["count"] == 0) continue;
-      fmt::print("{:16}{:11}", name, row["count"].get<uint64_t>());
+      print_to(stdout, "{:16}{:11}", name, row["count"].get<uint64_t>());
       for (const char* column : {"p50_ms", "p99_ms", "p999_ms", "max_ms"}) {
-        fmt::print("{:11.3f}", row[column].get<double>());
+        print_to(stdout, "{:11.3f}", row[column].get<double>());
       }
-      fmt::print("\n");
+      print_to(stdout, "\n");
     }
   }
 }

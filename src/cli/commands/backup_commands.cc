@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/backup/backup_receiver.h"
 #include "cli/backup/backup_sender.h"
@@ -111,9 +112,9 @@ Result<backup::Header> verify_input() {
 Status run_verify(const BackupOptions& options) {
   QFS_TRY(open_stream(options.stream_path, stdin));
   const backup::Header header = QFS_TRY(verify_input());
-  fmt::print(
-      "Verified a stream of snapshot \"{}\" with {}\n", escape_bytes(header.snapshot.name),
-      header.base ? fmt::format(R"(base "{}")", escape_bytes(header.base->name)) : "no base");
+  print_to(stdout, "Verified a stream of snapshot \"{}\" with {}\n",
+           escape_bytes(header.snapshot.name),
+           header.base ? fmt::format(R"(base "{}")", escape_bytes(header.base->name)) : "no base");
   return {};
 }
 
@@ -134,8 +135,8 @@ Task<Status> run_receive(client::Client& client, const BackupOptions& options) {
   Status status = destination ? destination->check_writable() : destination.error();
   if (status) status = co_await receive_backup(client, header, stream, destination->location, name);
   if (!status) co_return add_path_to_error(status.error(), options.destination);
-  fmt::print("Received {} and created snapshot \"{}\"\n", format_size(stream.get_offset()),
-             escape_bytes(name));
+  print_to(stdout, "Received {} and created snapshot \"{}\"\n", format_size(stream.get_offset()),
+           escape_bytes(name));
   co_return {};
 }
 

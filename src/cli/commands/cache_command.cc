@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/print.h"
 #include "base/semaphore.h"
 #include "base/text.h"
 #include "cli/admin/cluster_health.h"
@@ -40,8 +41,8 @@ class CacheWarmer {
   Task<Status> warm_path(const std::string& path) {
     const std::string& name = channel_.get_node().name;
     const Status status = co_await warm_tree(path);
-    fmt::print("{}: {}: {} files, {}\n", name, status ? "warmed" : "FAILED", file_count_,
-               format_size(byte_count_));
+    print_to(stdout, "{}: {}: {} files, {}\n", name, status ? "warmed" : "FAILED", file_count_,
+             format_size(byte_count_));
     if (status) co_return {};
     co_return make_error(status.error().code, "cannot warm {} in {}: {}", escape_bytes(path), name,
                          status.error());

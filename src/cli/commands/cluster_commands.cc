@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/admin/status_report.h"
 #include "cli/commands/command_groups.h"
@@ -51,7 +52,7 @@ Task<Status> start_until_serving(AdminClient& admin, const LocalCluster& cluster
     if (runtime.get_time() < next_report_time) continue;
     next_report_time += kProgressInterval;
     for (const NodeStatus& status : pending) {
-      fmt::print(stderr, "Waiting for {}: {}\n", status.node.name, status.state_reason);
+      print_to(stderr, "Waiting for {}: {}\n", status.node.name, status.state_reason);
     }
   }
   co_return make_error(ErrorCode::timeout, "some nodes are running but not serving after {}",
@@ -113,7 +114,8 @@ Status start_cluster(const ClusterOptions& options) {
   QFS_TRY(check_settings<Duration>(kDurationSettings, options, config));
   QFS_TRY(run_remote_task(cluster.get_client_config_path(),
                           [&](AdminClient& admin) { return start_until_serving(admin, cluster); }));
-  fmt::print("All nodes are serving. Client configuration: {}\n", cluster.get_client_config_path());
+  print_to(stdout, "All nodes are serving. Client configuration: {}\n",
+           cluster.get_client_config_path());
   return {};
 }
 
@@ -135,7 +137,7 @@ Result<NodeProcess> find_process(const ClusterOptions& options) {
 Status start_node(const ClusterOptions& options) {
   const NodeProcess process = QFS_TRY(find_process(options));
   if (process.wait_for_exit(kExitGracePeriod)) return process.start();
-  fmt::print("{} is already running.\n", options.node_name);
+  print_to(stdout, "{} is already running.\n", options.node_name);
   return {};
 }
 
@@ -147,7 +149,7 @@ Status stop_node(const ClusterOptions& options) {
 Status print_pid(const ClusterOptions& options) {
   const std::optional<pid_t> pid = QFS_TRY(find_process(options)).find_pid();
   if (!pid) return make_error(ErrorCode::not_found, "{} is not running", options.node_name);
-  fmt::print("{}\n", *pid);
+  print_to(stdout, "{}\n", *pid);
   return {};
 }
 
@@ -155,7 +157,7 @@ Status add_node(const ClusterOptions& options) {
   const NodeRole role = QFS_TRY(parse_node_role(options.role_name));
   auto cluster = QFS_TRY(LocalCluster::open(options.directory));
   const std::string name = QFS_TRY(cluster.add_node(role));
-  fmt::print("{}\n", name);
+  print_to(stdout, "{}\n", name);
   return QFS_TRY(cluster.find_process(name)).start();
 }
 

@@ -1,5 +1,6 @@
 #include "cli/commands/command.h"
 
+#include "base/print.h"
 #include "base/text.h"
 
 namespace quorumfs::cli {
@@ -29,7 +30,7 @@ void set_command_function(CLI::App& parser, std::function<Status()> run) {
     if (std::ferror(stdout) != 0 && status)
       status = make_error(ErrorCode::io_error, "an earlier write to stdout failed");
     if (status) return;
-    fmt::print(stderr, "quorumfs: {}\n", status.error());
+    print_to(stderr, "quorumfs: {}\n", status.error());
     throw CLI::RuntimeError(1);
   });
 }

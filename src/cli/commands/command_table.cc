@@ -1,5 +1,8 @@
 #include "cli/commands/command_table.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <charconv>
 #include <filesystem>
 
@@ -72,9 +75,18 @@ void add_value_transforms(CLI::App& parser) {
   for (CLI::App* command : parser.get_subcommands({})) add_value_transforms(*command);
 }
 
+// Keeps other files from getting the number of a closed stream. Using that stream still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    std::ignore = open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 }  // namespace
 
 int run_command_line(std::vector<std::string> arguments) {
+  reserve_standard_descriptors();
   const std::string program_name = std::filesystem::path(arguments.front()).filename();
   CLI::App program("QuorumFS, a clustered filesystem", program_name);
   program.set_version_flag("--version", "quorumfs " QUORUMFS_VERSION);

@@ -20,6 +20,9 @@ Task<Status> copy_operands(const CopyArguments& options, CopyContext& context) {
 }
 
 Status run_copy(const CopyArguments& options) {
+  for (const std::string& operand : {options.source, options.destination}) {
+    if (parse_operand(operand).is_in_cluster) QFS_TRY(parse_cluster_operand(operand));
+  }
   return run_copy_session(options, std::bind_front(copy_operands, std::cref(options)));
 }
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/print.h"
 #include "base/task_scope.h"
 #include "cli/commands/remote_command.h"
 #include "cli/output.h"
@@ -38,8 +39,8 @@ void print_json_totals(const CopyTotals& totals) {
 Status check_totals(const CopyContext& context) {
   const CopyTotals& totals = context.totals;
   if (totals.other_owner_count > 0) {
-    fmt::print(stderr, "quorumfs: only root can keep another user's ownership: file_count={}\n",
-               totals.other_owner_count);
+    print_to(stderr, "quorumfs: only root can keep another user's ownership: file_count={}\n",
+             totals.other_owner_count);
   }
   if (totals.count_all_failures() == 0) return {};
   const bool has_skipped_deletions = context.policy.deletes && totals.failure_count > 0;
@@ -79,7 +80,7 @@ Task<Status> run_with_trees(client::Client& client, const client::TreePin* pin,
   if (arguments.prints_json) {
     print_json_totals(context.totals);
   } else {
-    fmt::print("Copied {}\n", format_totals(context, runtime.get_time() - start_time));
+    print_to(stdout, "Copied {}\n", format_totals(context, runtime.get_time() - start_time));
   }
   co_return check_totals(context);
 }
@@ -99,7 +100,7 @@ Task<Status> pin_and_copy(client::Client& client, TerminationSignal& signal,
   }
   const auto pin = QFS_CO_TRY(std::move(acquired));
   if (arguments.is_offline) {
-    fmt::print("Offline read of {} at txid {}\n", arguments.node_name, pin->get_txid());
+    print_to(stdout, "Offline read of {} at txid {}\n", arguments.node_name, pin->get_txid());
     std::ignore = std::fflush(stdout);  // An error remains, for the end of the command.
   }
   const Status status = co_await run_with_trees(client, pin.get(), signal, arguments, copy);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
@@ -30,7 +31,8 @@ Status issue_client_credential(const CredentialOptions& options) {
   const Deployment deployment(options.directory);
   const auto role = CredentialRole(std::ranges::find(kRoleNames, options.role_name) - kRoleNames);
   QFS_TRY(deployment.add_client({options.name, role, options.allows_root}, options.validity));
-  fmt::print("Wrote {}\n", deployment.get_client_config_path(options.name).parent_path().native());
+  print_to(stdout, "Wrote {}\n",
+           deployment.get_client_config_path(options.name).parent_path().native());
   return {};
 }
 
@@ -38,8 +40,8 @@ Status renew_credential(const CredentialOptions& options) {
   const Deployment deployment(options.directory);
   const PeerIdentity identity =
       QFS_TRY(deployment.renew_credential(options.name, options.validity));
-  fmt::print("Install {}. The node or mount that uses it loads it within seconds.\n",
-             deployment.get_credential_directory(identity).native());
+  print_to(stdout, "Install {}. The node or mount that uses it loads it within seconds.\n",
+           deployment.get_credential_directory(identity).native());
   return {};
 }
 
@@ -92,7 +94,7 @@ Task<Status> confirm_revocation(AdminClient& admin, Txid txid) {
                 " has not confirmed the revocation. It applies it when it catches up.\n";
     }
     if (!is_serving_node_behind || runtime.get_time() >= deadline) {
-      fmt::print("{}", report);
+      print_to(stdout, "{}", report);
       co_return {};
     }
     co_await runtime.sleep_for(kPollInterval);
@@ -115,7 +117,7 @@ Status revoke_credentials(const CredentialOptions& options) {
         "until then install nodes/NAME/credential/{} on every node",
         txid.error(), kRevocationListName);
   }
-  fmt::print("Revoked {} at txid {}.\n", options.name, *txid);
+  print_to(stdout, "Revoked {} at txid {}.\n", options.name, *txid);
   return run_remote_task(config_path,
                          [&](AdminClient& admin) { return confirm_revocation(admin, *txid); });
 }

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
@@ -55,7 +56,8 @@ Status initialize_deployment(const InitOptions& options) {
     rows.push_back({node.name, node.address, deployment.get_node_config_path(node.name)});
   }
   print_table(rows);
-  fmt::print(
+  print_to(
+      stdout,
       "\nCopy each directory in nodes/ to its machine, and give each client one from clients/.\n"
       "Once the cluster runs, delete any remaining nodes/*/bootstrap-token.\n"
       "Keep authority/ secret and backed up: it issues all credentials.\n");

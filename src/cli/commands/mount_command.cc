@@ -2,6 +2,7 @@
 #include <syslog.h>
 
 #include "base/log.h"
+#include "base/print.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/daemon.h"
@@ -36,7 +37,7 @@ Status run_daemon(const MountArguments& arguments, const std::function<void()>& 
   }
   const auto on_ready = [&](Txid txid) {
     if (arguments.is_offline) {
-      fmt::print("Offline read of {} at txid {}\n", config.options.preferred_node, txid);
+      print_to(stdout, "Offline read of {} at txid {}\n", config.options.preferred_node, txid);
       std::fflush(stdout);
     }
     report_ready();

@@ -1,3 +1,4 @@
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/admin/cluster_health.h"
 #include "cli/commands/command_groups.h"
@@ -58,10 +59,10 @@ Task<Status> change_membership(AdminClient& admin, Request request) {
     if (!is_retryable(response.error())) co_return response.error();
     if (runtime.get_time() >= next_report_time) {
       next_report_time += kAttemptTimeout;
-      fmt::print(stderr, "In progress after {}: {}\n",
-                 format_duration(runtime.get_time() - start_time), response.error());
+      print_to(stderr, "In progress after {}: {}\n",
+               format_duration(runtime.get_time() - start_time), response.error());
       const ClusterHealth health = assess_health(co_await admin.fetch_cluster_status());
-      for (const std::string& problem : health.problems) fmt::print(stderr, "  - {}\n", problem);
+      for (const std::string& problem : health.problems) print_to(stderr, "  - {}\n", problem);
     }
     co_await runtime.sleep_for(kRetryInterval);
   }
@@ -80,7 +81,7 @@ Task<Status> add_master(AdminClient& admin, const NodeCommandOptions& options) {
   // A member that does not run would raise the majority and contribute nothing to it.
   QFS_CO_TRY(co_await wait_until_reachable(admin, master));
   QFS_CO_TRY(co_await change_membership(admin, AddMasterRequest{master}));
-  fmt::print("{} is a member.\n", master.name);
+  print_to(stdout, "{} is a member.\n", master.name);
   co_return {};
 }
 
@@ -88,7 +89,7 @@ Task<Status> remove_master(AdminClient& admin, const NodeCommandOptions& options
   if (!admin.find_node(options.node_name)) co_await admin.fetch_cluster_status();
   const NodeDescriptor master = QFS_CO_TRY(find_master(admin, options.node_name));
   QFS_CO_TRY(co_await change_membership(admin, RemoveMasterRequest{master.name}));
-  fmt::print("{} is no longer a member.\n", master.name);
+  print_to(stdout, "{} is no longer a member.\n", master.name);
   co_return {};
 }
 
@@ -96,7 +97,7 @@ Task<Status> trust_disk(AdminClient& admin, const NodeCommandOptions& options) {
   if (!admin.find_node(options.node_name)) co_await admin.fetch_cluster_status();
   const NodeDescriptor master = QFS_CO_TRY(find_master(admin, options.node_name));
   QFS_CO_TRY(co_await admin.get_channel(master).call(TrustDiskRequest{}, kAttemptTimeout));
-  fmt::print("The disk of {} counts as verified.\n", master.name);
+  print_to(stdout, "The disk of {} counts as verified.\n", master.name);
   co_return {};
 }
 

@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "base/print.h"
 #include "base/task_scope.h"
 #include "base/text.h"
 #include "cli/commands/command_groups.h"
@@ -81,7 +82,7 @@ Task<Status> run_remove(client::Client& client, const RemoveOptions& options) {
     ++totals.failure_count;
   }
   progress.cancel_all();
-  fmt::print("Removed {}\n", format_totals());
+  print_to(stdout, "Removed {}\n", format_totals());
   if (totals.failure_count == 0) co_return {};
   co_return make_error(ErrorCode::io_error, "the removal is incomplete: failure_count={}",
                        totals.failure_count);

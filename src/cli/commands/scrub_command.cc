@@ -1,3 +1,4 @@
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
@@ -28,7 +29,7 @@ Task<Result<ScrubProgress>> run_node_scrub(Runtime& runtime, RpcChannel& channel
     if (progress.is_finished) co_return progress;
     if (runtime.get_time() >= next_report_time) {
       next_report_time += kProgressInterval;
-      fmt::print(stderr, "{}: running: {}\n", channel.get_node().name, describe_progress(progress));
+      print_to(stderr, "{}: running: {}\n", channel.get_node().name, describe_progress(progress));
     }
     co_await runtime.sleep_for(kPollInterval);
   }
@@ -39,12 +40,13 @@ Task<Status> scrub_node(Runtime& runtime, RpcChannel& channel) {
   const std::string& name = channel.get_node().name;
   const Result<ScrubProgress> progress = co_await run_node_scrub(runtime, channel);
   if (!progress) {
-    fmt::print("{}: NOT CHECKED: {}\n", name, progress.error());
+    print_to(stdout, "{}: NOT CHECKED: {}\n", name, progress.error());
     co_return make_error(progress.error().code, "scrub could not check {}", name);
   }
   const bool has_passed = progress->problems.empty();
-  fmt::print("{}: {}: {}\n", name, has_passed ? "ok" : "FAILED", describe_progress(*progress));
-  for (const std::string& problem : progress->problems) fmt::print("  - {}\n", problem);
+  print_to(stdout, "{}: {}: {}\n", name, has_passed ? "ok" : "FAILED",
+           describe_progress(*progress));
+  for (const std::string& problem : progress->problems) print_to(stdout, "  - {}\n", problem);
   if (has_passed) co_return {};
   co_return make_error(ErrorCode::corruption, "scrub found problems on {}", name);
 }

@@ -1,4 +1,5 @@
 #include "base/log.h"
+#include "base/print.h"
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
 #include "cli/deployment/authority.h"
@@ -86,7 +87,7 @@ Task<Status> run_node(EventLoop& loop, node::Environment environment, const Node
 Status serve_node(const ServeOptions& options) {
   NodeConfig config = QFS_TRY(load_node_config(options.config_path));
   if (options.lists_directories) {
-    fmt::print("{}\n{}\n", config.data_directory, config.log_directory);
+    print_to(stdout, "{}\n{}\n", config.data_directory, config.log_directory);
     return {};
   }
   const BootstrapToken token(std::filesystem::absolute(options.config_path));

@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 
 #include "base/codec.h"
+#include "base/print.h"
 #include "base/task_scope.h"
 #include "cli/cluster_path.h"
 #include "cli/commands/command.h"
@@ -120,8 +121,8 @@ class SyncCommand {
     auto base = co_await pinned_tree->find_target(parse_operand(options_.base).path);
     if (base && !S_ISDIR(base->attributes.mode)) base = ErrorCode::not_directory;
     if (base.has_error(ErrorCode::not_found)) {  // As for the first build.
-      fmt::print(stderr, "quorumfs: the base {} does not exist; copying all files\n",
-                 escape_bytes(options_.base));
+      print_to(stderr, "quorumfs: the base {} does not exist; copying all files\n",
+               escape_bytes(options_.base));
     } else {
       bases.push_back(QFS_CO_TRY(add_operand_to_error(std::move(base), options_.base)));
     }

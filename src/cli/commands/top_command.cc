@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
@@ -78,7 +79,7 @@ void print_rates(const std::vector<PeerActivity>& clients, double elapsed_second
                     format_size(client.request_bytes / elapsed_seconds),
                     format_size(client.response_bytes / elapsed_seconds)});
   }
-  if (isatty(STDOUT_FILENO)) fmt::print("{}", kClearScreen);
+  if (isatty(STDOUT_FILENO)) print_to(stdout, "{}", kClearScreen);
   print_table(rows);
   std::fflush(stdout);
 }

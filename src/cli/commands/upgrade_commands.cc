@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/print.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/output.h"
@@ -54,14 +55,14 @@ Task<Result<UpgradeState>> fetch_upgrade_state(AdminClient& admin) {
 }
 
 void print_upgrade_state(const UpgradeState& state) {
-  fmt::print("The volume uses version {}. ", state.volume_version);
+  print_to(stdout, "The volume uses version {}. ", state.volume_version);
   if (state.is_finalized()) {
-    fmt::print("There is no upgrade to finalize.\n");
+    print_to(stdout, "There is no upgrade to finalize.\n");
   } else if (state.obstacles.empty()) {
-    fmt::print("Run quorumfs upgrade finalize to use version {}.\n", state.target_version);
+    print_to(stdout, "Run quorumfs upgrade finalize to use version {}.\n", state.target_version);
   } else {
-    fmt::print("Version {} cannot be finalized yet:\n  - {}\n", state.target_version,
-               fmt::join(state.obstacles, "\n  - "));
+    print_to(stdout, "Version {} cannot be finalized yet:\n  - {}\n", state.target_version,
+             fmt::join(state.obstacles, "\n  - "));
   }
   std::vector<TableRow> rows{{"NODE", "SUPPORTS"}};
   for (const NodeStatus& status : state.nodes) {
@@ -101,7 +102,7 @@ Task<Status> finalize_upgrade(AdminClient& admin, const UpgradeOptions& /*option
   }
   QFS_CO_TRY(co_await admin.get_channel(sequencer).call(
       FinalizeUpgradeRequest{state.target_version}, kFinalizeTimeout));
-  fmt::print("The volume uses version {}.\n", state.target_version);
+  print_to(stdout, "The volume uses version {}.\n", state.target_version);
   co_return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/change_format.h"
 #include "cli/commands/command_groups.h"
@@ -88,7 +89,7 @@ class Watcher {
     for (bool is_reported = false;; is_reported = true) {
       const Result<Txid> txid = co_await pins_->pin_tree(minimum_txid);
       if (!can_wait || !txid.has_error(ErrorCode::no_space)) co_return txid;
-      if (!is_reported) fmt::print(stderr, "quorumfs: waiting for space: {}\n", txid.error());
+      if (!is_reported) print_to(stderr, "quorumfs: waiting for space: {}\n", txid.error());
       co_await client_.get_runtime().sleep_for(options_.interval);
     }
   }

@@ -1,6 +1,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/stat.h>
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/copy/file_tree.h"
 #include "client/data/attached_data.h"
@@ -382,7 +383,7 @@ std::unique_ptr<FileTree> make_cluster_tree(client::Client& client, const client
 }
 
 void report_removal_failure(const std::string& path, const Error& error) {
-  fmt::print(stderr, "quorumfs: cannot remove {}: {}\n", escape_bytes(path), error);
+  print_to(stderr, "quorumfs: cannot remove {}: {}\n", escape_bytes(path), error);
 }
 
 }  // namespace quorumfs::cli

@@ -1,5 +1,6 @@
 #include "cli/copy/copy_context.h"
 
+#include "base/print.h"
 #include "base/text.h"
 #include "cli/copy/metadata_copier.h"
 
@@ -12,15 +13,15 @@ void CopyContext::record_failure(const std::string& path, const Error& error) {
   if (affects_all_files(error.code)) {
     status = failure;
   } else {
-    fmt::print(stderr, "quorumfs: {}\n", failure);
+    print_to(stderr, "quorumfs: {}\n", failure);
   }
 }
 
 void CopyContext::record_losses(const TreeFile& original,
                                 const std::vector<std::string>& descriptions) {
   for (const std::string& description : descriptions) {
-    fmt::print(stderr, "quorumfs: the copy of {} lacks {}\n", escape_bytes(original.path),
-               description);
+    print_to(stderr, "quorumfs: the copy of {} lacks {}\n", escape_bytes(original.path),
+             description);
   }
   if (!descriptions.empty()) ++totals.metadata_failure_count;
 }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/codec.h"
+#include "base/print.h"
 #include "base/task_scope.h"
 #include "base/text.h"
 #include "cli/copy/metadata_copier.h"
@@ -337,9 +338,9 @@ Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& mat
                   context_.client.get_runtime().get_random()());
   QFS_CO_TRY(
       co_await tree_.move_entry(parent.original, entry, {receiver, name}, RenameMode::no_replace));
-  fmt::print(stderr, "quorumfs: {} was written while it was replaced; that version is now {}\n",
-             escape_bytes(join_path(receiver.path, entry.get_name())),
-             escape_bytes(join_path(receiver.path, name)));
+  print_to(stderr, "quorumfs: {} was written while it was replaced; that version is now {}\n",
+           escape_bytes(join_path(receiver.path, entry.get_name())),
+           escape_bytes(join_path(receiver.path, name)));
   ++totals_.failure_count;
   co_return {};
 }

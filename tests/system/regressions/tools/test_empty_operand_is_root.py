@@ -9,12 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, Cluster, create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("1.18", "clone")
 
 
 def create_volume(context: Context) -> tuple[Cluster, Path, str]:

@@ -8,12 +8,9 @@ Control: the same streams are redirected to /dev/null.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import run_command
 from regressions.support.runner import BINARY, Case, Context, check_behavior, list_mounts, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("3.40")
 
 
 def mount_with_redirection(context: Context, redirection: str) -> str:

@@ -17,11 +17,8 @@ from typing import Any
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, pause_processes
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.40")
 
 
 def start_sync(
