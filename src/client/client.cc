@@ -137,13 +137,19 @@ Task<Status> Client::wait_for_view(Txid own_txid) {
   co_return co_await wait;
 }
 
-Task<Result<Txid>> Client::wait_for_newest_txid() {
+Task<Result<Txid>> Client::require_newest_txid() {
   if (components_->options.is_offline) co_return ErrorCode::not_supported;
   View& view = components_->view;
   const Txid txid =
       QFS_CO_TRY(co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::master))
           .txid;
   view.require_txid(txid);
+  co_return txid;
+}
+
+Task<Result<Txid>> Client::wait_for_newest_txid() {
+  const Txid txid = QFS_CO_TRY(co_await require_newest_txid());
+  View& view = components_->view;
   QFS_CO_TRY(co_await view.wait_for_txid(view.get_required_txid()));
   co_return txid;
 }

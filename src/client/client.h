@@ -27,6 +27,13 @@ struct ListingView {
   std::optional<WallTime> change_time;  // Of the first page.
 };
 
+// The state of the contents lease on one file, at one moment.
+struct ContentsLease {
+  SessionId session{};
+  uint64_t epoch = 0;     // Zero if the ExternalCache may lack a change that was not recalled.
+  bool is_valid = false;  // It cannot have been revoked, so no writer has stopped waiting for it.
+};
+
 // One session with the cluster. It belongs to the thread of its Runtime and must outlive its tasks.
 // Any number of calls may run at once. They fail over between nodes by themselves, and after
 // ClientOptions::timeout they fail with:
@@ -90,6 +97,18 @@ class Client {
 
   // Returns a metric of any master, or zero if that has none of this name.
   Task<Result<double>> fetch_master_metric(std::string name);
+
+  // Like wait_for_newest_txid, but only makes the reads that start later show that txid.
+  Task<Result<Txid>> require_newest_txid();
+
+  // A lagging client leases an open file between these calls, unless the request fails or the lease
+  // is revoked. Other sessions' changes of the file then wait for its view.
+  Task<> acquire_mapping_lease(InodeId file);
+  void release_mapping_lease(InodeId file);
+
+  // The second returns true if `lease`, an earlier result of the first, has never been revoked.
+  ContentsLease get_contents_lease(InodeId file) const;
+  Task<bool> confirm_contents_lease(InodeId file, ContentsLease lease);
 
   // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
   // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.
@@ -193,6 +212,11 @@ class Client {
   // Otherwise, or if its txid is zero, returns the newest, of which the cache then learns.
   Task<Result<FileData>> read_version(FileHandle& file, FileVersion version, uint64_t offset,
                                       uint64_t size);
+
+  // Reads a file that `caller` has opened, without its handle and with no wait for the
+  // ExternalCache.
+  Task<Result<BufferChain>> read_open_file(Caller caller, InodeId file, uint64_t offset,
+                                           uint64_t size, Txid view_txid);
 
   // Both return once all of `data` is durable, and may have written parts of it if they fail. Each
   // piece of kMaxChunkSize bytes is atomic. append_file returns the offset of the first piece.

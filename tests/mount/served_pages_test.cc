@@ -16,9 +16,11 @@ constexpr uint64_t kNodeId = 7;
 std::map<uint64_t, std::string> write_back(ServedPages& pages, uint64_t offset,
                                            std::string_view bytes) {
   std::map<uint64_t, std::string> changes;
-  pages.record_write(kNodeId, offset, bytes, [&](uint64_t change_offset, std::string_view run) {
-    changes.emplace(change_offset, run);
-  });
+  for (const DirtyPage& page : pages.record_write(kNodeId, offset, bytes)) {
+    for (const ByteRange run : page.list_runs()) {
+      changes.emplace(run.begin, page.data.substr(run.begin - page.offset, run.end - run.begin));
+    }
+  }
   return changes;
 }
 

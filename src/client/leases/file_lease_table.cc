@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kReleaseDelay = 250ms;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kMaxViewWait = 3s;  // A writer then revokes the lease of a lagging client.
 constexpr size_t kMaxConcurrentBatchCount = 16;
 
 // A mutation's result shows the middle of its transaction, so the txids may be equal.
@@ -34,6 +35,23 @@ bool FileLeaseTable::is_held(InodeId file) const {
   const auto entry = leases_.find(file);
   return entry != leases_.end() && entry->second.epoch != 0 &&
          entry->second.epoch == directories_->get_epoch();
+}
+
+bool FileLeaseTable::is_current(InodeId file) const {
+  return is_held(file) && !lapsed_files_.contains(file) &&
+         view_.has_reached(leases_.at(file).min_view_txid);
+}
+
+Task<> FileLeaseTable::acquire_mapping_lease(InodeId file) {
+  get_lease(file).is_mapped = true;
+  if (is_held(file)) co_return;
+  get_lease(file).min_view_txid = UINT64_MAX;
+  const Result<FileVersion> version = co_await acquire_lease(file, {}, 0);
+  if (!version) co_return;
+  const auto reader = readers_.find_file(file);
+  const bool is_shown = view_.is_current() && reader && reader->attributes == version->attributes;
+  get_lease(file).min_view_txid = is_shown ? 0 : version->txid;
+  if (!is_shown) view_.require_txid(version->txid);
 }
 
 bool FileLeaseTable::is_cache_valid() const {
@@ -107,7 +125,8 @@ bool FileLeaseTable::record_grant(const MutationResult& result) {
   record_version({result.txid, *result.attributes});
   set_epoch(file, result.lease_scope == LeaseScope::contents ? result.lease_epoch : 0);
   const auto reader = readers_.find_file(file);
-  if (reader && reader->is_exposed() && !is_held(file)) lapsed_files_.insert(file);
+  if (reader && reader->is_exposed() && !is_held(file) && !router_.is_lagging())
+    lapsed_files_.insert(file);
   update_deadline();
   return true;
 }
@@ -160,6 +179,7 @@ Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
 
 void FileLeaseTable::release_file(InodeId file) {
   if (leases_.contains(file)) {
+    leases_.at(file).is_mapped = false;
     release_candidates_.insert(file);
     release_needed_.notify_all();
   }
@@ -245,12 +265,13 @@ Task<> FileLeaseTable::answer_recall(InodeId file, Txid txid) {
   lease.is_confirming = true;
   const absl::Cleanup finish_confirming = [&] { lease.is_confirming = false; };
   while (lease.confirmed_txid < lease.recall_txid) {
-    if (!readers_.find_file(file)) {
+    if (!is_needed(file)) {
       set_epoch(file, 0);
       lease.is_releasing = true;
       co_return co_await release_leases({file});
     }
-    const Result<Txid> shown_txid = co_await refresh_files({file});
+    auto refresh = router_.is_lagging() ? advance_view(file) : refresh_files({file});
+    const Result<Txid> shown_txid = co_await refresh;
     if (!shown_txid) {
       co_await runtime_.sleep_for(kRetryInterval);
       continue;
@@ -260,6 +281,14 @@ Task<> FileLeaseTable::answer_recall(InodeId file, Txid txid) {
     if (!co_await session_.submit(confirmation, /*has_timeout=*/false)) co_return;
     lease.confirmed_txid = *shown_txid;
   }
+}
+
+Task<Result<Txid>> FileLeaseTable::advance_view(InodeId file) {
+  const Txid txid = get_lease(file).recall_txid;
+  TaskScope scope;
+  scope.spawn(report_progress(file, runtime_.get_time() + kMaxViewWait));
+  QFS_CO_TRY(co_await view_.wait_for_txid(txid));
+  co_return txid;
 }
 
 // Makes the ExternalCache show `files` as they are now, and returns the txid of that state.
@@ -298,8 +327,8 @@ Task<Status> FileLeaseTable::invalidate_file(std::shared_ptr<ReaderTable::File> 
 
 // The ExternalCache may have to wait for a thread that gets no CPU. Confirming the old txid again
 // keeps the cluster from revoking the lease meanwhile, so the writer waits or fails instead.
-Task<> FileLeaseTable::report_progress(InodeId file) {
-  while (true) {
+Task<> FileLeaseTable::report_progress(InodeId file, MonotonicTime deadline) {
+  while (runtime_.get_time() < deadline) {
     co_await runtime_.sleep_for(kLeaseTerm);
     const operation::ConfirmContents confirmation{file, get_lease(file).confirmed_txid};
     std::ignore = co_await session_.submit({.operation = confirmation}, /*has_timeout=*/false);
@@ -428,7 +457,7 @@ Task<Status> FileLeaseTable::acquire_batch(const std::vector<InodeId>& files) {
 void FileLeaseTable::release_unused_leases(TaskScope& tasks) {
   std::vector<InodeId> batch;
   absl::erase_if(release_candidates_, [&](InodeId file) {
-    if (readers_.find_file(file)) return true;
+    if (is_needed(file)) return true;
     Lease& lease = leases_.at(file);
     if (lease.request_count > 0 || lease.is_confirming || lease.is_releasing) return false;
     lease.is_releasing = is_held(file) && !lease.is_covered;

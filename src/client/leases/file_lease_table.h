@@ -36,9 +36,19 @@ class FileLeaseTable {
                  const LeaseCache* directories);
 
   // True if the session must keep renewing its leases.
-  bool is_in_use() const { return is_enabled() && (!leases_.empty() || !readers_.is_empty()); }
+  bool is_in_use() const {
+    return router_.is_lagging() ? !leases_.empty()
+                                : is_enabled() && (!leases_.empty() || !readers_.is_empty());
+  }
   bool has_covered_files() const { return covered_file_count_ > 0; }
   bool is_held(InodeId file) const;
+
+  // True if the lease is held, and the ExternalCache shows each change from before its grant.
+  bool is_current(InodeId file) const;
+
+  // The only lease of a lagging client, which confirms a change by moving its view. It lasts until
+  // release_file, and is not restored after a revocation.
+  Task<> acquire_mapping_lease(InodeId file);
 
   // True if no writer can have been acknowledged for a change that the ExternalCache lacks.
   bool is_cache_valid() const;
@@ -88,6 +98,8 @@ class FileLeaseTable {
     Txid recall_txid = 0;
     Txid confirmed_txid = 0;
     uint32_t request_count = 0;  // Of the requests for it that are in flight.
+    bool is_mapped = false;      // Since acquire_mapping_lease.
+    Txid min_view_txid = 0;      // From which a lagging view shows each change before the grant.
     bool is_confirming = false;
     bool is_releasing = false;
     Semaphore invalidation_mutex{1};
@@ -97,6 +109,9 @@ class FileLeaseTable {
     return readers_.get_cache() != nullptr && !router_.is_lagging() && !session_.has_ended();
   }
   bool is_term_valid() const { return directories_->is_term_valid(runtime_.get_time()); }
+  bool is_needed(InodeId file) const {
+    return router_.is_lagging() ? leases_.at(file).is_mapped : readers_.find_file(file) != nullptr;
+  }
   Lease& get_lease(InodeId file);
   void set_epoch(InodeId file, uint64_t epoch);
   void record_version(const FileVersion& version);
@@ -104,9 +119,10 @@ class FileLeaseTable {
   bool may_end_coverage(const Operation& change) const;
   Task<Status> replace_coverage(std::shared_ptr<ReaderTable::File> file);
 
+  Task<Result<Txid>> advance_view(InodeId file);
   Task<Result<Txid>> refresh_files(std::vector<InodeId> files);
   Task<Status> invalidate_file(std::shared_ptr<ReaderTable::File> file);
-  Task<> report_progress(InodeId file);
+  Task<> report_progress(InodeId file, MonotonicTime deadline = MonotonicTime::max());
   void set_lease_lost(ReaderTable::File& file, bool is_lost);
   Task<Status> abandon_file(InodeId file);
   Task<> refresh_after_unknown_outcomes();

@@ -32,6 +32,7 @@ class FileHandle {
 
   InodeId get_inode() const { return version_.attributes.inode; }
   Location get_location() const { return {.base = get_inode()}; }
+  const Caller& get_caller() const { return caller_; }
 
   // The version when the open returned. The ExternalCache learns of each later one.
   const FileVersion& get_version() const { return version_; }

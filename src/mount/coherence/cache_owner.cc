@@ -169,6 +169,11 @@ void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t acces
   CachedInode& inode = *node->second.inode;
   inode.record_handle_use(handle);
   inode.remove_handle(access_mask);
+  if (const InodeId file = inode.get_version().attributes.inode;
+      access_mask == (R_OK | W_OK) && context_.client.is_lagging() &&
+      std::ranges::none_of(list_inodes(file), &CachedInode::is_mappable)) {
+    context_.client.release_mapping_lease(file);
+  }
   if (!inode.is_readable() && node->second.grant_index) {
     restart_state_.remove_grant(*std::exchange(node->second.grant_index, std::nullopt));
   }
@@ -393,14 +398,18 @@ Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::F
 // or nothing.
 Task<Status> CacheOwner::invalidate_files(std::span<const client::FileVersion> files) {
   Inodes inodes;
+  std::vector<bool> is_partial;
   for (const client::FileVersion& version : files) {
     for (auto& inode : list_inodes(version.attributes.inode)) {
-      inode->record_invalidation(version);
+      is_partial.push_back(inode->start_partial_invalidation(version));
+      if (!is_partial.back()) inode->record_invalidation(version);
       inodes.push_back(std::move(inode));
     }
   }
-  co_await visit_concurrently(inodes.size(),
-                              [&](size_t index) { return inodes[index]->update_or_fence(); });
+  co_await visit_concurrently(inodes.size(), [&](size_t index) -> Task<> {
+    if (is_partial[index]) co_return co_await inodes[index]->compare_served_pages();
+    co_await inodes[index]->update_or_fence();
+  });
   for (const auto& inode : inodes) inode->start_reduction();
   if (context_.client.is_lagging()) co_return {};
   for (const auto& inode : inodes) co_await inode->wait_for_reduction();

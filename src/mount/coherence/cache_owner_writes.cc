@@ -294,6 +294,7 @@ Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint6
         [this, node_id](const MutationResult& result) {
           for (const auto& changed : record_change(node_id, result, {}, true)) {
             changed->start_update();
+            if (changed->get_node_id() != node_id) changed->record_overdue_update();
           }
         },
         [this, &owner = *inode](ByteRange range, const Error& error) {
@@ -301,10 +302,9 @@ Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint6
         }));
   }
   PageWriter& writer = *inode->get_page_writer();
-  context_.served_pages.record_write(node_id, offset, data.view(),
-                                     [&](uint64_t change_offset, std::string_view bytes) {
-                                       writer.add_change(file, change_offset, bytes);
-                                     });
+  for (DirtyPage& page : context_.served_pages.record_write(node_id, offset, data.view())) {
+    writer.add_page(file, std::move(page), inode->has_overdue_pages());
+  }
   context_.pages_served.notify_all();
   co_await writer.wait_before_reply();
 }

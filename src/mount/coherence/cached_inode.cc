@@ -35,6 +35,7 @@ void CachedInode::add_handle(uint32_t access_mask) {
   if ((access_mask & R_OK) != 0) ++reader_count_;
   if ((access_mask & W_OK) != 0) ++writer_count_;
   if (access_mask == X_OK) ++executor_count_;
+  if (!is_mappable()) has_unrecorded_pages_ = has_pages_;
   // No earlier SETATTR was answered so as to spare the stores to a mapping.
   if (access_mask == (R_OK | W_OK) && mapper_count_++ == 0 && !deferred_version_ &&
       has_reply(LateReply::Kind::attributes)) {
@@ -184,6 +185,7 @@ Task<> CachedInode::update_or_fence() {
       co_await state_changed_.wait();
     } else if (!co_await context_.runtime.wait_for(state_changed_, kUnblockedDropTime)) {
       context_.add_fence_holder();
+      record_overdue_update();
       context_.tasks.spawn(lower_fence_after_update(shared_from_this()));
       co_return co_await raise_size(get_target_size());
     }
@@ -285,7 +287,7 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
     state_changed_.notify_all();
   }
   shown_version_ = version_;
-  is_updating_ = false;
+  is_updating_ = is_update_overdue_ = false;
   state_changed_.notify_all();
 }
 
@@ -294,7 +296,7 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
 Task<> CachedInode::drop_pages(ByteRange range) {
   if (range.is_empty()) co_return;
   const bool is_whole_file = range == kWholeFile;
-  if (is_whole_file) has_pages_ = false;
+  if (is_whole_file) has_pages_ = has_unrecorded_pages_ = false;
   is_dropping_ = true;
   context_.readahead.add_drop();
   update_page_writer();

@@ -218,6 +218,20 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool is_awaiting_callers() const;
   Task<Status> wait_for_callers(MonotonicTime deadline);
 
+  // cached_inode_mappings.cc
+
+  // Like record_invalidation, but returns false and does nothing unless pages of a writable mapping
+  // may be kept. compare_served_pages must then follow, in place of update_or_fence.
+  bool start_partial_invalidation(const client::FileVersion& version);
+  Task<> compare_served_pages();
+
+  // A change may return before the update in progress has dropped the pages.
+  void record_overdue_update() { is_update_overdue_ = is_updating_; }
+  // Also true if a write-back with an unknown outcome may have made pages stale.
+  bool has_overdue_pages() const {
+    return is_update_overdue_ || write_back_status_.has_error(ErrorCode::timeout);
+  }
+
   // cached_inode_reads.cc
 
   // The masters can return a `version` before its invalidation or its own result has arrived. No
@@ -273,6 +287,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<> watch_replies(std::shared_ptr<CachedInode> self);
   Task<> fence_late_writes(std::shared_ptr<CachedInode> self);
 
+  // cached_inode_mappings.cc
+  Task<ByteRange> find_changed_pages();
+  Task<> wait_for_mapping_lease();
+  Task<> acquire_mapping_lease(std::shared_ptr<CachedInode> self);
+
   // cached_inode_reads.cc
   bool is_awaited_readahead(pid_t thread_id);
   Task<Status> wait_briefly_for_callers(MonotonicTime start_time);
@@ -322,6 +341,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Status write_back_status_;  // Of the last failure.
   uint64_t write_back_failure_number_ = 0;
   ByteRange preallocated_range_;
+  std::unique_ptr<Caller> page_reader_;  // Of the last READ that ServedPages has recorded.
+  std::optional<MonotonicTime> lease_wait_deadline_;  // While a lagging mount requests the lease.
+  bool has_unrecorded_pages_ = false;  // The kernel may have pages that ServedPages lacks.
+  bool has_uncompared_pages_ = false;  // They may be older than `shown_version_`.
+  bool is_update_overdue_ = false;
   bool has_pages_ = false;
   bool has_had_page_reads_ = false;
   bool has_unapplied_extension_ = false;  // `min_size_` counts an own write ahead of the kernel.

@@ -28,6 +28,7 @@ bool has_newer_contents(const client::FileVersion& version, const client::FileVe
 }  // namespace
 
 bool CachedInode::may_show_older_pages(const client::FileVersion& version) const {
+  if (has_uncompared_pages_) return true;
   // A READ that begins later gets the newest version, unless a reply holds an older one.
   return is_readable() &&
          (has_pages_ || is_updating_ || !page_reads_.empty() || deferred_version_) &&
@@ -41,6 +42,7 @@ Task<Status> CachedInode::drop_older_pages(client::FileVersion version) {
     co_await context_.runtime.sleep_for(kResultCheckInterval);
   }
   if (has_newer_contents(version, version_)) record_version(version, kWholeFile);
+  if (has_uncompared_pages_) record_stale_pages(kWholeFile);
   co_return co_await update_under_lock();
 }
 
@@ -67,6 +69,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     return reply.is_blocked() && is_conflicting(reply) && reply.cleared_offset < range.end;
   };
 
+  if (is_mappable() && context_.client.is_lagging()) co_await wait_for_mapping_lease();
   const MonotonicTime start_time = context_.runtime.get_time();
   MonotonicTime deadline = context_.get_call_deadline();
   for (bool reads_newest = true; context_.runtime.get_time() < deadline;) {
@@ -111,6 +114,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
       page_origin_.record_read(data->version.attributes);
       if (is_mappable()) {
         context_.served_pages.record_read(node_id_, range, flatten_chain(data->bytes).view());
+        page_reader_ = std::make_unique<Caller>(file.get_caller());
         context_.pages_served.notify_all();
       }
       co_return std::move(data->bytes);

@@ -9,42 +9,31 @@ constexpr size_t kMaxConcurrentRunCount = 64;
 
 }  // namespace
 
-void PageWriter::Block::add_change(uint64_t change_offset, std::string_view bytes) {
-  if (data.empty()) offset = change_offset;
-  if (change_offset < offset) {
-    data.insert(0, offset - change_offset, '\0');
-    is_changed.insert(is_changed.begin(), offset - change_offset, false);
-    offset = change_offset;
-  }
-  const size_t index = change_offset - offset;
-  data.resize(std::max(data.size(), index + bytes.size()));
-  is_changed.resize(data.size());
-  data.replace(index, bytes.size(), bytes);
-  std::fill_n(is_changed.begin() + static_cast<ptrdiff_t>(index), bytes.size(), true);
-}
-
 std::vector<ByteRange> PageWriter::Block::list_runs() const {
   std::vector<ByteRange> runs;
-  for (size_t index = 0; index < data.size(); ++index) {
-    if (!is_changed[index]) continue;
-    if (runs.empty() || runs.back().end != index) runs.push_back({index, index});
-    ++runs.back().end;
+  for (const auto& [offset, page] : pages) {
+    for (const ByteRange run : page.list_runs()) {
+      if (runs.empty() || runs.back().end != run.begin) runs.push_back(run);
+      runs.back().end = run.end;
+    }
   }
   return runs;
 }
 
 void PageWriter::Block::apply_changes(uint64_t bytes_offset, std::span<char> bytes) const {
-  const uint64_t end = std::min(offset + data.size(), bytes_offset + bytes.size());
-  for (uint64_t position = std::max(offset, bytes_offset); position < end; ++position) {
-    if (is_changed[position - offset]) bytes[position - bytes_offset] = data[position - offset];
-  }
+  for (const auto& [offset, page] : pages) page.apply_stores(bytes_offset, bytes);
 }
 
-// A change lies within one page, and so within one block.
-void PageWriter::add_change(client::FileHandle& file, uint64_t offset, std::string_view bytes) {
-  Block& block = blocks_[offset / kMaxChunkSize];
+void PageWriter::add_page(client::FileHandle& file, DirtyPage page, bool is_overdue) {
+  const client::ContentsLease lease = client_.get_contents_lease(file.get_inode());
+  if (lease.is_valid && page.data == page.served_data) return;
+  Block& block = blocks_[page.offset / kMaxChunkSize];
   block.file = &file;
-  block.add_change(offset, bytes);
+  block.is_overdue |= is_overdue;
+  if (block.pages.empty() || block.lease.is_valid) block.lease = lease;
+  const auto [entry, is_new] = block.pages.try_emplace(page.offset);
+  if (!is_new) page.add_earlier_stores(entry->second);
+  entry->second = std::move(page);
   if (!std::exchange(is_running_, true)) tasks_.spawn(commit_batches());
   state_changed_.notify_all();
 }
@@ -86,7 +75,14 @@ Task<> PageWriter::commit_batches() {
     for (batch_ = std::exchange(blocks_, {}); !batch_.empty(); batch_.erase(batch_.begin())) {
       Block& block = batch_.begin()->second;
       const Status status = co_await commit_block(block);
-      if (!status) on_failure_({block.offset, block.offset + block.data.size()}, status.error());
+      if (!status) {
+        on_failure_(block.get_range(), status.error());
+      } else if (block.may_have_lost_store) {
+        on_failure_(block.get_range(),
+                    make_error(ErrorCode::io_error,
+                               "a mapped page was stale during a store: inode={} offset={}",
+                               block.file->get_inode(), block.get_range().begin));
+      }
       if (is_newer(block.version, base_version_)) committed_blocks_.push_back(std::move(block));
     }
     ++finished_batch_count_;
@@ -97,41 +93,62 @@ Task<> PageWriter::commit_batches() {
 
 Task<Status> PageWriter::commit_block(Block& block) {
   co_await write_buffers_.flush_buffer(block.file->get_inode());
-  std::vector<ByteRange> runs = block.list_runs();
-  for (size_t count = 0; runs.size() > 1 && count < kMaxMergeAttemptCount; ++count) {
-    const Status status = co_await commit_merged_block(block);
+  std::vector<ByteRange> runs;
+  Buffer merged;
+  for (size_t count = 0;; ++count) {
+    const client::FileData data = QFS_CO_TRY(co_await merge_block(block, /*is_retry=*/count > 0));
+    merged = data.bytes.front();
+    runs = block.list_runs();
+    if (runs.empty() || count == kMaxMergeAttemptCount) break;
+    const Status status = co_await commit_run(block, merged, {runs.front().begin, runs.back().end},
+                                              data.version.txid);
     if (status.has_error(ErrorCode::version_mismatch)) break;
     if (!status.has_error(ErrorCode::would_block)) co_return status;
   }
   while (!runs.empty()) {
     std::vector<Task<Status>> writes;
     for (; !runs.empty() && writes.size() < kMaxConcurrentRunCount; runs.pop_back()) {
-      writes.push_back(commit_run(block, runs.back()));
+      writes.push_back(commit_run(block, merged, runs.back()));
     }
     QFS_CO_TRY(co_await run_concurrently(std::move(writes)));
   }
   co_return {};
 }
 
-// Fills the gaps between the runs from the file. Fails with would_block if that changes meanwhile.
-Task<Status> PageWriter::commit_merged_block(Block& block) {
-  const client::FileData current =
-      QFS_CO_TRY(co_await client_.read_version(*block.file, {}, block.offset, block.data.size()));
-  const Buffer bytes = flatten_chain(current.bytes);
-  for (size_t index = 0; index < block.data.size(); ++index) {
-    if (block.is_changed[index]) continue;
-    block.data[index] = index < bytes.size() ? bytes.data()[index] : '\0';
+// Removes the stores that later changes have replaced. Returns the file's bytes in the block's
+// range, with the other stores applied.
+Task<Result<client::FileData>> PageWriter::merge_block(Block& block, bool is_retry) {
+  const ByteRange range = block.get_range();
+  if (client_.is_lagging() && (is_retry || !block.lease.is_valid)) {
+    QFS_CO_TRY(co_await client_.require_newest_txid());
   }
-  co_return co_await commit_run(block, {0, block.data.size()}, current.version.txid);
+  client::FileData data = QFS_CO_TRY(
+      co_await client_.read_version(*block.file, {}, range.begin, range.end - range.begin));
+  Buffer bytes = Buffer::copy_from(flatten_chain(data.bytes).view());
+  bool has_conflict = false;
+  for (auto& [offset, page] : block.pages) {
+    const DirtyPage::Conflicts conflicts = page.remove_replaced_stores(
+        bytes.view().substr(std::min(offset - range.begin, bytes.size())));
+    has_conflict |= conflicts.has_stored_byte || conflicts.has_other_byte;
+    block.may_have_lost_store |= block.is_overdue && conflicts.has_stored_byte;
+  }
+  if (has_conflict && !block.lease.is_valid && !block.may_have_lost_store) {
+    block.lease.is_valid =
+        co_await client_.confirm_contents_lease(block.file->get_inode(), block.lease);
+    block.may_have_lost_store = !block.lease.is_valid;
+  }
+  block.apply_changes(range.begin, {bytes.mutable_data(), bytes.size()});
+  data.bytes = {std::move(bytes)};
+  co_return data;
 }
 
-Task<Status> PageWriter::commit_run(Block& block, ByteRange run, Txid unchanged_since_txid) {
+Task<Status> PageWriter::commit_run(Block& block, const Buffer& merged, ByteRange run,
+                                    Txid unchanged_since_txid) {
   const operation::Write write{.location = block.file->get_location(),
-                               .offset = block.offset + run.begin,
+                               .offset = run.begin,
                                .is_open = true,
                                .unchanged_since_txid = unchanged_since_txid};
-  Buffer bytes =
-      Buffer::copy_from(std::string_view(block.data).substr(run.begin, run.end - run.begin));
+  Buffer bytes = merged.slice(run.begin - block.get_range().begin, run.end - run.begin);
   const MutationResult result =
       QFS_CO_TRY(co_await client_.write_back(*block.file, write, std::move(bytes)));
   const client::FileVersion version{result.txid, result.attributes.value_or(Attributes())};

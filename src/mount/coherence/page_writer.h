@@ -7,6 +7,7 @@
 
 #include "base/task_scope.h"
 #include "client/client.h"
+#include "mount/coherence/dirty_page.h"
 #include "mount/coherence/write_buffers.h"
 #include "mount/kernel/kernel.h"
 
@@ -19,7 +20,9 @@ inline bool is_newer(const client::FileVersion& version, const client::FileVersi
 }
 
 // Commits the bytes that were stored through the shared mappings of one kernel inode, and no
-// others. See journal/mapped-pages.md.
+// others. Under a lease, another change returns only after the pages that it made stale have been
+// written back. Their stores therefore precede it, and are omitted where it has replaced them.
+// See journal/mapped-pages.md.
 class PageWriter {
  public:
   using ResultHandler = absl::AnyInvocable<void(const MutationResult&)>;
@@ -43,9 +46,9 @@ class PageWriter {
         on_commit_(std::move(on_commit)),
         on_failure_(std::move(on_failure)) {}
 
-  // Queues a change, which replaces any earlier one of its bytes. `file` must stay open until a
-  // later wait_for_commits returns.
-  void add_change(client::FileHandle& file, uint64_t offset, std::string_view bytes);
+  // Queues a page. `file` must stay open until a later wait_for_commits returns. If `is_overdue`, a
+  // change may have returned before the page was dropped, in spite of the lease.
+  void add_page(client::FileHandle& file, DirtyPage page, bool is_overdue);
 
   void set_mode(Mode mode);
 
@@ -64,21 +67,23 @@ class PageWriter {
  private:
   // The changes within kMaxChunkSize aligned bytes.
   struct Block {
-    void add_change(uint64_t change_offset, std::string_view bytes);
-    std::vector<ByteRange> list_runs() const;  // Relative to `offset`.
+    ByteRange get_range() const { return {pages.begin()->first, pages.rbegin()->second.get_end()}; }
+    std::vector<ByteRange> list_runs() const;
     void apply_changes(uint64_t bytes_offset, std::span<char> bytes) const;
 
     client::FileHandle* file = nullptr;
-    uint64_t offset = 0;  // Of the first changed byte.
-    std::string data;
-    std::vector<bool> is_changed;
+    std::map<uint64_t, DirtyPage> pages;  // By offset.
+    client::ContentsLease lease;          // Under which all of them were written back.
+    bool is_overdue = false;
+    bool may_have_lost_store = false;
     client::FileVersion version;  // After its last commit.
   };
 
   Task<> commit_batches();
   Task<Status> commit_block(Block& block);
-  Task<Status> commit_merged_block(Block& block);
-  Task<Status> commit_run(Block& block, ByteRange run, Txid unchanged_since_txid = 0);
+  Task<Result<client::FileData>> merge_block(Block& block, bool is_retry);
+  Task<Status> commit_run(Block& block, const Buffer& merged, ByteRange run,
+                          Txid unchanged_since_txid = 0);
 
   client::Client& client_;
   WriteBuffers& write_buffers_;

@@ -1,6 +1,13 @@
 #include "mount/coherence/served_pages.h"
 
 namespace quorumfs::mount {
+namespace {
+
+std::string_view trim_zeros(std::string_view bytes) {
+  return bytes.substr(0, bytes.find_last_not_of('\0') + 1);
+}
+
+}  // namespace
 
 bool ServedPages::has_pages(uint64_t node_id) const {
   const auto page = pages_.lower_bound({node_id, 0});
@@ -14,26 +21,53 @@ void ServedPages::record_read(uint64_t node_id, ByteRange range, std::string_vie
   }
 }
 
-void ServedPages::record_write(uint64_t node_id, uint64_t offset, std::string_view bytes,
-                               ChangeVisitor visit_change) {
+std::vector<DirtyPage> ServedPages::record_write(uint64_t node_id, uint64_t offset,
+                                                 std::string_view bytes) {
+  std::vector<DirtyPage> dirty_pages;
   for (size_t page_index = 0; page_index * page_size_ < bytes.size(); ++page_index) {
     const PageId id{node_id, offset + page_index * page_size_};
     const std::string_view written = bytes.substr(page_index * page_size_, page_size_);
+    dirty_pages.push_back({id.second, std::string(written), {}, std::vector(written.size(), true)});
     const auto page = pages_.find(id);
     if (page == pages_.end()) {
-      visit_change(id.second, written);
       continue;
     }
     std::string served = page->second.contents;
     served.resize(page_size_);
-    for (size_t begin = 0; begin < written.size(); ++begin) {
-      size_t end = begin;
-      while (end < written.size() && written[end] != served[end]) ++end;
-      if (end > begin) visit_change(id.second + begin, written.substr(begin, end - begin));
-      begin = end;
+    DirtyPage& dirty_page = dirty_pages.back();
+    dirty_page.served_data = served.substr(0, written.size());
+    for (size_t index = 0; index < written.size(); ++index) {
+      if (written[index] == served[index]) dirty_page.is_stored[index] = false;
     }
     store_page(id, served.replace(0, written.size(), written));
   }
+  return dirty_pages;
+}
+
+std::vector<ByteRange> ServedPages::list_ranges(uint64_t node_id, uint64_t max_size) const {
+  std::vector<ByteRange> ranges;
+  for (auto page = pages_.lower_bound({node_id, 0});
+       page != pages_.end() && page->first.first == node_id; ++page) {
+    const uint64_t offset = page->first.second;
+    if (ranges.empty() || offset + page_size_ > ranges.back().begin + max_size)
+      ranges.push_back({offset});
+    ranges.back().end = offset + page_size_;
+  }
+  return ranges;
+}
+
+ByteRange ServedPages::find_changed_range(uint64_t node_id, ByteRange range,
+                                          std::string_view bytes) const {
+  ByteRange changed_range;
+  for (auto page = pages_.lower_bound({node_id, range.begin});
+       page != pages_.end() && page->first < PageId{node_id, range.end}; ++page) {
+    const uint64_t offset = page->first.second;
+    const size_t index = std::min(offset - range.begin, bytes.size());
+    if (trim_zeros(bytes.substr(index, page_size_)) != page->second.contents) {
+      changed_range = changed_range.join_range({offset, offset + page_size_});
+    }
+  }
+  return changed_range;
 }
 
 std::vector<ServedPages::Span> ServedPages::list_oldest_spans(size_t memory_size) const {
@@ -73,7 +107,7 @@ void ServedPages::store_page(PageId id, std::string_view contents) {
   if (!is_new) memory_size_ -= page.get_memory_size();
   page.id = id;
   page.sequence = next_sequence_++;
-  page.contents = std::string(contents.substr(0, contents.find_last_not_of('\0') + 1));
+  page.contents = std::string(trim_zeros(contents));
   page.contents.shrink_to_fit();
   memory_size_ += page.get_memory_size();
   page.unlink();

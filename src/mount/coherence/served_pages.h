@@ -1,13 +1,11 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 #include <string>
 #include <vector>
 
 #include "base/notifier.h"
-#include "mount/kernel/kernel.h"
+#include "mount/coherence/dirty_page.h"
 
 namespace quorumfs::mount {
 
@@ -16,9 +14,6 @@ namespace quorumfs::mount {
 // journal/mapped-pages.md.
 class ServedPages {
  public:
-  // Receives the offset and the contents of a run of changed bytes.
-  using ChangeVisitor = absl::FunctionRef<void(uint64_t offset, std::string_view bytes)>;
-
   // Adjacent pages of one file, as they were before `sequence`.
   struct Span {
     uint64_t node_id = 0;
@@ -36,10 +31,15 @@ class ServedPages {
   // Records the reply to a READ of whole pages. The kernel pads `bytes` with zeros.
   void record_read(uint64_t node_id, ByteRange range, std::string_view bytes);
 
-  // Visits the changes in a write-back of `bytes` at the page boundary `offset`, and makes them the
-  // served contents. An unknown page counts as wholly changed.
-  void record_write(uint64_t node_id, uint64_t offset, std::string_view bytes,
-                    ChangeVisitor visit_change);
+  // Returns the pages in a write-back of `bytes` at the page boundary `offset`, and makes them the
+  // served contents. An unknown page counts as wholly stored.
+  std::vector<DirtyPage> record_write(uint64_t node_id, uint64_t offset, std::string_view bytes);
+
+  // Returns ranges of at most `max_size` bytes that cover the pages of `node_id`.
+  std::vector<ByteRange> list_ranges(uint64_t node_id, uint64_t max_size) const;
+
+  // Returns the span of the pages in `range` that differ from `bytes`, the file's contents there.
+  ByteRange find_changed_range(uint64_t node_id, ByteRange range, std::string_view bytes) const;
 
   // Returns the least recently served pages that occupy `memory_size` bytes.
   std::vector<Span> list_oldest_spans(size_t memory_size) const;

@@ -12,12 +12,9 @@ import mmap
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.routed_cluster import RoutedCluster
-
-pytestmark = mark_known_bug("1.8")
 
 STORED, WRITTEN = b"state=idle", b"state=busy"
 ROUND_COUNT = 50

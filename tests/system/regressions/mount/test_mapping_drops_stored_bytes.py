@@ -14,11 +14,8 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.8")
 
 ROUND_COUNT = 20
 

@@ -13,11 +13,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.7")
 
 FILE_SIZE, STORE_OFFSET, STORED = 65536, 40000, b"old store"
 

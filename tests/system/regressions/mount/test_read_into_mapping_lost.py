@@ -18,12 +18,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import PAGE_SIZE, mount_strict, start_cluster
-
-pytestmark = mark_known_bug("1.6")
 
 COPY_SIZE = 32 * MIB
 

@@ -18,11 +18,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug("1.7")
 
 FILE_SIZE, STORE_OFFSET = 65536, 60000
 
