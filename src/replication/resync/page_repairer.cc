@@ -32,7 +32,8 @@ Task<bool> call_until_accepted(std::list<RpcChannel>& channels, Request request,
   TaskScope calls;
   for (auto channel = channels.begin(); channel != channels.end();)
     calls.spawn(call_node(channel++));
-  while (pending_count > 0 && !is_accepted) co_await call_finished.wait();
+  const auto is_finished = [&] { return pending_count == 0 || is_accepted; };
+  while (!is_finished()) co_await call_finished.wait();
   co_return is_accepted;
 }
 
