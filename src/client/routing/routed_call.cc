@@ -134,6 +134,9 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   }
   const size_t viable_count = std::ranges::count_if(copies_, &Copy::is_viable);
   const bool may_connect = timer_.get_elapsed() >= kMinConnectingHedgeTime;
+  if (!may_connect) {
+    wake_time_ = std::min(wake_time_, now + kMinConnectingHedgeTime - timer_.get_elapsed());
+  }
   NodeLink* link = viable_count < kMaxViableCopyCount ? select_link(now, may_connect) : nullptr;
   if (link == nullptr || last_copy.is_read_node_transfer) return link;
   return router_.get_hedge_budget().take_token(now) ? link : nullptr;
