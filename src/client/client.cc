@@ -5,6 +5,7 @@
 
 #include "client/client_components.h"
 #include "client/routing/routed_call.h"
+#include "io/process_identity.h"
 #include "protocol/admin_messages.h"
 #include "protocol/partial_seek.h"
 
@@ -105,6 +106,8 @@ Runtime& Client::get_runtime() const { return components_->runtime; }
 Duration Client::get_timeout() const { return components_->router.get_timeout(); }
 
 void Client::disable_timeout() { components_->router.disable_timeout(); }
+
+VolumeId Client::get_volume_id() const { return components_->identity.get_volume(); }
 
 uint64_t Client::get_cluster_id() const { return components_->options.cluster_id; }
 

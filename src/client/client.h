@@ -69,6 +69,7 @@ class Client {
   Runtime& get_runtime() const;
   Duration get_timeout() const;
   uint64_t get_cluster_id() const;
+  VolumeId get_volume_id() const;  // kNoVolume until a serving node has answered.
   bool is_lagging() const;
   bool is_writable() const;
 

@@ -55,6 +55,7 @@ Task<Status> wait_for_confirmations(Session& session, const Operation& change,
 ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
                                    ClientOptions client_options)
     : runtime(client_runtime),
+      identity(network.get_process_identity()),
       options(std::move(client_options)),
       router(runtime, network, options),
       readers(runtime, [this](InodeId inode) { release_file(inode); }),

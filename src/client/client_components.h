@@ -38,6 +38,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   Status check_writable() const;
 
   Runtime& runtime;
+  const ProcessIdentity& identity;
   const ClientOptions options;
   Router router;
   ReaderTable readers;

@@ -14,6 +14,8 @@ constexpr VolumeId kNoVolume{};
 // Of a volume from the first release, until `quorumfs upgrade finalize` assigns it an ID.
 constexpr VolumeId kUnnamedVolume{1};
 
+constexpr bool is_named_volume(VolumeId volume) { return volume > kUnnamedVolume; }
+
 // The lowest bit is set only in the ID of a volume that was unnamed before.
 VolumeId draw_new_volume_id(Random& random);
 VolumeId draw_upgraded_volume_id(Random& random);

@@ -155,6 +155,7 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
   shared.has_fence = resources.fence.is_open();
   shared.device_number = mount.device_number;
   shared.root = root;
+  shared.volume_id = client.get_volume_id();
   std::ranges::copy(options.mount_point, shared.mount_point.begin());
 
   // No file can be opened before the fence's mark exists.

@@ -29,8 +29,10 @@ constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
 // The subdirectory of .snapshots that names snapshots by creation time. No snapshot has this name.
 constexpr std::string_view kSnapshotsByTimeName = ".by-time";
 
-// A mount answers this xattr with the ID of its cluster, so that `cp` can recognize its own files.
+// A mount answers these xattrs so that `cp` can recognize its own files.
+// The second is absent up to release 0.2.0, and the first changes with ca.pem.
 constexpr const char* kClusterIdXattrName = "quorumfs.cluster_id";
+constexpr const char* kVolumeIdXattrName = "quorumfs.volume_id";
 
 // The capabilities that affect files, with their numbers in Linux.
 enum class Capability : uint8_t {

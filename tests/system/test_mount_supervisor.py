@@ -371,7 +371,7 @@ def test_restarted_daemon_refuses_another_cluster(
     link.unlink()
     link.symlink_to(other_cluster.directory)
     mount.daemon.kill()
-    wait_until(lambda: "names another cluster" in mount.log_path.read_text(), "it is refused")
+    wait_until(lambda: "another volume" in mount.log_path.read_text(), "it is refused")
     with expect_errno(errno.EIO):
         (mount.path / "directory").mkdir()
 

@@ -75,7 +75,7 @@ Task<Status> write_staged_stream(client::Client& client, const backup::Header& h
 // A failure must not damage an earlier backup at `path`.
 Task<Status> replace_with_stream(client::Client& client, const backup::Header& header,
                                  std::filesystem::path path) {
-  const auto tree = make_local_tree(client.get_runtime(), client.get_cluster_id());
+  const auto tree = make_local_tree(client);
   const TreeFile directory = QFS_CO_TRY(co_await tree->find_file(path.parent_path()));
   StagedFile staged(*tree, client.get_runtime().get_random(), directory, path.filename());
   const Status status = co_await write_staged_stream(client, header, staged);

@@ -59,7 +59,7 @@ Task<Status> run_with_trees(client::Client& client, const client::TreePin* pin,
                             TerminationSignal& signal, const CopyArguments& arguments,
                             const CopyFunction& copy) {
   Runtime& runtime = client.get_runtime();
-  const auto local_tree = make_local_tree(runtime, client.get_cluster_id());
+  const auto local_tree = make_local_tree(client);
   const auto live_tree = make_cluster_tree(client, nullptr);
   const auto pinned_tree = make_cluster_tree(client, pin);
   CopyContext context{client, pin != nullptr ? *pinned_tree : *local_tree,

@@ -145,8 +145,8 @@ class FileTree {
   virtual Task<Status> sync_data(const TreeFile& file) = 0;
 };
 
-// `cluster_id` identifies the mounts whose files are `is_in_volume`.
-std::unique_ptr<FileTree> make_local_tree(Runtime& runtime, uint64_t cluster_id);
+// The files in mounts of the volume of `client` are `is_in_volume`.
+std::unique_ptr<FileTree> make_local_tree(client::Client& client);
 
 // Paths start in the view of `pin`, or in the live tree if that is null.
 std::unique_ptr<FileTree> make_cluster_tree(client::Client& client, const client::TreePin* pin);

@@ -263,9 +263,9 @@ Result<ByteRange> find_data(const TreeFile& file, uint64_t offset) {
   return ByteRange{static_cast<uint64_t>(begin), static_cast<uint64_t>(end)};
 }
 
-Result<uint64_t> read_cluster_id(const std::string& path) {
+Result<uint64_t> read_mount_identity(const std::string& path, const char* xattr_name) {
   char text[32];
-  const ssize_t size = lgetxattr(path.c_str(), kClusterIdXattrName, text, sizeof text);
+  const ssize_t size = lgetxattr(path.c_str(), xattr_name, text, sizeof text);
   if (size < 0 && (errno == ENOTSUP || errno == ENODATA)) return 0;
   QFS_TRY(check_system_call(size, "lgetxattr", path));
   uint64_t cluster_id = 0;

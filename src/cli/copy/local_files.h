@@ -22,8 +22,8 @@ Result<std::vector<Xattr>> read_xattrs(const std::string& path);
 Result<Buffer> read_range(const TreeFile& file, ByteRange range);
 Result<ByteRange> find_data(const TreeFile& file, uint64_t offset);
 
-// Returns the ID of the cluster whose mount holds `path`, or zero for another filesystem.
-Result<uint64_t> read_cluster_id(const std::string& path);
+// Returns the ID with which the mount of `path` answers `xattr_name`, or zero if it has none.
+Result<uint64_t> read_mount_identity(const std::string& path, const char* xattr_name);
 
 // Returns a path by which this process can open `file`, even if that is unnamed.
 std::string get_access_path(const TreeFile& file);

@@ -5,6 +5,7 @@
 
 #include "cli/copy/call_batcher.h"
 #include "cli/copy/local_files.h"
+#include "io/volume_id.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 // Runs each call on a worker thread.
 class LocalTree final : public FileTree {
  public:
-  LocalTree(Runtime& runtime, uint64_t cluster_id) : runtime_(runtime), cluster_id_(cluster_id) {}
+  explicit LocalTree(client::Client& client) : runtime_(client.get_runtime()), client_(client) {}
 
   bool is_cluster() const override { return false; }
 
@@ -146,12 +147,25 @@ class LocalTree final : public FileTree {
   // Sets `is_in_volume`. A mount reports the cluster's inode numbers, and its bind mounts share its
   // device. If this file cannot be asked, the next one on the device is.
   Task<> identify_file(TreeFile& file) {
-    if (!cluster_ids_.contains(file.device)) {
-      const Result<uint64_t> cluster_id = co_await run_blocking(local::read_cluster_id, file.path);
-      if (!cluster_id) co_return;
-      cluster_ids_[file.device] = *cluster_id;
+    if (!is_volume_device_.contains(file.device)) {
+      const Result<bool> is_in_volume = co_await is_volume_mount(file.path);
+      if (!is_in_volume) co_return;
+      is_volume_device_[file.device] = *is_in_volume;
     }
-    file.is_in_volume = cluster_ids_[file.device] == cluster_id_;
+    file.is_in_volume = is_volume_device_[file.device];
+  }
+
+  Task<Result<bool>> is_volume_mount(std::string path) {
+    const uint64_t cluster_id =
+        QFS_CO_TRY(co_await run_blocking(local::read_mount_identity, path, kClusterIdXattrName));
+    if (cluster_id == 0) co_return false;
+    const VolumeId volume_id{
+        (co_await run_blocking(local::read_mount_identity, path, kVolumeIdXattrName)).value_or(0)};
+    if (!is_named_volume(volume_id)) co_return cluster_id == client_.get_cluster_id();
+    // While the client's own volume is unknown, the checks for overlaps apply to every mount.
+    if (client_.get_volume_id() == kNoVolume)
+      std::ignore = co_await client_.query({}, query::GetAttributes{});
+    co_return can_be_same_volume(volume_id, client_.get_volume_id());
   }
 
   Task<Result<TreeFile>> identify_result(Task<Result<TreeFile>> task) {
@@ -161,8 +175,8 @@ class LocalTree final : public FileTree {
   }
 
   Runtime& runtime_;
-  const uint64_t cluster_id_;
-  std::map<uint64_t, uint64_t> cluster_ids_;  // By device.
+  client::Client& client_;
+  std::map<uint64_t, bool> is_volume_device_;
   std::set<uint64_t> devices_without_unnamed_files_;
   CallBatcher<Result<Buffer>> reads_{runtime_};
   CallBatcher<Result<TreeFile>> installations_{runtime_};
@@ -170,8 +184,8 @@ class LocalTree final : public FileTree {
 
 }  // namespace
 
-std::unique_ptr<FileTree> make_local_tree(Runtime& runtime, uint64_t cluster_id) {
-  return std::make_unique<LocalTree>(runtime, cluster_id);
+std::unique_ptr<FileTree> make_local_tree(client::Client& client) {
+  return std::make_unique<LocalTree>(client);
 }
 
 }  // namespace quorumfs::cli

@@ -67,6 +67,9 @@ Task<Result<std::string>> find_real_name(Request& request, std::string_view name
 Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
   QFS_CO_TRY(check_supported(name));
   if (name == kClusterIdXattrName) co_return std::to_string(request.mount.client.get_cluster_id());
+  if (name == kVolumeIdXattrName) {
+    co_return std::to_string(to_underlying(request.mount.client.get_volume_id()));
+  }
   if (name == kNewestTxidXattrName) {
     co_return std::to_string(QFS_CO_TRY(co_await request.mount.client.wait_for_newest_txid()));
   }

@@ -1,6 +1,7 @@
 #include "mount/supervisor/client_handover.h"
 
 #include "base/log.h"
+#include "io/process_identity.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -15,7 +16,8 @@ Result<std::unique_ptr<client::Client>> create_client(Runtime& runtime, Network&
                                                       client::ClientOptions options,
                                                       SharedState& state) {
   if (!state.is_supervised) state.cluster_id = options.cluster_id;
-  if (options.cluster_id != state.cluster_id) {
+  QFS_TRY(network.get_process_identity().bind_volume(state.volume_id));
+  if (!is_named_volume(state.volume_id) && options.cluster_id != state.cluster_id) {
     return make_error(ErrorCode::volume_mismatch,
                       "the configuration names another cluster than when {} was mounted",
                       state.mount_point.data());

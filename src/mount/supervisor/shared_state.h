@@ -33,6 +33,7 @@ struct SharedState {
   dev_t device_number;
   bool has_fence;
   uint64_t cluster_id;
+  VolumeId volume_id;
   Node root;
 
   // Robust, and locked by the daemon's main thread for its whole life.

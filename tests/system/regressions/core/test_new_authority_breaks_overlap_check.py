@@ -12,12 +12,9 @@ With --control, step 2 is omitted.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.deployment import Deployment
-
-pytestmark = mark_known_bug("1.4")
 
 FILE_NAMES = ["out/binary", "source.cc"]
 

@@ -18,12 +18,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, find_serving_daemon, poll_until, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.deployment import Deployment
-
-pytestmark = mark_known_bug("1.4")
 
 RECOVERY_TIMEOUT = 20
 CREDENTIAL_RELOAD_DELAY = 4

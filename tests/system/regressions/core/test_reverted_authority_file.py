@@ -23,12 +23,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("1.4")
 
 NAMES = MASTERS[:3]
 
