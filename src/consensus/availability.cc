@@ -8,6 +8,15 @@ namespace {
 constexpr Txid kMaxApplyLag = 1000;
 constexpr Txid kMaxInitialApplyLag = 100;
 constexpr Duration kPartitionTimeout = 500ms;
+constexpr Duration kCutLinkTimeout = 5s;
+constexpr Duration kRenewalTimeout = 10s;
+
+size_t count_unreachable_voters(const ReplicaState& state) {
+  return std::ranges::count_if(state.peers, [&](const auto& entry) {
+    return is_voter(state.log.get_membership(), entry.first) &&
+           state.now - entry.second.reachable_time >= kCutLinkTimeout;
+  });
+}
 
 }  // namespace
 
@@ -96,6 +105,11 @@ std::optional<std::string_view> AvailabilityTracker::find_local_problem() const 
     return "it is checking or fetching file data that may have depended on its copy";
   }
   if (get_disk_state() == DiskState::unverified) {
+    if (state_.now - start_time_ >= kRenewalTimeout) {
+      return "its machine rebooted, and it waits until enough masters have caught up; repair those "
+             "that are stuck, or run `quorumfs node trust-disk` for each master whose disk was not "
+             "restored";
+    }
     return "its machine rebooted, and it has not caught up with a quorum yet";
   }
   // Until then, a write can still commit that counts a copy from before its restart.
@@ -142,7 +156,8 @@ LogStatus AvailabilityTracker::make_status() const {
           .durable_txid = state_.log.get_durable_txid(),
           .disk_latency = state_.get_current_disk_latency(),
           .membership = state_.log.get_membership(),
-          .has_gap = state_.has_log_gap()};
+          .has_gap = state_.has_log_gap(),
+          .unreachable_voter_count = count_unreachable_voters(state_)};
 }
 
 }  // namespace quorumfs::consensus

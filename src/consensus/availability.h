@@ -41,6 +41,7 @@ class AvailabilityTracker {
 
   const ReplicaState& state_;
   Assessment assessment_{.reason = "it is starting"};
+  const MonotonicTime start_time_ = state_.now;
   Term term_ = 0;
   NodeId sequencer_{};
   MonotonicTime sequencer_time_ = state_.now;  // When it last had a responsive sequencer.

@@ -45,9 +45,16 @@ void ClusterClock::run_step(WallTime local_time) {
   const Clocks clocks = list_sorted_clocks(state_, local_time);
   const WallTime minimum_time = last_timestamp_ - kTolerance;
   const auto plausible_clock = std::ranges::lower_bound(clocks, minimum_time);
+  std::optional<WallTime> agreed_time =
+      find_majority_time(clocks, count_voters(log.get_membership()) / 2 + 1);
+  for (auto clock = plausible_clock; !agreed_time && agreed_offset_ && clock != clocks.end();
+       ++clock) {
+    const WallTime expected_time(state_.now.time_since_epoch() + *agreed_offset_);
+    if (std::chrono::abs(*clock - expected_time) <= kTolerance) agreed_time = *clock;
+  }
+  if (agreed_time) agreed_offset_ = agreed_time->time_since_epoch() - state_.now.time_since_epoch();
   WallTime time =
-      find_majority_time(clocks, count_voters(log.get_membership()) / 2 + 1)
-          .value_or(plausible_clock == clocks.end() ? last_timestamp_ : *plausible_clock);
+      agreed_time.value_or(plausible_clock == clocks.end() ? last_timestamp_ : *plausible_clock);
   // The local clock is more precise than a sample.
   if (std::chrono::abs(local_time - time) <= kTolerance) time = local_time;
   local_error_ = local_time - time;

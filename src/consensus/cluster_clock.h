@@ -7,7 +7,8 @@ namespace quorumfs::consensus {
 // Derives the timestamps of entries from the wall clocks of the reachable voters, so that one wrong
 // clock has no effect. See journal/cluster-time.md.
 //
-// The time is that on which a majority agrees. Without one, it is the earliest clock that is not
+// The time is that on which a majority agrees. Without one, it is a clock that has kept the
+// last agreed time, or else the earliest clock that is not
 // behind the log. It falls below the log's last timestamp only if a majority keeps saying so.
 class ClusterClock {
  public:
@@ -33,6 +34,7 @@ class ClusterClock {
   MonotonicTime step_time_ = state_.now;
   WallTime last_timestamp_;  // Of the newest entry, which the log may no longer hold.
   std::optional<MonotonicTime> correction_time_;  // Since when a majority is behind the log.
+  std::optional<Duration> agreed_offset_;         // The last agreed time minus the monotonic clock.
   Duration local_error_{};
 };
 

@@ -29,7 +29,8 @@ struct LogStatus {
   uint64_t takeover_count = 0;  // Changes of sequencer seen since this master started.
   Duration clock_error{};       // How far the local clock is ahead, or zero if it agrees.
   Membership membership;
-  bool has_gap = false;  // The log starts after the applied state.
+  bool has_gap = false;                // The log starts after the applied state.
+  size_t unreachable_voter_count = 0;  // Those that have not answered for several seconds.
 };
 
 }  // namespace quorumfs::consensus

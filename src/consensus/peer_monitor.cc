@@ -42,6 +42,7 @@ void PeerMonitor::replace_peer(const NodeDescriptor& node) {
   Peer& peer = state_.peers[node.id] = {
       .node = node,
       .disk_version = find_disk_version(state_.hard_state.peer_disk_versions, node.id),
+      .reachable_time = state_.now,
       .connection_check_time = state_.now};
   peer.detector.record_message(state_.now);
 }
@@ -71,7 +72,9 @@ bool PeerMonitor::is_expired(const Peer& peer) const {
 
 void PeerMonitor::check_connection(Peer& peer) {
   peer.detector.check_timeouts(state_.now);
-  if (!peer.detector.is_reachable()) {
+  if (peer.detector.is_reachable()) {
+    peer.reachable_time = state_.now;
+  } else {
     if (state_.now - peer.connection_check_time >= kVersionSaveDelay &&
         peer.disk_version > find_disk_version(state_.hard_state.peer_disk_versions, peer.node.id) &&
         find_member(state_.log.get_membership(), peer.node.id) != nullptr) {

@@ -37,6 +37,7 @@ struct Peer {
   DiskVersion disk_version;          // The highest that any master has seen it report as verified.
   std::optional<Duration> clock_offset;  // Its wall clock minus the local monotonic clock.
   MonotonicTime probe_time;
+  MonotonicTime reachable_time;         // When it was last reachable, or added.
   MonotonicTime connection_check_time;  // When it was last reachable, or its connection replaced.
 };
 

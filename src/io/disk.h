@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/future.h"
 #include "base/result.h"
+#include "base/units.h"
 
 namespace quorumfs {
 
@@ -68,6 +69,12 @@ struct DiskSpace {
   std::optional<uint64_t> available_inode_count;  // Absent if the filesystem has no fixed number.
 };
 
+// How long the oldest unfinished operation of each kind has been running.
+struct DiskDelays {
+  Duration read{};
+  Duration write{};
+};
+
 // One directory tree that belongs to one node. Paths are relative to it.
 class Disk {
  public:
@@ -87,6 +94,8 @@ class Disk {
   virtual Future<Result<std::vector<std::string>>> list_directory(std::string directory) = 0;
 
   virtual Future<Result<DiskSpace>> get_space() = 0;
+
+  virtual DiskDelays get_delays() { return {}; }
 };
 
 // A counter outside the data directory that survives a process crash but not a reboot. A master

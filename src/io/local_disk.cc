@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <deque>
 #include <map>
 
 #include "base/log.h"
@@ -18,6 +19,39 @@ namespace {
 constexpr size_t kMaxThreadsPerPool = 32;
 constexpr Duration kNameCheckInterval = 500ms;
 
+// The start times of the operations that have not finished.
+class PendingOperations {
+ public:
+  explicit PendingOperations(EventLoop& loop) : loop_(loop) {}
+
+  template <typename T>
+  Future<T> track_operation(Future<T> future) {
+    if (operations_.size() >= max_count_) remove_finished_operations();
+    operations_.push_back({loop_.get_time(), [future] { return future.is_ready(); }});
+    return future;
+  }
+
+  Duration get_delay() {
+    while (!operations_.empty() && operations_.front().is_finished()) operations_.pop_front();
+    return operations_.empty() ? Duration() : loop_.get_time() - operations_.front().start_time;
+  }
+
+ private:
+  struct Operation {
+    MonotonicTime start_time;
+    absl::AnyInvocable<bool() const> is_finished;
+  };
+
+  void remove_finished_operations() {
+    std::erase_if(operations_, [](const Operation& operation) { return operation.is_finished(); });
+    max_count_ = 2 * operations_.size();
+  }
+
+  EventLoop& loop_;
+  std::deque<Operation> operations_;
+  size_t max_count_ = 0;
+};
+
 // Where the operations of one file run. See journal/disk-backend.md.
 struct FileExecutors {
   EventLoop& loop;
@@ -26,6 +60,8 @@ struct FileExecutors {
   IoRing* ring;  // Null if io_uring is blocked.
   TransferThread& block_reader;
   TransferThread& block_writer;
+  PendingOperations& reads;
+  PendingOperations& writes;
 };
 
 class LocalFile final : public File, public std::enable_shared_from_this<LocalFile> {
@@ -45,7 +81,7 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
     } else {
       read_on_thread(future, offset, size);
     }
-    return future;
+    return executors_.reads.track_operation(future);
   }
 
   Future<Status> write(uint64_t offset, BufferChain data) override {
@@ -113,7 +149,7 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
     thread.start_transfer(
         {file_->descriptor, file_->path.native(), offset, size, is_write, std::move(process_block),
          [future, file = file_](Status status) { future.set_value(std::move(status)); }});
-    return future;
+    return (is_write ? executors_.writes : executors_.reads).track_operation(future);
   }
 
   Future<Status> write_through_ring(uint64_t offset, Buffer data) {
@@ -126,7 +162,7 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
                                     .bytes = {data.mutable_data(), data.size()},
                                     .kind = IoRing::Kind::durable_write,
                                     .on_completion = std::move(on_completion)});
-    return future;
+    return executors_.writes.track_operation(future);
   }
 
   void read_through_ring(Future<Result<Buffer>> future, uint64_t offset, size_t size) {
@@ -157,17 +193,18 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
   }
 
   Future<Status> write_with_flags(uint64_t offset, BufferChain data, int flags) {
-    return executors_.loop.offload_to(
+    return executors_.writes.track_operation(executors_.loop.offload_to(
         executors_.write_pool, [file = file_, offset, data = std::move(data), flags] {
           return write_fully(file->descriptor, file->path.native(), offset, data, flags);
-        });
+        }));
   }
 
   template <typename Function>
   Future<Status> run_system_call(std::string_view name, Function function) {
-    return executors_.loop.offload_to(executors_.write_pool, [file = file_, name, function] {
-      return check_system_call(function(file->descriptor.get()), name, file->path.native());
-    });
+    return executors_.writes.track_operation(
+        executors_.loop.offload_to(executors_.write_pool, [file = file_, name, function] {
+          return check_system_call(function(file->descriptor.get()), name, file->path.native());
+        }));
   }
 
   const FileExecutors executors_;
@@ -209,6 +246,8 @@ class LocalDisk final : public Disk {
     return loop_.offload_to(read_pool_, [this] { return root_.get_space(); });
   }
 
+  DiskDelays get_delays() override { return {reads_.get_delay(), writes_.get_delay()}; }
+
  private:
   struct ExclusiveFile {
     std::weak_ptr<File> file;
@@ -225,8 +264,8 @@ class LocalDisk final : public Disk {
                    Future<Result<std::shared_ptr<File>>> output) {
     Result<OpenedFile> opened = co_await opened_file;
     if (!opened) co_return output.set_value(opened.error());
-    const FileExecutors executors{loop_,       get_write_pool(path), read_pool_,
-                                  ring_.get(), block_reader_,        block_writer_};
+    const FileExecutors executors{loop_,         get_write_pool(path), read_pool_, ring_.get(),
+                                  block_reader_, block_writer_,        reads_,     writes_};
     const FileIdentity identity = opened->identity;
     auto file = std::make_shared<LocalFile>(executors, opened.take_value());
     if (options.is_exclusive) exclusive_files_[path] = {file, identity};
@@ -254,6 +293,8 @@ class LocalDisk final : public Disk {
 
   EventLoop& loop_;
   const RootDirectory root_;
+  PendingOperations reads_{loop_};
+  PendingOperations writes_{loop_};
   std::map<std::string, ExclusiveFile> exclusive_files_;
   std::map<std::string, WorkerPool> write_pools_;  // By subdirectory.
   WorkerPool read_pool_{"disk-read", kMaxThreadsPerPool};

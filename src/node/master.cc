@@ -7,6 +7,7 @@
 #include "fs/maintenance/maintenance.h"
 #include "node/capacity_monitor.h"
 #include "node/digest_monitor.h"
+#include "node/disk_health.h"
 #include "node/full_copy.h"
 #include "node/membership_service.h"
 #include "node/mutation_service.h"
@@ -95,6 +96,7 @@ class Master final : public Node, private consensus::StateMachine {
   RecallService recalls_;
   std::unique_ptr<replication::MasterChunkReplica> chunks_;
   std::optional<FullCopy> full_copy_;
+  fs::RenewalTracker renewals_;
   std::optional<fs::Maintenance> maintenance_;
   std::optional<replication::ChunkCompactor> compactor_;
   std::unique_ptr<consensus::ReplicatedLog> log_;
@@ -114,8 +116,11 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       server_(runtime_, environment.network),
       executions_(runtime_, *tree_, options_.page_cache_size / 8),
       prefetcher_(fs::make_source_opener(*tree_), executions_.get_path_cache()),
-      feed_(runtime_, server_, options_.feed_size,
-            [this] { return replication::FeedRoute{is_live()}; }),
+      feed_(
+          runtime_, server_, options_.feed_size,
+          [this] {
+            return replication::FeedRoute{is_live() && check_disk_reads(environment_).has_value()};
+          }),
       peers_(runtime_, environment.network, options_.self.id, applied_state_.membership),
       digests_(runtime_, server_, peers_,
                [this](const Error& error) {
@@ -154,6 +159,7 @@ Task<Status> Master::wait_until_readable(const QueryRequest& request) {
     co_return co_await wait_until_readable_offline(request, feed_, log_->get_status().commit_txid,
                                                    has_forked_);
   }
+  QFS_CO_TRY(check_disk_reads(environment_));
   const auto is_serving = [this] { return log_->get_availability() == Availability::serving; };
   if ((request.is_leased || request.is_lagging) && is_serving()) {
     if (tree_->get_txid() >= request.minimum_txid) co_return {};
@@ -195,6 +201,8 @@ NodeStatus Master::get_status() {
   if (status.state == NodeState::serving) {
     status.metrics.emplace_back("lag_transactions", std::max(log.commit_txid, txid) - txid);
   }
+  status.metrics.emplace_back("unreachable_masters", log.unreachable_voter_count);
+  append_disk_metrics(environment_, status.metrics);
   append_network_status(environment_.network, status);
   full_copy_->append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
@@ -251,6 +259,7 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
 
 Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) {
   stop_maintenance();
+  renewals_ = {};
   co_await verify_restored_tree();
   for (const NodeDescriptor& node : options_.nodes) {
     if (node.role == NodeRole::slave && !has_forked_) sources.push_back(node);
@@ -363,11 +372,13 @@ void Master::propose_command(fs::CommandBody body) {
 
 // Each term starts with a transaction, so this sees every takeover.
 void Master::run_maintenance(const fs::AppliedEntry& entry) {
+  renewals_.observe_entry(entry, runtime_.get_time());
   if (!log_ || !log_->is_sequencer()) return stop_maintenance();
   if (!maintenance_) {
     const auto propose = std::bind_front(&Master::propose_command, this);
-    maintenance_.emplace(runtime_, fs::make_source_opener(*tree_), propose,
-                         [this] { return log_->get_cluster_time(); });
+    maintenance_.emplace(
+        runtime_, fs::make_source_opener(*tree_), propose,
+        [this] { return log_->get_cluster_time(); }, renewals_);
     compactor_.emplace(runtime_, *tree_, *chunks_, propose);
   }
   maintenance_->observe_entry(entry);

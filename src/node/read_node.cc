@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "fs/schema/semantics_version.h"
+#include "node/disk_health.h"
 #include "node/network_status.h"
 #include "replication/feed/upstream_ranking.h"
 
@@ -52,6 +53,7 @@ NodeStatus ReadNode::get_status() {
     const Txid highest_txid = std::max(upstream_.get_highest_txid().value_or(0), feed_.get_txid());
     status.metrics.emplace_back("lag_transactions", highest_txid - feed_.get_txid());
   }
+  append_disk_metrics(environment_, status.metrics);
   append_network_status(environment_.network, status);
   append_refusals(environment_, status);
   upstream_.append_metrics(status.metrics);
@@ -114,6 +116,7 @@ Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
     const Semaphore::Permit permit = co_await backlog_query_slots_.acquire();
     co_await environment_.runtime.yield();
   }
+  QFS_CO_TRY(check_disk_reads(environment_));
   const Txid minimum_txid = std::max(request.minimum_txid, request.view_txid);
   const MonotonicTime start_time = environment_.runtime.get_time();
   while (is_readable()) {
@@ -147,7 +150,7 @@ bool ReadNode::is_readable() const {
 
 replication::FeedRoute ReadNode::get_route() const {
   replication::FeedRoute route = upstream_.get_route();
-  route.is_live = route.is_live && is_readable();
+  route.is_live = route.is_live && is_readable() && check_disk_reads(environment_).has_value();
   return route;
 }
 

@@ -39,6 +39,12 @@ class Slave final : public ReadNode {
   Task<Status> apply_entry(replication::FeedEntry entry) override;
   Task<Status> run_scrub(ScrubProgress& progress);
   Task<> checkpoint_after_quorum_loss();
+
+  Task<> verify_tree() {
+    co_await full_copy_->verify_opened_tree();
+    is_tree_verified_ = true;
+  }
+
   Task<Status> catch_up() override {
     return full_copy_->run_resync(get_upstream().list_nodes(), 0);
   }
@@ -48,6 +54,8 @@ class Slave final : public ReadNode {
   std::optional<FullCopy> full_copy_;
   std::optional<QueryService> queries_;
   std::optional<ScrubService> scrubs_;
+  bool is_tree_verified_ = false;
+  TaskScope verification_;
   TaskScope checkpoints_;
 };
 
@@ -71,6 +79,7 @@ Task<Status> Slave::open_and_serve() {
                    });
   scrubs_.emplace(runtime, get_server(), std::bind_front(&Slave::run_scrub, this));
   checkpoints_.spawn(checkpoint_after_quorum_loss());
+  verification_.spawn(verify_tree());
   co_return start_serving();
 }
 
@@ -93,6 +102,7 @@ Task<Status> Slave::run_scrub(ScrubProgress& progress) {
 NodeStatus Slave::get_status() {
   NodeStatus status = ReadNode::get_status();
   status.data_complete = chunks_->is_data_complete();
+  if (!is_tree_verified_) status.problems.emplace_back("is verifying its tree after its start");
   full_copy_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
   return status;

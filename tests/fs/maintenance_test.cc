@@ -18,12 +18,13 @@ class MaintenanceTest : public VolumeTest {
       ++proposal_count;
       proposals.push_back(std::move(command));
     };
-    maintenance.emplace(machine, tree.get_opener(), propose,
-                        [this] { return machine.get_wall_time(); });
+    maintenance.emplace(
+        machine, tree.get_opener(), propose, [this] { return machine.get_wall_time(); }, renewals);
   }
 
   AppliedEntry commit_commands(std::vector<CommandBody> commands) {
     AppliedEntry applied = apply_commands(std::move(commands));
+    renewals.observe_entry(applied, machine.get_time());
     maintenance->observe_entry(applied);
     return applied;
   }
@@ -50,6 +51,7 @@ class MaintenanceTest : public VolumeTest {
   operation::Rename rename{locate_path("directory"), locate_path("renamed")};
   std::vector<CommandBody> proposals;
   size_t proposal_count = 0;
+  RenewalTracker renewals;
   std::optional<Maintenance> maintenance;
 };
 

@@ -13,6 +13,7 @@ namespace {
 constexpr Txid kMaxNormalLag = 10'000;
 constexpr double kMaxNormalLogWriteSeconds = 0.1;
 constexpr double kMaxNormalCongestionSeconds = 3;  // A burst or a failover causes less.
+constexpr double kMaxNormalStallSeconds = 10;
 constexpr double kMaxNormalFillRatio = 0.9;
 constexpr double kMinNormalInodeCount = 256;
 
@@ -26,6 +27,34 @@ bool is_serving_master(const NodeStatus& status) {
 
 bool is_complete_master(const NodeStatus& status) {
   return is_serving_master(status) && status.data_complete;
+}
+
+bool has_stalled_disk(const NodeStatus& status) {
+  return find_metric(status, "disk_stall_seconds") > kMaxNormalStallSeconds;
+}
+
+// Returns how many serving masters the master of `status` cannot reach, at least.
+int count_cut_links(const NodeStatus& status, const std::vector<NodeStatus>& all_statuses) {
+  const int stopped_count = std::ranges::count_if(all_statuses, [](const NodeStatus& other) {
+    return is_voting_master(other) && !is_serving_master(other);
+  });
+  return std::max(
+      0, static_cast<int>(find_metric(status, "unreachable_masters").value_or(0)) - stopped_count);
+}
+
+// Returns how many serving masters have working disks and can all reach each other, at least.
+int count_reliable_masters(const std::vector<NodeStatus>& statuses) {
+  int connected_count = 0;
+  bool has_cut_link = false;
+  for (const NodeStatus& status : statuses) {
+    if (!is_serving_master(status) || has_stalled_disk(status)) continue;
+    if (count_cut_links(status, statuses) > 0) {
+      has_cut_link = true;
+    } else {
+      ++connected_count;
+    }
+  }
+  return connected_count + (has_cut_link ? 1 : 0);
 }
 
 std::string format_seconds(double seconds) {
@@ -87,6 +116,18 @@ std::vector<std::string> find_serving_problems(const NodeStatus& status, Txid la
                                       get_metric("mutation_congestion_seconds"));
       seconds > kMaxNormalCongestionSeconds) {
     problems.push_back("has been overloaded for " + format_seconds(seconds));
+  }
+  return problems;
+}
+
+std::vector<std::string> find_disk_problems(const NodeStatus& status) {
+  const auto get_metric = [&](std::string_view name) {
+    return find_metric(status, name).value_or(0);
+  };
+  std::vector<std::string> problems;
+  if (has_stalled_disk(status)) {
+    problems.push_back("has a stalled disk: an operation has waited for " +
+                       format_seconds(get_metric("disk_stall_seconds")));
   }
   if (const double available_bytes = get_metric("disk_available_bytes");
       available_bytes < get_metric("disk_total_bytes") * (1 - kMaxNormalFillRatio)) {
@@ -194,7 +235,8 @@ ClusterHealth assess_health(const ClusterStatus& cluster) {
   health.level = health.problems.empty() ? HealthLevel::healthy : HealthLevel::degraded;
   // A master that lacks anything may lack the least replicated chunk, so it counts as no copy.
   const int spare_copy_count = std::ranges::count_if(cluster.nodes, is_complete_master) - 1;
-  health.tolerated_failure_count = std::clamp(spare_copy_count, 0, serving_count - majority);
+  health.tolerated_failure_count = std::clamp(
+      spare_copy_count, 0, std::max(0, count_reliable_masters(cluster.nodes) - majority));
   health.summary = fmt::format(
       "{}: {} of {} masters are serving. {}", health.problems.empty() ? "Healthy" : "Degraded",
       serving_count, master_count,
@@ -228,6 +270,11 @@ std::vector<std::string> list_node_problems(const NodeStatus& status,
       status.state == NodeState::serving
           ? find_serving_problems(status, compute_lag(status, all_statuses).value_or(0))
           : std::vector{describe_outage(status)};
+  std::ranges::move(find_disk_problems(status), std::back_inserter(problems));
+  if (const int count = count_cut_links(status, all_statuses);
+      count > 0 && is_serving_master(status)) {
+    problems.push_back(fmt::format("cannot reach {} of the serving masters", count));
+  }
   if (!status.is_voter) {
     problems.emplace_back("does not vote, because its addition or removal has not finished");
   }

@@ -11,13 +11,11 @@ namespace {
 // Allows for a holder's clock that runs slower than this one.
 constexpr Duration kLeaseExpiryDelay = kLeaseTerm + kLeaseTerm / 20;
 
-// A session expires only if the log was committing for this much of its timeout. A gap between two
-// entries, such as a pause or a loss of the quorum, counts as at most kMaxUptimeStep.
+// A session expires only if the log was committing for this much of its timeout.
 constexpr Duration kRequiredUptime = kSessionTimeout * 2 / 3;
-constexpr Duration kMaxUptimeStep = 1s;
 
 // Once a renewal is this late, commands without effect keep the uptime of an idle log running.
-constexpr Duration kProbeDelay = kSessionTimeout - kRequiredUptime + kMaxUptimeStep;
+constexpr Duration kProbeDelay = kSessionTimeout - kRequiredUptime + RenewalTracker::kMaxUptimeStep;
 constexpr Duration kProbeInterval = 500ms;
 
 constexpr Duration kTimerResolution = 50ms;
@@ -56,20 +54,18 @@ Task<Result<std::optional<SnapshotAction>>> read_snapshot_action(
 }  // namespace
 
 Maintenance::Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunction propose,
-                         TimeFunction get_time)
+                         TimeFunction get_time, RenewalTracker& renewals)
     : runtime_(runtime),
       open_source_(std::move(open_source)),
       propose_(std::move(propose)),
       get_time_(std::move(get_time)),
-      last_entry_time_(runtime.get_time()) {
+      renewals_(renewals) {
   tasks_.spawn(run_timers());
   tasks_.spawn(run_snapshot_timer());
 }
 
 void Maintenance::observe_entry(const AppliedEntry& entry) {
   const btree::ChangeSet& change_set = entry.changes.change_set;
-  const MonotonicTime now = runtime_.get_time();
-  uptime_ += std::min(now - std::exchange(last_entry_time_, now), kMaxUptimeStep);
   observed_txid_ = change_set.txid;
   command_count_ += entry.results.size();
   orphan_count_ += std::ranges::count_if(
@@ -106,10 +102,7 @@ void Maintenance::track_session(SessionId id, std::optional<std::string_view> va
   if (is_new || session.lease_renewal_number != tracked.session.lease_renewal_number) {
     tracked.lease_renewal_time = runtime_.get_time();
   }
-  if (is_new || session.renewal_number != tracked.session.renewal_number) {
-    tracked.renewal_time = runtime_.get_time();
-    tracked.renewal_uptime = uptime_;
-  }
+  tracked.renewal = renewals_.observe_renewal(id, session.renewal_number, runtime_.get_time());
   tracked.session = std::move(session);
   if (is_new) timers_changed_.notify_all();
 }
@@ -157,9 +150,9 @@ MonotonicTime Maintenance::check_leases(MonotonicTime now) {
 MonotonicTime Maintenance::check_sessions(MonotonicTime now) {
   MonotonicTime oldest_renewal_time = now;
   for (const auto& [id, tracked] : sessions_) {
-    oldest_renewal_time = std::min(oldest_renewal_time, tracked.renewal_time);
-    if (now - tracked.renewal_time >= kSessionTimeout &&
-        uptime_ - tracked.renewal_uptime >= kRequiredUptime) {
+    oldest_renewal_time = std::min(oldest_renewal_time, tracked.renewal.time);
+    if (now - tracked.renewal.time >= kSessionTimeout &&
+        renewals_.get_uptime() - tracked.renewal.uptime >= kRequiredUptime) {
       QFS_LOG(info, "expiring a session: session={} client_name={}", id,
               escape_bytes(tracked.session.client_name));
       propose_(ExpireSession{id, tracked.session.renewal_number});

@@ -5,12 +5,14 @@
 
 #include "base/task_scope.h"
 #include "fs/apply/applier.h"
+#include "fs/maintenance/renewal_tracker.h"
 #include "fs/schema/records.h"
 
 namespace quorumfs::fs {
 
 // Proposes the commands that no client sends: expiry and follow-up work. A master owns one while it
-// is the sequencer, so all timers start again after a takeover. It must not outlive a resync.
+// is the sequencer, so the timers of leases start again after a takeover. It must not outlive a
+// resync.
 class Maintenance {
  public:
   // Need not succeed: a command that is not applied is proposed again.
@@ -19,17 +21,16 @@ class Maintenance {
   using TimeFunction = std::function<WallTime()>;
 
   Maintenance(Runtime& runtime, SourceOpener open_source, ProposeFunction propose,
-              TimeFunction get_time);
+              TimeFunction get_time, RenewalTracker& renewals);
 
-  // Call it for each entry, after the tree has applied its changes.
+  // Call it for each entry, after the tree has applied its changes and `renewals` has observed it.
   void observe_entry(const AppliedEntry& entry);
 
  private:
   struct TrackedSession {
     Session session;
     MonotonicTime lease_renewal_time;
-    MonotonicTime renewal_time;
-    Duration renewal_uptime{};
+    RenewalTracker::Renewal renewal;
   };
 
   void track_session(SessionId id, std::optional<std::string_view> value);
@@ -49,14 +50,11 @@ class Maintenance {
   SourceOpener open_source_;
   ProposeFunction propose_;
   TimeFunction get_time_;
+  RenewalTracker& renewals_;
 
   Txid observed_txid_ = 0;
   absl::btree_map<SessionId, TrackedSession> sessions_;
   absl::btree_multiset<Txid> open_watermarks_;
-
-  // A clock that runs only while entries are applied, and thus while clients can renew.
-  Duration uptime_{};
-  MonotonicTime last_entry_time_;
 
   bool may_have_work_ = true;
   uint32_t pending_follow_up_count_ = 0;

@@ -13,7 +13,6 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import fill_filesystem, move_to_tmpfs, remove_runtime_directory
 from regressions.support.nodes import (
     get_node_directory,
@@ -25,8 +24,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import MASTERS, MIB, Cluster, poll_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.24")
 
 
 def check_recovery(context: Context) -> str:

@@ -13,12 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("2.31")
 
 CLOCK_ERROR_SECONDS = 8
 

@@ -22,7 +22,6 @@ from typing import Any
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import FaultyDisks, get_metrics
 from regressions.support.nodes import (
     get_node_directory,
@@ -38,8 +37,6 @@ from regressions.support.cluster import (
     wait_until,
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("3.19")
 
 CONTENTS = os.urandom(1500)
 

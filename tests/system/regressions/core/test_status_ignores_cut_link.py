@@ -16,12 +16,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, get_user_prefix, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.deployment import Deployment
-
-pytestmark = mark_known_bug("2.19")
 
 UIDS = {name: 61000 + index for index, name in enumerate(MASTERS[:3])}
 DETECTION_DELAY = 15

@@ -17,7 +17,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.disks import FaultyDisks, separate_log_directory
 from regressions.support.nodes import (
     get_node_directory,
@@ -28,8 +27,6 @@ from regressions.support.nodes import (
 )
 from regressions.support.cluster import Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.19")
 
 
 def check_status(context: Context) -> str:

@@ -14,7 +14,6 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import (
     list_mount_processes,
     pause_processes,
@@ -23,8 +22,6 @@ from regressions.support.cluster import (
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case, send_signal
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("3.29")
 
 LOCK_TIMEOUT, PAUSE_INTERVAL, PAUSE_DURATION = 45, 10, 1
 

@@ -15,12 +15,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("2.19")
 
 PAGE_SIZE = 16384
 
