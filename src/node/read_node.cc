@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "fs/schema/key.h"
 #include "fs/schema/semantics_version.h"
 #include "node/disk_health.h"
 #include "node/network_status.h"
@@ -206,6 +207,10 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
     const Status status =
         fs::check_semantics_version(fs::find_semantics_version(entry.changes.change_set));
     if (!status) co_await environment_.runtime.abort_process(status.error());
+    if (!fs::select_changes(entry.changes.change_set, fs::KeySpace::membership).empty()) {
+      is_topology_outdated_ = true;
+      topology_outdated_.notify_all();
+    }
     QFS_CO_TRY(co_await apply_entry(std::move(entry)));
   }
   has_feed_backlog_ = batch_size >= kMinBacklogSize;
@@ -217,7 +222,10 @@ Task<Status> ReadNode::apply_batch(replication::FeedBatch batch) {
 // Replaces the configured masters with the replicated membership.
 Task<> ReadNode::refresh_topology() {
   while (true) {
-    co_await environment_.runtime.sleep_for(kTopologyInterval);
+    if (!is_topology_outdated_) {
+      co_await environment_.runtime.wait_for(topology_outdated_, kTopologyInterval);
+    }
+    is_topology_outdated_ = false;
     if (!upstream_.get_route().is_live) continue;
     auto nodes = co_await upstream_.call(GetTopologyRequest());
     if (!nodes || std::ranges::none_of(*nodes, is_master)) continue;

@@ -71,6 +71,8 @@ class ReadNode : public Node {
   const Environment environment_;
   const NodeOptions options_;
   std::vector<NodeDescriptor> topology_;
+  bool is_topology_outdated_ = false;
+  Notifier topology_outdated_;
   VolumeMarker volume_marker_{environment_};
   RpcServer server_;
   replication::Upstream upstream_;

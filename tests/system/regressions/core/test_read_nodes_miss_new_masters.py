@@ -11,11 +11,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("read_nodes_miss_new_masters")
 
 READ_NODES = ["slave-1", "cache-1"]
 
