@@ -1,6 +1,7 @@
 #include "client/routing/call_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace quorumfs::client {
 namespace {
@@ -12,8 +13,8 @@ constexpr Duration kCongestionLifetime = 1s;
 
 }  // namespace
 
-CallWindow::Slot::Slot(CallWindow& window)
-    : window_(window), arrival_time_(window.runtime_.get_time()) {
+CallWindow::Slot::Slot(CallWindow& window, size_t data_size)
+    : window_(window), data_size_(data_size), arrival_time_(window.runtime_.get_time()) {
   window_.waiting_slots_.push_back(*this);
   window_.start_waiting_calls(arrival_time_);
 }
@@ -21,6 +22,7 @@ CallWindow::Slot::Slot(CallWindow& window)
 CallWindow::Slot::~Slot() {
   if (is_linked()) return;
   --window_.running_count_;
+  window_.running_size_ -= data_size_;
   if (!window_.waiting_slots_.empty()) window_.start_waiting_calls(window_.runtime_.get_time());
 }
 
@@ -33,6 +35,7 @@ void CallWindow::Slot::requeue_call() {
   queue_time_ = window_.runtime_.get_time();
   window_.lower_limit(1, queue_time_);
   --window_.running_count_;
+  window_.running_size_ -= data_size_;
   waiter_.coroutine = {};
   window_.waiting_slots_.push_front(*this);
   window_.start_waiting_calls(queue_time_);
@@ -41,6 +44,7 @@ void CallWindow::Slot::requeue_call() {
 void CallWindow::Slot::record_response(bool is_congested) {
   const MonotonicTime now = window_.runtime_.get_time();
   window_.record_progress(now);
+  window_.answered_size_ += static_cast<double>(data_size_);
   if (is_congested) {
     window_.congestion_time_ = now;
     window_.lower_limit(kLimitStep, now);
@@ -59,7 +63,18 @@ void CallWindow::Slot::record_error(const Error& error) {
   }
 }
 
+double CallWindow::get_answered_size(MonotonicTime now) const {
+  return answered_size_ < 1 ? 0 : answered_size_ * std::exp(-to_seconds(now - response_time_));
+}
+
+bool CallWindow::can_start_call(const Slot& slot, MonotonicTime now) const {
+  return static_cast<double>(running_count_) < limit_ &&
+         (slot.data_size_ == 0 || running_size_ < kMinSizeLimit ||
+          static_cast<double>(running_size_) < get_answered_size(now));
+}
+
 void CallWindow::record_progress(MonotonicTime now) {
+  answered_size_ = get_answered_size(now);
   response_time_ = now;
   stall_start_time_.reset();
 }
@@ -70,11 +85,12 @@ void CallWindow::lower_limit(double step, MonotonicTime now) {
 }
 
 void CallWindow::start_waiting_calls(MonotonicTime now) {
-  while (!waiting_slots_.empty() && static_cast<double>(running_count_) < limit_) {
+  while (!waiting_slots_.empty() && can_start_call(waiting_slots_.front(), now)) {
     Slot& slot = waiting_slots_.front();
     slot.unlink();
     slot.start_time_ = now;
     ++running_count_;
+    running_size_ += slot.data_size_;
     if (slot.waiter_.coroutine) slot.waiter_.wake();
   }
 }

@@ -13,11 +13,15 @@ class CallWindow {
   static constexpr size_t kMinLimit = 4;
   // More calls would make a node stop reading the connection, and so miss its probes.
   static constexpr size_t kMaxLimit = 1024;
+  // Heartbeats and probes queue behind the data on a control connection. So beyond this size, only
+  // as much is in flight as was answered in about the last second.
+  static constexpr size_t kMinSizeLimit = 256 * kKiB;
 
   // One call, from its arrival until it is destroyed. Await it before sending the request.
   class Slot : public AutoUnlinkHook {
    public:
-    explicit Slot(CallWindow& window);
+    // `data_size` is what the call sends on a control connection.
+    explicit Slot(CallWindow& window, size_t data_size = 0);
     Slot(Slot&&) = delete;
     ~Slot();
 
@@ -49,6 +53,7 @@ class CallWindow {
     void record_error(const Error& error);
 
     CallWindow& window_;
+    const size_t data_size_;
     const MonotonicTime arrival_time_;
     MonotonicTime queue_time_ = arrival_time_;
     MonotonicTime start_time_;
@@ -58,6 +63,8 @@ class CallWindow {
   explicit CallWindow(Runtime& runtime) : runtime_(runtime) {}
 
  private:
+  double get_answered_size(MonotonicTime now) const;
+  bool can_start_call(const Slot& slot, MonotonicTime now) const;
   void record_progress(MonotonicTime now);
   void lower_limit(double step, MonotonicTime now);
   void start_waiting_calls(MonotonicTime now);
@@ -65,6 +72,8 @@ class CallWindow {
   Runtime& runtime_;
   double limit_ = kMaxLimit;
   size_t running_count_ = 0;
+  size_t running_size_ = 0;
+  double answered_size_ = 0;  // At response_time_, from which on it decays.
   AutoUnlinkList<Slot> waiting_slots_;
   MonotonicTime limit_reset_time_;
   MonotonicTime congestion_time_;

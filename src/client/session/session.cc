@@ -146,7 +146,8 @@ Task<Status> Session::wait_for_heartbeat(uint64_t heartbeat_number) {
 
 Task<Result<MutationResult>> Session::submit(MutateRequest request, bool has_timeout) {
   if (!has_timeout) co_return co_await send_mutation(std::move(request), has_timeout);
-  CallWindow::Slot slot(window_);
+  const size_t data_size = request.encoded_chunk.size();
+  CallWindow::Slot slot(window_, data_size <= kMaxControlChunkSize ? data_size : 0);
   co_await slot;
   auto result = co_await send_mutation(std::move(request), has_timeout, &slot);
   slot.record_result(result);

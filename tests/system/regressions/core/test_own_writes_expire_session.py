@@ -14,13 +14,10 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.links import THREE_MASTERS, limit_link
 from regressions.support.routed_cluster import RoutedCluster
 from regressions.support.cluster import poll_until, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("own_writes_expire_session")
 
 
 def hold_lock_during_writes(context: Context) -> str:
