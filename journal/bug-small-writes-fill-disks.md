@@ -7,7 +7,9 @@
   checkpoint waits for those chunks, and the release of space waits for a checkpoint.
 - **Fix:** The capacity update also bounds the total of all embedded bytes, which no deletion or overwrite lowers (semantics 3). A
   node at its reserve treats embedded chunks as missing, a master only once a majority holds them without it, and fetches them
-  when they fit. Without that proof a master stops applying just before its disk is full. A disk that is already full releases
+  when they fit. Without that proof a master stores them: a first
+  version waited instead, which a second tester showed to block the deletions behind one small write.
+  A disk that is already full releases
   space as in bug 3.23.
 - **Cost:** A write just after a deletion may get `ENOSPC` until the space has returned. The bound needs `upgrade finalize`.
 - **Test:** `EmbeddedSpaceTest` in the simulator, `regressions/core/test_rewrite_after_deletion_fills_disks.py` and

@@ -8,11 +8,10 @@ namespace quorumfs::chunk {
 
 // The bytes of the disk that a write of a chunk must leave available.
 struct ReservedSizes {
-  uint64_t for_new_chunks = 0;      // Those that no transaction refers to yet.
-  uint64_t for_missing_chunks = 0;  // Those that the tree lists.
-  // Those of a transaction that is being applied. Zero if they need no check.
-  uint64_t for_embedded_chunks = 0;
-  bool is_exhausted = false;  // The disk cannot take the next checkpoint.
+  uint64_t for_new_chunks = 0;          // Those that no transaction refers to yet.
+  uint64_t for_missing_chunks = 0;      // Those that the tree lists.
+  bool limits_embedded_chunks = false;  // They could reach `for_missing_chunks` soon.
+  bool is_exhausted = false;            // The disk cannot take the next checkpoint.
 };
 
 // Keeps concurrent writes from using the reserved part of a disk, without a statfs for each.

@@ -26,7 +26,7 @@ constexpr uint64_t kMinGrowthBytes = 32 * kKiB;
 // With less, something else has filled the disk. No checkpoint can finish, so waiting for one would
 // only stop the node before its memory is full.
 constexpr uint64_t kMinCheckpointBytes = kMiB;
-// Embedded chunks leave this for checkpoints, even if no other master has them.
+// Embedded chunks leave this for checkpoints, however small the tree is.
 constexpr uint64_t kMaxEmbeddedLevel = 16 * kMiB;
 // More than the embedded chunks that a node can apply between two measurements.
 constexpr uint64_t kMaxUnmeasuredBytes = 2 * kGiB;
@@ -63,7 +63,7 @@ chunk::ReservedSizes DiskReserve::get_chunk_levels() const {
   const bool is_near_level = space_->available_bytes < missing_level + kMaxUnmeasuredBytes;
   return {.for_new_chunks = levels_.snapshot_level,
           .for_missing_chunks = missing_level,
-          .for_embedded_chunks = is_near_level && !is_full_ ? embedded_level : 0,
+          .limits_embedded_chunks = is_near_level && !is_full_,
           .is_exhausted = is_full_ || space_->available_bytes == 0};
 }
 

@@ -107,6 +107,18 @@ TEST_P(EmbeddedSpaceTest, FullDiskMakesTheVolumeFullOnceAMajorityNeedsIt) {
   expect_space_after_deletion();
 }
 
+TEST_P(EmbeddedSpaceTest, SmallWriteOnNearlyFullDisksBlocksNoDeletion) {
+  ASSERT_TRUE(create_files(10 * kMiB, 500'000));
+  simulation.run_for(2500ms);
+  cluster.get_masters()[1]->get_machine().crash_process();
+  SimulatedDisk& disk = get_disk(*cluster.get_masters()[0]);
+  disk.set_capacity(disk.get_allocated_size() + 400 * kKiB);
+  ASSERT_TRUE(create_files(kEmbeddedSize, kEmbeddedSize));
+  delete_files();
+  simulation.run_for(60s);
+  EXPECT_LT(disk.get_allocated_size(), 8 * kMiB);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, EmbeddedSpaceTest, testing::Values(1, 2, 3));
 
 }  // namespace

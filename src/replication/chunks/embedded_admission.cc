@@ -3,31 +3,27 @@
 namespace quorumfs::replication {
 namespace {
 
-constexpr Duration kProofTimeout = 200ms;
-constexpr Duration kProofRetryInterval = 5s;
+constexpr Duration kProofTimeout = 500ms;
+constexpr Duration kProofRetryInterval = 100ms;
 constexpr uint64_t kUnmeasuredDivisor = 4;
 
 }  // namespace
 
 Task<bool> EmbeddedAdmission::admit_transaction(Txid txid, MajorityProof* proof) {
-  while (sizes_.for_embedded_chunks != 0 && admitted_size_ == 0) {
-    const uint64_t buffered_size = store_.get_buffer().get_size();
-    const Result<DiskSpace> space = co_await disk_.get_space();
-    if (!space) break;
-    const uint64_t free_size =
-        space->available_bytes - std::min(space->available_bytes, buffered_size);
-    if (free_size > sizes_.for_missing_chunks) {
-      admitted_size_ = (free_size - sizes_.for_missing_chunks) / kUnmeasuredDivisor;
-      break;
-    }
-    if (proof == nullptr) co_return false;
-    const bool has_space = free_size > sizes_.for_embedded_chunks;
-    if (!has_space || runtime_.get_time() >= next_proof_time_) {
-      if (co_await try_proof(txid, *proof)) co_return false;
-      next_proof_time_ = runtime_.get_time() + kProofRetryInterval;
-    }
-    if (has_space) break;
+  if (!sizes_.limits_embedded_chunks || admitted_size_ > 0) co_return true;
+  const uint64_t buffered_size = store_.get_buffer().get_size();
+  const Result<DiskSpace> space = co_await disk_.get_space();
+  if (!space) co_return true;
+  const uint64_t reserved_size = buffered_size + sizes_.for_missing_chunks;
+  if (space->available_bytes > reserved_size) {
+    admitted_size_ = (space->available_bytes - reserved_size) / kUnmeasuredDivisor;
+    co_return true;
   }
+  if (proof == nullptr) co_return false;
+  if (runtime_.get_time() < next_proof_time_) co_return true;
+  if (co_await try_proof(txid, *proof)) co_return false;
+  // Waiting longer would also block the deletions that follow.
+  next_proof_time_ = runtime_.get_time() + kProofRetryInterval;
   co_return true;
 }
 

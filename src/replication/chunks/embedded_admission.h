@@ -19,7 +19,7 @@ class EmbeddedAdmission {
 
   // Returns whether to store the embedded chunks of transaction `txid` now, or else fetch them once
   // there is space. A master passes its `proof`: it may have acknowledged the chunks, so it omits
-  // only those that a majority holds without it, and waits if they do not fit.
+  // only those that a majority holds without it.
   Task<bool> admit_transaction(Txid txid, MajorityProof* proof);
 
   void record_write(uint64_t size) { admitted_size_ -= std::min(admitted_size_, size); }
