@@ -53,7 +53,7 @@ def look_up_paths(mount: Mount, *paths: Path) -> None:
     """Lets the kernel cache all that it may of `paths`: only a read-only mount grants timeouts."""
     if os.statvfs(mount.path).f_flag & os.ST_RDONLY:
         wait_until_cached(mount, *paths)
-    for path in paths:
+    for path in paths * 4:
         path.exists()
 
 

@@ -166,7 +166,7 @@ def supervise_case(case: Case, is_control: bool) -> str:
         return f"ERROR no result within timeout={case.timeout:.0f} s"
     finally:
         end_descendants(directory)
-        subprocess.run(["rm", "-rf", "--one-file-system", directory])
+        subprocess.run(["rm", "-rf", "--one-file-system", directory], timeout=300)
 
 
 def run_case(case: Case, is_control: bool) -> None:
