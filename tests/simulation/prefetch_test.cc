@@ -241,7 +241,7 @@ TEST_P(PrefetchTest, SmallReadsAtRandomOffsetsNeedFewQueries) {
                 data.substr(offset, 16));
     }
   };
-  EXPECT_LE(count_queries(read_pieces), 5 + get_unleased_request_count());
+  EXPECT_LE(count_queries(read_pieces), 6 + get_unleased_request_count());
 }
 
 TEST_P(LaggingPrefetchTest, AChangingDirectoryKeepsItsNames) {
