@@ -372,7 +372,7 @@ def test_restarted_daemon_refuses_another_cluster(
     link.symlink_to(other_cluster.directory)
     mount.daemon.kill()
     wait_until(lambda: "another volume" in mount.log_path.read_text(), "it is refused")
-    with expect_errno(errno.EIO):
+    with expect_errno(errno.EROFS):  # As on any mount that reaches no master of its volume.
         (mount.path / "directory").mkdir()
 
 
