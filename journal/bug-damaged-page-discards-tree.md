@@ -11,6 +11,6 @@ Found by independent testers (models) of storage, quorums, disks and suspected c
   allocator's bitmap at the commit. A master whose copy fails serves again. A failed read-ahead fails no read, and a diff batch ends before a
   damaged page. A start opens the tree three times before it calls it damaged.
 - **Cost:** none without damage. A scrub that finds damage reads the tree twice.
-- **Open:** damage to the manifest, or on the path to the `Volume` record, still sets the files aside at start.
+- **Open:** damage to the manifest, or on the path to the `Volume` record, still sets the files aside at start (`test_tree_damaged_at_start.py`).
 - **Tests:** `LatentDamage` in the simulator; `test_distinct_damaged_pages.py`, `test_damaged_trees_discarded.py`,
   `test_source_lost_after_discard.py` and `test_transient_read_errors_discard_trees.py`.

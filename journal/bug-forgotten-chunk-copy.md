@@ -6,4 +6,5 @@ Found by an independent tester (a model) of suspected code.
 - **Cause:** an acknowledgement counted for the rest of the transfer. No transaction listed the chunk yet, so the master could not notice its loss.
 - **Fix:** a copy counts only while the connection on which it was acknowledged stays open. Otherwise it is sent again.
 - **Cost:** a waiting write sends a chunk again after a reset connection.
+- **Open:** a loss and a restart between the last acknowledgement and the commit. That master fetches the chunk when it applies the entry.
 - **Tests:** `test_forgotten_chunk_copy.py`, and `ChunkDamage.CopyOfAnEndedProcessDoesNotCount`.

@@ -7,4 +7,5 @@ Found by an independent tester (a model) of suspected code.
 - **Fix:** only a digest mismatch refuses offline reads, or lagging reads without a quorum. An offline query that needs a damaged page is
   answered with `EIO`. A listing then omits the attributes, and `cp` looks up each entry, so one damaged inode does not hide its siblings.
 - **Cost:** none.
-- **Tests:** `test_offline_copy_stops_at_damage.py`, and `LatentDamage.LastSlaveServesItsIntactLeavesOffline`.
+- **Tests:** `test_offline_copy_stops_at_damage.py`, `test_offline_copy_of_damaged_directory.py`,
+  and `LatentDamage.LastSlaveServesItsIntactLeavesOffline`.
