@@ -50,6 +50,36 @@ def check_position(local: Path, remote: Path, path: str) -> None:
     (remote / path).with_name("marker").unlink()
 
 
+@contextlib.contextmanager
+def starve_threads(pid: int, name: str, seconds: float) -> Iterator[None]:
+    """Gives the threads of `pid` with `name` almost no processor time for `seconds`."""
+    all_cores = os.sched_getaffinity(0)
+    end_time = time.monotonic() + seconds
+
+    def schedule_threads(policy: int, cores: set[int]) -> None:
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                if name in (task / "comm").read_text():
+                    os.sched_setaffinity(int(task.name), cores)
+                    os.sched_setscheduler(int(task.name), policy, os.sched_param(0))
+
+    def occupy_core() -> None:
+        os.sched_setaffinity(0, {max(all_cores)})
+        while time.monotonic() < end_time:
+            pass
+        schedule_threads(os.SCHED_OTHER, all_cores)
+
+    schedule_threads(os.SCHED_IDLE, {max(all_cores)})
+    processes = [multiprocessing.Process(target=occupy_core) for _ in range(4)]
+    for process in processes:
+        process.start()
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.join()
+
+
 def get_txid(cluster: Cluster) -> int:
     return max(node.applied_txid for node in cluster.get_statuses().values())
 
@@ -125,6 +155,30 @@ def test_lagging_mount_moves_the_directory_before_it_shows_a_later_change(
         wait_until((local / f"signals/{index}").exists, "the mount shows the later change")
         expected_path = f"{index}/{expected_path}"
         assert Path.cwd() == local / expected_path
+
+
+@pytest.mark.needs_root
+@pytest.mark.parametrize("thread_name", ["fuse-expire", "path-walk"])
+def test_lagging_mount_waits_for_a_slow_move(cluster: Cluster, thread_name: str) -> None:
+    local = cluster.mount_node("slave-1")
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "top/0/work", *(f"top/{index}" for index in range(1, 6)), "signals")
+    wait_until((local.path / "signals").exists, "the mount shows the directories")
+    os.chdir(local.path / "top/0/work")
+    parts = ["0", "work"]
+
+    def move_directory(index: int) -> None:
+        (local.path / f"top/{index}").stat()  # Its entry must expire before the move.
+        (remote / f"top/{index - 1}").rename(remote / f"top/{index}/{index - 1}")
+        (remote / f"signals/{index}").touch()
+        wait_until((local.path / f"signals/{index}").exists, "the mount shows the later change")
+        parts.insert(0, str(index))
+        assert Path.cwd() == local.path.joinpath("top", *parts)
+
+    move_directory(1)
+    with starve_threads(local.get_daemon_pid(), thread_name, seconds=2):
+        for index in range(2, 6):
+            move_directory(index)
 
 
 @pytest.mark.needs_root

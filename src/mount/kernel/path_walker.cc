@@ -45,7 +45,8 @@ PathWalker::Outcome walk_path(const FileDescriptor& root, const PathWalker::Path
   for (const std::string& name : path) {
     const int parent = directory.is_open() ? directory.get() : root.get();
     const auto child = syscall(SYS_openat2, parent, name.c_str(), &how, sizeof(how));
-    if (child < 0) return errno == ESTALE || errno == EINTR ? busy : failed;
+    if (child < 0 && errno == ESTALE) return locked;
+    if (child < 0) return errno == EINTR ? busy : failed;
     directory = FileDescriptor(static_cast<int>(child));
   }
   return resolved;

@@ -20,7 +20,8 @@ class PathWalker {
 
   enum class Outcome : uint8_t {
     resolved,
-    busy,  // A lookup failed with EINTR, or the kernel could not take the locks for a move.
+    busy,    // A request failed with EINTR.
+    locked,  // The kernel could not take the locks for a move.
     failed,
   };
 

@@ -56,6 +56,18 @@ bool EntryBarriers::has_mutation(InodeId directory) const {
   });
 }
 
+bool EntryBarriers::has_reader(InodeId directory) const {
+  return std::ranges::any_of(active_requests_, [directory](const ActiveRequest& request) {
+    return request.reads_entries && request.node_id == to_underlying(directory);
+  });
+}
+
+bool EntryBarriers::is_expiry_blocked(InodeId directory) const {
+  const auto barrier = barriers_.find(directory);
+  return barrier != barriers_.end() && barrier->second->may_wait_for_lock &&
+         barrier->second->may_wait_for_lock();
+}
+
 Error EntryBarriers::restart_call(pid_t thread_id, InodeId directory) {
   callbacks_.record_restart(directory, restarted_calls_.is_empty());
   restarted_calls_.add_call(thread_id);
@@ -129,7 +141,7 @@ Task<> EntryBarriers::expire_entries(std::shared_ptr<Barrier> barrier) {
   for (const SavedEntry* entry : barrier->expiring_entries) names.emplace_back(entry->get_name());
   barrier->has_expired_entries = false;
   barrier->idle_time = barrier->stuck_time = {};
-  MetadataKernel::LockProbe may_wait_for_lock =
+  barrier->may_wait_for_lock =
       kernel_.start_entry_expiry(barrier->directory, std::move(names), [barrier] {
         barrier->has_expired_entries = true;
         barrier->state_changed.notify_all();
@@ -139,7 +151,8 @@ Task<> EntryBarriers::expire_entries(std::shared_ptr<Barrier> barrier) {
     const MonotonicTime start_time = runtime_.get_time();
     co_await runtime_.wait_for(barrier->state_changed, kCheckInterval);
     record_wait(*barrier, std::min(runtime_.get_time() - start_time, kCheckInterval));
-    if (barrier->requests.empty() || barrier->idle_time == Duration() || !may_wait_for_lock()) {
+    if (barrier->requests.empty() || barrier->idle_time == Duration() ||
+        !barrier->may_wait_for_lock()) {
       barrier->idle_time = barrier->stuck_time = {};
     }
   }

@@ -65,6 +65,11 @@ class EntryBarriers {
 
   void add_request(ActiveRequest& request) { active_requests_.push_back(request); }
   bool has_mutation(InodeId directory) const;
+  bool has_reader(InodeId directory) const;  // See ActiveRequest::reads_entries.
+
+  // True if the barrier of `directory` may be waiting for its lock.
+  bool is_expiry_blocked(InodeId directory) const;
+
   RestartedCalls& get_restarted_calls() { return restarted_calls_; }
 
   // Returns the error for a request in `directory` that makes the kernel repeat the thread's call.
@@ -89,6 +94,7 @@ class EntryBarriers {
     std::vector<SavedEntry*> queued_entries;
     std::vector<SavedEntry*> expiring_entries;
     AutoUnlinkList<DeferredRequest> requests;
+    MetadataKernel::LockProbe may_wait_for_lock;
     bool has_expired_entries = false;
     bool is_lowered = false;
     bool is_obstructed = false;

@@ -15,7 +15,8 @@ struct ActiveRequest : AutoUnlinkHook {
   pid_t thread_id = kAnonymousThreadId;
   uint64_t node_id = 0;
   MonotonicTime arrival_time;
-  bool is_mutation = false;  // Its caller holds the lock of `node_id` until the view has moved.
+  bool is_mutation = false;    // Its caller holds the lock of `node_id` until the view has moved.
+  bool reads_entries = false;  // Its caller may hold the shared lock of `node_id`.
   bool is_deferred = false;
 };
 

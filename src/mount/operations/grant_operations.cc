@@ -41,6 +41,10 @@ void record_request(Request& request) {
   if (request.mount.grants == nullptr) return;
   request.activity.thread_id = request.context.pid;
   request.activity.node_id = request.upcall.node_id;
+  const uint32_t opcode = request.get_header().opcode;
+  request.activity.reads_entries =
+      (opcode == FUSE_LOOKUP || opcode == FUSE_READDIR || opcode == FUSE_READDIRPLUS) &&
+      !request.mount.walker.is_walking_thread(request.context.pid);
   request.mount.grants->record_request(request.activity, kind);
 }
 

@@ -9,7 +9,11 @@ namespace quorumfs::mount {
 namespace {
 
 // Below the time after which the cluster revokes the leases of a holder that confirms nothing.
-constexpr Duration kMaxMoveWait = 2s;
+constexpr Duration kMaxStrictMoveWait = 2s;
+// No rename waits for a lagging mount, and a move can wait for any starved thread of the machine.
+constexpr Duration kMaxLaggingMoveWait = 20s;
+// From this age on, the obstructions of a move count even if no request explains them.
+constexpr Duration kMinUnexplainedAge = 5s;
 // An obstructed walk is checked or repeated at this interval, up to a number of times. The caller
 // that obstructs it on a lagging mount is usually waiting for the view, and so for the walk.
 constexpr Duration kObstructionInterval = 2ms;
@@ -36,6 +40,7 @@ WorkingDirectories::WorkingDirectories(client::Client& client, MetadataGrants* g
       walker_(walker),
       cached_directories_(cached_directories),
       assigned_entries_(assigned_entries),
+      max_move_wait_(client.is_lagging() ? kMaxLaggingMoveWait : kMaxStrictMoveWait),
       max_obstruction_count_(client.is_lagging() ? kMaxLaggingObstructionCount
                                                  : kMaxStrictObstructionCount) {
   watcher_.start_watching(*this);
@@ -152,7 +157,8 @@ Node WorkingDirectories::choose_node(const EntryTable::Entry& entry, InodeId dir
 }
 
 void WorkingDirectories::record_position(InodeId directory) {
-  pending_moves_[directory] = {++last_move_number_, runtime_.get_time() + kMaxMoveWait};
+  const MonotonicTime now = runtime_.get_time();
+  pending_moves_[directory] = {++last_move_number_, now + max_move_wait_, now};
   move_added_.notify_all();
 }
 
@@ -177,10 +183,10 @@ Task<> WorkingDirectories::run_walks() {
   while (true) {
     while (pending_moves_.empty()) co_await move_added_.wait();
     const uint64_t last_number = last_move_number_;
-    co_await walk_pending_paths();
+    const bool was_locked = co_await walk_pending_paths();
     move_finished_.notify_all();
     if (pending_moves_.empty() || last_move_number_ != last_number) continue;
-    record_obstruction();
+    record_obstruction(was_locked);
     const bool is_awaited = get_last_deadline(last_number) > runtime_.get_time();
     co_await runtime_.wait_for(move_added_,
                                is_awaited ? kObstructionInterval : kBackgroundRetryInterval);
@@ -188,10 +194,10 @@ Task<> WorkingDirectories::run_walks() {
 }
 
 // Each path starts at the root, so the ancestors move first and no move can form a loop.
-Task<> WorkingDirectories::walk_pending_paths() {
+Task<bool> WorkingDirectories::walk_pending_paths() {
   const uint64_t last_number = last_move_number_;
   const std::vector<std::vector<DirectoryPosition>> paths = list_pending_paths();
-  if (paths.empty()) co_return;
+  if (paths.empty()) co_return false;
   std::vector<PathWalker::Path> names(paths.size());
   for (size_t index = 0; index < paths.size(); ++index) {
     for (const DirectoryPosition& position : paths[index]) {
@@ -202,13 +208,15 @@ Task<> WorkingDirectories::walk_pending_paths() {
   const auto walk = walker_.start_walk(std::move(names));
   while (!walk.is_ready()) {
     const bool has_finished = co_await runtime_.wait_for(walk.get_notifier(), kObstructionInterval);
-    if (!has_finished && walker_.is_blocked()) record_obstruction();
+    if (!has_finished && walker_.is_blocked()) record_obstruction(/*is_walk_blocked=*/true);
   }
   walked_entries_.clear();
 
   const std::vector<PathWalker::Outcome> outcomes = co_await walk;
   for (size_t index = 0; index < paths.size(); ++index) {
-    if (outcomes[index] == PathWalker::Outcome::busy) continue;
+    if (outcomes[index] == PathWalker::Outcome::busy ||
+        outcomes[index] == PathWalker::Outcome::locked)
+      continue;
     if (outcomes[index] == PathWalker::Outcome::resolved) {
       record_resolved_path(paths[index]);
     } else {
@@ -222,6 +230,7 @@ Task<> WorkingDirectories::walk_pending_paths() {
       }
     }
   }
+  co_return std::ranges::count(outcomes, PathWalker::Outcome::locked) > 0;
 }
 
 // Returns paths that together contain all pending moves. Forgets the moves that have no path.
@@ -257,8 +266,25 @@ void WorkingDirectories::record_resolved_path(std::span<const DirectoryPosition>
   }
 }
 
-void WorkingDirectories::record_obstruction() {
+// On a read-only mount, a caller only shares the lock of the directory that its request reads. Any
+// other obstruction is a thread that waits for a processor, which needs no later view.
+bool WorkingDirectories::may_wait_for_caller(InodeId directory, bool is_walk_blocked) const {
+  if (grants_ == nullptr) return true;
+  const EntryBarriers& barriers = grants_->get_barriers();
+  const auto is_locked = [&](InodeId parent) {
+    return barriers.has_reader(parent) && (is_walk_blocked || barriers.is_expiry_blocked(parent));
+  };
+  return std::ranges::any_of(cached_directories_.list_parents(directory), is_locked) ||
+         std::ranges::any_of(watcher_.get_path(directory), is_locked, &DirectoryPosition::parent);
+}
+
+void WorkingDirectories::record_obstruction(bool is_walk_blocked) {
+  // One blocked path delays all that follow it in the walk.
+  const bool is_explained = std::ranges::any_of(pending_moves_, [&](const auto& entry) {
+    return may_wait_for_caller(entry.first, is_walk_blocked);
+  });
   for (auto& [directory, move] : pending_moves_) {
+    if (!is_explained && runtime_.get_time() < move.start_time + kMinUnexplainedAge) continue;
     if (++move.obstruction_count >= max_obstruction_count_) move.deadline = {};
   }
   move_finished_.notify_all();

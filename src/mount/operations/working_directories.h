@@ -64,6 +64,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   struct PendingMove {
     uint64_t number = 0;     // Rises with each record_position.
     MonotonicTime deadline;  // Nobody waits for it any longer.
+    MonotonicTime start_time;
     size_t obstruction_count = 0;
   };
 
@@ -72,10 +73,11 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   Node choose_node(const EntryTable::Entry& entry, InodeId directory) const;
   MonotonicTime get_last_deadline(uint64_t last_number) const;
   Task<> run_walks();
-  Task<> walk_pending_paths();
+  Task<bool> walk_pending_paths();  // Returns true if a lock has prevented a move.
   std::vector<std::vector<DirectoryPosition>> list_pending_paths();
   void record_resolved_path(std::span<const DirectoryPosition> path);
-  void record_obstruction();
+  bool may_wait_for_caller(InodeId directory, bool is_walk_blocked) const;
+  void record_obstruction(bool is_walk_blocked);
   Task<> run_scans();
   Task<> scan_processes();
 
@@ -85,6 +87,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   PathWalker& walker_;
   DirectoryTable& cached_directories_;
   EntryTable& assigned_entries_;
+  const Duration max_move_wait_;
   const size_t max_obstruction_count_;
 
   absl::flat_hash_map<InodeId, WorkingDirectory> directories_;
