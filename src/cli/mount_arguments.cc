@@ -34,9 +34,13 @@ std::vector<std::string> split_options(std::string_view list) {
 // Returns false if `option` is unknown.
 bool apply_option(MountArguments& arguments, const std::string& option) {
   const std::pair<std::string_view, bool&> switches[] = {
-      {"hard", arguments.mount.is_hard},   {"offline", arguments.is_offline},
-      {"remount", arguments.is_remount},   {"wait", arguments.mount.waits_for_cluster},
-      {"writable", arguments.is_writable}, {"writeback", arguments.mount.buffers_writes}};
+      {"hard", arguments.mount.is_hard},
+      {"offline", arguments.is_offline},
+      {"remount", arguments.is_remount},
+      {"wait", arguments.mount.waits_for_cluster},
+      {"writable", arguments.is_writable},
+      {"writeback", arguments.mount.buffers_writes},
+      {"weak_coherence", arguments.mount.allows_weak_coherence}};
   for (const auto& [name, value] : switches) {
     if (option == name) return value = true;
   }

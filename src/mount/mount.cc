@@ -51,9 +51,24 @@ Task<Result<Node>> wait_for_root(client::Client& client, const MountOptions& opt
 
 // Only a lack of CAP_SYS_ADMIN lets a mount do without the fence.
 Result<FenceGroups> create_fence_groups() {
+  if (!can_create_detached_mount()) return FenceGroups();
   Result<FenceGroups> groups = FenceGroups::create();
   if (groups.has_error(ErrorCode::not_permitted)) return FenceGroups();
   return groups;
+}
+
+// The kernel's cache of a lagging mount stays valid until the daemon itself advances the view.
+Status check_coherence(const client::Client& client, const FenceGroups& fence) {
+  if (!client.is_lagging() && !fence.is_open()) {
+    return make_error(ErrorCode::not_permitted,
+                      "a strict mount without CAP_SYS_ADMIN can return old data while its daemon "
+                      "is paused: mount as the host's root, mount a slave or cache with --node, or "
+                      "accept that with --weak-coherence");
+  }
+  if (has_own_proc_filesystem()) return {};
+  return make_error(ErrorCode::not_permitted,
+                    "/proc is not that of the daemon's PID namespace, so the mount could return "
+                    "old data: mount the matching /proc, or accept that with --weak-coherence");
 }
 
 Task<> forward_signal(TerminationSignal& signal, int stop_event) {
@@ -147,12 +162,17 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
   if (geteuid() == 0) options.flags.apply_option("allow_other");
   if (!client.is_writable() || !root.is_live()) options.flags.apply_option("ro");
 
+  resources.fence = QFS_CO_TRY(create_fence_groups());
+  if (root.is_live() && !options.allows_weak_coherence) {
+    QFS_CO_TRY(check_coherence(client, resources.fence));
+  }
+
   FuseMount mount =
       QFS_CO_TRY(create_mount(options.source_name, options.mount_point, options.flags));
   resources.device = std::move(mount.device);
-  if (mount.detached_root.is_open()) resources.fence = QFS_CO_TRY(create_fence_groups());
   SharedState& shared = *resources.state;
   shared.has_fence = resources.fence.is_open();
+  shared.refuses_anonymous_callers = root.is_live() && !options.allows_weak_coherence;
   shared.device_number = mount.device_number;
   shared.root = root;
   shared.volume_id = client.get_volume_id();

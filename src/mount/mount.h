@@ -25,6 +25,9 @@ struct MountOptions {
   // P5 then hold only from fsync or close. Turn it on for scratch trees that are written in tiny
   // pieces. See journal/mount-writeback.md.
   bool buffers_writes = false;
+  // Admits a strict mount without the fence, and callers that /proc does not show. P3 and P4 do not
+  // hold for them.
+  bool allows_weak_coherence = false;
 };
 
 // Connects to the cluster, mounts the filesystem and starts its supervisor. Calls `on_ready` with

@@ -176,7 +176,8 @@ def test_ordinary_user_mounts_through_fusermount(cluster: Cluster, mount_point: 
     run_command("chown", "-R", USER_ID, cluster.directory.resolve(), mount_point, device)
     run_command("mount", "--bind", device, "/dev/fuse")  # Containers let only root open it.
     try:
-        run_command(*RUN_AS_USER, program, "mount", "--config", cluster.config_path, mount_point)
+        options = ["--weak-coherence", f"--config={cluster.config_path}"]
+        run_command(*RUN_AS_USER, program, "mount", *options, mount_point)
         first_pid = wait_until(lambda: find_daemon_pid(mount_point), "a daemon runs")
         os.kill(first_pid, signal.SIGKILL)
         second_pid = wait_until(

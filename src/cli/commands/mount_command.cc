@@ -92,6 +92,9 @@ void add_mount_command(CLI::App& program) {
                   "Retry until the cluster answers, as a mount from /etc/fstab does");
   parser.add_flag("--writeback", options.buffers_writes,
                   "Buffer small writes; they are durable and visible only after fsync or close");
+  parser.add_flag("--weak-coherence", options.allows_weak_coherence,
+                  "Allow a strict mount without root, and callers in other PID namespaces; both "
+                  "can get old data");
   parser.add_flag("--foreground", options.logs_to_stderr, "Do not detach; log to stderr");
   parser.add_flag("--restart", arguments.is_restart)->group("");  // Hidden.
   add_shared_options(parser, arguments);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/log.h"
+#include "mount/kernel/kernel_version.h"
 #include "mount/operations/create_operation.h"
 #include "mount/operations/grant_operations.h"
 #include "mount/operations/operations.h"
@@ -37,6 +38,12 @@ bool holds_inode_lock(const Request& request) {
   const uint32_t opcode = request.get_header().opcode;
   return request.is_seeking_end() || opcode == FUSE_FSYNC || opcode == FUSE_FALLOCATE ||
          opcode == FUSE_LSEEK || opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR;
+}
+
+// The kernel's own requests, such as a write-back or a release, name no thread either.
+bool resolves_or_opens_name(uint32_t opcode) {
+  return opcode == FUSE_LOOKUP || opcode == FUSE_OPEN || opcode == FUSE_OPENDIR ||
+         opcode == FUSE_CREATE;
 }
 
 // libfuse passes structures that live on its stack, so an operation gets copies of them. Strings
@@ -75,6 +82,7 @@ FuseSession::FuseSession(EventLoop& loop, MountState& state, const MountResource
       fence_(fence),
       device_(resources.get_device()),
       init_request_(resources.state->init_request),
+      refuses_anonymous_callers_(resources.state->refuses_anonymous_callers),
       runner_(loop, device_) {}
 
 template <auto kOperation, OperationKind kKind, typename... Arguments>
@@ -118,6 +126,18 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
        state_.cache.get_thread_role(thread_id) != ThreadRole::caller)) {
     fuse_reply_buf(handle, reinterpret_cast<const char*>(&kFenceOpenReply),
                    sizeof(kFenceOpenReply));
+    return true;
+  }
+  if (thread_id == kAnonymousThreadId && refuses_anonymous_callers_ &&
+      resolves_or_opens_name(header.opcode)) {
+    if (!std::exchange(has_refused_caller_, true)) {
+      QFS_LOG(error,
+              "callers outside the daemon's PID namespace are refused, because they could get old "
+              "data: run it in the host's PID namespace, or accept that with --weak-coherence");
+    }
+    // Any other error would make an older kernel detach the mounts below the name.
+    const bool may_drop_entry = header.opcode == FUSE_LOOKUP && !keeps_entry_after_error();
+    fuse_reply_err(handle, may_drop_entry ? ENOMEM : EACCES);
     return true;
   }
   const uint64_t handle_base = get_handle_base(state_.restart_state.get_generation());

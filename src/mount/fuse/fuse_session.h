@@ -31,7 +31,7 @@ class FuseSession {
   static void dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Arguments... arguments);
 
   // Returns true if it has answered a request that is for the fence or about a dead daemon's
-  // handle.
+  // handle, or whose caller is refused.
   bool intercept_request(fuse_req_t handle, std::span<const uint64_t> file_handles);
 
   static void configure_connection(void* session, fuse_conn_info* connection);
@@ -45,6 +45,8 @@ class FuseSession {
   FanotifyFence& fence_;
   FuseDevice device_;
   InitRequest& init_request_;
+  const bool refuses_anonymous_callers_;
+  bool has_refused_caller_ = false;
   Future<Status> outcome_;
   bool is_answering_init_ = false;
   bool is_replaying_init_ = false;

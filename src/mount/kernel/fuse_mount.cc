@@ -123,6 +123,10 @@ Result<FuseMount> mount_with_fusermount(const std::string& source_name,
 
 }  // namespace
 
+bool can_create_detached_mount() {
+  return FileDescriptor(fsopen("fuse", FSOPEN_CLOEXEC)).is_open();
+}
+
 Result<FuseMount> create_mount(const std::string& source_name, const std::string& mount_point,
                                const MountFlags& flags) {
   const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));

@@ -17,6 +17,9 @@ struct FuseMount {
   dev_t device_number = 0;
 };
 
+// False if create_mount needs fusermount3.
+bool can_create_detached_mount();
+
 // Uses fusermount3 if the process may not mount by itself. `source_name` becomes the first column
 // of /proc/mounts. It waits for no request.
 Result<FuseMount> create_mount(const std::string& source_name, const std::string& mount_point,

@@ -32,6 +32,7 @@ struct SharedState {
   std::array<char, PATH_MAX> mount_point;      // Canonical and NUL-terminated.
   dev_t device_number;
   bool has_fence;
+  bool refuses_anonymous_callers;
   uint64_t cluster_id;
   VolumeId volume_id;
   Node root;

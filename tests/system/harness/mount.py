@@ -68,6 +68,8 @@ class Mount:
         self.path = path
         self.log_path = path.with_suffix(".log")
         path.mkdir(exist_ok=True)
+        if os.geteuid() != 0 or {DENY_FSOPEN[-1], "--pid"} & set(command_prefix):
+            options = [*options, "--weak-coherence"]
         with self.log_path.open("ab") as log:
             self.daemon = subprocess.Popen(
                 [

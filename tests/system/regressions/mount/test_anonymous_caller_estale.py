@@ -96,6 +96,7 @@ def check_path_calls(context: Context) -> str:
                 cluster.binary,
                 "mount",
                 "--foreground",
+                "--weak-coherence",
                 "--writable",
                 "--node",
                 "cache-1",

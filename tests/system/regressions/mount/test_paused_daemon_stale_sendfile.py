@@ -36,7 +36,9 @@ def read_during_pause(context: Context, is_privileged: bool) -> str:
     os.write(writer, OLD_CONTENTS)
     if not is_privileged:
         enter_user_namespace()
-    mount_point = cluster.mount_node("master-2")
+    options = [] if is_privileged else ["--weak-coherence"]
+    mount_point = cluster.create_mount_point()
+    cluster.run_client("mount", "--node", "master-2", *options, mount_point)
     reader = os.open(mount_point / "file", os.O_RDONLY)
     assert read_with_sendfile(reader) == OLD_CONTENTS
     pids = list_mount_processes(context, mount_point)

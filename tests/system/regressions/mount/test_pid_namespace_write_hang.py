@@ -37,7 +37,7 @@ def check_calls_return(context: Context) -> str:
     other, contained = cluster.mount_node("master-2"), cluster.create_mount_point()
     prefix = [] if context.is_control else ["unshare", "--pid", "--kill-child"]
     subprocess.Popen(
-        [*prefix, BINARY, "mount", "--foreground", contained],
+        [*prefix, BINARY, "mount", "--foreground", "--weak-coherence", contained],
         env=cluster.get_client_environment(),
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,

@@ -54,7 +54,8 @@ def get_user_mount_command(cluster: Cluster, mount_point: Path) -> list[Any]:
     directory = Path(f"{mount_point}-credential")
     run_command("cp", "-rL", config_path.parent, directory)
     run_command("chown", "-R", f"{USER_ID}:{USER_ID}", directory, mount_point)
-    return [cluster.binary, "mount", "--config", directory / "client.toml", mount_point]
+    options = ["--weak-coherence", "--config", directory / "client.toml"]
+    return [cluster.binary, "mount", *options, mount_point]
 
 
 def is_mounted(path: Path) -> bool:

@@ -39,7 +39,7 @@ def mount_in_pid_namespace(cluster: Cluster, *options: str) -> Path:
             "unchanged",
             "sh",
             "-c",
-            '"$0" mount "$@" "$MOUNT_POINT" && exec sleep infinity',
+            '"$0" mount --weak-coherence "$@" "$MOUNT_POINT" && exec sleep infinity',
             BINARY,
             *options,
         ],
