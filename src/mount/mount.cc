@@ -94,7 +94,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   SharedRestartState restart_state(*resources.state);
   const bool has_old_readers = !restart_state.list_grants().empty();
   FuseKernel kernel(loop, resources.device.get(), resources.state->device_number,
-                    restart_state.get_generation(), options.mount_point);
+                    options.mount_point);
   CacheOwner cache(client, kernel, fence, restart_state);
   FuseMetadataKernel metadata_kernel(loop, resources.device.get(),
                                      resources.state->init_request.bytes);
@@ -104,6 +104,10 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
       resources.state->root.is_live()) {
     grants.emplace(client, metadata_kernel, resources.state->metadata_grants,
                    MetadataGrants::get_max_count(memory_limit));
+    // Their kernel inodes get the inflated size, which no reply with a timeout may replace.
+    for (const RestartState::Grant& grant : restart_state.list_grants()) {
+      grants->record_attributes({.inode = InodeId{grant.node_id}});
+    }
   }
   MoveBarriers moves(loop, metadata_kernel);
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,

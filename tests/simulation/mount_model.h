@@ -74,6 +74,7 @@ class MountModel {
     Txid get_view_txid() const override { return 0; }
     Result<size_t> add_grant(uint64_t node_id) override { return node_id; }
     void remove_grant(size_t /*index*/) override {}
+    void record_lock(size_t /*index*/) override {}
     std::vector<Grant> list_grants() const override { return {}; }
   };
 

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import shutil
 import signal
@@ -19,7 +20,7 @@ from harness import Cluster, ClusterFactory, pause_daemon, run_command, wait_unt
 from harness.history.system_calls import read_with_splice
 from harness.mount import Mount, find_daemon_pid, find_supervisor_pid, is_mounted
 from harness.process import get_cpu_seconds, read_process_counter
-from kernel_cache_support import read_with_sendfile
+from kernel_cache_support import supports_shared_mappings, read_with_sendfile
 from mount_support import expect_errno, open_descriptor, run_in_processes
 
 pytestmark = pytest.mark.needs_root
@@ -445,3 +446,55 @@ def test_restarted_lagging_mount_does_not_go_backward(cluster: Cluster) -> None:
     mount.kill_daemon()
     with expect_errno(errno.EIO):
         (mount.path / "file").stat()
+
+
+@pytest.mark.parametrize("node_name", ["master-1", "slave-1"])
+def test_file_is_usable_while_a_dead_daemons_handle_stays_open(
+    cluster: Cluster, bind_point: Path, node_name: str
+) -> None:
+    remote_path = cluster.mount_node().path / "file"
+    remote_path.write_bytes(b"old")
+    mount = cluster.mount_node(node_name, "--writable")
+    cluster.run_client_command("wait", mount.path)
+    (bind_path := bind_point / "file").touch()
+    run_command("mount", "--bind", mount.path / "file", bind_path)
+    old_reader = os.open(bind_path, os.O_RDONLY)
+    try:
+        for _ in range(2):
+            assert bind_path.read_bytes() == remote_path.read_bytes()
+            mount.kill_daemon()
+            with open_descriptor(bind_path, os.O_WRONLY | os.O_APPEND) as appender:
+                os.write(appender, b"-appended")
+                assert os.lseek(appender, 0, os.SEEK_CUR) == remote_path.stat().st_size
+            with open_descriptor(bind_path, os.O_RDONLY) as new_reader:
+                assert read_with_sendfile(new_reader) == remote_path.read_bytes()
+            old_size = remote_path.stat().st_size
+            remote_path.write_bytes(b"n" * (old_size + 1))
+            cluster.run_client_command("wait", mount.path)
+            for offset in (0, old_size):
+                with pytest.raises(OSError):
+                    read_with_splice(old_reader, 1, offset)
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(old_reader)
+        run_command("umount", "--lazy", "--no-canonicalize", bind_path)
+
+
+@pytest.mark.skipif(not supports_shared_mappings(), reason="MAP_SHARED needs Linux 6.6")
+def test_mapping_cannot_store_under_the_lock_of_a_dead_daemon(cluster: Cluster) -> None:
+    remote_path, mount = cluster.mount_node().path / "file", cluster.mount_node()
+    remote_path.write_bytes(b"old")
+
+    def store_after_restart() -> None:
+        old_file = os.open(mount.path / "file", os.O_RDWR)
+        fcntl.flock(old_file, fcntl.LOCK_EX)
+        old_mapping = mmap.mmap(old_file, 3)
+        mount.kill_daemon()
+        new_mapping = mmap.mmap(os.open(mount.path / "file", os.O_RDWR), 3)
+        assert new_mapping[:] == b"old"
+        old_mapping[:] = b"bad"
+        with pytest.raises(OSError):
+            old_mapping.flush()
+
+    run_in_processes(store_after_restart)
+    assert remote_path.read_bytes() == b"old"

@@ -41,7 +41,11 @@ CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
       context_{client.get_runtime(), client, kernel,         fence,
                write_buffers_,       tasks_, max_served_size} {
   for (const RestartState::Grant& grant : restart_state_.list_grants()) {
-    old_nodes_.try_emplace(grant.node_id);
+    OldNode& node = old_nodes_[grant.node_id];
+    node.grant_indexes.push_back(grant.index);
+    if (!grant.has_lock) continue;
+    node.has_lock = true;
+    std::swap(node.grant_indexes.front(), node.grant_indexes.back());
   }
   is_ready_ = old_nodes_.empty();
   if (!is_ready_) {
@@ -104,19 +108,12 @@ void CacheOwner::close_unused_node(uint64_t node_id) {
 
 Result<CachedInode*> CacheOwner::add_handle(uint64_t node_id, const client::FileHandle& file,
                                             uint32_t access_mask) {
-  // The kernel repeats the open with a lookup, which replaces the predecessor's inode.
-  if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
-    if (old->second.empty()) return ErrorCode::stale_inode;
-    old_nodes_.erase(old);
-    context_.late_copies.remove_node(node_id);
-  }
+  // Only a CREATE of an existing file gets here. The kernel repeats the call with an OPEN.
+  if (needs_adoption(node_id)) return ErrorCode::stale_inode;
   std::optional<size_t> grant_index;
-  if (const auto inode = find_inode(node_id);
-      (access_mask & R_OK) != 0 && (!inode || !inode->is_readable())) {
-    grant_index = QFS_TRY(restart_state_.add_grant(node_id));
-  }
+  if ((access_mask & R_OK) != 0) grant_index = QFS_TRY(restart_state_.add_grant(node_id));
   CachedInode& inode = open_node(node_id, file.get_version());
-  if (grant_index) open_nodes_.at(node_id).grant_index = grant_index;
+  if (grant_index) open_nodes_.at(node_id).grant_indexes.push_back(*grant_index);
   return &inode;
 }
 
@@ -143,7 +140,6 @@ Task<Status> CacheOwner::finish_open(uint64_t node_id) {
 Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& file,
                                       uint32_t access_mask, uint64_t handle) {
   upcall.has_waited_for_view = true;  // In the client's create.
-  if (old_nodes_.erase(upcall.node_id) > 0) context_.late_copies.remove_node(upcall.node_id);
   CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
   const uint64_t size = file.get_version().attributes.size;
   inode.add_handle(access_mask);
@@ -174,8 +170,10 @@ void CacheOwner::remove_handle(uint64_t node_id, uint64_t handle, uint32_t acces
       std::ranges::none_of(list_inodes(file), &CachedInode::is_mappable)) {
     context_.client.release_mapping_lease(file);
   }
-  if (!inode.is_readable() && node->second.grant_index) {
-    restart_state_.remove_grant(*std::exchange(node->second.grant_index, std::nullopt));
+  if ((access_mask & R_OK) != 0) {
+    // The first grant, which has the lock flag, goes last.
+    restart_state_.remove_grant(node->second.grant_indexes.back());
+    node->second.grant_indexes.pop_back();
   }
   close_unused_node(node_id);
 }
@@ -240,20 +238,9 @@ Task<Result<Attributes>> CacheOwner::answer_own_thread(const Upcall& upcall, boo
   co_return Attributes{.mode = type};
 }
 
-bool CacheOwner::may_be_replaced(const Upcall& upcall) const {
-  const auto old = old_nodes_.find(upcall.node_id);
-  return old != old_nodes_.end() && !old->second.empty() && !old->second.contains(upcall.thread_id);
-}
-
 uint64_t CacheOwner::record_size_reply(Upcall& upcall, uint64_t node_id, uint64_t size,
                                        bool returns_entry) {
-  // A predecessor's inode must keep its inflated size, which no notification can restore once a
-  // lookup has replaced it. An invalid size makes the kernel send no more requests about it.
-  if (const auto old = old_nodes_.find(node_id); old != old_nodes_.end()) {
-    context_.kernel.discard_replies(node_id);
-    if (returns_entry) old->second.insert(upcall.thread_id);
-    if (old->second.empty()) return UINT64_MAX;
-  }
+  if (needs_adoption(node_id) && discard_replies(node_id)) return size;
   if (const auto inode = find_inode(node_id)) {
     return inode->record_size_reply(size, track_reply(upcall), returns_entry);
   }
@@ -282,7 +269,7 @@ void CacheOwner::record_late_reply(Upcall& upcall, LateReply reply, bool truncat
 Task<Status> CacheOwner::refresh_for_anonymous_caller(uint64_t node_id,
                                                       const Attributes& attributes) {
   auto inode = find_inode(node_id);
-  if (!S_ISREG(attributes.mode) || old_nodes_.contains(node_id) ||
+  if (!S_ISREG(attributes.mode) || needs_adoption(node_id) ||
       (inode ? inode->has_exact_size(attributes.size)
              : closed_files_.has_exact_size(node_id, attributes.size))) {
     co_return {};

@@ -37,9 +37,21 @@ class CacheOwner final : public client::ExternalCache {
   bool is_ready() const { return is_ready_; }
   Task<> wait_until_ready();
 
-  // Returns the generation of a regular file. The files of a predecessor's handles so keep their
-  // own kernel inodes, whose calls all fail.
-  uint32_t get_generation() const { return restart_state_.get_generation(); }
+  // A file that a dead daemon's handles can read has no pages and an inflated size. Before a reply
+  // may change that, adopt_node opens it for as long as those handles exist, as root or else as
+  // `caller`. See journal/bug-restart-breaks-file-mounts.md.
+  bool needs_adoption(uint64_t node_id) const;
+  Task<Status> adopt_node(const Upcall& upcall, InodeId file, Caller caller);
+
+  // Call the first for the release of such a handle, and the second for a FORGET, since a release
+  // can be lost with a daemon.
+  void remove_old_handle(uint64_t node_id);
+  void check_old_node(uint64_t node_id);
+
+  // A dead daemon's mappings share the pages of new ones, and must not store under a lost lock.
+  void record_lock_request(uint64_t node_id);
+  bool has_old_lock(uint64_t node_id) const;
+  void fail_write_back(uint64_t node_id, ByteRange range);
 
   // Registers a handle with `access_mask`, in the instant in which the client has opened it. After
   // add_opened_handle, finish_open must follow. A created handle's reply must follow at once.
@@ -60,10 +72,6 @@ class CacheOwner final : public client::ExternalCache {
   bool has_current_pages(uint64_t node_id) const {
     return find_inode(node_id)->has_current_pages();
   }
-
-  // True if a GETATTR may be of a predecessor's inode that a lookup is replacing. Its reply would
-  // end the inflated size, and no notification could discard it.
-  bool may_be_replaced(const Upcall& upcall) const;
 
   // True if the fence may deny all reads of anonymous callers until the file is closed.
   bool has_late_copies(uint64_t node_id) const { return context_.late_copies.has_node(node_id); }
@@ -187,7 +195,13 @@ class CacheOwner final : public client::ExternalCache {
 
   struct OpenNode {
     std::shared_ptr<CachedInode> inode;
-    std::optional<size_t> grant_index;  // While it is open for reading.
+    std::vector<size_t> grant_indexes;  // One for each handle that can read.
+  };
+
+  struct OldNode {
+    std::vector<size_t> grant_indexes;
+    bool has_lock = false;
+    std::unique_ptr<client::FileHandle> file;  // Null until adopt_node.
   };
 
   std::shared_ptr<CachedInode> find_inode(uint64_t node_id) const;
@@ -225,7 +239,8 @@ class CacheOwner final : public client::ExternalCache {
   Task<> suspend_files();
   Task<> suspend_during_lapses();
   Task<> end_old_grants();
-  Task<> end_old_grant(RestartState::Grant grant);
+  Task<> end_old_grant(uint64_t node_id);
+  void remove_old_node(uint64_t node_id);
 
   // Calls `function` with each index below `count`, a limited number at a time.
   static Task<> visit_concurrently(size_t count, std::function<Task<>(size_t)> function);
@@ -236,9 +251,7 @@ class CacheOwner final : public client::ExternalCache {
   absl::flat_hash_map<uint64_t, OpenNode> open_nodes_;
   absl::btree_set<std::pair<InodeId, uint64_t>> node_ids_;  // Of `open_nodes_`, by file.
   ClosedFiles closed_files_{context_.kernel, context_.replies};
-  // The ended grants whose file was not opened since. Each has the threads whose lookup may have
-  // given the node ID to a new kernel inode.
-  absl::flat_hash_map<uint64_t, absl::btree_set<pid_t>> old_nodes_;
+  absl::flat_hash_map<uint64_t, OldNode> old_nodes_;  // Those that dead daemons' handles can read.
   Semaphore truncation_mutex_{1};
   uint64_t write_back_failure_count_ = 0;
   bool is_ready_ = false;

@@ -1,4 +1,6 @@
 // How a CacheOwner stops the kernel from answering while a lease has lapsed, and after a restart.
+#include <unistd.h>
+
 #include "mount/coherence/cache_owner.h"
 
 namespace quorumfs::mount {
@@ -33,7 +35,7 @@ Task<> CacheOwner::answer_blocked_call(std::unique_ptr<BlockedCall> call) {
 
 // Returns false if the call must be denied.
 Task<bool> CacheOwner::prepare_blocked_call(BlockedCall& call) {
-  const bool is_old_node = old_nodes_.contains(call.get_node_id());
+  const bool is_old_node = needs_adoption(call.get_node_id());
   const ReadCall kind = co_await context_.kernel.classify_call(call.get_thread_id());
   if (kind == ReadCall::direct) co_return true;
   co_await wait_until_ready();
@@ -105,12 +107,15 @@ Task<> CacheOwner::wait_until_ready() {
 }
 
 Task<> CacheOwner::end_old_grants() {
-  const std::vector<RestartState::Grant> grants = restart_state_.list_grants();
-  co_await visit_concurrently(grants.size(),
-                              [&](size_t index) { return end_old_grant(grants[index]); });
-  if (!context_.client.is_lagging()) {
-    context_.late_copies.add_node(LateCopies::kReplacedNodeId);
-    for (const RestartState::Grant& grant : grants) context_.late_copies.add_node(grant.node_id);
+  std::vector<uint64_t> node_ids;
+  for (const auto& [node_id, node] : old_nodes_) node_ids.push_back(node_id);
+  co_await visit_concurrently(node_ids.size(),
+                              [&](size_t index) { return end_old_grant(node_ids[index]); });
+  for (const uint64_t node_id : node_ids) {
+    check_old_node(node_id);
+    if (old_nodes_.contains(node_id) && !context_.client.is_lagging()) {
+      context_.late_copies.add_node(node_id);
+    }
   }
   is_ready_ = true;
   context_.remove_fence_holder();
@@ -118,12 +123,81 @@ Task<> CacheOwner::end_old_grants() {
 }
 
 // Every call on the file then reaches the daemon, which refuses the handles of its predecessors.
-Task<> CacheOwner::end_old_grant(RestartState::Grant grant) {
+Task<> CacheOwner::end_old_grant(uint64_t node_id) {
   const Future<Status> drop;
-  context_.kernel.start_page_drop(grant.node_id, kWholeFile, [drop] { drop.set_value({}); });
+  context_.kernel.start_page_drop(node_id, kWholeFile, [drop] { drop.set_value({}); });
   std::ignore = co_await drop;
-  co_await context_.kernel.raise_size(grant.node_id, kInflatedSize);
-  restart_state_.remove_grant(grant.index);
+  co_await context_.kernel.raise_size(node_id, kInflatedSize);
+}
+
+bool CacheOwner::needs_adoption(uint64_t node_id) const {
+  const auto node = old_nodes_.find(node_id);
+  return node != old_nodes_.end() && !node->second.file;
+}
+
+Task<Status> CacheOwner::adopt_node(const Upcall& upcall, InodeId file, Caller caller) {
+  const uint64_t node_id = upcall.node_id;
+  auto handle = co_await context_.client.open_file({}, {file}, R_OK);
+  if (handle.has_error(ErrorCode::access_denied)) {
+    handle = co_await context_.client.open_file(std::move(caller), {file}, R_OK);
+  }
+  if (!needs_adoption(node_id)) co_return {};
+  auto& adopted_file = old_nodes_.at(node_id).file = QFS_CO_TRY(std::move(handle));
+  const client::FileVersion version = adopted_file->get_version();
+  closed_files_.add_file(node_id, {});  // Its bounds cover the inflated size.
+  const auto inode = open_node(node_id, version).shared_from_this();
+  inode->add_handle(R_OK);
+  inode->record_version(version);
+  // An append would begin at the inflated size.
+  QFS_CO_TRY(co_await inode->update_under_lock());
+  inode->start_reduction(upcall.thread_id);
+  co_await inode->wait_for_reduction();
+  co_return {};
+}
+
+void CacheOwner::remove_old_handle(uint64_t node_id) {
+  const auto node = old_nodes_.find(node_id);
+  if (node == old_nodes_.end()) return;
+  std::vector<size_t>& indexes = node->second.grant_indexes;
+  if (indexes.size() == 1) return remove_old_node(node_id);
+  restart_state_.remove_grant(indexes.back());
+  indexes.pop_back();
+}
+
+void CacheOwner::check_old_node(uint64_t node_id) {
+  if (old_nodes_.contains(node_id) && !discard_replies(node_id)) remove_old_node(node_id);
+}
+
+void CacheOwner::remove_old_node(uint64_t node_id) {
+  const OldNode node = std::move(old_nodes_.extract(node_id).mapped());
+  for (const size_t index : node.grant_indexes) restart_state_.remove_grant(index);
+  if (node.file) {
+    find_inode(node_id)->remove_handle(R_OK);
+    close_unused_node(node_id);
+  } else {
+    closed_files_.add_file(node_id, {});
+    context_.late_copies.remove_node(node_id);
+  }
+}
+
+void CacheOwner::record_lock_request(uint64_t node_id) {
+  const auto node = open_nodes_.find(node_id);
+  if (node == open_nodes_.end() || node->second.grant_indexes.empty()) return;
+  restart_state_.record_lock(node->second.grant_indexes.front());
+}
+
+bool CacheOwner::has_old_lock(uint64_t node_id) const {
+  const auto node = old_nodes_.find(node_id);
+  return node != old_nodes_.end() && node->second.has_lock;
+}
+
+void CacheOwner::fail_write_back(uint64_t node_id, ByteRange range) {
+  const auto inode = find_inode(node_id);
+  if (!inode) return;
+  inode->record_write_back_failure(
+      ++write_back_failure_count_, range,
+      make_error(ErrorCode::io_error, "a dead daemon's handle may map the file: node_id={}",
+                 node_id));
 }
 
 }  // namespace quorumfs::mount

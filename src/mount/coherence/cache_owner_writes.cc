@@ -231,7 +231,7 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
     inode->record_version(get_result_version(result));  // It may have been opened since.
     attributes.size = QFS_CO_TRY(co_await inode->prepare_attribute_reply());
   }
-  if (old_nodes_.contains(upcall.node_id)) attributes.size = kInflatedSize;
+  if (needs_adoption(upcall.node_id)) attributes.size = kInflatedSize;
   record_late_reply(upcall, {LateReply::Kind::attributes, attributes.size}, truncates);
   co_return attributes;
 }

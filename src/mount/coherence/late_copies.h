@@ -16,9 +16,6 @@ namespace quorumfs::mount {
 // each thread that was busy when that ended has run. See journal/late-copies.md.
 class LateCopies {
  public:
-  // Stands for the kernel inodes that have lost their node IDs.
-  static constexpr uint64_t kReplacedNodeId = 0;
-
   LateCopies(Runtime& runtime, Kernel& kernel, Fence& fence)
       : runtime_(runtime), kernel_(kernel), fence_(fence) {}
 

@@ -46,6 +46,13 @@ bool resolves_or_opens_name(uint32_t opcode) {
          opcode == FUSE_CREATE;
 }
 
+template <typename T>
+T read_arguments(const Buffer& message) {
+  T arguments{};
+  std::memcpy(&arguments, message.data() + sizeof(fuse_in_header), sizeof(arguments));
+  return arguments;
+}
+
 // libfuse passes structures that live on its stack, so an operation gets copies of them. Strings
 // point into the message, which the request owns.
 template <typename T>
@@ -106,6 +113,10 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
                                          std::move(answer));
   }
   if (holds_inode_lock(*request)) cache.record_lock_holder(node_id);
+  if (const uint32_t opcode = request->get_header().opcode;
+      opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {
+    cache.record_lock_request(node_id);
+  }
   if (auto create = find_deferred_open(*request)) {
     auto answer = finish_deferred_open(*request, std::move(create));
     return session.runner_.start_request(std::move(request), OperationKind::mutation,
@@ -141,16 +152,28 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
     return true;
   }
   const uint64_t handle_base = get_handle_base(state_.restart_state.get_generation());
-  for (const uint64_t file_handle : file_handles) {
-    const bool is_served = file_handle == kFenceHandle
-                               ? header.opcode == FUSE_GETATTR
-                               : file_handle - handle_base < get_handle_base(1);
-    if (file_handle == 0 || is_served) continue;
-    // The kernel ignores the result of a release, and the fence that of its close.
-    fuse_reply_err(handle, EIO);
-    return true;
+  const bool has_old_handle = std::ranges::any_of(file_handles, [&](uint64_t file_handle) {
+    if (file_handle == kFenceHandle) return header.opcode != FUSE_GETATTR;
+    return file_handle != 0 && file_handle - handle_base >= get_handle_base(1);
+  });
+  if (header.opcode == FUSE_WRITE && (has_old_handle || state_.cache.has_old_lock(header.nodeid))) {
+    const auto input = read_arguments<fuse_write_in>(current_message_);
+    if ((input.write_flags & FUSE_WRITE_CACHE) != 0) {
+      state_.cache.fail_write_back(header.nodeid, {input.offset, input.offset + input.size});
+      fuse_reply_err(handle, EIO);
+      return true;
+    }
   }
-  return false;
+  if (!has_old_handle) return false;
+  if (header.opcode == FUSE_RELEASE) {
+    const auto input = read_arguments<fuse_release_in>(current_message_);
+    if (input.fh != kFenceHandle && (to_access_mask(static_cast<int>(input.flags)) & R_OK) != 0) {
+      state_.cache.remove_old_handle(header.nodeid);
+    }
+  }
+  // The kernel ignores the result of a release, and the fence that of its close.
+  fuse_reply_err(handle, EIO);
+  return true;
 }
 
 fuse_lowlevel_ops FuseSession::make_operation_table() {
@@ -166,6 +189,7 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
             if (state.grants != nullptr && state.nodes.get_node(node_id).has_own_id()) {
               state.grants->remove_references(InodeId{node_id}, reference_count);
             }
+            state.cache.check_old_node(node_id);
             state.nodes.release_id(node_id, reference_count);
             state.cached_directories.remove_references(InodeId{node_id}, reference_count);
             fuse_reply_none(handle);

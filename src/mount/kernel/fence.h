@@ -49,8 +49,7 @@ class Fence {
 
   virtual bool is_raised() const = 0;
 
-  // The calls on a held file reach the handler while the fence is lowered too. While any is held,
-  // the kernel denies those on an inode that a lookup has replaced.
+  // The calls on a held file reach the handler while the fence is lowered too.
   virtual void hold_node(uint64_t node_id) = 0;
   virtual void release_node(uint64_t node_id) = 0;
 

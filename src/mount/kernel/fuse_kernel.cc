@@ -72,14 +72,13 @@ void raise_kernel_size(int device, uint64_t node_id, uint64_t size) {
 
 // Opens the kernel's inode through a detached mount of the connection's superblock.
 // The mount ends with the descriptor and the calling thread, whose working directory it becomes.
-Result<std::vector<FileDescriptor>> open_inode(int device, uint64_t node_id, uint32_t generation,
-                                               int flags) {
+Result<std::vector<FileDescriptor>> open_inode(int device, uint64_t node_id, int flags) {
   const FileDescriptor root = QFS_TRY(open_detached_root(device));
   if (unshare(CLONE_FS) != 0 || fchdir(root.get()) != 0) {
     return make_system_error(errno, "cannot enter a detached mount");
   }
   const uint32_t words[] = {static_cast<uint32_t>(node_id >> 32), static_cast<uint32_t>(node_id),
-                            generation};
+                            /*generation=*/0};
   alignas(file_handle) char storage[sizeof(file_handle) + sizeof(words)];
   auto* handle = new (storage) file_handle{sizeof(words), kFuseHandleType};
   std::memcpy(handle->f_handle, words, sizeof(words));
@@ -162,12 +161,10 @@ class FuseKernel::RoleScope {
   FuseKernel& kernel_;
 };
 
-FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation,
-                       std::string mount_point)
+FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, std::string mount_point)
     : loop_(loop),
       device_(device),
       device_number_(device_number),
-      generation_(generation),
       mount_point_(std::move(mount_point)),
       can_observe_callers_(has_own_proc_filesystem()),
       has_hidden_threads_(!read_thread_state(/*thread_id=*/1)),
@@ -237,7 +234,7 @@ Task<> FuseKernel::visit_nodes(std::vector<uint64_t> node_ids,
 Result<std::vector<FileDescriptor>> FuseKernel::open_files(int device, uint64_t node_id,
                                                            FileUser user, int flags) {
   if (is_privileged_) {
-    auto files = open_inode(device, node_id, generation_, flags);
+    auto files = open_inode(device, node_id, flags);
     if (files) return files;
     if (files.has_error(ErrorCode::not_permitted)) is_privileged_ = false;
   }

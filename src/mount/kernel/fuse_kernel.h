@@ -16,10 +16,8 @@ namespace quorumfs::mount {
 class FuseKernel final : public Kernel {
  public:
   // `device_number` is the filesystem's st_dev.
-  // `generation` is that of the daemon's regular files, as in fuse_entry_out.
   // Only an unprivileged daemon uses `mount_point`.
-  FuseKernel(EventLoop& loop, int device, dev_t device_number, uint32_t generation,
-             std::string mount_point);
+  FuseKernel(EventLoop& loop, int device, dev_t device_number, std::string mount_point);
 
   // An unprivileged daemon calls it once its mount is attached. See open_by_name.
   Task<> cache_node_directory();
@@ -67,7 +65,6 @@ class FuseKernel final : public Kernel {
   EventLoop& loop_;
   const int device_;
   const dev_t device_number_;
-  const uint32_t generation_;
   const std::string mount_point_;
   const bool can_observe_callers_;
   const bool has_hidden_threads_;           // As with the hidepid option of /proc.

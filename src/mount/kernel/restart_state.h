@@ -23,14 +23,16 @@ class RestartState {
   virtual void record_view(Txid txid) = 0;
   virtual Txid get_view_txid() const = 0;
 
-  // Call it before a reply lets the kernel answer for `node_id` by itself. Returns the index for
-  // remove_grant, or fails with no_space.
+  // Call it for each handle that lets the kernel answer for `node_id` by itself, before the reply.
+  // Returns the index for the other methods, or fails with no_space.
   virtual Result<size_t> add_grant(uint64_t node_id) = 0;
   virtual void remove_grant(size_t index) = 0;
+  virtual void record_lock(size_t index) = 0;  // The handle's file may be locked from now on.
 
   struct Grant {
     size_t index = 0;
     uint64_t node_id = 0;
+    bool has_lock = false;
   };
 
   virtual std::vector<Grant> list_grants() const = 0;

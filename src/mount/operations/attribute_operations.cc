@@ -42,7 +42,12 @@ Task<Result<MutationResult>> confirm_size(client::Client& client, client::FileHa
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   CacheOwner& cache = request.mount.cache;
-  if (cache.may_be_replaced(request.upcall)) co_return ErrorCode::stale_inode;
+  if (cache.needs_adoption(request.upcall.node_id)) {
+    // A caller that may not read the file still gets its attributes.
+    const Status status =
+        co_await cache.adopt_node(request.upcall, node.inode, request.get_caller());
+    if (!status && !status.has_error(ErrorCode::access_denied)) co_return status.error();
+  }
   const auto record_size = [&](Attributes& file) {
     if (!node.is_live() || !S_ISREG(file.mode)) return;
     file.size = cache.record_size_reply(request.upcall, request.upcall.node_id, file.size,

@@ -49,6 +49,9 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   MountState& mount = request.mount;
   const Node& node = request.node;
   const uint32_t access_mask = to_access_mask(info.flags);
+  if (mount.cache.needs_adoption(request.upcall.node_id)) {
+    QFS_CO_TRY(co_await mount.cache.adopt_node(request.upcall, node.inode, request.get_caller()));
+  }
   if (node.is_live()) co_await mount.cache.wait_for_releases(node.inode, access_mask);
   auto handle = QFS_CO_TRY(co_await open_handle(request, access_mask));
   request.upcall.has_waited_for_view = true;  // In the client's open.

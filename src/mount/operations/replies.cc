@@ -84,7 +84,6 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
     request.mount.grants->record_attributes(sent);
   }
   return {.nodeid = node_id,
-          .generation = is_live_file ? cache.get_generation() : 0,
           .entry_valid = CacheOwner::get_entry_seconds(request.node),
           .attr_valid = CacheOwner::get_attribute_seconds(child),
           .attr = convert_attributes(cache, child, sent)};

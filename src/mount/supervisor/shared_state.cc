@@ -25,6 +25,7 @@ Result<size_t> SharedRestartState::add_grant(uint64_t node_id) {
   }
   const size_t index = free_indexes_.back();
   free_indexes_.pop_back();
+  state_.grant_lock_flags[index] = false;
   state_.grant_slots[index] = node_id;
   return index;
 }
@@ -38,7 +39,9 @@ void SharedRestartState::remove_grant(size_t index) {
 std::vector<RestartState::Grant> SharedRestartState::list_grants() const {
   std::vector<Grant> grants;
   for (size_t index = 0; index < state_.grant_slot_count; ++index) {
-    if (const uint64_t node_id = state_.grant_slots[index]) grants.push_back({index, node_id});
+    if (const uint64_t node_id = state_.grant_slots[index]) {
+      grants.push_back({index, node_id, state_.grant_lock_flags[index]});
+    }
   }
   return grants;
 }

@@ -52,6 +52,7 @@ struct SharedState {
   std::array<std::atomic<SessionId>, 8> sessions;  // The latest of each recent generation, or zero.
   std::atomic<size_t> grant_slot_count;            // No later slot has been used.
   std::array<std::atomic<uint64_t>, 1 << 22> grant_slots;  // Node IDs, or zero.
+  std::array<std::atomic<bool>, 1 << 22> grant_lock_flags;
 };
 
 class SharedRestartState final : public RestartState {
@@ -63,6 +64,7 @@ class SharedRestartState final : public RestartState {
   Txid get_view_txid() const override { return state_.view_txid; }
   Result<size_t> add_grant(uint64_t node_id) override;
   void remove_grant(size_t index) override;
+  void record_lock(size_t index) override { state_.grant_lock_flags.at(index) = true; }
   std::vector<Grant> list_grants() const override;
 
  private:

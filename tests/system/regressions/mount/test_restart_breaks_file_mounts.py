@@ -19,12 +19,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.containers import is_mounted, restart_daemon
 from regressions.support.cluster import Cluster, create_directory, run_command, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("1.24")
 
 RECOVERY_DELAY = 3
 

@@ -17,12 +17,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import find_serving_daemon, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import create_mounts
-
-pytestmark = mark_known_bug("1.24")
 
 RESTART_DELAY = 3
 CONTENTS = b"contents"

@@ -19,12 +19,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.containers import mount_in_pid_namespace, restart_daemon
 from regressions.support.cluster import Cluster, get_access, get_user_prefix, run_command, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.2")
 
 RECOVERY_DELAY = 5
 
