@@ -65,6 +65,7 @@ Task<Result<std::string>> find_real_name(Request& request, std::string_view name
 }
 
 Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
+  if (name == kSystemNewestTxidXattrName) name = kNewestTxidXattrName;
   QFS_CO_TRY(check_supported(name));
   if (name == kClusterIdXattrName) co_return std::to_string(request.mount.client.get_cluster_id());
   if (name == kVolumeIdXattrName) {

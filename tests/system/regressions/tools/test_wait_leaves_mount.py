@@ -12,11 +12,8 @@ import shutil
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, get_user_prefix, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("5.13")
 
 
 def check_wait(mode: str, context: Context) -> str:
