@@ -13,7 +13,10 @@ constexpr Duration kMaxLockPollInterval = 100ms;
 }  // namespace
 
 Task<Status> Client::set_lock(FileHandle& file, FileLock lock, bool waits) {
-  // Nothing can change a snapshot, so a lock on it has nothing to exclude.
+  // The masters record no lock on a snapshot's file, which is right as long as all are shared.
+  if (!file.reference_ && lock.type == LockType::exclusive) {
+    co_return make_error(ErrorCode::no_locks, "a snapshot's file has no exclusive lock: inode={}", file.get_inode());
+  }
   if (!file.reference_) co_return {};
   LockManager& locks = components_->locks;
   if (lock.type == LockType::unlocked) {

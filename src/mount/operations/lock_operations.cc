@@ -37,6 +37,7 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
   if (waits && status.has_error(ErrorCode::would_block)) {
     request.start_lock_wait();
     status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);
+    request.waits_for_lock = false;
   }
   if (status && has_mappings && lock.type != LockType::unlocked) {
     co_await cache.synchronize_mappings(request.node.inode);

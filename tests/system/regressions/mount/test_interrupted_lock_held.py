@@ -19,12 +19,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, poll_until, start_call, try_call
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import PAGE_SIZE, mount_strict, start_cluster
-
-pytestmark = mark_known_bug("2.14")
 
 FILE_SIZE, ROUND_COUNT = 64 * MIB, 60
 

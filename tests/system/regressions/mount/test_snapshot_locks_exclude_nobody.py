@@ -11,12 +11,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("2.29")
 
 
 def lock_file_twice(context: Context) -> str:
