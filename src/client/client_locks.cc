@@ -15,7 +15,8 @@ constexpr Duration kMaxLockPollInterval = 100ms;
 Task<Status> Client::set_lock(FileHandle& file, FileLock lock, bool waits) {
   // The masters record no lock on a snapshot's file, which is right as long as all are shared.
   if (!file.reference_ && lock.type == LockType::exclusive) {
-    co_return make_error(ErrorCode::no_locks, "a snapshot's file has no exclusive lock: inode={}", file.get_inode());
+    co_return make_error(ErrorCode::no_locks, "a snapshot's file has no exclusive lock: inode={}",
+                         file.get_inode());
   }
   if (!file.reference_) co_return {};
   LockManager& locks = components_->locks;

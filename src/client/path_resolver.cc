@@ -36,7 +36,9 @@ class PathWalk {
     prepend_path(path);
     do {
       const bool enters_snapshot = !pending_names_.empty() && is_snapshot_list(pending_names_[0]);
-      QFS_CO_TRY(co_await (enters_snapshot ? enter_snapshot() : walk_run()));
+      QFS_CO_TRY(co_await (enters_snapshot         ? enter_snapshot()
+                           : is_leaving_snapshot() ? leave_snapshot()
+                                                   : walk_run()));
     } while (!pending_names_.empty() || !is_complete_);
     if (result_.has_trailing_slash && result_.attributes && !S_ISDIR(result_.attributes->mode)) {
       co_return ErrorCode::not_directory;
@@ -59,6 +61,10 @@ class PathWalk {
     return name == kSnapshotDirectoryName && result_.snapshot_name.empty();
   }
 
+  bool is_leaving_snapshot() const {
+    return directory_ == snapshot_entry_ && !pending_names_.empty() && pending_names_[0] == "..";
+  }
+
   bool follows_link() const {
     return !pending_names_.empty() || final_link_ == FinalLink::follow ||
            (final_link_ == FinalLink::follow_if_slash && result_.has_trailing_slash);
@@ -76,8 +82,9 @@ class PathWalk {
     Location location{directory_};
     size_t name_count = 0;
     for (const std::string& name : pending_names_) {
-      if (name_count > 0 && (walks_single_names_ || is_snapshot_list(name) ||
-                             location.path.size() + name.size() >= kMaxPathSize)) {
+      if (name_count > 0 &&
+          (walks_single_names_ || is_snapshot_list(name) || (name == ".." && snapshot_entry_) ||
+           location.path.size() + name.size() >= kMaxPathSize)) {
         break;
       }
       location = join_location(std::move(location), name);
@@ -120,11 +127,22 @@ class PathWalk {
       prepend_path(*target);
       directory_ = kRootInode;
       resolved_names_.clear();
+      snapshot_entry_.reset();
     } else {
       prepend_path(*target);
       pending_names_.insert(pending_names_.begin(), run.begin(), run.end() - 1);
     }
     walks_single_names_ = false;
+    co_return {};
+  }
+
+  // As in a mount, the parent of a snapshot's top directory is the list of snapshots.
+  Task<Status> leave_snapshot() {
+    QFS_CO_TRY(co_await run_query(query::GetAttributes{{directory_, "."}}));
+    pending_names_[0] = kSnapshotDirectoryName;
+    result_.view_txid = context_.view_txid;
+    result_.snapshot_name.clear();
+    snapshot_entry_.reset();
     co_return {};
   }
 
@@ -136,6 +154,9 @@ class PathWalk {
     QFS_CO_TRY(co_await run_query(query::GetAttributes{{directory_, "."}}));
     const std::string name = pending_names_[1];
     pending_names_.erase(pending_names_.begin(), pending_names_.begin() + 2);
+    is_complete_ = false;
+    if (name == ".") pending_names_.emplace_front(kSnapshotDirectoryName);
+    if (name == "." || name == "..") co_return {};
     const auto snapshots = QFS_CO_TRY(co_await run_query(query::ListSnapshots{}));
     const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
     if (snapshot == snapshots.end()) {
@@ -144,7 +165,7 @@ class PathWalk {
     }
     result_.view_txid = snapshot->txid;
     result_.snapshot_name = name;
-    is_complete_ = false;
+    snapshot_entry_ = directory_;
     const auto directory = co_await run_query(query::GetAttributes{{directory_}});
     if (directory.has_error(ErrorCode::stale_inode)) {
       co_return make_error(ErrorCode::not_found,
@@ -162,6 +183,7 @@ class PathWalk {
   InodeId directory_ = kRootInode;  // Where pending_names_ starts.
   NameList resolved_names_;         // The path of directory_.
   std::deque<std::string> pending_names_;
+  std::optional<InodeId> snapshot_entry_;  // The directory at which the walk entered a snapshot.
   bool walks_single_names_ = false;
   bool is_complete_ = false;  // result_ describes the end of resolved_names_.
   size_t link_count_ = 0;

@@ -40,7 +40,8 @@ int wait_for_path(const std::filesystem::path& operand, size_t& link_count) {
       const int system_error = read_newest_txid(path, kSystemNewestTxidXattrName);
       if (system_error != ENOTSUP) error = system_error;
     }
-    const bool is_unreachable = error == ENOENT || error == ENOTDIR || error == EACCES || error == ESTALE;
+    const bool is_unreachable =
+        error == ENOENT || error == ENOTDIR || error == EACCES || error == ESTALE;
     if (!is_unreachable || !path.has_relative_path()) return error;
     const std::filesystem::path target = std::filesystem::read_symlink(path, ignored);
     if (!target.empty() && ++link_count <= kMaxFollowedLinkCount) {

@@ -33,6 +33,9 @@ constexpr uint64_t kQueryCalls[] = {
     SYS_stat,       SYS_lstat,    SYS_access,    SYS_readlink,
 #endif
 };
+// No 32-bit call with one of these numbers changes a path.
+constexpr uint64_t kOtherReadCalls[] = {SYS_execve, SYS_execveat, SYS_inotify_add_watch,
+                                        SYS_chroot};
 constexpr uint64_t kChangeCalls[] = {
     SYS_fchmodat, SYS_fchownat,  SYS_utimensat,   SYS_truncate,     SYS_unlinkat,
     SYS_linkat,   SYS_symlinkat, SYS_mkdirat,     SYS_mknodat,      SYS_bind,
@@ -151,6 +154,11 @@ bool is_creating_open(const SystemCall& call) {
   return call[0] == SYS_openat && (call[3] & O_CREAT) != 0;
 }
 
+bool is_path_change(const SystemCall& call) {
+  return is_metadata_change(call[0]) || is_creating_open(call) ||
+         (get_required_access(call).value_or(0) & W_OK) != 0;
+}
+
 // It is empty without CAP_SYS_ADMIN.
 Buffer read_kernel_stack(pid_t thread_id) {
   thread_local ProcFileCache stacks("stack");
@@ -240,8 +248,23 @@ Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_i
 
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
-  if (call.empty()) co_return false;
-  co_return is_metadata_change(call[0]) || (get_required_access(call).value_or(0) & W_OK) != 0;
+  co_return !call.empty() && is_path_change(call);
+}
+
+Task<bool> is_only_reading_path(Runtime& runtime, pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty() || is_path_change(call)) co_return false;
+  co_return get_required_access(call) || absl::c_linear_search(kOtherReadCalls, call[0]);
+}
+
+Task<bool> is_in_32_bit_open([[maybe_unused]] Runtime& runtime, [[maybe_unused]] pid_t thread_id) {
+#if defined(__x86_64__)
+  // The numbers of open and openat. Those 64-bit calls, fstat and preadv, open nothing.
+  static constexpr uint64_t kOpenCalls[] = {5, 295};
+  co_return co_await is_in_system_call(runtime, thread_id, kOpenCalls);
+#else
+  co_return false;
+#endif
 }
 
 Task<DirectoryCall> find_directory_call(Runtime& runtime, pid_t thread_id) {

@@ -59,8 +59,15 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id);
 // Returns true if the thread is blocked in chdir or fchdir, or nullopt if /proc does not show that.
 Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id);
 
-// Returns true if the thread is blocked in a call that changes a path or opens it for writing.
+// Returns true if the thread is blocked in a call that changes a path, or opens it for writing or
+// with O_CREAT.
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);
+
+// Returns true only if the thread is known to be blocked in a call that changes nothing.
+Task<bool> is_only_reading_path(Runtime& runtime, pid_t thread_id);
+
+// Returns true if the thread, which must be waiting for an open, is known to use the i386 ABI.
+Task<bool> is_in_32_bit_open(Runtime& runtime, pid_t thread_id);
 
 // A call that waits for the GETATTR of a directory.
 enum class DirectoryCall : uint8_t {

@@ -53,14 +53,16 @@ fuse_entry_out describe_entry(Request& request, const DirectoryEntry& entry) {
 }
 
 // Returns false if the entry does not fit in `max_size`.
-bool append_entry(std::string& output, size_t max_size, Request& request,
+bool append_entry(std::string& output, size_t max_size, Request& request, OpenDirectory& directory,
                   const DirectoryEntry& entry, bool is_plus) {
   const size_t end = output.size() + (is_plus ? sizeof(fuse_entry_out) : 0) +
                      FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
   if (end > max_size) return false;
   if (is_plus) output.append(get_reply_bytes(describe_entry(request, entry)));
-  const fuse_dirent header{.ino = request.node.with_inode(entry.inode).get_inode_number(),
-                           .off = entry.offset,
+  const fuse_dirent header{.ino = get_listed_node(request.node, entry).get_inode_number(),
+                           .off = directory.small_offsets
+                                      ? directory.small_offsets->add_offset(entry.offset)
+                                      : entry.offset,
                            .namelen = static_cast<uint32_t>(entry.name.size()),
                            .type = IFTODT(entry.file_type)};
   output.append(reinterpret_cast<const char*>(&header), FUSE_NAME_OFFSET).append(entry.name);
@@ -73,8 +75,13 @@ bool append_entry(std::string& output, size_t max_size, Request& request,
 Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*info*/) {
   QFS_CO_TRY(co_await check_access(request, R_OK));
   auto directory = std::make_unique<OpenDirectory>(client::ListingView{request.node.view_txid});
-  const uint32_t flags =
-      CacheOwner::keeps_contents(request.node) ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE : 0;
+  if (co_await is_in_32_bit_open(request.mount.runtime, request.context.pid)) {
+    directory->small_offsets.emplace();
+  }
+  // The kernel shares a cached listing, with its offsets, between all open directories.
+  const uint32_t flags = CacheOwner::keeps_contents(request.node) && !directory->small_offsets
+                             ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE
+                             : 0;
   co_return fuse_open_out{request.mount.directories.add_object(std::move(directory)), flags};
 }
 
@@ -82,6 +89,7 @@ Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*in
 Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t offset,
                                          fuse_file_info info) {
   OpenDirectory& directory = request.mount.directories.get_object(info.fh);
+  if (directory.small_offsets) offset = directory.small_offsets->get_stored_offset(offset);
   const bool is_plus = request.get_header().opcode == FUSE_READDIRPLUS;
   if (offset == 0 && request.find_grants() != nullptr) {
     directory.needs_attributes = request.mount.listings.record_listing(
@@ -98,7 +106,8 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
   const std::vector<DirectoryEntry>& entries = directory.page->entries;
   std::string output;
   auto entry = std::ranges::upper_bound(entries, offset, {}, &DirectoryEntry::offset);
-  while (entry != entries.end() && append_entry(output, size, request, *entry, is_plus)) ++entry;
+  while (entry != entries.end() && append_entry(output, size, request, directory, *entry, is_plus))
+    ++entry;
   co_return output;
 }
 

@@ -31,8 +31,7 @@ Task<bool> needs_master_lookup(const Request& request) {
   if (!request.node.is_live() || !mount.client.is_lagging() || !mount.client.is_writable()) {
     co_return false;
   }
-  co_return co_await find_path_use(mount.runtime, request.context.pid) == PathUse::unknown ||
-      co_await is_changing_path(mount.runtime, request.context.pid);
+  co_return !co_await is_only_reading_path(mount.runtime, request.context.pid);
 }
 
 // It returns once the view shows the answer.

@@ -19,6 +19,7 @@
 #include "mount/metadata/move_barriers.h"
 #include "mount/operations/deferred_creates.h"
 #include "mount/operations/lookup_history.h"
+#include "mount/operations/small_offsets.h"
 #include "mount/operations/working_directories.h"
 
 namespace quorumfs::mount {
@@ -26,8 +27,9 @@ namespace quorumfs::mount {
 struct OpenDirectory {
   client::ListingView view;
   std::optional<DirectoryPage> page;
-  uint64_t page_offset = 0;      // `page` holds the entries after this offset.
-  bool needs_attributes = true;  // In a READDIRPLUS.
+  uint64_t page_offset = 0;                   // `page` holds the entries after this offset.
+  bool needs_attributes = true;               // In a READDIRPLUS.
+  std::optional<SmallOffsets> small_offsets;  // If a 32-bit program has opened it.
 };
 
 // Owns the objects behind the kernel's file handles. The kernel releases a handle only after every

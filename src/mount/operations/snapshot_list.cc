@@ -90,6 +90,21 @@ EntryTask look_up_snapshot(Request& request, const char* name) {
   co_return make_entry_reply(request, make_node(view, attributes), attributes);
 }
 
+Node get_listed_node(const Node& directory, const DirectoryEntry& entry) {
+  Node node = directory.with_inode(entry.inode);
+  const bool is_parent = entry.name == "..";
+  if (directory.is_snapshot_list() && entry.offset >= kFirstEntryOffset) {
+    node.view_txid = entry.offset - kFirstEntryOffset;
+  } else if (is_parent && directory.is_snapshot_list()) {
+    node = {.inode = directory.anchor,
+            .anchor = directory.uses_time_names ? directory.anchor : InodeId{}};
+  } else if (is_parent && directory.inode == directory.anchor) {
+    node.inode = directory.anchor;
+    node.view_txid = 0;
+  }
+  return node;
+}
+
 Task<Result<DirectoryPage>> list_snapshots(Request& request) {
   const auto snapshots =
       QFS_CO_TRY(co_await fetch_snapshots(request.mount.client, request.node.uses_time_names));

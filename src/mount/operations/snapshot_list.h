@@ -20,4 +20,7 @@ EntryTask look_up_snapshot_list(Request& request);
 EntryTask look_up_snapshot(Request& request, const char* name);
 Task<Result<DirectoryPage>> list_snapshots(Request& request);
 
+// Returns the node that a lookup of `entry` in `directory` finds, for its inode number.
+Node get_listed_node(const Node& directory, const DirectoryEntry& entry);
+
 }  // namespace quorumfs::mount

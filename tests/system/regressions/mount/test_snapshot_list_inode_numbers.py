@@ -9,11 +9,8 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.34")
 
 
 def compare_inode_numbers(context: Context) -> str:

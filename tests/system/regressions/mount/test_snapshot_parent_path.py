@@ -11,11 +11,8 @@ control enters the snapshot at the volume's root.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.34")
 
 
 def resolve_parent_in_snapshot(context: Context) -> str:
