@@ -1,5 +1,9 @@
 #include "cli/mount_arguments.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
 
@@ -83,6 +87,18 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
   return command;
 }
 
+// The mount's processes resolve a relative path in the root directory.
+bool is_in_directory(const std::string& path, const std::string& directory) {
+  std::error_code error;
+  const std::filesystem::path resolved_directory = std::filesystem::canonical(directory, error);
+  std::filesystem::path prefix = "/";
+  for (const std::filesystem::path& name : std::filesystem::path(path)) {
+    if (!error) prefix = std::filesystem::weakly_canonical(prefix / name, error);
+    if (!error && (prefix / "").native().starts_with((resolved_directory / "").native())) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<MountArguments> resolve_mount_arguments(MountArguments arguments) {
@@ -106,6 +122,24 @@ Result<MountArguments> resolve_mount_arguments(MountArguments arguments) {
   options.source_name = arguments.config_path;
   options.restart_command = make_restart_command(arguments);
   return arguments;
+}
+
+Status check_outside_mount(const std::string& path, const std::string& mount_point) {
+  if (!is_in_directory(path, mount_point)) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the mount on {} would cover {}, which a restarted daemon needs: move it",
+                    mount_point, path);
+}
+
+void remove_mount_from_environment(const std::string& mount_point) {
+  for (const char* name : {"PATH", "LD_AUDIT", "LD_LIBRARY_PATH", "LD_PRELOAD", "OPENSSL_CONF",
+                           "OPENSSL_MODULES"}) {
+    const char* value = std::getenv(name);
+    if (value == nullptr) continue;
+    std::vector<std::string> paths = absl::StrSplit(value, ':');
+    std::erase_if(paths, [&](const std::string& path) { return is_in_directory(path, mount_point); });
+    paths.empty() ? unsetenv(name) : setenv(name, absl::StrJoin(paths, ":").c_str(), 1);
+  }
 }
 
 }  // namespace quorumfs::cli

@@ -25,4 +25,9 @@ struct MountArguments {
 // Applies `option_lists` to the other fields, and makes the paths absolute.
 Result<MountArguments> resolve_mount_arguments(MountArguments arguments);
 
+// A mount's processes must not use its own files, for which they would wait when they start or end.
+// Call these before mounting, and the second before any thread starts.
+Status check_outside_mount(const std::string& path, const std::string& mount_point);
+void remove_mount_from_environment(const std::string& mount_point);
+
 }  // namespace quorumfs::cli

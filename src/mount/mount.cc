@@ -125,11 +125,14 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                        (client.is_lagging() && client.is_writable()) ||
                        !can_identify_all_callers() || !keeps_entry_after_error(),
                    options.buffers_writes};
+  state.is_hard = options.is_hard;
+  state.saved_listings = &resources.state->listings;
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
 
   // In this order, because programs can use a mount made by fusermount3 as soon as it answers.
   QFS_CO_TRY(co_await supervisor.start_supervision());
+  resources.state->is_restarting = false;
   QFS_CO_TRY(session.start_serving());
   QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
   if (!fence.is_available() && restart_state.get_generation() == 0)
@@ -150,10 +153,10 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
 }
 
 // After a failure of a supervised daemon, the supervisor starts another daemon instead.
-void unmount_if_ended(const MountResources& resources, const MountOptions& options) {
+void unmount_if_ended(const MountResources& resources) {
   const bool has_ended = !resources.state->is_supervised || has_input(resources.stop_event.get());
   if (has_ended && resources.get_device().is_connected()) {
-    detach_mount(options.mount_point, resources.state->device_number);
+    detach_mount(resources.state->mount_id, resources.state->device_number);
   }
 }
 
@@ -178,6 +181,7 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
   shared.has_fence = resources.fence.is_open();
   shared.refuses_anonymous_callers = root.is_live() && !options.allows_weak_coherence;
   shared.device_number = mount.device_number;
+  shared.mount_id = mount.mount_id;
   shared.root = root;
   shared.volume_id = client.get_volume_id();
   std::ranges::copy(options.mount_point, shared.mount_point.begin());
@@ -195,7 +199,7 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
   };
   const Status status =
       co_await run_daemon(loop, client, options, memory_limit, resources, attach, finish_start);
-  unmount_if_ended(resources, options);
+  unmount_if_ended(resources);
   co_return status;
 }
 
@@ -224,7 +228,7 @@ Task<Status> resume_mount(EventLoop& loop, Network& network, client::ClientOptio
   if (options.is_hard) client->disable_timeout();
   const Status status = co_await run_daemon(
       loop, *client, options, memory_limit, resources, [] { return Status(); }, [] {});
-  unmount_if_ended(resources, options);
+  unmount_if_ended(resources);
   co_await client->close_session();
   co_return status;
 }

@@ -102,12 +102,12 @@ def test_handles_of_a_dead_daemon_fail_and_reach_no_other_file(
             lambda: os.pread(old_file, 3, 0),
             lambda: os.pwrite(old_file, b"bad", 0),
             lambda: os.ftruncate(old_file, 0),
-            lambda: os.listdir(old_directory),
             lambda: os.close(old_file),
         ]
         for call in calls:
             with expect_errno(errno.EIO):
                 call()
+        assert sorted(os.listdir(old_directory)) == ["new", "old"]
         os.close(old_directory)
         assert os.pread(new_file, 9, 0) == b"new"
     assert (mount.path / "old").read_text() == "old"
@@ -162,6 +162,31 @@ def test_call_in_flight_fails_with_eio(cluster: Cluster) -> None:
         waiter = start_blocked_process("/usr/bin/python3", "-c", script)
         mount.kill_daemon()
         assert "Input/output error" in waiter.communicate(timeout=60)[1]
+
+
+def test_query_in_flight_is_answered_by_the_next_daemon(cluster: Cluster) -> None:
+    mount = cluster.mount_node(None, "--hard")
+    (cluster.mount_node().path / "file").touch()
+    cluster.kill_nodes("master-1", "master-2")
+    time.sleep(1.5)  # The leases end.
+    query = start_blocked_process("stat", mount.path / "file")
+    mount.kill_daemon()
+    cluster.start_all_nodes()
+    assert query.communicate(timeout=120)[1] == ""
+
+
+@pytest.mark.parametrize("node_name", ["master-1", "slave-1"])
+def test_listing_continues_after_a_restart(cluster: Cluster, node_name: str) -> None:
+    names = [f"{index:0250}" for index in range(300)]
+    directory = cluster.mount_node().path
+    for name in names:
+        (directory / name).touch()
+    mount = cluster.mount_node(node_name)
+    cluster.run_client_command("wait", mount.path)
+    with os.scandir(mount.path) as entries:
+        first_name = next(entries).name
+        mount.kill_daemon()
+        assert sorted([first_name, *(entry.name for entry in entries)]) == names
 
 
 def test_working_directories_survive_in_the_tree_and_in_snapshots(cluster: Cluster) -> None:
@@ -328,7 +353,7 @@ def test_sigterm_leaves_another_mount_at_the_same_path(cluster: Cluster, bind_po
     run_command("mount", "-t", "tmpfs", "tmpfs", mount.path)
     mount.daemon.terminate()
     assert mount.daemon.wait(timeout=60) == 0
-    run_command("umount", bind_point)
+    assert not is_mounted(bind_point)
     wait_for_exit(mount)
     run_command("umount", mount.path)
 

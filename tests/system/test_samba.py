@@ -102,13 +102,24 @@ def serve_share(mount: Mount, directory: Path, port: int) -> Iterator[Share]:
 
 @pytest.fixture
 def share(cluster: Cluster, scratch_directory: Path, reserved_port: int) -> Iterator[Share]:
-    mount = cluster.mount_node("master-1")
+    mount = cluster.mount_node("master-1", "--hard")
     with serve_share(mount, scratch_directory / "samba", reserved_port) as new_share:
         yield new_share
 
 
+def test_share_refuses_a_mount_whose_calls_can_time_out(
+    cluster: Cluster, scratch_directory: Path, reserved_port: int
+) -> None:
+    with serve_share(cluster.mount_node(), scratch_directory / "samba", reserved_port) as share:
+        options = ["-s", "smb.conf", "-U", "guest%", "-p", str(reserved_port), "-c", "ls"]
+        result = run_command(
+            "smbclient", "//127.0.0.1/studio", *options, cwd=share.local_directory, check=False
+        )
+    assert "tree connect failed: NT_STATUS_ACCESS_DENIED" in result.stdout + result.stderr
+
+
 def test_smbcacls_grants_access_to_one_user(cluster: Cluster, scratch_directory: Path) -> None:
-    mount = cluster.mount_node("master-1")
+    mount = cluster.mount_node("master-1", "--hard")
     path = cluster.mount_node("master-2").path / "file"
     uid = pwd.getpwnam("daemon").pw_uid
     entry = f"ACL:S-1-22-1-{uid}:0/0x0/0x00120089"  # Allows reading.

@@ -35,6 +35,9 @@ Status run_daemon(const MountArguments& arguments, const std::function<void()>& 
   if (arguments.is_restart) {
     return loop.run_task(mount::resume_mount(loop, *network, config.options, arguments.mount));
   }
+  for (const std::string& path : {arguments.config_path, config.credential_directory}) {
+    QFS_TRY(check_outside_mount(path, arguments.mount.mount_point));
+  }
   const auto on_ready = [&](Txid txid) {
     if (arguments.is_offline) {
       print_to(stdout, "Offline read of {} at txid {}\n", config.options.preferred_node, txid);
@@ -60,6 +63,7 @@ Status mount_filesystem(const MountArguments& parsed_arguments) {
   if (arguments.is_dry_run) return {};
   if (arguments.is_remount) return mount::remount_filesystem(options.mount_point, options.flags);
   if (arguments.is_restart) return restart_daemon(arguments);
+  remove_mount_from_environment(options.mount_point);
   const auto serve = [&](const std::function<void()>& report_ready) {
     start_logging(options.logs_to_stderr);
     return run_daemon(arguments, report_ready);

@@ -101,6 +101,7 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
       session.state_, session.state_.nodes.get_node(node_id), *fuse_req_ctx(handle),
       std::move(session.current_message_), handle, Upcall{node_id, fuse_req_ctx(handle)->pid});
   if (session.state_.kernel_checks_permissions) record_request(*request);
+  request->is_interrupted = session.is_replaying_queries_;  // The kernel reports that only once.
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
   if (session.state_.walker.is_walking_thread(request->context.pid)) {
     auto answer = answer_walk_request(*request);
@@ -165,6 +166,11 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
     }
   }
   if (!has_old_handle) return false;
+  if (header.opcode == FUSE_READDIR || header.opcode == FUSE_READDIRPLUS ||
+      header.opcode == FUSE_RELEASEDIR) {
+    restore_directory(state_, state_.nodes.get_node(header.nodeid), file_handles.back());
+    return false;
+  }
   if (header.opcode == FUSE_RELEASE) {
     const auto input = read_arguments<fuse_release_in>(current_message_);
     if (input.fh != kFenceHandle && (to_access_mask(static_cast<int>(input.flags)) & R_OK) != 0) {
@@ -256,6 +262,9 @@ Status FuseSession::start_serving() {
     process_message(Buffer::copy_from({init_request_.bytes.data(), init_request_.size}));
     is_replaying_init_ = false;
   }
+  is_replaying_queries_ = true;
+  for (Buffer& message : device_.list_saved_queries()) process_message(std::move(message));
+  is_replaying_queries_ = false;
   watch_.emplace(loop_, device_.get_descriptor(), EPOLLIN,
                  [this](uint32_t) { receive_messages(); });
   return {};

@@ -50,6 +50,7 @@ class FuseSession {
   Future<Status> outcome_;
   bool is_answering_init_ = false;
   bool is_replaying_init_ = false;
+  bool is_replaying_queries_ = false;
   Buffer receive_buffer_ = Buffer::allocate(kMaxRequestSize);
   Buffer current_message_;
   std::unique_ptr<fuse_session, SessionDeleter> session_;

@@ -11,6 +11,8 @@
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "base/log.h"
 #include "mount/kernel/libfuse.h"
 
@@ -46,6 +48,27 @@ Result<dev_t> get_device_number(int directory, const std::string& path) {
     return make_system_error(errno, "statx failed: path=" + path);
   }
   return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Sends no request to a FUSE filesystem. Returns zero after a failure.
+uint64_t get_mount_id(int directory, const std::string& path) {
+  struct statx status{};
+  statx(directory, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
+  return status.stx_mnt_id;
+}
+
+// Returns an empty path if there is no such mount.
+std::string find_mount_point(uint64_t mount_id) {
+  constexpr size_t kPathIndex = 4;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() <= kPathIndex || fields[0] != std::to_string(mount_id)) continue;
+    return absl::StrReplaceAll(
+        fields[kPathIndex],
+        {{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}});
+  }
+  return {};
 }
 
 // `parameter` is NAME, NAME=VALUE or NAME="VALUE".
@@ -133,6 +156,8 @@ Result<FuseMount> create_mount(const std::string& source_name, const std::string
   FuseMount mount =
       QFS_TRY(context.is_open() ? create_detached_mount(context, source_name, flags)
                                 : mount_with_fusermount(source_name, mount_point, flags));
+  mount.mount_id = context.is_open() ? get_mount_id(mount.detached_root.get(), "")
+                                     : get_mount_id(AT_FDCWD, mount_point);
   if (fcntl(mount.device.get(), F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error(errno, "fcntl failed: path=/dev/fuse");
   }
@@ -160,7 +185,8 @@ FileDescriptor open_mount_root(const std::string& mount_point, dev_t device_numb
   return shown_number && *shown_number == device_number ? std::move(root) : FileDescriptor();
 }
 
-void detach_mount(const std::string& mount_point, dev_t device_number) {
+void detach_mount(uint64_t mount_id, dev_t device_number) {
+  const std::string mount_point = find_mount_point(mount_id);
   if (!open_mount_root(mount_point, device_number).is_open()) return;
   if (umount2(mount_point.c_str(), MNT_DETACH) == 0) return;
   const char* arguments[] = {"fusermount3", "-uzq", "--", mount_point.c_str(), nullptr};

@@ -15,6 +15,7 @@ struct FuseMount {
   // it is then attached already.
   FileDescriptor detached_root;
   dev_t device_number = 0;
+  uint64_t mount_id = 0;  // As in /proc/self/mountinfo.
 };
 
 // False if create_mount needs fusermount3.
@@ -34,7 +35,7 @@ Status remount_filesystem(const std::string& mount_point, const MountFlags& flag
 // `device_number`. The mount is busy while it is open.
 FileDescriptor open_mount_root(const std::string& mount_point, dev_t device_number);
 
-// Unmounts lazily, unless `mount_point` no longer shows the filesystem with `device_number`.
-void detach_mount(const std::string& mount_point, dev_t device_number);
+// Unmounts lazily, wherever the mount is now, unless it is gone or covered.
+void detach_mount(uint64_t mount_id, dev_t device_number);
 
 }  // namespace quorumfs::mount

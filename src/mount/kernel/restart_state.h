@@ -1,14 +1,24 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/units.h"
 
 namespace quorumfs::mount {
 
 // A daemon numbers its handles upward from here, which tells them from those of its predecessors.
 constexpr uint64_t get_handle_base(uint32_t generation) { return uint64_t{generation} << 48; }
+
+// The directory's change time in each recent listing, at its handle modulo the size. With it, the
+// next daemon of a lagging mount can tell whether a continued listing is still of one transaction.
+struct SavedListing {
+  uint64_t handle;
+  WallTime change_time;
+};
+using SavedListings = std::array<SavedListing, 1 << 14>;
 
 // What a restarted daemon must know of its predecessors. The supervisor holds the memory, so each
 // call takes effect at once and survives the daemon's death at any instruction.

@@ -17,6 +17,10 @@ bool has_page_for(const OpenDirectory& directory, uint64_t offset) {
   return page.is_last || (!page.entries.empty() && offset < page.entries.back().offset);
 }
 
+SavedListing& get_saved_listing(MountState& mount, uint64_t handle) {
+  return (*mount.saved_listings)[handle % mount.saved_listings->size()];
+}
+
 // Only a caller that may search the directory gets attributes.
 Task<Result<DirectoryPage>> fetch_page(Request& request, OpenDirectory& directory, uint64_t offset,
                                        bool includes_attributes) {
@@ -85,6 +89,15 @@ Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*in
   co_return fuse_open_out{request.mount.directories.add_object(std::move(directory)), flags};
 }
 
+// An offset is a hash of a name, so it needs no state.
+void restore_directory(MountState& mount, const Node& node, uint64_t handle) {
+  auto directory = std::make_unique<OpenDirectory>(client::ListingView{node.view_txid});
+  if (const SavedListing& saved = get_saved_listing(mount, handle); node.is_live()) {
+    directory->view.change_time = saved.handle == handle ? saved.change_time : WallTime();
+  }
+  mount.directories.restore_object(handle, std::move(directory));
+}
+
 // Also answers READDIRPLUS. The kernel sends one such request at a time for each open directory.
 Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t offset,
                                          fuse_file_info info) {
@@ -102,6 +115,7 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
                                                {"..", kDotDotOffset, page.parent, S_IFDIR}});
     directory.page = std::move(page);
     directory.page_offset = offset;
+    get_saved_listing(request.mount, info.fh) = {info.fh, directory.view.change_time.value_or(WallTime())};
   }
   const std::vector<DirectoryEntry>& entries = directory.page->entries;
   std::string output;

@@ -45,6 +45,11 @@ class HandleTable {
     return last_handle_;
   }
 
+  // Does nothing if `handle` has an object.
+  void restore_object(uint64_t handle, std::unique_ptr<T> object) {
+    objects_.try_emplace(handle, std::move(object));
+  }
+
   T& get_object(uint64_t handle) { return *objects_.at(handle); }
   std::unique_ptr<T> take_object(uint64_t handle) {
     return std::move(objects_.extract(handle).mapped());
@@ -71,6 +76,8 @@ struct MountState {
   CallerReader callers{kernel_checks_permissions};
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};
+  bool is_hard = false;  // See MountOptions.
+  SavedListings* saved_listings = nullptr;
   LookupHistory lookups;
   ListingPolicy listings;
   EntryTable assigned_entries;

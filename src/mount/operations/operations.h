@@ -66,7 +66,8 @@ Task<Result<fuse_lk_out>> test_range_lock(Request& request, fuse_file_info info,
 Task<Status> set_range_lock(Request& request, fuse_file_info info, struct flock range, bool waits);
 Task<Status> set_file_lock(Request& request, fuse_file_info info, int operation);
 
-// directory_operations.cc
+// directory_operations.cc. The first is no operation; it accepts a dead daemon's `handle`.
+void restore_directory(MountState& mount, const Node& node, uint64_t handle);
 Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info info);
 Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t offset,
                                          fuse_file_info info);

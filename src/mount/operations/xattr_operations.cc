@@ -9,6 +9,9 @@ namespace {
 // Samba's glusterfs_fuse module appends a name, and expects its stored spelling with a final NUL.
 constexpr std::string_view kRealNamePrefix = "glusterfs.get_real_filename:";
 
+// It exists only with --hard. examples/smb.conf tests for it.
+constexpr std::string_view kHardMountName = "quorumfs.hard";
+
 constexpr std::string_view kCapabilityName = "security.capability";
 
 struct TotalXattr {
@@ -70,6 +73,10 @@ Task<Result<std::string>> read_xattr_value(Request& request, std::string_view na
   if (name == kClusterIdXattrName) co_return std::to_string(request.mount.client.get_cluster_id());
   if (name == kVolumeIdXattrName) {
     co_return std::to_string(to_underlying(request.mount.client.get_volume_id()));
+  }
+  if (name == kHardMountName) {
+    if (!request.mount.is_hard) co_return ErrorCode::no_attribute;
+    co_return std::string("1");
   }
   if (name == kNewestTxidXattrName) {
     co_return std::to_string(QFS_CO_TRY(co_await request.mount.client.wait_for_newest_txid()));

@@ -31,6 +31,7 @@ struct SharedState {
   std::array<char, 64 * kKiB> daemon_command;  // NUL-terminated arguments, then an empty one.
   std::array<char, PATH_MAX> mount_point;      // Canonical and NUL-terminated.
   dev_t device_number;
+  uint64_t mount_id;
   bool has_fence;
   bool refuses_anonymous_callers;
   uint64_t cluster_id;
@@ -40,12 +41,15 @@ struct SharedState {
   // Robust, and locked by the daemon's main thread for its whole life.
   pthread_mutex_t daemon_mutex;
   std::atomic<bool> is_supervised;  // The first supervisor is running.
+  std::atomic<pid_t> daemon_pid;
+  std::atomic<bool> is_restarting;  // The last daemon that the supervisor started has not served.
 
   InitRequest init_request;
   PendingRequests pending_requests;
   PendingEvents pending_events;
   SavedNodeSlots node_slots;
   SavedGrants metadata_grants;
+  SavedListings listings;
 
   std::atomic<uint32_t> generation;
   std::atomic<Txid> view_txid;

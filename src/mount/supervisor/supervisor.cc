@@ -21,9 +21,10 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 1s;
 // Calls wait for the next daemon, unless the last one is blocked in its exit for this long, or
-// takes this long to be replaced.
+// has failed to start and takes this long to be replaced, or the next takes this long to start.
 constexpr Duration kMaxBlockedTime = 250ms;
 constexpr Duration kMaxRestartDelay = 1s;
+constexpr Duration kMaxStartTime = 10s;
 
 Duration get_uptime() { return read_clock(CLOCK_BOOTTIME); }
 
@@ -64,7 +65,7 @@ class Supervisor {
       if (has_mount_ended()) break;
       daemon = start_daemon();
     }
-    if (device_.is_connected()) detach_mount(mount_point_, resources_.state->device_number);
+    if (device_.is_connected()) detach_mount(resources_.state->mount_id, resources_.state->device_number);
     resources_.device = FileDescriptor();  // Aborts the connection.
     deny_reads_until_unmounted();
   }
@@ -79,8 +80,13 @@ class Supervisor {
     const int timer = resources_.fence_timer.get();
     const int death_event = resources_.death_event.get();
     std::thread watcher([&] { report_death(daemon); });
+    const Duration start_deadline = get_uptime() + kMaxStartTime;
+    const std::atomic<bool>& is_restarting = resources_.state->is_restarting;
     while (!has_input(death_event)) {
-      wait_for_input({timer, death_event});
+      wait_for_input({timer, death_event},
+                     is_restarting ? std::optional(kPollInterval) : std::nullopt);
+      // It may be waiting for its own mount.
+      if (is_restarting && get_uptime() > start_deadline) fail_all_requests();
       if (consume_event(timer)) resources_.fence.raise_fence();
     }
     // A thread that waits in the kernel for a caller's lock keeps the process from exiting, until
@@ -89,11 +95,11 @@ class Supervisor {
     for (bool has_exited = false; !has_exited;) {
       has_exited = has_input(daemon.get());
       resources_.fence.raise_fence();
-      device_.fail_pending_requests();
+      device_.fail_pending_changes(resources_.state->daemon_pid);
       if (!may_have_blocked_thread(daemon.get()) || has_input(daemon.get())) {
         unblocked_time = get_uptime();
       } else if (get_uptime() - unblocked_time > kMaxBlockedTime) {
-        device_.fail_queued_requests();
+        fail_all_requests();
       }
       wait_for_input({daemon.get()}, kPollInterval);
     }
@@ -117,15 +123,23 @@ class Supervisor {
   }
 
   void wait_before_restart(Duration delay) {
-    const int device = delay > kMaxRestartDelay ? device_.get_descriptor() : -1;
+    const bool fails_requests = delay > kMaxRestartDelay && resources_.state->is_restarting;
+    const int device = fails_requests ? device_.get_descriptor() : -1;
+    if (fails_requests) device_.fail_pending_requests();
     const Duration end_time = get_uptime() + delay;
     for (Duration rest = delay; rest > 0s && !has_mount_ended(); rest = end_time - get_uptime()) {
-      wait_for_input({resources_.stop_event.get(), device}, rest);
-      if (device >= 0) device_.fail_queued_requests();
+      wait_for_input({resources_.stop_event.get(), device}, std::min(rest, kMaxPollInterval));
+      if (fails_requests) device_.fail_queued_requests();
     }
   }
 
+  void fail_all_requests() {
+    device_.fail_pending_requests();
+    device_.fail_queued_requests();
+  }
+
   FileDescriptor start_daemon() const {
+    resources_.state->is_restarting = true;
     auto daemon = resources_.start_process(resources_.get_daemon_command(), /*shares_stderr=*/true);
     if (daemon) return daemon.take_value();
     QFS_LOG(error, "{}", daemon.error());

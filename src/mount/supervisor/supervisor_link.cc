@@ -42,6 +42,7 @@ SupervisorLink::SupervisorLink(EventLoop& loop, MountResources& resources, bool 
       command_{kSupervisorName, resources.state->mount_point.data()},
       supervisor_(std::move(resources.parent)) {
   if (logs_to_stderr) command_.emplace_back("--foreground");
+  resources.state->daemon_pid = getpid();
   pthread_mutex_t* mutex = &resources.state->daemon_mutex;
   if (pthread_mutex_lock(mutex) == EOWNERDEAD) pthread_mutex_consistent(mutex);
   report_crashes(resources.death_event.get());

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.connectors import (
     USER_PREFIX,
     NEEDS_GUEST,
@@ -27,8 +26,6 @@ from regressions.support.cluster import (
     run_command,
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("user_mount_sigterm_hangs")
 
 
 def check_sigterm(context: Context) -> str:

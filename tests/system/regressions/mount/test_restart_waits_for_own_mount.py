@@ -15,12 +15,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import find_serving_daemon, poll_until, run_command, start_call
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
-
-pytestmark = mark_known_bug("3.17")
 
 RESTART_DELAY = 3
 CALL_TIMEOUT = 40  # Four client timeouts.

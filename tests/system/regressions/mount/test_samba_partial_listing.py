@@ -13,7 +13,6 @@ from functools import partial
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.connectors import Samba, mount_cluster, start_cluster
 from regressions.support.cluster import (
     create_directory,
@@ -23,14 +22,12 @@ from regressions.support.cluster import (
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("samba_partial_listing")
-
 FILE_COUNT = 1500
 
 
 def run_scenario(restarts_daemon: bool, context: Context) -> str:
     cluster = start_cluster(context, 1, timeout=1)
-    root = mount_cluster(cluster, *(["--hard"] if restarts_daemon else []))
+    root = mount_cluster(cluster, "--hard")
     directory = create_directory(root / "frames")
     for index in range(FILE_COUNT):
         (directory / f"frame-{index:040}").touch(exist_ok=False)

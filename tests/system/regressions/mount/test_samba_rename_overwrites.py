@@ -3,7 +3,8 @@
 Each of 16 clients repeats `rename draft final` in its own directory, where both files exist, and
 expects NT_STATUS_OBJECT_NAME_COLLISION.
 restart: the daemon of a --hard mount gets SIGKILL, up to 20 times.
-outage: the master is paused for longer than the timeout of a default mount, up to 20 times.
+outage: the master is paused for longer than the timeout, up to 20 times. The share refuses a
+mount without --hard: see test_samba.py.
 With --control, there is no fault.
 """
 
@@ -15,7 +16,6 @@ from functools import partial
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.connectors import USER_ID, Samba, mount_cluster, start_cluster
 from regressions.support.cluster import (
     create_directory,
@@ -27,12 +27,10 @@ from regressions.support.cluster import (
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("samba_rename_overwrites")
-
 
 def run_scenario(restarts_daemon: bool, context: Context) -> str:
     cluster = start_cluster(context, 1, timeout=1)
-    root = mount_cluster(cluster, *(["--hard"] if restarts_daemon else []))
+    root = mount_cluster(cluster, "--hard")
     directories = [create_directory(root / f"user-{index}") for index in range(16)]
     for directory in directories:
         for name in ("draft", "final"):

@@ -11,7 +11,6 @@ import signal
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.containers import is_mounted
 from regressions.support.cluster import (
     Cluster,
@@ -21,8 +20,6 @@ from regressions.support.cluster import (
     try_call,
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("5.14")
 
 EXIT_TIMEOUT = 15
 
