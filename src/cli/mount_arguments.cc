@@ -94,7 +94,8 @@ bool is_in_directory(const std::string& path, const std::string& directory) {
   std::filesystem::path prefix = "/";
   for (const std::filesystem::path& name : std::filesystem::path(path)) {
     if (!error) prefix = std::filesystem::weakly_canonical(prefix / name, error);
-    if (!error && (prefix / "").native().starts_with((resolved_directory / "").native())) return true;
+    if (!error && (prefix / "").native().starts_with((resolved_directory / "").native()))
+      return true;
   }
   return false;
 }
@@ -132,12 +133,13 @@ Status check_outside_mount(const std::string& path, const std::string& mount_poi
 }
 
 void remove_mount_from_environment(const std::string& mount_point) {
-  for (const char* name : {"PATH", "LD_AUDIT", "LD_LIBRARY_PATH", "LD_PRELOAD", "OPENSSL_CONF",
-                           "OPENSSL_MODULES"}) {
+  for (const char* name :
+       {"PATH", "LD_AUDIT", "LD_LIBRARY_PATH", "LD_PRELOAD", "OPENSSL_CONF", "OPENSSL_MODULES"}) {
     const char* value = std::getenv(name);
     if (value == nullptr) continue;
     std::vector<std::string> paths = absl::StrSplit(value, ':');
-    std::erase_if(paths, [&](const std::string& path) { return is_in_directory(path, mount_point); });
+    std::erase_if(paths,
+                  [&](const std::string& path) { return is_in_directory(path, mount_point); });
     paths.empty() ? unsetenv(name) : setenv(name, absl::StrJoin(paths, ":").c_str(), 1);
   }
 }

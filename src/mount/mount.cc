@@ -137,13 +137,11 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   QFS_CO_TRY(co_await loop.offload_to(attach_thread, std::move(attach)));
   if (!fence.is_available() && restart_state.get_generation() == 0)
     co_await kernel.cache_node_directory();
+  fence.start_lowering(options.mount_point, resources.state->device_number, has_old_readers);
   on_ready();
   if (restart_state.get_generation() > 0) state.working_directories.request_scan();
 
   TaskScope scope;
-  if (has_old_readers) {  // They keep the mount busy anyway.
-    scope.spawn(fence.lower_for_mount_point(options.mount_point, resources.state->device_number));
-  }
   scope.spawn(close_dead_sessions(client, *resources.state));
   scope.spawn(forward_signal(signal, resources.stop_event.get()));
   scope.spawn(finish_on_stop(loop, resources.stop_event.get(), session.get_outcome()));
@@ -191,6 +189,8 @@ Task<Status> mount_and_serve(EventLoop& loop, client::Client& client, MountOptio
     const FileDescriptor root_directory = std::move(mount.detached_root);
     if (!root_directory.is_open()) return {};
     QFS_TRY(resources.fence.mark_filesystem(root_directory));
+    resources.fence.lower_fence(FenceGroups::Scope::mount, root_directory, ".",
+                                [] { return true; });
     return attach_mount(root_directory, options.mount_point);
   };
   const auto finish_start = [&] {

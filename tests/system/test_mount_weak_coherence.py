@@ -1,6 +1,7 @@
 """A mount or a caller for which the promises cannot hold needs --weak-coherence."""
 
 import errno
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -64,6 +65,8 @@ def test_only_callers_outside_the_pid_namespace_are_refused(
         with pytest.raises(OSError) as failure:
             Path(f"/proc/{container.pid}/root{mount_point}/file").read_text()
         assert failure.value.errno in (errno.EACCES, errno.ENOMEM)
+        with pytest.raises(PermissionError):  # Or umount(8) would need a quorum.
+            os.statvfs(f"/proc/{container.pid}/root{mount_point}")
         wait_until(lambda: "--weak-coherence" in log_path.read_text(), "the remedy is logged")
     finally:
         container.kill()

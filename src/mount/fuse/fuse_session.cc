@@ -40,10 +40,13 @@ bool holds_inode_lock(const Request& request) {
          opcode == FUSE_LSEEK || opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR;
 }
 
-// The kernel's own requests, such as a write-back or a release, name no thread either.
-bool resolves_or_opens_name(uint32_t opcode) {
+// The kernel's own requests, such as a write-back or a release, name no thread either. The last two
+// would make umount(8) wait for a quorum.
+bool is_refused_if_anonymous(const fuse_in_header& header) {
+  const uint32_t opcode = header.opcode;
   return opcode == FUSE_LOOKUP || opcode == FUSE_OPEN || opcode == FUSE_OPENDIR ||
-         opcode == FUSE_CREATE;
+         opcode == FUSE_CREATE || opcode == FUSE_STATFS ||
+         (opcode == FUSE_GETATTR && header.nodeid == FUSE_ROOT_ID);
 }
 
 template <typename T>
@@ -141,7 +144,7 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
     return true;
   }
   if (thread_id == kAnonymousThreadId && refuses_anonymous_callers_ &&
-      resolves_or_opens_name(header.opcode)) {
+      is_refused_if_anonymous(header)) {
     if (!std::exchange(has_refused_caller_, true)) {
       QFS_LOG(error,
               "callers outside the daemon's PID namespace are refused, because they could get old "

@@ -8,9 +8,6 @@
 namespace quorumfs::mount {
 namespace {
 
-// Programs do not expect a signal to fail a file operation, so it does only if the call has been
-// blocked for longer than a takeover or a lease recall takes.
-constexpr Duration kMinInterruptibleAge = 2s;
 constexpr Duration kSignalCheckInterval = 100ms;
 
 void record_interrupt(fuse_req_t /*handle*/, void* data) {

@@ -62,10 +62,22 @@ constexpr uint64_t kChangeDirectoryCalls[] = {
 constexpr uint64_t kDescriptorChangeCalls[] = {SYS_fchmod, SYS_fchown, SYS_fsetxattr,
                                                SYS_fremovexattr};
 // No 32-bit call with one of these numbers is a splice, a copy or an asynchronous read.
-constexpr uint64_t kDirectReadCalls[] = {SYS_read,    SYS_pread64, SYS_readv,   SYS_preadv,
-                                         SYS_preadv2, SYS_execve,  SYS_execveat};
-constexpr uint64_t kCachedReadCalls[] = {SYS_sendfile, SYS_splice, SYS_io_submit,
-                                         SYS_io_uring_enter};
+constexpr uint64_t kDirectReadCalls[] = {
+    SYS_read,    SYS_pread64, SYS_readv,    SYS_preadv,
+    SYS_preadv2, SYS_execve,  SYS_execveat,
+#if defined(__x86_64__)
+    3,           145,         180,          333,
+    378,         11,          358,  // Their 32-bit numbers, with which no 64-bit call reads.
+#endif
+};
+constexpr uint64_t kCachedReadCalls[] = {
+    SYS_sendfile,  SYS_splice,
+    SYS_io_submit, SYS_io_uring_enter,
+#if defined(__x86_64__)
+    187,           239,
+    313,           248,  // The 32-bit sendfile, sendfile64, splice and io_submit.
+#endif
+};
 // No 32-bit call with one of these numbers returns attributes. That excludes rmdir.
 constexpr uint64_t kOpenAndNameCalls[] = {
     SYS_openat,    SYS_mkdirat, SYS_mknodat, SYS_unlinkat, SYS_renameat, SYS_renameat2, SYS_linkat,

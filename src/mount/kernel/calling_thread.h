@@ -38,6 +38,10 @@ std::optional<ThreadState> read_thread_state(pid_t thread_id);
 // Returns nullopt if `stat_file`, a thread's file in /proc, cannot be read.
 std::optional<ThreadState> read_thread_state(const FileDescriptor& stat_file);
 
+// Programs do not expect a signal to fail a file operation, so it does only if the call has been
+// blocked for longer than a takeover or a lease recall takes.
+constexpr Duration kMinInterruptibleAge = 2s;
+
 // Returns true if the thread has a pending signal that is meant to end a call or the process,
 // unlike SIGCHLD, SIGWINCH or a profiler's timer. Also true if /proc does not show the thread.
 bool has_interrupting_signal(pid_t thread_id);

@@ -22,9 +22,9 @@ bool needs_reply(const fuse_in_header& header) {
 }
 
 bool is_repeatable(const fuse_in_header& header) {
-  constexpr uint32_t kOpcodes[] = {FUSE_LOOKUP,   FUSE_GETATTR,   FUSE_READLINK,
-                                   FUSE_GETXATTR, FUSE_LISTXATTR, FUSE_ACCESS,
-                                   FUSE_OPENDIR,  FUSE_READDIR,   FUSE_READDIRPLUS, FUSE_STATFS};
+  constexpr uint32_t kOpcodes[] = {FUSE_LOOKUP,      FUSE_GETATTR, FUSE_READLINK, FUSE_GETXATTR,
+                                   FUSE_LISTXATTR,   FUSE_ACCESS,  FUSE_OPENDIR,  FUSE_READDIR,
+                                   FUSE_READDIRPLUS, FUSE_STATFS};
   return header.len <= sizeof(RequestPrefix) && std::ranges::count(kOpcodes, header.opcode) > 0;
 }
 
@@ -94,14 +94,17 @@ void FuseDevice::fail_pending_changes(pid_t daemon_pid) {
   // The daemon may have died before it had recorded the last request.
   if (const fuse_in_header header = pending_.last_request.header;
       header.unique != 0 && needs_reply(header) &&
-      std::ranges::none_of(pending_.queries, [&](const SavedQuery& query) { return query.request_id == header.unique; })) {
+      std::ranges::none_of(pending_.queries, [&](const SavedQuery& query) {
+        return query.request_id == header.unique;
+      })) {
     replace_slot(header.unique, header.unique, 0);
     if (!record_last_request()) write_status(header.unique, EIO);
   }
   std::set<uint64_t> kept_ids;
   for (const SavedQuery& query : pending_.queries) {
     const auto thread_id = static_cast<pid_t>(query.message.header.pid);
-    if (is_pending(query) && tgkill(daemon_pid, thread_id, 0) != 0) kept_ids.insert(query.request_id);
+    if (is_pending(query) && tgkill(daemon_pid, thread_id, 0) != 0)
+      kept_ids.insert(query.request_id);
   }
   for (const std::atomic<uint64_t>& slot : pending_.ids) {
     const uint64_t request_id = slot;
@@ -134,7 +137,8 @@ void FuseDevice::fail_queued_requests() {
   }
 }
 
-std::optional<size_t> FuseDevice::replace_slot(uint64_t request_id, uint64_t old_value, uint64_t new_value) {
+std::optional<size_t> FuseDevice::replace_slot(uint64_t request_id, uint64_t old_value,
+                                               uint64_t new_value) {
   const size_t slot_count = pending_.ids.size();
   for (size_t distance = 0; distance < slot_count; ++distance) {
     const size_t index = (request_id / 2 + distance) % slot_count;

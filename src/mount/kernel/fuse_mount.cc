@@ -64,9 +64,8 @@ std::string find_mount_point(uint64_t mount_id) {
   for (std::string line; std::getline(mounts, line);) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     if (fields.size() <= kPathIndex || fields[0] != std::to_string(mount_id)) continue;
-    return absl::StrReplaceAll(
-        fields[kPathIndex],
-        {{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}});
+    return absl::StrReplaceAll(fields[kPathIndex],
+                               {{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}});
   }
   return {};
 }

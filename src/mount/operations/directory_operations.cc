@@ -115,7 +115,8 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
                                                {"..", kDotDotOffset, page.parent, S_IFDIR}});
     directory.page = std::move(page);
     directory.page_offset = offset;
-    get_saved_listing(request.mount, info.fh) = {info.fh, directory.view.change_time.value_or(WallTime())};
+    get_saved_listing(request.mount, info.fh) = {info.fh,
+                                                 directory.view.change_time.value_or(WallTime())};
   }
   const std::vector<DirectoryEntry>& entries = directory.page->entries;
   std::string output;

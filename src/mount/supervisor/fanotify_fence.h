@@ -30,14 +30,16 @@ class FanotifyFence final : public Fence {
   // succeed at once and leave the kernel's caches as they are.
   bool claim_open(pid_t thread_id, uint64_t node_id);
 
-  // Once the fence is lowered, spares the mount at `mount_point` the events of its first read. The
-  // kernel cannot open a dead daemon's file for an event, and would fail its read with EPERM
-  // instead of EIO.
-  Task<> lower_for_mount_point(std::string mount_point, dev_t device_number);
+  // From now on, spares the mount at `mount_point` the event of its first read after each raise.
+  // The kernel opens the file for an event, which fails for the holder of an F_SETLEASE lease.
+  void start_lowering(std::string mount_point, dev_t device_number, bool has_old_readers);
 
  private:
   class Call;
 
+  Task<> lower_for_mount_point(std::string mount_point, dev_t device_number, bool has_old_readers);
+  void request_lowering();
+  Task<> deny_interrupted_calls();
   Task<> receive_events();
   Task<> receive_event(int group);
   FileDescriptor read_event(int group);
@@ -62,10 +64,12 @@ class FanotifyFence final : public Fence {
   absl::flat_hash_set<uint64_t> held_node_ids_;
   std::atomic<uint64_t> hold_count_ = 0;  // Of the calls of hold_node.
   size_t inode_mark_count_ = 0;
+  bool needs_lowering_ = false;
   CallHandler handler_;
   Notifier state_changed_;
 
-  Semaphore descriptor_slots_{256};
+  Semaphore descriptor_slots_;
+  absl::flat_hash_set<Call*> waiting_calls_;
   WorkerPool event_thread_{"fence-event", 1};
   TaskScope tasks_;
 };

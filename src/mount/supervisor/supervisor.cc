@@ -65,7 +65,8 @@ class Supervisor {
       if (has_mount_ended()) break;
       daemon = start_daemon();
     }
-    if (device_.is_connected()) detach_mount(resources_.state->mount_id, resources_.state->device_number);
+    if (device_.is_connected())
+      detach_mount(resources_.state->mount_id, resources_.state->device_number);
     resources_.device = FileDescriptor();  // Aborts the connection.
     deny_reads_until_unmounted();
   }

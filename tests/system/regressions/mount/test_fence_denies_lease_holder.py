@@ -12,12 +12,9 @@ import signal
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import create_mounts
-
-pytestmark = mark_known_bug("5.2")
 
 CONTENTS = b"contents"
 

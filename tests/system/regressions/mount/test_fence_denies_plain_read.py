@@ -28,7 +28,7 @@ from regressions.support.cluster import (
 )
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("5.2")
+pytestmark = mark_known_bug("5.2", "no_ptrace")
 
 ROUND_COUNT, CALL_TIMEOUT = 3, 30
 

@@ -20,7 +20,7 @@ from regressions.support.containers import mount_in_pid_namespace, read_with_sen
 from regressions.support.cluster import MASTERS, Cluster, pause_processes, poll_until, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("5.7")
+pytestmark = mark_known_bug("5.7", "pid_namespace_read")
 
 LEASE_EXPIRY_DELAY, SIGNAL_TIMEOUT = 2, 25
 

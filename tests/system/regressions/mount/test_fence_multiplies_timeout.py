@@ -16,12 +16,9 @@ from typing import Any
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.containers import mount_in_pid_namespace
 from regressions.support.cluster import MASTERS, Cluster, pause_processes, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("5.7")
 
 THREAD_COUNT, LEASE_EXPIRY_DELAY, MAX_CALL_DURATION, OUTAGE_DURATION = 1000, 2, 25, 60
 

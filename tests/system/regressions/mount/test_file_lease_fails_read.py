@@ -16,12 +16,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, pause_processes, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount
-
-pytestmark = mark_known_bug("5.2")
 
 
 def run_scenario(context: Context, pauses_daemon: bool) -> str:
