@@ -2,6 +2,7 @@
 #include "btree/tree_reader.h"
 #include "fs/apply/execution_queue.h"
 #include "io/local_disk.h"
+#include "support/loop_load.h"
 #include "support/seeds.h"
 #include "support/temporary_directory.h"
 #include "test_volume.h"
@@ -176,7 +177,10 @@ TEST(ThreadedExecutionTest, EqualsSerialApply) {
   EventLoop loop;
   const auto disk = open_local_disk(loop, directory.get_path() / "data").value();
   const auto keep_loop_busy = [&]() -> Task<> {
-    while (true) co_await loop.yield();
+    while (true) {
+      lengthen_loop_iteration();
+      co_await loop.yield();
+    }
   };
   const auto replay_while_busy = [&]() -> Task<uint64_t> {
     TaskScope tasks;

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "io/tls_stream.h"
+#include "support/loop_load.h"
 #include "support/loopback_address.h"
 #include "support/random_bytes.h"
 #include "support/temporary_directory.h"
@@ -42,6 +43,7 @@ class TlsNetworkTest : public testing::TestWithParam<TrafficClass> {
     loop.run_task([&]() -> Task<> {
       while (loop.is_busy() != is_busy) {
         step();
+        if (is_busy) lengthen_loop_iteration();
         co_await loop.sleep_for(is_busy ? 0ms : 5ms);
       }
     }());
