@@ -1,3 +1,4 @@
+#include "btree/page_repair.h"
 #include "node/open_tree.h"
 #include "node/query_service.h"
 #include "node/tree_query_executor.h"
@@ -21,7 +22,11 @@ class ScriptedMaster final : public Node {
         pins_(environment.runtime, *tree_, feed_, [](Txid) {}),
         tree_service_(environment.runtime, server_, *tree_, feed_, pins_),
         executor_(environment.runtime, *tree_, pins_, /*path_cache=*/nullptr) {}
-  ~ScriptedMaster() override { server_.stop(); }
+  ~ScriptedMaster() override {
+    server_.stop();
+    const uint64_t failure_count = btree::count_page_failures(*tree_);
+    QFS_ASSERT(failure_count == 0, "failure_count={}", failure_count);
+  }
 
   Task<Status> open_and_serve(const NodeOptions& options) {
     chunks_ = QFS_CO_TRY(co_await replication::open_slave_chunks(

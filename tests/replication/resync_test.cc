@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "btree/page_repair.h"
 #include "replication/resync/tree_service.h"
 #include "support/simulation.h"
 
@@ -18,7 +19,10 @@ struct Replica {
         tree(simulation.run_task(btree::Tree::open(machine, machine.get_disk(), {})).take_value()) {
     EXPECT_TRUE(server.listen(node.address));
   }
-  ~Replica() { server.stop(); }
+  ~Replica() {
+    server.stop();
+    EXPECT_EQ(btree::count_page_failures(*tree), 0);
+  }
 
   Task<> apply_changes(btree::ChangeSet change_set) {
     change_set.txid = tree->get_txid() + 1;
