@@ -189,7 +189,8 @@ class Client {
   Task<Result<std::vector<Xattr>>> read_xattrs(Caller caller, Location location,
                                                Txid view_txid = 0);
 
-  // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query. See also set_external_cache.
+  // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query. Any other access through the
+  // handle fails with bad_descriptor. See also set_external_cache.
   Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
                                                       uint32_t access_mask, Txid view_txid = 0);
 

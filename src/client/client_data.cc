@@ -1,4 +1,6 @@
 // The calls of Client that read and write files.
+#include <unistd.h>
+
 #include "client/client.h"
 #include "client/client_components.h"
 
@@ -9,6 +11,25 @@ constexpr size_t kMaxConcurrentPieceCount = 16;
 
 Buffer get_piece(const Buffer& data, uint64_t offset) {
   return data.slice(offset, std::min(kMaxChunkSize, data.size() - offset));
+}
+
+// The masters omit the permission check of such an operation.
+bool relies_on_open(const Operation& operation) {
+  return std::visit(
+      [](const auto& alternative) {
+        if constexpr (requires { alternative.is_open; }) return alternative.is_open;
+        return false;
+      },
+      operation);
+}
+
+// Requires any bit of `required_mask`. An ExternalCache shares handles among the descriptors of a
+// file, and checks the access mode of each itself.
+Status check_access_mode(ClientComponents& components, uint32_t access_mask,
+                         uint32_t required_mask) {
+  if ((access_mask & required_mask) != 0 || components.readers.get_cache() != nullptr) return {};
+  return make_error(ErrorCode::bad_descriptor,
+                    "the file is not open for that access: access_mask={}", access_mask);
 }
 
 }  // namespace
@@ -71,6 +92,7 @@ Task<Result<FileData>> Client::read_version(FileHandle& file, FileVersion versio
 
 Task<Result<FileData>> Client::read_through_handle(FileHandle& file, uint64_t offset, uint64_t size,
                                                    const ReadOptions& options) {
+  QFS_CO_TRY(check_access_mode(*components_, file.access_mask_, R_OK | X_OK));
   auto data = co_await components_->reader.read_file(
       file.caller_,
       {.location = file.get_location(), .offset = offset, .size = size, .is_open = true}, options);
@@ -104,6 +126,9 @@ Task<Result<BufferChain>> Client::read_file(Caller caller, Location location, ui
 Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation operation, Buffer data,
                                                  Preconditions preconditions) {
   if (!file.reference_) co_return ErrorCode::read_only;
+  if (relies_on_open(operation)) {
+    QFS_CO_TRY(check_access_mode(*components_, file.access_mask_, W_OK));
+  }
   co_return co_await components_->run_mutation(&*file.reference_,
                                                {.caller = file.caller_,
                                                 .operation = std::move(operation),
@@ -120,6 +145,8 @@ Task<Result<MutationResult>> Client::write_back(FileHandle& file, operation::Wri
 Task<Result<MutationResult>> Client::clone_range(FileHandle& source, FileHandle& destination,
                                                  operation::CloneRange clone) {
   if (!destination.reference_) co_return ErrorCode::read_only;
+  QFS_CO_TRY(check_access_mode(*components_, source.access_mask_, R_OK));
+  QFS_CO_TRY(check_access_mode(*components_, destination.access_mask_, W_OK));
   co_return co_await components_->run_mutation(
       &*destination.reference_, {.caller = destination.caller_, .operation = std::move(clone)}, {},
       source.reference_ ? &*source.reference_ : nullptr);

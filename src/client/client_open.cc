@@ -35,10 +35,12 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Locat
         components_->view, caller, std::move(check), Destination::reader, view_txid));
     std::unique_ptr<FileHandle> file(new FileHandle(nullptr, std::move(caller), version));
     file->view_txid_ = view_txid;
+    file->access_mask_ = access_mask;
     co_return file;
   }
 
   auto file = co_await open_live_file(std::move(caller), std::move(check));
+  if (file) (*file)->access_mask_ = access_mask;
   // A read is never refused with EROFS.
   if (!writes && file.has_error(ErrorCode::no_quorum)) file.error().code = ErrorCode::timeout;
   co_return file;
@@ -155,6 +157,7 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
     create.lease_scope = LeaseScope::contents;
     components_->leases->start_maintenance();
   }
+  const uint32_t access_mask = create.access_mask;
   InodePool& pool = components_->reserved_inodes;
   const bool refills = create.reserves_inodes = create.reserves_inodes && pool.start_refill();
   InodeId first_reserved_inode{};
@@ -168,6 +171,7 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::create_file(Caller caller,
   std::unique_ptr<FileHandle> file(new FileHandle(components_->open_set, std::move(caller),
                                                   get_result_version(*result, is_lagging())));
   file->was_created_ = result->was_created;
+  file->access_mask_ = result->was_created && access_mask == 0 ? R_OK | W_OK : access_mask;
   if (components_->readers.get_cache() != nullptr) QFS_CO_TRY(co_await wait_for_view(result->txid));
   if (!is_exposed) co_return file;
 

@@ -53,6 +53,7 @@ class FileHandle {
   std::optional<OpenSet::Reference> reference_;
   std::shared_ptr<void> reader_;  // Keeps the file in the ReaderTable.
   Txid view_txid_ = 0;
+  uint32_t access_mask_ = 0;
   bool was_created_ = false;
   ReadPattern read_pattern_;
 };

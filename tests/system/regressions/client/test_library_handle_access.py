@@ -12,12 +12,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.programs import build_client_program
 from regressions.support.cluster import Cluster, get_user_prefix, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.4")
 
 OWNER_UID, OTHER_UID = 1001, 1002
 
