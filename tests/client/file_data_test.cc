@@ -13,7 +13,7 @@ class FileDataTest : public ScriptedCluster {
     start_client();
     contents = make_bytes(size);
     set_contents(contents);
-    file = open_file();
+    file = open_file("file", R_OK | W_OK);
   }
 
   void check_read(uint64_t offset, uint64_t size) {

@@ -70,8 +70,9 @@ Task<Result<Attributes>> ScriptedCluster::stat_root() {
   return client->query({}, query::GetAttributes{});
 }
 
-std::unique_ptr<FileHandle> ScriptedCluster::open_file(const std::string& name) {
-  return run_task(client->open_file({}, {.path = name}, R_OK)).value();
+std::unique_ptr<FileHandle> ScriptedCluster::open_file(const std::string& name,
+                                                       uint32_t access_mask) {
+  return run_task(client->open_file({}, {.path = name}, access_mask)).value();
 }
 
 InodeId ScriptedCluster::get_inode(const std::string& name) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <deque>
 #include <map>
@@ -60,7 +61,8 @@ class ScriptedCluster : public testing::Test {
 
   Task<Result<MutationResult>> unlink_file();
   Task<Result<Attributes>> stat_root();
-  std::unique_ptr<FileHandle> open_file(const std::string& name = "file");
+  std::unique_ptr<FileHandle> open_file(const std::string& name = "file",
+                                        uint32_t access_mask = R_OK);
   InodeId get_inode(const std::string& name);
 
   // Replaces the contents of every file, and frees the previous chunks.

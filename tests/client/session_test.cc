@@ -79,9 +79,9 @@ class ExpiryTest : public ScriptedCluster {
 };
 
 TEST_F(ExpiryTest, FencesOnlyTheHandleThatHeldAFlock) {
-  const auto locked = open_file();
-  const auto sibling = open_file();
-  const auto other = open_file("file-2");
+  const auto locked = open_file("file", R_OK | W_OK);
+  const auto sibling = open_file("file", R_OK | W_OK);
+  const auto other = open_file("file-2", R_OK | W_OK);
   lock_file(*locked, LockFamily::flock);
   expire_session();
   EXPECT_TRUE(is_fenced(*locked));
@@ -92,17 +92,17 @@ TEST_F(ExpiryTest, FencesOnlyTheHandleThatHeldAFlock) {
 }
 
 TEST_F(ExpiryTest, FencesEachHandleThatWasOpenUnderAnFcntlLock) {
-  const auto locked = open_file();
+  const auto locked = open_file("file", R_OK | W_OK);
   lock_file(*locked, LockFamily::fcntl);
-  const auto sibling = open_file();
+  const auto sibling = open_file("file", R_OK | W_OK);
   expire_session();
   EXPECT_TRUE(is_fenced(*locked));
   EXPECT_TRUE(is_fenced(*sibling));
-  EXPECT_FALSE(is_fenced(*open_file()));
+  EXPECT_FALSE(is_fenced(*open_file("file", R_OK | W_OK)));
 }
 
 TEST_F(ExpiryTest, DoesNotFenceAHandleWhoseLockWasReleased) {
-  const auto file = open_file();
+  const auto file = open_file("file", R_OK | W_OK);
   lock_file(*file, LockFamily::flock);
   lock_file(*file, LockFamily::flock, LockType::unlocked);
   expire_session();
@@ -111,7 +111,7 @@ TEST_F(ExpiryTest, DoesNotFenceAHandleWhoseLockWasReleased) {
 }
 
 TEST_F(ExpiryTest, RefusesChangesByInodeUntilTheFencedHandleIsClosed) {
-  auto file = open_file();
+  auto file = open_file("file", R_OK | W_OK);
   lock_file(*file, LockFamily::flock);
   expire_session();
   const Location location = file->get_location();
@@ -126,7 +126,7 @@ TEST_F(ExpiryTest, RefusesChangesByInodeUntilTheFencedHandleIsClosed) {
 }
 
 TEST_F(ExpiryTest, ReportsTheOpenFilesToANewSessionWithoutACall) {
-  const auto file = open_file();
+  const auto file = open_file("file", R_OK | W_OK);
   simulation.run_for(4s);
   expire_session();
   simulation.run_for(100ms);
@@ -142,7 +142,7 @@ TEST_F(ExpiryTest, ARefusedMutationRunsOnceInTheNextSession) {
 }
 
 TEST_F(ExpiryTest, ARefusedMutationThatReliedOnALockIsNotRepeated) {
-  const auto file = open_file();
+  const auto file = open_file("file", R_OK | W_OK);
   lock_file(*file, LockFamily::flock);
   expired_session_count = session_count;
   EXPECT_TRUE(is_fenced(*file));
