@@ -234,14 +234,17 @@ TEST_P(PrefetchTest, SmallReadsAtRandomOffsetsNeedFewQueries) {
   ASSERT_EQ(look_up(kRootInode, "large"), inode);
   const auto handle = open_file(inode);
   Random random(1);
-  const auto read_pieces = [&] {
-    for (int count = 0; count < 5000; ++count) {
+  const auto read_pieces = [&](int read_count) {
+    for (int count = 0; count < read_count; ++count) {
       const size_t offset = random.draw_index(data.size() - 16);
       ASSERT_EQ(flatten_chain(run_task(reader->read_file(*handle, offset, 16)).value()).view(),
                 data.substr(offset, 16));
     }
   };
-  EXPECT_LE(count_queries(read_pieces), 6 + get_unleased_request_count());
+  // count_queries pauses first, so no read races the lease that the first ones have requested.
+  const double query_count = count_queries([&] { read_pieces(4); }) +
+                             count_queries([&] { read_pieces(4996); });
+  EXPECT_LE(query_count, 5 + get_unleased_request_count());
 }
 
 TEST_P(LaggingPrefetchTest, AChangingDirectoryKeepsItsNames) {
