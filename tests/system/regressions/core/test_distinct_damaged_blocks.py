@@ -11,11 +11,13 @@ Expected: the scrub repairs the copies and the file is readable, since each bloc
 copies. The control leaves the copy of master-3 intact.
 """
 
-import mmap
 import os
+import re
+from pathlib import Path
 
 import pytest
 
+from regressions.support.node_files import flip_bit
 from regressions.support.nodes import (
     get_node_directory,
     get_status_summary,
@@ -28,6 +30,13 @@ from regressions.support.runner import Case, Context, check_behavior, run_case
 
 NAMES = MASTERS[:3]
 BLOCK_SIZE = 65_536
+
+
+def flip_markers(path: Path, marker: bytes) -> int:
+    offsets = [match.start() for match in re.finditer(re.escape(marker), path.read_bytes())]
+    for offset in offsets:
+        flip_bit(path, offset)
+    return len(offsets)
 
 
 def check_repair(context: Context) -> str:
@@ -43,10 +52,10 @@ def check_repair(context: Context) -> str:
     stop_nodes(cluster, *NAMES)
 
     for block_index, name in enumerate(NAMES[:2] if context.is_control else NAMES, start=1):
-        [path] = (get_node_directory(cluster, name) / "data/chunks").glob("*.segment")
-        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as segment:
-            segment[segment.find(contents[block_index * BLOCK_SIZE :][:32])] ^= 1
-            segment.flush()
+        # A write that the client has repeated leaves a second chunk, which no file uses.
+        marker = contents[block_index * BLOCK_SIZE :][:32]
+        paths = (get_node_directory(cluster, name) / "data/chunks").glob("*.segment")
+        assert sum(flip_markers(path, marker) for path in paths) > 0, name
     start_nodes(cluster, *NAMES)
     wait_until_healthy(cluster, 10, check=False)
 
