@@ -242,8 +242,8 @@ TEST_P(PrefetchTest, SmallReadsAtRandomOffsetsNeedFewQueries) {
     }
   };
   // count_queries pauses first, so no read races the lease that the first ones have requested.
-  const double query_count = count_queries([&] { read_pieces(4); }) +
-                             count_queries([&] { read_pieces(4996); });
+  const double query_count =
+      count_queries([&] { read_pieces(4); }) + count_queries([&] { read_pieces(4996); });
   EXPECT_LE(query_count, 5 + get_unleased_request_count());
 }
 

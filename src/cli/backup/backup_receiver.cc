@@ -312,8 +312,11 @@ Task<Status> receive_backup(client::Client& client, const backup::Header& header
     QFS_CO_TRY(co_await client.get_runtime().offload([&] { return skip_records(stream); }));
     const InodeId root = directory->inode;
     const ReceiveLock lock = QFS_CO_TRY(co_await ReceiveLock::lock_directory(client, root));
-    if (!co_await is_received(client, header, root, snapshot_name))
-      co_return {};  // Not its progress.
+    if (!co_await is_received(client, header, root, snapshot_name)) {
+      co_return make_error(ErrorCode::busy,
+                           R"(snapshot "{}" or its directory has changed during this receive)",
+                           escape_bytes(snapshot_name));
+    }
     co_return co_await delete_progress(client, lock, root, make_staging_name(header, root));
   }
   QFS_CO_TRY(co_await check_snapshot_name(client, snapshot_name));

@@ -130,6 +130,7 @@ Task<Status> run_receive(client::Client& client, const BackupOptions& options) {
   const std::string& name =
       options.snapshot_name.empty() ? header.snapshot.name : options.snapshot_name;
   const std::string path = QFS_CO_TRY(parse_cluster_operand(options.destination));
+  QFS_CO_TRY(co_await require_current_view(client));
   const auto destination =
       co_await resolve_path(make_path_context(client, {}), path, client::FinalLink::follow);
   Status status = destination ? destination->check_writable() : destination.error();

@@ -24,6 +24,21 @@ bool needs_more_steps(const Result<TreeFile>& installed) {
          installed.has_error(ErrorCode::already_exists);
 }
 
+Task<Result<TreeFile>> find_parent(FileTree& tree, const TreeFile& file) {
+  return tree.find_target(file.path.substr(0, file.path.size() - file.get_name().size()) + '.');
+}
+
+// For two paths of one file. Returns false only if they are known to be different hard links.
+Task<bool> is_same_entry(FileTree& first_tree, const TreeFile& first, FileTree& second_tree,
+                         const TreeFile& second) {
+  if (first.attributes.link_count <= 1) co_return true;
+  if (first.get_name() != second.get_name()) co_return false;
+  const auto first_parent = co_await find_parent(first_tree, first);
+  const auto second_parent = co_await find_parent(second_tree, second);
+  co_return !first_parent || !second_parent ||
+      first_parent->attributes.inode == second_parent->attributes.inode;
+}
+
 }  // namespace
 
 FileCopier::FileCopier(CopyContext& context)
@@ -58,15 +73,19 @@ Task<Status> FileCopier::check_link_target(const TreeFile& source, const TreeFil
   const Error refusal = make_refusal(existing, "the same file as the target of this symbolic link");
   if (existing.is_in_volume) {
     const auto target = co_await source_.find_target(source.path);
-    if (target && is_same_file(existing, *target)) co_return refusal;
+    if (target && is_same_file(existing, *target) &&
+        co_await is_same_entry(destination_, existing, source_, *target))
+      co_return refusal;
   }
   if (!source_.is_cluster()) co_return {};
   // A mount resolves an absolute link on this machine, and not from the root of the volume.
   const Buffer path = QFS_CO_TRY(co_await read_initial_data(source, 0));
   if (!path.view().starts_with('/')) co_return {};
   const auto target = co_await context_.local_tree.find_target(std::string(path.view()));
-  if (target && (is_same_file(existing, *target) ||
-                 (!destination_.is_cluster() && has_same_inode(existing, *target)))) {
+  if (target &&
+      (is_same_file(existing, *target) ||
+       (!destination_.is_cluster() && has_same_inode(existing, *target))) &&
+      co_await is_same_entry(destination_, existing, context_.local_tree, *target)) {
     co_return refusal;
   }
   co_return {};

@@ -6,6 +6,7 @@
 #include "base/task_scope.h"
 #include "cli/copy/metadata_copier.h"
 #include "client/path_access.h"
+#include "mount/coherence/node_table.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -66,8 +67,7 @@ Task<Status> TreeCopier::copy_tree(TreeFile source, Placement placement,
 // Nobody can finish a removal in a snapshot or without a quorum, so a restore takes what is left.
 bool TreeCopier::is_source_frozen() const {
   if (!context_.source.is_cluster()) {
-    return ('/' + source_root_.path).find(fmt::format("/{}/", kSnapshotDirectoryName)) !=
-           std::string::npos;
+    return !mount::is_live_inode_number(to_underlying(source_root_.attributes.inode));
   }
   return context_.policy.is_offline || !source_root_.is_in_volume;
 }
