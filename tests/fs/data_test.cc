@@ -215,6 +215,23 @@ TEST_F(DataTest, FullVolumeRefusesWritesButNotDeletion) {
   create_file("new", data.substr(0, 40'000));
 }
 
+TEST_F(DataTest, QuotaAdmitsOnlyALinkToAFileThatFits) {
+  const Location limited{create_directory("limited")};
+  create_file("limited/inner", "12345678");
+  create_file("small", "12");
+  create_file("large", "123");
+  EXPECT_OUTCOME(success, run_mutation(operation::SetQuota{limited, 10, 0}));
+  const auto link_file = [&](const char* source, const char* destination) {
+    return run_mutation(operation::Link{locate_path(source), locate_path(destination)});
+  };
+  EXPECT_OUTCOME(quota_exceeded, link_file("large", "limited/large"));
+  EXPECT_OUTCOME(success, link_file("large", "second"));
+  EXPECT_OUTCOME(quota_exceeded, run_mutation(operation::Rename{locate_path("second"),
+                                                                locate_path("limited/large")}));
+  EXPECT_OUTCOME(success, link_file("small", "limited/small"));
+  EXPECT_OUTCOME(success, link_file("limited/inner", "limited/again"));
+}
+
 TEST_F(DataTest, QuotaLimitsGrowthAndMovesIntoIt) {
   const Location limited{create_directory("limited")};
   create_directory("limited/inner");

@@ -170,6 +170,7 @@ Status add_link(Transaction& transaction, const ResolvedName& name, Inode& inode
     inode.primary_link = link;
     QFS_TRY(charge_directory(transaction, link.directory, get_own_totals(inode)));
   } else {
+    QFS_TRY(check_link_quotas(transaction, inode, inode.get_parent(), link.directory));
     note_file_change(transaction, inode);
     add_secondary_link(transaction, inode, link);
   }
@@ -222,6 +223,7 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
   if (old_link == inode.primary_link) {
     QFS_TRY(change_primary_link(transaction, inode, link));
   } else {
+    QFS_TRY(check_link_quotas(transaction, inode, old_link.directory, link.directory));
     transaction.erase_record(make_link_key(inode, old_link));
     add_secondary_link(transaction, inode, link);
   }

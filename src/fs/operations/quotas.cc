@@ -27,6 +27,17 @@ Status check_usage(const Quota& quota, const Totals& old_usage) {
   return {};
 }
 
+Status check_change(Transaction& transaction, const DirectoryList& directories,
+                    const Totals& change) {
+  for (const InodeId limited : directories) {
+    Quota quota = read_quota(transaction, limited);
+    const Totals old_usage = quota.usage;
+    quota.usage += change;
+    QFS_TRY(check_usage(quota, old_usage));
+  }
+  return {};
+}
+
 void add_usage(Transaction& transaction, const DirectoryList& directories, const Totals& change) {
   for (const InodeId directory : directories) {
     Quota quota = read_quota(transaction, directory);
@@ -60,13 +71,19 @@ Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& 
 }
 
 Status check_quotas(Transaction& transaction, InodeId directory, const Totals& change) {
-  for (const InodeId limited : QFS_TRY(list_quotas(transaction, directory))) {
-    Quota quota = read_quota(transaction, limited);
-    const Totals old_usage = quota.usage;
-    quota.usage += change;
-    QFS_TRY(check_usage(quota, old_usage));
+  return check_change(transaction, QFS_TRY(list_quotas(transaction, directory)), change);
+}
+
+Status check_link_quotas(Transaction& transaction, const Inode& file, InodeId old_directory,
+                         InodeId directory) {
+  if (!transaction.has_semantics(3)) return {};
+  DirectoryList entered = QFS_TRY(list_quotas(transaction, directory));
+  for (const InodeId origin : {file.get_parent(), old_directory}) {
+    for (const InodeId limited : QFS_TRY(list_quotas(transaction, origin))) {
+      entered.erase(std::remove(entered.begin(), entered.end(), limited), entered.end());
+    }
   }
-  return {};
+  return check_change(transaction, entered, get_own_totals(file));
 }
 
 Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,

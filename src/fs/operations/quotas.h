@@ -22,6 +22,12 @@ Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& 
 // Fails if charge_quotas would, and changes nothing.
 Status check_quotas(Transaction& transaction, InodeId directory, const Totals& change);
 
+// Fails if `file` would not fit into a quota that it enters by a further link in `directory`, since
+// that quota is charged without a check when the other links are removed. `old_directory` is where
+// that link comes from.
+Status check_link_quotas(Transaction& transaction, const Inode& file, InodeId old_directory,
+                         InodeId directory);
+
 // Moves the usage of `inode`, with all below it, from `old_parent` to `new_parent`. Checks no
 // limit.
 Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old_parent,

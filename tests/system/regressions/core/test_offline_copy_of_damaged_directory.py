@@ -2,7 +2,7 @@
 
 Steps:
 1. Create one directory of 3,000 symbolic links. Stop all nodes, flip one bit in each of three of
-the    slave's leaves with their inodes, and start only the slave.
+   the slave's leaves with their inodes, and start only the slave.
 2. Recover the directory with `cp --offline`.
 Expected: at least 90% of the links are recovered, and cp fails if any is missing. Control: no bit
 is flipped.

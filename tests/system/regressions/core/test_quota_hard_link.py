@@ -12,12 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.programs import call_as_user
 from regressions.support.cluster import MIB, Cluster, create_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.5")
 
 UID, MAX_FILE_COUNT = 1002, 2
 
