@@ -370,8 +370,8 @@ Status move_entry(const TreeFile& directory, const TreeFile& file, const MoveTar
 Status remove_entry(const TreeFile& directory, const TreeFile& file) {
   const FileDescriptor parent = QFS_TRY(open_directory(directory));
   const std::string name(file.get_name());
+  QFS_TRY(check_identity(file));
   if (S_ISDIR(file.attributes.mode)) {
-    QFS_TRY(check_identity(file));
     return check_system_call(unlinkat(parent.get(), name.c_str(), AT_REMOVEDIR), "rmdir",
                              file.path);
   }
@@ -382,8 +382,10 @@ Status remove_entry(const TreeFile& directory, const TreeFile& file) {
       check_system_call(renameat(parent.get(), name.c_str(), parent.get(), temporary_name.c_str()),
                         "rename", file.path));
   struct stat status{};
-  if (fstatat(parent.get(), temporary_name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
-      is_same_version(make_file({}, status).attributes, file.attributes)) {
+  const bool exists =
+      fstatat(parent.get(), temporary_name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0;
+  status.st_ino = to_underlying(file.attributes.inode);  // On overlayfs, a rename can change it.
+  if (exists && is_same_version(make_file({}, status).attributes, file.attributes)) {
     return check_system_call(unlinkat(parent.get(), temporary_name.c_str(), 0), "unlink",
                              file.path);
   }

@@ -39,6 +39,42 @@ Checksum compute_fingerprint(const std::string& directory_path, const TreeFile& 
   return compute_checksum(encode_to_string(version), identity);
 }
 
+Checksum compute_metadata_checksum(const Attributes& file, const std::vector<Xattr>& xattrs) {
+  Checksum checksum = compute_checksum(
+      encode_to_string(Attributes{.mode = file.mode, .uid = file.uid, .gid = file.gid}));
+  // The order of the xattrs varies, and the destination's policy decides the label.
+  for (const auto& [name, value] : xattrs) {
+    if (name != "security.selinux") checksum ^= compute_checksum(value, compute_checksum(name));
+  }
+  return checksum;
+}
+
+// Fails with a description of the first attribute that `copy` cannot get.
+Task<Status> copy_all_metadata(FileTree& tree, const TreeFile& original, const TreeFile& copy,
+                               std::vector<Xattr> xattrs) {
+  const MetadataLosses losses =
+      QFS_CO_TRY(co_await copy_metadata(tree, copy, original.attributes, std::move(xattrs)));
+  if (!losses.has_other_owner && losses.descriptions.empty()) co_return {};
+  co_return make_refusal(
+      original,
+      fmt::format("a directory that --atomic would leave without {}",
+                  losses.has_other_owner ? "its owner or group" : losses.descriptions.front()));
+}
+
+Task<Result<operation::SetQuota>> read_quota(client::Client& client, const TreeFile& directory) {
+  operation::SetQuota quota{.location = {directory.attributes.inode}};
+  if (!directory.is_in_volume) co_return quota;
+  const DirectoryTotals totals = QFS_CO_TRY(co_await client.query(
+      client::get_process_caller(), query::GetDirectoryTotals{quota.location}));
+  quota.max_bytes = totals.max_bytes;
+  quota.max_file_count = totals.max_file_count;
+  co_return quota;
+}
+
+bool has_limit(const operation::SetQuota& quota) {
+  return quota.max_bytes != 0 || quota.max_file_count != 0;
+}
+
 // True if the file of a call was moved, changed or removed after its listing.
 bool is_outdated(const auto& result) {
   return result.has_error(ErrorCode::not_found) || result.has_error(ErrorCode::stale_inode);
@@ -79,19 +115,23 @@ Task<Status> OldTree::visit_entries(const Directory& directory, Visitor visitor)
 
 Task<Result<WallTime>> OldTree::record_entries(const TreeFile& root) {
   latest_change_time_ = root.attributes.change_time;
-  QFS_CO_TRY(co_await record_directory({root}));
+  QFS_CO_TRY(co_await record_directory({root}, deletes_));
   co_return latest_change_time_;
 }
 
-Task<Status> OldTree::record_directory(Directory directory) {
+Task<Status> OldTree::record_directory(Directory directory, bool is_deletable) {
   QFS_CO_TRY(context_.status);
   const auto record_entry = [&](const Match& match) -> Task<Status> {
     const TreeFile& entry = match.entry;
-    recorded_entries_.insert(compute_fingerprint(directory.relative_path, entry));
+    const bool is_deleted =
+        is_deletable && !context_.policy.excludes.excludes_entry(
+                            directory.relative_path, entry.get_name(), is_directory(entry));
+    (is_deleted ? obsolete_entries_ : recorded_entries_)
+        .insert(compute_fingerprint(directory.relative_path, entry));
     latest_change_time_ = std::max(latest_change_time_, entry.attributes.change_time);
     if (!is_directory(entry)) co_return {};
     co_return co_await record_directory(
-        {entry, {}, join_path(directory.relative_path, entry.get_name())});
+        {entry, {}, join_path(directory.relative_path, entry.get_name())}, is_deleted);
   };
   Status status = co_await check_replaceable(directory.original);
   if (status) status = co_await visit_entries(directory, record_entry);
@@ -106,19 +146,28 @@ Task<Status> OldTree::check_replaceable(const TreeFile& directory) {
   if (directory.is_mount_root || directory.path == "/") {
     co_return make_refusal(directory, "the root of a filesystem, which --atomic cannot replace");
   }
-  if (!directory.is_in_volume) co_return {};
-  const DirectoryTotals totals = QFS_CO_TRY(co_await context_.client.query(
-      client::get_process_caller(), query::GetDirectoryTotals{{directory.attributes.inode}}));
-  if (totals.max_bytes == 0 && totals.max_file_count == 0) co_return {};
+  if (!has_limit(QFS_CO_TRY(co_await read_quota(context_.client, directory)))) co_return {};
   co_return make_refusal(directory, "a directory with a quota, which --atomic would drop");
 }
 
 bool OldTree::is_recorded(const Directory& directory, const TreeFile& entry) const {
-  if (recorded_entries_.contains(compute_fingerprint(directory.relative_path, entry))) return true;
+  return recorded_entries_.contains(compute_fingerprint(directory.relative_path, entry)) ||
+         is_obsolete(directory, entry);
+}
+
+bool OldTree::is_obsolete(const Directory& directory, const TreeFile& entry) const {
+  if (obsolete_entries_.contains(compute_fingerprint(directory.relative_path, entry))) return true;
   if (!assumed_time_ && !is_unreadable(directory)) return false;
   const Attributes& file = entry.attributes;
-  return is_directory(entry) || std::min(file.modify_time, file.change_time) <=
-                                    assumed_time_.value_or(latest_change_time_);
+  // No write sets a modification time after the change time.
+  return is_directory(entry) || file.modify_time > file.change_time ||
+         file.modify_time <= assumed_time_.value_or(latest_change_time_);
+}
+
+void OldTree::mark_obsolete(const Directory& directory, const TreeFile& entry) {
+  const Checksum fingerprint = compute_fingerprint(directory.relative_path, entry);
+  recorded_entries_.erase(fingerprint);
+  obsolete_entries_.insert(fingerprint);
 }
 
 bool OldTree::is_unreadable(const Directory& directory) const {
@@ -128,7 +177,12 @@ bool OldTree::is_unreadable(const Directory& directory) const {
 }
 
 bool OldTree::is_kept(const Directory& directory, const TreeFile& entry) const {
-  return kept_entries_.contains(compute_fingerprint(directory.relative_path, entry));
+  return kept_entries_.contains(compute_identity(directory.relative_path, entry));
+}
+
+// The creation, rename or removal of any link of the file counts, also by this run.
+bool OldTree::is_changed_since_exchange(const TreeFile& file) const {
+  return file.attributes.change_time >= exchange_time_;
 }
 
 Task<Status> OldTree::keep_entries(const TreeFile& root, const TreeFile& staged_root) {
@@ -145,7 +199,7 @@ Task<Status> OldTree::keep_extra_entries(Directory directory) {
     if (match.counterpart) co_return co_await check_replacement(directory, match);
     const bool may_hold_excluded =
         is_directory(match.entry) && !context_.policy.excludes.is_empty();
-    if (!may_hold_excluded && !must_keep(directory, match.entry)) co_return {};
+    if (!may_hold_excluded && is_obsolete(directory, match.entry)) co_return {};
     is_modified = true;
     QFS_CO_TRY(co_await keep_entry(directory, match.entry, /*keeps_all=*/false));
     co_return {};
@@ -163,6 +217,7 @@ Task<Status> OldTree::check_replacement(const Directory& parent, const Match& ma
     co_return make_refusal(entry, "excluded");
   }
   if (is_directory(entry) && is_directory(copy)) {
+    mark_obsolete(parent, entry);
     co_return co_await keep_extra_entries(
         {entry, copy, join_path(parent.relative_path, entry.get_name())});
   }
@@ -174,32 +229,28 @@ Task<Status> OldTree::check_replacement(const Directory& parent, const Match& ma
     shared_entries_.insert(compute_identity(parent.relative_path, entry));
     co_return {};
   }
-  if (is_recorded(parent, entry)) co_return {};
+  if (is_recorded(parent, entry)) {
+    mark_obsolete(parent, entry);
+    co_return {};
+  }
   co_return make_refusal(entry, "a file that was written during the run, so nothing was published");
-}
-
-bool OldTree::must_keep(const Directory& parent, const TreeFile& entry) const {
-  return !deletes_ || !is_recorded(parent, entry) ||
-         context_.policy.excludes.excludes_entry(parent.relative_path, entry.get_name(),
-                                                 is_directory(entry));
 }
 
 Task<Result<bool>> OldTree::keep_entry(const Directory& parent, const TreeFile& entry,
                                        bool keeps_all) {
   QFS_CO_TRY(context_.status);
-  keeps_all = keeps_all || must_keep(parent, entry);
+  keeps_all = keeps_all || !is_obsolete(parent, entry);
   extended_paths_.insert(compute_checksum(parent.relative_path));
   if (is_directory(entry)) co_return co_await keep_directory(parent, entry, keeps_all);
   if (!keeps_all) co_return false;
   const Checksum fingerprint = compute_fingerprint(parent.relative_path, entry);
+  obsolete_entries_.erase(fingerprint);
   const Status status =
       co_await tree_.link_file(entry, *parent.replacement, std::string(entry.get_name()));
   if (status) {
-    kept_entries_.insert(fingerprint);
-    shared_entries_.insert(compute_identity(parent.relative_path, entry));
+    kept_entries_[compute_identity(parent.relative_path, entry)] = fingerprint;
     co_return true;
   }
-  recorded_entries_.erase(fingerprint);
   if (is_outdated(status)) co_return false;
   co_return make_error(status.error().code, "cannot keep {} by a hard link: {}",
                        escape_bytes(entry.path), status.error());
@@ -223,14 +274,12 @@ Task<Result<bool>> OldTree::keep_directory(const Directory& parent, const TreeFi
     co_return false;
   }
   std::vector<Xattr> xattrs = QFS_CO_TRY(co_await tree_.read_xattrs(entry));
-  const MetadataLosses losses =
-      QFS_CO_TRY(co_await copy_metadata(tree_, copy, entry.attributes, std::move(xattrs)));
-  if (losses.has_other_owner || !losses.descriptions.empty()) {
-    co_return make_refusal(
-        entry, fmt::format("a directory that --atomic would leave without {}",
-                           losses.has_other_owner ? "its owner" : losses.descriptions.front()));
-  }
-  kept_entries_.insert(compute_fingerprint(parent.relative_path, copy));
+  kept_metadata_[compute_checksum(directory.relative_path)] =
+      compute_metadata_checksum(entry.attributes, xattrs);
+  QFS_CO_TRY(co_await copy_all_metadata(tree_, entry, copy, std::move(xattrs)));
+  kept_entries_[compute_identity(parent.relative_path, copy)] =
+      compute_fingerprint(parent.relative_path, copy);
+  mark_obsolete(parent, entry);
   co_return true;
 }
 
@@ -241,9 +290,8 @@ Task<Status> OldTree::remove_tree(const TreeFile& parent, const TreeFile& root,
   totals.failure_count += totals_.failure_count;
   // Otherwise a kept link may be the last one, or a later run has made the entries look deleted.
   if (!has_removed_root_) co_return {};
-  for (const auto& [directory, entry] : deleted_entries_) {
-    QFS_CO_TRY(co_await remove_kept_entry(directory, entry));
-  }
+  for (const DeletedEntry& deleted : deleted_entries_)
+    QFS_CO_TRY(co_await remove_kept_entry(deleted));
   co_return {};
 }
 
@@ -262,6 +310,16 @@ Task<Result<OldTree::RemovalResult>> OldTree::remove_directory(const TreeFile& p
                                                                Directory directory) {
   const TreeFile& original = directory.original;
   if (original.is_mount_root) co_return make_error(ErrorCode::busy, "it is a mount point");
+  if (directory.replacement) {
+    Status status = co_await copy_changed_metadata(directory);
+    if (status) status = co_await copy_quota(directory);
+    if (!status && affects_all_files(status.error().code)) co_return status.error();
+    if (!status && !is_outdated(status)) {
+      print_to(stderr, "quorumfs: cannot keep a concurrent change of the metadata of {}: {}\n",
+               escape_bytes(directory.replacement->path), status.error());
+      ++totals_.failure_count;
+    }
+  }
   QFS_CO_TRY(co_await grant_owner_access(tree_, original));
   QFS_CO_TRY(co_await find_deleted_entries(directory));
   for (size_t pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
@@ -292,15 +350,13 @@ Task<Result<OldTree::RemovalResult>> OldTree::remove_entry(const Directory& pare
                                                            const Match& match) {
   const auto& [entry, copy] = match;
   const bool has_directory = copy && is_directory(*copy);
-  if (is_directory(entry) && (has_directory || is_recorded(parent, entry))) {
+  if (is_directory(entry) && (has_directory || is_obsolete(parent, entry))) {
     Directory directory{entry, has_directory ? copy : std::nullopt,
                         join_path(parent.relative_path, entry.get_name())};
     const RemovalResult result =
         QFS_CO_TRY(co_await remove_directory(parent.original, std::move(directory)));
     if (result != RemovalResult::has_new_entries) co_return result;
-  } else if (is_recorded(parent, entry) ||
-             shared_entries_.contains(compute_identity(parent.relative_path, entry)) ||
-             (copy && has_same_inode(entry, *copy))) {
+  } else if (is_redundant(parent, match)) {
     QFS_CO_TRY(co_await tree_.remove_entry(parent.original, entry));
     if (!copy || has_directory) ++totals_.file_count;
     co_return RemovalResult::removed;
@@ -320,14 +376,69 @@ Task<Result<OldTree::RemovalResult>> OldTree::remove_entry(const Directory& pare
   co_return RemovalResult::removed;
 }
 
+// Whether the old tree's link can go without a loss.
+bool OldTree::is_redundant(const Directory& parent, const Match& match) const {
+  const auto& [entry, copy] = match;
+  if (is_obsolete(parent, entry) || (copy && has_same_inode(entry, *copy))) return true;
+  if (!is_kept(parent, entry) &&
+      !shared_entries_.contains(compute_identity(parent.relative_path, entry))) {
+    return false;
+  }
+  // A link that was removed from the staged tree was not removed from the destination.
+  return copy || entry.attributes.link_count > 1 || is_changed_since_exchange(entry);
+}
+
+// True for a kept file that has no writes through the new tree.
+bool OldTree::may_replace(const Directory& parent, const TreeFile& copy) const {
+  const auto kept = kept_entries_.find(compute_identity(parent.relative_path, copy));
+  return kept != kept_entries_.end() && !is_directory(copy) &&
+         (kept->second == compute_fingerprint(parent.relative_path, copy) ||
+          !is_changed_since_exchange(copy));
+}
+
+// Repeats on the copy of a kept directory what others have changed since keep_directory.
+Task<Status> OldTree::copy_changed_metadata(Directory& directory) {
+  const auto kept = kept_metadata_.extract(compute_checksum(directory.relative_path));
+  if (kept.empty()) co_return {};
+  const TreeFile& original = directory.original;
+  TreeFile& copy = *directory.replacement;
+  std::vector<Xattr> xattrs = QFS_CO_TRY(co_await tree_.read_xattrs(original));
+  const Checksum checksum = compute_metadata_checksum(original.attributes, xattrs);
+  if (checksum == kept.mapped()) co_return {};
+  copy.attributes = QFS_CO_TRY(co_await tree_.find_child(copy, ".")).attributes;
+  const Checksum copy_checksum =
+      compute_metadata_checksum(copy.attributes, QFS_CO_TRY(co_await tree_.read_xattrs(copy)));
+  if (copy_checksum == checksum) co_return {};
+  if (copy_checksum != kept.mapped())
+    co_return make_error(ErrorCode::busy, "it was changed in both the old and the new tree");
+  QFS_CO_TRY(co_await grant_owner_access(tree_, copy));
+  QFS_CO_TRY(co_await remove_other_xattrs(tree_, copy, xattrs));
+  const Status status = co_await copy_all_metadata(tree_, original, copy, std::move(xattrs));
+  copy.attributes.mode = original.attributes.mode;
+  co_return status;
+}
+
+// check_replaceable found no quota, so this one was set during the run.
+Task<Status> OldTree::copy_quota(const Directory& directory) {
+  auto quota = co_await read_quota(context_.client, directory.original);
+  if (quota.has_error(ErrorCode::access_denied)) co_return {};
+  if (!has_limit(QFS_CO_TRY(quota)) ||
+      has_limit(QFS_CO_TRY(co_await read_quota(context_.client, *directory.replacement)))) {
+    co_return {};
+  }
+  quota->location = {directory.replacement->attributes.inode};
+  QFS_CO_TRY(co_await context_.client.mutate(client::get_process_caller(), *quota));
+  co_return {};
+}
+
 Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& match) {
   const auto& [entry, copy] = match;
   const TreeFile& receiver = *parent.replacement;
   // Another run may have kept this file, which was then renamed in the new tree.
   const bool may_be_renamed =
       assumed_time_ && !is_directory(entry) && entry.attributes.link_count > 1;
-  if (copy ? is_kept(parent, *copy) && !is_directory(*copy) && !is_directory(entry)
-           : !may_be_renamed) {
+  if (entry.attributes.link_count > 1) moved_inodes_.insert(entry.attributes.inode);
+  if (copy ? may_replace(parent, *copy) && !is_directory(entry) : !may_be_renamed) {
     co_return co_await tree_.move_entry(parent.original, entry,
                                         {receiver, std::string(entry.get_name()), copy},
                                         copy ? RenameMode::replace : RenameMode::no_replace);
@@ -350,26 +461,62 @@ Task<Status> OldTree::find_deleted_entries(const Directory& directory) {
       extended_paths_.erase(compute_checksum(directory.relative_path)) == 0)
     co_return {};
   const Directory reversed{*directory.replacement, directory.original, directory.relative_path};
+  std::vector<TreeFile> entries;
   const auto visit_entry = [&](const Match& match) -> Task<Status> {
-    if (!match.counterpart && is_kept(directory, match.entry))
-      deleted_entries_.emplace_back(reversed, match.entry);
+    if (!match.counterpart && is_kept(directory, match.entry)) entries.push_back(match.entry);
     co_return {};
   };
   const Status status = co_await visit_entries(reversed, visit_entry);
-  co_return is_outdated(status) ? Status() : status;
+  if (!status || entries.empty()) co_return is_outdated(status) ? Status() : status;
+  const auto current = co_await tree_.find_child(directory.original, ".");
+  if (is_outdated(current)) co_return {};
+  const bool precedes_exchange = QFS_CO_TRY(current).attributes.modify_time < exchange_time_;
+  for (TreeFile& entry : entries)
+    deleted_entries_.push_back({reversed, std::move(entry), precedes_exchange});
+  co_return {};
 }
 
-// `parent.original` is in the new tree. What was written there since the exchange stays.
-Task<Status> OldTree::remove_kept_entry(const Directory& parent, const TreeFile& entry) {
-  if (!is_kept(parent, entry)) co_return {};
-  Status status;
+Task<Result<bool>> OldTree::remove_kept_entry(DeletedEntry deleted) {
+  const auto& [parent, entry, precedes_exchange] = deleted;
+  if (!is_kept(parent, entry)) co_return false;
+  Result<bool> is_removed = precedes_exchange;
   if (is_directory(entry)) {
     const Directory directory{entry, {}, join_path(parent.relative_path, entry.get_name())};
-    status = co_await visit_entries(
-        directory, [&](const Match& match) { return remove_kept_entry(directory, match.entry); });
+    const auto visit_entry = [&](const Match& match) -> Task<Status> {
+      if (QFS_CO_TRY(co_await remove_kept_entry({directory, match.entry, precedes_exchange})))
+        is_removed = true;
+      co_return {};
+    };
+    Status status = co_await visit_entries(directory, visit_entry);
+    if (status && *is_removed) status = co_await tree_.remove_entry(parent.original, entry);
+    if (!status) is_removed = status.error();
+  } else {
+    is_removed = co_await remove_kept_file(deleted);
   }
-  if (status) status = co_await tree_.remove_entry(parent.original, entry);
-  co_return is_outdated(status) || status.has_error(ErrorCode::not_empty) ? Status() : status;
+  if (is_outdated(is_removed) || is_removed.has_error(ErrorCode::not_empty)) co_return false;
+  co_return is_removed;
+}
+
+// The old tree is gone, so a file without changes since the exchange had no link in it by then. Any
+// other file may have been used through the new tree, and keeps its last link.
+Task<Result<bool>> OldTree::remove_kept_file(const DeletedEntry& deleted) {
+  const TreeFile& directory = deleted.parent.original;
+  const std::string name(deleted.entry.get_name());
+  const InodeId inode = deleted.entry.attributes.inode;
+  TreeFile file = QFS_CO_TRY(co_await tree_.find_child(directory, name));
+  if (!has_same_inode(file, deleted.entry)) co_return false;
+  if (!is_changed_since_exchange(file) ||
+      (deleted_inodes_.contains(inode) && may_replace(deleted.parent, file))) {
+    if (file.attributes.link_count > 1) deleted_inodes_.insert(inode);
+    QFS_CO_TRY(co_await tree_.remove_entry(directory, file));
+    co_return true;
+  }
+  if (!deleted.precedes_exchange && !moved_inodes_.contains(inode)) co_return false;
+  const Semaphore::Permit permit = co_await unlink_mutex_.acquire();
+  file = QFS_CO_TRY(co_await tree_.find_child(directory, name));
+  if (!has_same_inode(file, deleted.entry) || file.attributes.link_count == 1) co_return false;
+  QFS_CO_TRY(co_await tree_.remove_entry(directory, file));
+  co_return true;
 }
 
 }  // namespace quorumfs::cli

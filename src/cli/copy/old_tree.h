@@ -3,6 +3,7 @@
 // journal/bug-atomic-late-writes.md.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "base/semaphore.h"
@@ -26,6 +27,9 @@ class OldTree {
   // run `deletes`, all that the source lacks. Fails if the staged tree would replace a new write.
   Task<Status> keep_entries(const TreeFile& root, const TreeFile& staged_root);
 
+  // Later changes of the old tree may be those of another remover, so they are not repeated.
+  void set_exchange_time(WallTime time) { exchange_time_ = time; }
+
   // After the exchange: removes the entry `root` of `parent`, and moves what was written to it
   // meanwhile into `new_root`. Reports and counts each failure in `totals`.
   Task<Status> remove_tree(const TreeFile& parent, const TreeFile& root, const TreeFile& new_root,
@@ -41,19 +45,28 @@ class OldTree {
     std::string relative_path;            // As in ExcludeRules.
   };
 
+  // A kept entry that the old tree has lost.
+  struct DeletedEntry {
+    Directory parent;  // Its `original` is in the new tree.
+    TreeFile entry;
+    bool precedes_exchange = false;  // False if that is unknown.
+  };
+
   // In the order of precedence for a directory's entries.
   enum class RemovalResult : uint8_t { removed, has_new_entries, failed };
 
   Task<Status> visit_entries(const Directory& directory, Visitor visitor);
-  Task<Status> record_directory(Directory directory);
+  Task<Status> record_directory(Directory directory, bool is_deletable);
   Task<Status> check_replaceable(const TreeFile& directory);
   bool is_recorded(const Directory& directory, const TreeFile& entry) const;
+  bool is_obsolete(const Directory& directory, const TreeFile& entry) const;
+  void mark_obsolete(const Directory& directory, const TreeFile& entry);
   bool is_unreadable(const Directory& directory) const;
   bool is_kept(const Directory& directory, const TreeFile& entry) const;
+  bool is_changed_since_exchange(const TreeFile& file) const;
 
   Task<Status> keep_extra_entries(Directory directory);
   Task<Status> check_replacement(const Directory& parent, const Match& match);
-  bool must_keep(const Directory& parent, const TreeFile& entry) const;
   // Both return whether the staged tree now has `entry`.
   Task<Result<bool>> keep_entry(const Directory& parent, const TreeFile& entry, bool keeps_all);
   Task<Result<bool>> keep_directory(const Directory& parent, const TreeFile& entry, bool keeps_all);
@@ -61,9 +74,15 @@ class OldTree {
   Task<Result<RemovalResult>> remove_entries(const Directory& directory);
   Task<Result<RemovalResult>> remove_directory(const TreeFile& parent, Directory directory);
   Task<Result<RemovalResult>> remove_entry(const Directory& parent, const Match& match);
+  bool is_redundant(const Directory& parent, const Match& match) const;
+  bool may_replace(const Directory& parent, const TreeFile& copy) const;
+  Task<Status> copy_changed_metadata(Directory& directory);
+  Task<Status> copy_quota(const Directory& directory);
   Task<Status> move_to_new_tree(const Directory& parent, const Match& match);
   Task<Status> find_deleted_entries(const Directory& directory);
-  Task<Status> remove_kept_entry(const Directory& parent, const TreeFile& entry);
+  // Both return whether they have removed the entry.
+  Task<Result<bool>> remove_kept_entry(DeletedEntry deleted);
+  Task<Result<bool>> remove_kept_file(const DeletedEntry& deleted);
   Result<RemovalResult> report_failure(const TreeFile& file, Result<RemovalResult> result);
 
   CopyContext& context_;
@@ -72,17 +91,25 @@ class OldTree {
   size_t task_count_ = 0;
   WallTime latest_change_time_;
   std::optional<WallTime> assumed_time_;
-  absl::flat_hash_set<Checksum> recorded_entries_;
-  absl::flat_hash_set<Checksum> kept_entries_;    // As they are in the staged tree.
+  WallTime exchange_time_ = WallTime::min();
+  // The fingerprints of what the run deletes or replaces, and of the directories that it has
+  // staged.
+  absl::flat_hash_set<Checksum> obsolete_entries_;
+  absl::flat_hash_set<Checksum> recorded_entries_;  // The other fingerprints from record_entries.
+  // The fingerprints by identity, as the entries are in the staged tree.
+  absl::flat_hash_map<Checksum, Checksum> kept_entries_;
+  absl::flat_hash_map<Checksum, Checksum> kept_metadata_;  // Of directories, by path.
   absl::flat_hash_set<Checksum> extended_paths_;  // Of the directories that have kept entries.
-  std::vector<std::pair<Directory, TreeFile>>
-      deleted_entries_;  // Kept, and then deleted by others.
+  std::vector<DeletedEntry> deleted_entries_;
+  absl::flat_hash_set<InodeId> moved_inodes_;    // Into the new tree, after the exchange.
+  absl::flat_hash_set<InodeId> deleted_inodes_;  // Kept, and then deleted before the exchange.
   // Files that both trees have under one name. A write through the new tree changes both.
   absl::flat_hash_set<Checksum> shared_entries_;
   std::vector<std::string> unreadable_paths_;  // Of directories that the run deletes whole.
   client::RemovalTotals totals_;
   bool has_removed_root_ = false;
   Semaphore mode_mutex_{1};
+  Semaphore unlink_mutex_{1};
 };
 
 }  // namespace quorumfs::cli

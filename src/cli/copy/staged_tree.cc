@@ -81,19 +81,62 @@ Task<Result<bool>> StagedTree::claim_tree(TreeFile& earlier) {
   const Status status =
       co_await tree_.move_entry(parent, earlier, {parent, name}, RenameMode::replace);
   if (!status && affects_all_files(status.error().code)) co_return status.error();
+  if (!status) co_return false;
+  // Without preconditions, the rename may have taken the tree that the earlier run has replaced.
+  const auto claimed = co_await tree_.find_child(parent, name);
+  if (claimed && !has_same_inode(*claimed, earlier)) {
+    std::ignore = co_await tree_.move_entry(
+        parent, *claimed, {parent, std::string(earlier.get_name())}, RenameMode::replace);
+    co_return false;
+  }
   earlier.path = join_path(parent.path, name);
-  co_return status.has_value();
+  co_return true;
+}
+
+Task<Status> StagedTree::check_destination() {
+  const TreeFile current =
+      QFS_CO_TRY(co_await tree_.find_child(destination_.directory, destination_.name));
+  co_return has_same_inode(current, *existing_) ? Status() : Status(ErrorCode::stale_inode);
+}
+
+// Neither a local rename nor one before `upgrade finalize` has preconditions, so this checks the
+// destination before the exchange, and reverts an exchange with another tree than `existing_`.
+Task<Status> StagedTree::exchange_trees(const TreeFile& staged) {
+  const TreeFile& parent = destination_.directory;
+  QFS_CO_TRY(co_await old_tree_.keep_entries(*existing_, staged));
+  QFS_CO_TRY(co_await check_not_in_removal(
+      tree_, QFS_CO_TRY(co_await tree_.find_child(parent, staged_name_))));
+  QFS_CO_TRY(co_await check_destination());
+  QFS_CO_TRY(co_await tree_.move_entry(parent, staged, {parent, destination_.name, existing_},
+                                       RenameMode::exchange));
+  const auto published = co_await tree_.find_child(parent, destination_.name);
+  const auto replaced = co_await tree_.find_child(parent, staged_name_);
+  if (!published || !replaced) co_return {};
+  if (!has_same_inode(*replaced, *existing_)) {
+    if (has_same_inode(*published, staged)) {
+      QFS_CO_TRY(co_await tree_.move_entry(
+          parent, *replaced, {parent, destination_.name, *published}, RenameMode::exchange));
+    }
+    co_return ErrorCode::stale_inode;
+  }
+  // The exchange has set the change time of all three directories.
+  WallTime time = std::min(published->attributes.change_time, replaced->attributes.change_time);
+  if (const auto current = co_await tree_.find_child(parent, "."))
+    time = std::min(time, current->attributes.change_time);
+  old_tree_.set_exchange_time(time);
+  co_return {};
 }
 
 Task<Status> StagedTree::publish_tree() {
   const TreeFile& parent = destination_.directory;
   auto staged = co_await tree_.find_child(parent, staged_name_);
   Status status = staged ? Status() : staged.error();
-  if (status && existing_) status = co_await old_tree_.keep_entries(*existing_, *staged);
-  if (status) {
+  if (status && existing_) {
+    status = co_await exchange_trees(*staged);
+  } else if (status) {
     // A plain rename of a directory replaces only an empty one.
-    status = co_await tree_.move_entry(parent, *staged, {parent, destination_.name, existing_},
-                                       existing_ ? RenameMode::exchange : RenameMode::replace);
+    status = co_await tree_.move_entry(parent, *staged, {parent, destination_.name},
+                                       RenameMode::replace);
   }
   if (!status) {
     const bool is_superseded =

@@ -31,6 +31,8 @@ class StagedTree {
  private:
   std::string generate_name() const;
   Task<Result<bool>> claim_tree(TreeFile& earlier);
+  Task<Status> check_destination();
+  Task<Status> exchange_trees(const TreeFile& staged);
   Task<Status> remove_unpublished_tree(const std::string& name);
   Task<Status> remove_replaced_trees();
 
