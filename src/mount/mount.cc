@@ -12,7 +12,6 @@
 #include "mount/kernel/fuse_kernel.h"
 #include "mount/kernel/fuse_metadata_kernel.h"
 #include "mount/kernel/fuse_mount.h"
-#include "mount/kernel/kernel_version.h"
 #include "mount/operations/snapshot_list.h"
 #include "mount/supervisor/client_handover.h"
 #include "mount/supervisor/descriptor_events.h"
@@ -121,9 +120,6 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    restart_state,
                    NodeTable(resources.state->root, &resources.state->node_slots),
                    DirectoryTable(resources.state->metadata_grants.directories),
-                   options.flags.has_parameter("default_permissions") || grants ||
-                       (client.is_lagging() && client.is_writable()) ||
-                       !can_identify_all_callers() || !keeps_entry_after_error(),
                    options.buffers_writes};
   state.is_hard = options.is_hard;
   state.saved_listings = &resources.state->listings;

@@ -26,7 +26,7 @@ bool set_thread_groups(const std::vector<gid_t>& groups) {
 TEST(CallerReaderTest, SeesEachChangeOfTheGroups) {
   if (geteuid() != 0) GTEST_SKIP() << "setgroups needs root";
   const std::jthread thread([] {
-    CallerReader reader(/*kernel_checks_permissions=*/false);
+    CallerReader reader;
     setfsuid(100);
     ASSERT_TRUE(set_thread_groups({5, 4'000'000'000}));
     EXPECT_THAT(reader.read_caller(gettid(), 100, 100).groups, ElementsAre(5, 4'000'000'000));
@@ -46,7 +46,7 @@ TEST(CallerReaderTest, SeesAProcessEnterAUserNamespace) {
     if (unshare(CLONE_NEWUSER) == 0) raise(SIGSTOP);
     _exit(0);
   }
-  CallerReader reader(/*kernel_checks_permissions=*/false);
+  CallerReader reader;
   int status = 0;
   waitpid(child, &status, WUNTRACED);
   EXPECT_TRUE(has_global_capability(reader.read_caller(child, 0, 0), Capability::chown));

@@ -11,10 +11,6 @@ import pytest
 
 from harness import Cluster, run_command
 
-in_both_modes = pytest.mark.parametrize(
-    "options", [(), ("-o", "default_permissions")], ids=["daemon-checks", "kernel-checks"]
-)
-
 
 def mount_two_masters(cluster: Cluster, *options: str) -> tuple[Path, Path]:
     first, second = (cluster.mount_node(name, *options) for name in ("master-1", "master-2"))

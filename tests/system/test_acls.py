@@ -85,12 +85,11 @@ def test_snapshot_keeps_and_enforces_acls(cluster: Cluster) -> None:
         (old_tree / "team/older").stat()
 
 
-@pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
 @pytest.mark.parametrize("is_remote", [False, True])
 def test_acl_applies_at_once_to_a_busy_directory(
-    cluster: Cluster, options: tuple[str, ...], is_remote: bool
+    cluster: Cluster, is_remote: bool
 ) -> None:
-    root = cluster.mount_node("master-1", *options).path
+    root = cluster.mount_node("master-1").path
     changed_root = cluster.mount_node("master-2").path if is_remote else root
     (root / "directory/inner").mkdir(parents=True)
     (root / "directory/file").touch()

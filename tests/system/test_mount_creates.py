@@ -1,8 +1,7 @@
-"""Threads that create files in one directory, whose commits follow the directory's lock."""
+"""Threads that create files in one directory."""
 
 import contextlib
 import errno
-import itertools
 import os
 import threading
 from collections.abc import Callable, Sequence
@@ -12,14 +11,13 @@ from typing import TypeVar
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster
 from mount_support import open_descriptor
 
 T = TypeVar("T")
 
 THREAD_COUNT = 8
 NAME_COUNT = 12  # For each thread.
-DIRECTORY_INODE_COUNT = 64  # The numbers after its own that a new directory gives to its files.
 EXCLUSIVE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
@@ -28,8 +26,8 @@ def roots(cluster: Cluster, request: pytest.FixtureRequest) -> tuple[Path, Path]
     """The mount under test, and a strict one."""
     options = ("master-2",) if request.param == "strict" else ("cache-1", "--writable")
     return (
-        cluster.mount_node(*options, "-o", "default_permissions").path,
-        cluster.mount_node("master-1", "-o", "default_permissions").path,
+        cluster.mount_node(*options).path,
+        cluster.mount_node("master-1").path,
     )
 
 
@@ -65,27 +63,19 @@ def create_directory(roots: tuple[Path, Path], name: str) -> tuple[Path, Path]:
 
 
 def test_file_exists_everywhere_when_its_open_returns(roots: tuple[Path, Path]) -> None:
-    round_numbers = itertools.count()
+    local, remote = create_directory(roots, "directory")
 
-    def has_deferred_a_create() -> bool:
-        local, remote = create_directory(roots, f"round-{next(round_numbers)}")
+    def create_file(directory: Path, name: str) -> int:
+        with open_descriptor(directory / name, os.O_RDWR | os.O_CREAT) as descriptor:
+            inode = (remote / name).stat().st_ino
+            assert os.fstat(descriptor).st_ino == inode
+            os.write(descriptor, name.encode())
+            assert (remote / name).read_text() == name
+            assert os.fstat(descriptor).st_size == len(name)
+            return inode
 
-        def create_file(directory: Path, name: str) -> int:
-            with open_descriptor(directory / name, os.O_RDWR | os.O_CREAT) as descriptor:
-                inode = (remote / name).stat().st_ino
-                assert os.fstat(descriptor).st_ino == inode
-                os.write(descriptor, name.encode())
-                assert (remote / name).read_text() == name
-                assert os.fstat(descriptor).st_size == len(name)
-                return inode
-
-        inodes = run_threads(create_file, [local])
-        assert len(set(inodes)) == len(os.listdir(local)) == THREAD_COUNT * NAME_COUNT
-        # Creates under the lock would use all numbers of the directory first.
-        first_inode = local.stat().st_ino + 1
-        return first_inode + DIRECTORY_INODE_COUNT - 2 not in inodes
-
-    wait_until(has_deferred_a_create, "files get the numbers that the mount has reserved")
+    inodes = run_threads(create_file, [local])
+    assert len(set(inodes)) == len(os.listdir(local)) == THREAD_COUNT * NAME_COUNT
 
 
 def test_one_exclusive_create_of_each_name_succeeds(roots: tuple[Path, Path]) -> None:

@@ -44,11 +44,10 @@ def open_writer_and_reader(
             yield writer, reader
 
 
-@pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
 def test_sendfile_after_a_marker_sees_earlier_writes(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
-    roots = mount_strict_and_lagging(cluster, *options)
+    roots = mount_strict_and_lagging(cluster)
     with open_writer_and_reader(*roots) as (writer, reader):
         for size in REPLACEMENT_SIZES:
             data = replace_contents(writer, size)

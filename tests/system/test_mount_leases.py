@@ -11,7 +11,6 @@ from harness import Cluster
 from mount_support import (
     count_requests,
     expect_errno,
-    in_both_modes,
     mount_two_masters,
     switch_user,
 )
@@ -20,8 +19,7 @@ FILE_COUNT = 200
 EXCLUSIVE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
 
 
-def kernel_checks_permissions(path: Path) -> bool:
-    return b"default_permissions" in subprocess.check_output(["findmnt", "--target", path])
+
 
 
 def write_tree(root: Path) -> None:
@@ -40,11 +38,10 @@ def create_alternately(directories: tuple[Path, Path], prefix: str) -> None:
         os.close(os.open(directories[index % 2] / f"{prefix}-{index}", EXCLUSIVE_FLAGS))
 
 
-@in_both_modes
 def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
-    writer, reader = mount_two_masters(cluster, *options)
+    writer, reader = mount_two_masters(cluster)
     jobs: dict[str, Callable[[], object]] = {
         "write": lambda: write_tree(writer / "tree"),
         "read": lambda: read_tree(reader / "tree"),
@@ -55,11 +52,10 @@ def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(
     assert not (writer / "tree").exists()
 
 
-@in_both_modes
 def test_a_leased_subtree_shows_each_change_at_once(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
-    writer, reader = mount_two_masters(cluster, *options)
+    writer, reader = mount_two_masters(cluster)
     for index, mount in enumerate((writer, reader)):
         tree = f"tree-{index}"
         write_tree(writer / tree)
@@ -78,11 +74,10 @@ def test_a_leased_subtree_shows_each_change_at_once(
         assert len(read_tree(reader / tree)) == len(contents) - 10
 
 
-@in_both_modes
 def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusive(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
-    first, second = (mount / "shared" for mount in mount_two_masters(cluster, *options))
+    first, second = (mount / "shared" for mount in mount_two_masters(cluster))
     first.mkdir()
     create_alternately((first, second), "warm-up")
     query_count = count_requests(
@@ -91,7 +86,7 @@ def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusiv
     if Path("/proc/self/stack").exists():
         # A kernel that checks permissions asks for the attributes of each new file.
         assert (
-            query_count - (FILE_COUNT if kernel_checks_permissions(first) else 0) < FILE_COUNT / 2
+            query_count - FILE_COUNT < FILE_COUNT / 2
         )
     assert (first / ".").stat().st_mtime_ns == (second / "file-199").stat().st_ctime_ns
 
@@ -114,11 +109,10 @@ def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusiv
         os.open(second / "file-4", os.O_RDONLY)
 
 
-@in_both_modes
 def test_renamed_files_are_read_without_a_commit_and_stay_current(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
-    writer, reader = (mount / "cache" for mount in mount_two_masters(cluster, *options))
+    writer, reader = (mount / "cache" for mount in mount_two_masters(cluster))
     writer.mkdir()
 
     def publish_and_read() -> None:

@@ -94,9 +94,8 @@ def test_write_by_another_user_clears_setuid(cluster: Cluster) -> None:
     assert stat.S_IMODE(path.stat().st_mode) == 0o777
 
 
-@pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
-def test_modes_of_fifos_and_sockets_apply(cluster: Cluster, options: tuple[str, ...]) -> None:
-    root = cluster.mount_node(None, *options).path
+def test_modes_of_fifos_and_sockets_apply(cluster: Cluster) -> None:
+    root = cluster.mount_node().path
     os.mkfifo(root / "fifo", 0o644)
     with socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
         server.bind(str(root / "socket"))

@@ -15,7 +15,7 @@ from harness.history.checkers import summarize_history
 from harness.history.open_files import Descriptor
 from harness.history.operation import load_history
 from harness.network import RoutedCluster, get_client_host
-from mount_support import count_requests, in_both_modes, mount_two_masters, run_during_calls
+from mount_support import count_requests, mount_two_masters, run_during_calls
 from renamed_file_support import (
     FILE_CHANGES,
     NAME_CHANGES,
@@ -43,16 +43,14 @@ def open_leased_file(cluster: Cluster, remote_path: Path, path: Path) -> Descrip
     return file if query_count == 0 else None
 
 
-@in_both_modes
 @pytest.mark.parametrize("name_author, file_author", itertools.product(["own", "remote"], repeat=2))
 def test_each_change_is_seen_after_each_change_of_the_name(
     cluster: Cluster,
-    options: tuple[str, ...],
     name_author: str,
     file_author: str,
     is_full_size: bool,
 ) -> None:
-    mounts = dict(zip(("own", "remote"), mount_two_masters(cluster, *options)))
+    mounts = dict(zip(("own", "remote"), mount_two_masters(cluster)))
     name_changes: dict[str, Callable[[Path, Path], object]] = NAME_CHANGES | {
         "none": lambda *_: None,
         "rmdir": lambda path, _: shutil.rmtree(path.parent),
@@ -85,13 +83,12 @@ def test_each_change_is_seen_after_each_change_of_the_name(
         assert (own.st_nlink, own.st_ctime_ns) == (other.st_nlink, other.st_ctime_ns)
 
 
-@in_both_modes
 def test_changes_are_seen_while_daemons_and_nodes_fail(
-    routed_cluster: RoutedCluster, options: tuple[str, ...], round_count: int
+    routed_cluster: RoutedCluster, round_count: int
 ) -> None:
     cluster = routed_cluster
     nodes = "master-1", "master-2", "master-3"
-    mounts = [cluster.mount_node(node, *options) for node in nodes]
+    mounts = [cluster.mount_node(node) for node in nodes]
     history_path = cluster.directory.with_name("history.jsonl")
 
     def inject_faults() -> None:

@@ -402,11 +402,10 @@ def test_restarted_daemon_refuses_another_cluster(
         (mount.path / "directory").mkdir()
 
 
-@pytest.mark.parametrize("options", [(), ("-o", "default_permissions")])
 def test_fence_holds_reads_through_a_bind_mount_and_a_new_supervisor(
-    cluster: Cluster, bind_point: Path, options: tuple[str, ...]
+    cluster: Cluster, bind_point: Path
 ) -> None:
-    mount, path = cluster.mount_node(None, *options), cluster.mount_node().path / "file"
+    mount, path = cluster.mount_node(), cluster.mount_node().path / "file"
     path.write_text("old")
     run_command("mount", "--bind", mount.path, bind_point)
     run_command("umount", mount.path)

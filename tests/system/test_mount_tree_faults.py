@@ -22,11 +22,6 @@ SHORT_PAUSE = 0.4  # Less than a lease.
 LONG_PAUSE = 1.5
 
 
-@pytest.fixture(params=[(), ("-o", "default_permissions")], ids=["daemon-checks", "kernel-checks"])
-def mount_options(request: pytest.FixtureRequest) -> tuple[str, ...]:
-    return tuple(request.param)
-
-
 def wait_for_unseen_edits(load: TreeLoad) -> None:
     time.sleep(LONG_PAUSE)
     load.wait_for_progress(f"{WORKLOAD}-master-1")
@@ -41,9 +36,9 @@ def pause_victims(load: TreeLoad) -> Iterator[None]:
 
 
 def test_trees_are_right_while_readers_wait_for_a_core(
-    cluster: Cluster, mount_options: tuple[str, ...], round_count: int
+    cluster: Cluster, round_count: int
 ) -> None:
-    with run_tree_load(cluster, mount_options=mount_options) as load:
+    with run_tree_load(cluster) as load:
         with load.starve_readers(*VICTIMS):
             for _ in range(round_count):
                 load.wait_for_progress()
@@ -51,9 +46,9 @@ def test_trees_are_right_while_readers_wait_for_a_core(
 
 
 def test_trees_are_right_while_daemons_pause_and_restart(
-    cluster: Cluster, mount_options: tuple[str, ...], round_count: int
+    cluster: Cluster, round_count: int
 ) -> None:
-    with run_tree_load(cluster, allows_errors=True, mount_options=mount_options) as load:
+    with run_tree_load(cluster, allows_errors=True) as load:
         for _ in range(round_count):
             with pause_victims(load):
                 time.sleep(SHORT_PAUSE)
@@ -67,10 +62,10 @@ def test_trees_are_right_while_daemons_pause_and_restart(
 
 
 def test_trees_are_right_while_nodes_fail_and_mounts_are_cut_off(
-    routed_cluster: RoutedCluster, mount_options: tuple[str, ...], round_count: int
+    routed_cluster: RoutedCluster, round_count: int
 ) -> None:
     cluster = routed_cluster
-    with run_tree_load(cluster, allows_errors=True, mount_options=mount_options) as load:
+    with run_tree_load(cluster, allows_errors=True) as load:
         for _ in range(round_count):
             cluster.isolate_nodes(*VICTIMS)
             wait_for_unseen_edits(load)

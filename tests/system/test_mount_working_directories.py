@@ -26,10 +26,6 @@ from permission_support import ACCESS_ACL, encode_acl
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
 USER = 1001
-KERNEL_PERMISSIONS = ("-o", "default_permissions")
-with_both_permission_checks = pytest.mark.parametrize(
-    "options", [(), KERNEL_PERMISSIONS], ids=["default", "default_permissions"]
-)
 
 
 @pytest.fixture(autouse=True)
@@ -84,12 +80,11 @@ def get_txid(cluster: Cluster) -> int:
     return max(node.applied_txid for node in cluster.get_statuses().values())
 
 
-@with_both_permission_checks
 @pytest.mark.parametrize("command_prefix", [(), DENY_FSOPEN], ids=["detached", "mount_point"])
 def test_rename_returns_after_the_working_directory_has_moved(
-    cluster: Cluster, options: tuple[str, ...], command_prefix: tuple[str, ...]
+    cluster: Cluster, command_prefix: tuple[str, ...]
 ) -> None:
-    local = cluster.mount_node("master-1", *options, command_prefix=command_prefix).path
+    local = cluster.mount_node("master-1", command_prefix=command_prefix).path
     remote = cluster.mount_node("master-2").path
     create_directories(remote, "old/shot/work", "new/scene", "archive")
     os.chdir(local / "old/shot/work")
@@ -115,11 +110,10 @@ def test_exchange_moves_the_directory_under_either_name(cluster: Cluster) -> Non
         check_position(local, remote, expected_path)
 
 
-@with_both_permission_checks
 def test_fchdir_finds_a_directory_that_has_moved_since_its_open(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
-    local = cluster.mount_node("master-1", *options).path
+    local = cluster.mount_node("master-1").path
     remote = cluster.mount_node("master-2").path
     create_directories(remote, "old/work", "new")
     with open_descriptor(local / "old/work", os.O_RDONLY) as descriptor:
@@ -137,12 +131,11 @@ def test_own_rename_makes_the_mount_follow_the_new_ancestors(cluster: Cluster) -
     check_position(local, remote, "archive/new/work")
 
 
-@with_both_permission_checks
 @pytest.mark.parametrize("node_name", ["slave-1", "cache-1"])
 def test_lagging_mount_moves_the_directory_before_it_shows_a_later_change(
-    cluster: Cluster, node_name: str, options: tuple[str, ...]
+    cluster: Cluster, node_name: str
 ) -> None:
-    local = cluster.mount_node(node_name, *options).path
+    local = cluster.mount_node(node_name).path
     remote = cluster.mount_node("master-2").path
     create_directories(remote, "0/work", "signals")
     wait_until((local / "signals").exists, "the mount shows the directories")
@@ -182,12 +175,11 @@ def test_lagging_mount_waits_for_a_slow_move(cluster: Cluster, thread_name: str)
 
 
 @pytest.mark.needs_root
-@with_both_permission_checks
 def test_move_into_a_private_directory_grants_nothing(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
     squashed_config_path = cluster.directory / "clients/read-write/client.toml"
-    local = cluster.mount_node("master-1", *options, config_path=squashed_config_path).path
+    local = cluster.mount_node("master-1", config_path=squashed_config_path).path
     remote = cluster.mount_node("master-2").path
     create_directories(remote, "work", "private/shared")
     os.setxattr(remote / "private", ACCESS_ACL, encode_acl(f"u::7,u:{USER + 1}:5,g::0,m::5,o::0"))
@@ -277,11 +269,10 @@ def test_mounts_that_move_each_others_working_directories_finish(cluster: Cluste
     run_in_processes(lambda: move_other_directory(0), lambda: move_other_directory(1))
 
 
-@with_both_permission_checks
 def test_repeated_visits_and_listings_take_no_commit_each(
-    cluster: Cluster, options: tuple[str, ...]
+    cluster: Cluster
 ) -> None:
-    local = cluster.mount_node("master-1", *options).path
+    local = cluster.mount_node("master-1").path
     remote = cluster.mount_node("master-2").path
     count = 300
     create_directories(remote, "work", *(f"tree/{index}" for index in range(count)))

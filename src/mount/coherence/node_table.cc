@@ -41,10 +41,6 @@ NodeTable::NodeTable(const Node& root, SavedNodeSlots* saved) : root_(root), sav
 uint64_t NodeTable::acquire_id(const Node& node) {
   const uint64_t inode = to_underlying(node.inode);
   if (node.has_own_id()) return inode;
-  if (const auto entry = redirected_ids_.find(node); entry != redirected_ids_.end()) {
-    ++redirections_.at(entry->second).reference_count;
-    return entry->second;
-  }
   Node base = node;
   base.inode = InodeId{inode & ~kLowHalfMask};
   const auto [entry, is_new] = slot_numbers_.try_emplace(base);
@@ -56,13 +52,6 @@ uint64_t NodeTable::acquire_id(const Node& node) {
 }
 
 void NodeTable::release_id(uint64_t node_id, uint64_t reference_count) {
-  if (const auto entry = redirections_.find(node_id); entry != redirections_.end()) {
-    entry->second.reference_count -= reference_count;
-    if (entry->second.reference_count > 0) return;
-    redirected_ids_.erase(entry->second.node);
-    redirections_.erase(entry);
-    return;
-  }
   const auto entry = slots_.find(get_high_half(node_id));
   if (entry == slots_.end()) return;
   auto& [number, slot] = *entry;
@@ -75,15 +64,7 @@ void NodeTable::release_id(uint64_t node_id, uint64_t reference_count) {
   slots_.erase(entry);
 }
 
-void NodeTable::redirect_id(uint64_t node_id, const Node& node) {
-  redirections_[node_id] = {node, 1};
-  redirected_ids_[node] = node_id;
-}
-
 Node NodeTable::get_node(uint64_t node_id) const {
-  if (const auto entry = redirections_.find(node_id); entry != redirections_.end()) {
-    return entry->second.node;
-  }
   if (InodeId{node_id} == kRootInode) return root_;
   if (!has_slot(node_id)) return {InodeId{node_id}};
   const auto slot = slots_.find(get_high_half(node_id));

@@ -71,10 +71,6 @@ class NodeTable {
   uint64_t acquire_id(const Node& node);
   void release_id(uint64_t node_id, uint64_t reference_count);
 
-  // Makes `node_id`, to which the kernel has one reference and which no file has, stand for the new
-  // alias `node` while it is referenced. The next daemon finds no file for it.
-  void redirect_id(uint64_t node_id, const Node& node);
-
   // For a slot that a dead daemon could not save, returns an inode that does not exist.
   Node get_node(uint64_t node_id) const;
 
@@ -85,11 +81,6 @@ class NodeTable {
     SavedNodeSlots::Slot* copy = nullptr;
   };
 
-  struct Redirection {
-    Node node;
-    uint64_t reference_count = 0;
-  };
-
   uint32_t add_slot(const Node& base);
 
   const Node root_;
@@ -98,8 +89,6 @@ class NodeTable {
   std::map<uint32_t, Slot> slots_;  // By the high half of the node ID.
   std::map<Node, uint32_t> slot_numbers_;
   uint32_t next_slot_number_ = 0;
-  std::map<uint64_t, Redirection> redirections_;  // By node ID.
-  std::map<Node, uint64_t> redirected_ids_;
 };
 
 }  // namespace quorumfs::mount

@@ -76,13 +76,6 @@ uint64_t get_file_handle(T argument) {
   return 0;
 }
 
-template <auto kOperation, typename... Arguments>
-auto run_after_creates(Request& request, Arguments... arguments)
-    -> decltype(kOperation(request, arguments...)) {
-  QFS_CO_TRY(co_await wait_for_creates(request));
-  co_return co_await kOperation(request, arguments...);
-}
-
 }  // namespace
 
 FuseSession::FuseSession(EventLoop& loop, MountState& state, const MountResources& resources,
@@ -103,7 +96,7 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
   auto request = std::make_unique<Request>(
       session.state_, session.state_.nodes.get_node(node_id), *fuse_req_ctx(handle),
       std::move(session.current_message_), handle, Upcall{node_id, fuse_req_ctx(handle)->pid});
-  if (session.state_.kernel_checks_permissions) record_request(*request);
+  record_request(*request);
   request->is_interrupted = session.is_replaying_queries_;  // The kernel reports that only once.
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);
   if (session.state_.walker.is_walking_thread(request->context.pid)) {
@@ -121,15 +114,10 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
       opcode == FUSE_SETLK || opcode == FUSE_SETLKW) {
     cache.record_lock_request(node_id);
   }
-  if (auto create = find_deferred_open(*request)) {
-    auto answer = finish_deferred_open(*request, std::move(create));
-    return session.runner_.start_request(std::move(request), OperationKind::mutation,
-                                         std::move(answer));
-  }
-  auto operation = must_wait_for_creates(*request)
-                       ? run_after_creates<kOperation>(*request, retain_argument(arguments)...)
-                       : kOperation(*request, retain_argument(arguments)...);
-  session.runner_.start_request(std::move(request), kKind, std::move(operation));
+  // After EINTR, a program would repeat the open and find its own file.
+  const OperationKind kind = follows_create(*request) ? OperationKind::handle_update : kKind;
+  auto operation = kOperation(*request, retain_argument(arguments)...);
+  session.runner_.start_request(std::move(request), kind, std::move(operation));
 }
 
 bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t> file_handles) {
@@ -233,7 +221,6 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
       .getxattr = dispatch_request<get_xattr, query>,
       .listxattr = dispatch_request<list_xattrs, query>,
       .removexattr = dispatch_request<remove_xattr, mutation>,
-      .access = dispatch_request<check_access, query>,
       .create = dispatch_request<create_file, mutation>,
       .getlk = dispatch_request<test_range_lock, query>,
       .setlk = dispatch_request<set_range_lock, mutation>,
@@ -280,10 +267,9 @@ void FuseSession::configure_connection(void* session, fuse_conn_info* connection
       connection->capable &
       (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_EXPLICIT_INVAL_DATA |
        FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK);
-  // This implies default_permissions. Without it, the kernel passes ACLs on and caches none.
-  if (static_cast<FuseSession*>(session)->state_.kernel_checks_permissions) {
-    connection->want |= FUSE_CAP_POSIX_ACL;
-  }
+  // This implies default_permissions. Without that, nobody would check the calls that send no
+  // request, such as the open of a device or inotify_add_watch.
+  connection->want |= FUSE_CAP_POSIX_ACL;
   if (static_cast<FuseSession*>(session)->state_.grants != nullptr) {
     connection->want |= connection->capable & FUSE_CAP_READDIRPLUS;
   }

@@ -12,8 +12,6 @@
 namespace quorumfs::mount {
 namespace {
 
-constexpr std::string_view kInitialPidNamespace = "pid:[4026531836]";  // PROC_PID_INIT_INO.
-
 constexpr uint32_t kFileCapabilities = [] {
   using enum Capability;
   uint32_t mask = 0;
@@ -57,38 +55,33 @@ std::vector<IdRange> read_id_map(pid_t thread_id, std::string_view name) {
 
 }  // namespace
 
-bool can_identify_all_callers() {
-  return read_namespace_name("/proc/self/ns/pid") == kInitialPidNamespace;
-}
-
-CallerReader::CallerReader(bool kernel_checks_permissions)
-    : kernel_checks_permissions_(kernel_checks_permissions),
-      has_own_proc_filesystem_(has_own_proc_filesystem()),
+CallerReader::CallerReader()
+    :       has_own_proc_filesystem_(has_own_proc_filesystem()),
       user_namespace_(read_namespace_name("/proc/self/ns/user")) {}
 
 Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid) {
   Caller caller{.uid = uid, .gid = gid};
-  const bool is_visible = thread_id != kAnonymousThreadId && has_own_proc_filesystem_;
-  if (!is_visible && kernel_checks_permissions_) {
+  if (thread_id == kAnonymousThreadId || !has_own_proc_filesystem_) {
     caller.is_checked_by_host = true;
     return caller;
   }
   const __user_cap_data_struct sets =
-      is_visible ? read_capability_sets(thread_id) : __user_cap_data_struct{};
+      read_capability_sets(thread_id);
   Capabilities capabilities = read_capability_scope(thread_id, sets.effective);
   // No group adds anything to all capabilities.
   if (uid == 0 && capabilities.mask == kFileCapabilities && !capabilities.is_in_user_namespace()) {
     return caller;
   }
 
-  const Buffer status = is_visible ? status_files_.read_file(thread_id) : Buffer();
+  const Buffer status = status_files_.read_file(thread_id);
   const std::vector<uint64_t> uids = parse_status_field(status, "\nUid:", 10);
   if (uids.size() <= kFilesystemIdIndex) {
     capabilities = {};
   } else if (uid != uids[kFilesystemIdIndex]) {
     // The kernel has replaced the thread's credentials: for access(2) by its real ones, and for
     // overlayfs by those of the process that mounted it, which /proc does not show.
-    if (uid != uids[kRealIdIndex]) return caller;
+    caller.is_checked_by_host = uid != uids[kRealIdIndex];
+    if (caller.is_checked_by_host) return caller;
     capabilities = read_capability_scope(thread_id, uid == 0 ? sets.permitted : 0);
   }
   const std::vector<uint64_t> groups = parse_status_field(status, "\nGroups:", 10);

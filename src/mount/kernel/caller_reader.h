@@ -9,24 +9,19 @@
 
 namespace quorumfs::mount {
 
-// Returns true if every process of the host has a thread ID in the daemon's PID namespace. If not,
-// only the kernel knows the groups and capabilities of some callers.
-bool can_identify_all_callers();
-
 // Nothing reports a change of a thread's credentials, so each call reads them afresh. What cannot
 // be read grants nothing.
 class CallerReader {
  public:
-  // If `kernel_checks_permissions`, a caller that /proc does not show counts as checked by it.
-  explicit CallerReader(bool kernel_checks_permissions);
+  CallerReader();
 
+  // A caller that /proc does not show counts as checked by the kernel.
   Caller read_caller(pid_t thread_id, uid_t uid, gid_t gid);
 
  private:
   // Limits `mask` to the files on which the thread's user namespace allows its use.
   Capabilities read_capability_scope(pid_t thread_id, uint32_t mask);
 
-  const bool kernel_checks_permissions_;
   const bool has_own_proc_filesystem_;
   const std::string user_namespace_;
   ProcFileCache status_files_{"status"};

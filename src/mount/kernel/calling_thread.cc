@@ -240,10 +240,6 @@ bool has_interrupting_signal(pid_t thread_id) {
                              [&](int number) { return (pending_mask >> (number - 1) & 1) != 0; });
 }
 
-Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id) {
-  co_return get_required_access(co_await read_system_call(runtime, thread_id));
-}
-
 Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return PathUse::unknown;

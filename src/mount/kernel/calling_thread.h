@@ -46,10 +46,6 @@ constexpr Duration kMinInterruptibleAge = 2s;
 // unlike SIGCHLD, SIGWINCH or a profiler's timer. Also true if /proc does not show the thread.
 bool has_interrupting_signal(pid_t thread_id);
 
-// Returns the access (R_OK, W_OK) that the system call in which the thread is blocked needs to a
-// FIFO, socket or device at its path, or nullopt if the call is unknown.
-Task<std::optional<uint32_t>> find_required_access(Runtime& runtime, pid_t thread_id);
-
 enum class PathUse : uint8_t {
   unknown,  // It may be any call, a rename included.
   rename,

@@ -67,7 +67,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
   Result<Attributes> result = co_await query;
   if (!result) co_return co_await convert_attribute_error(request, result.error());
-  if (S_ISDIR(result->mode) && request.mount.kernel_checks_permissions) {
+  if (S_ISDIR(result->mode)) {
     QFS_CO_TRY(co_await detect_working_directory(request));
     if (node.is_live()) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
   }
@@ -102,17 +102,6 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
   const Attributes attributes = QFS_CO_TRY(co_await request.mount.cache.change_attributes(
       request.upcall, request.node.inode, update.size.has_value(), std::move(mutation)));
   co_return make_attribute_reply(request, attributes);
-}
-
-Task<Status> check_access(Request& request, int access_mask) {
-  if ((access_mask & W_OK) != 0 && !request.node.is_live()) co_return ErrorCode::read_only;
-  if (request.node.is_snapshot_list() || access_mask == F_OK) co_return {};
-  if (!request.is_access_certain(access_mask)) {
-    QFS_CO_TRY(co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
-                                                          access_mask, request.node.view_txid));
-  }
-  if (access_mask != X_OK) co_return {};
-  co_return co_await detect_working_directory(request);
 }
 
 Task<Result<std::string>> read_symlink(Request& request) {

@@ -5,7 +5,7 @@
 
 namespace quorumfs::mount {
 
-// Call it when a request arrives on a mount whose kernel checks permissions.
+// Call it when a request arrives.
 void record_request(Request& request);
 
 }  // namespace quorumfs::mount

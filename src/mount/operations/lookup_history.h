@@ -18,11 +18,18 @@ class LookupHistory {
     uint64_t rename_count = 0;  // Of the whole history, at the time of the lookup.
   };
 
+  // The result of the thread's last CREATE, until its second GETATTR after that.
+  struct CreatedFile {
+    InodeId inode{};
+    bool has_requested_attributes = false;
+  };
+
   // The last results for the last two distinct names.
   struct Lookups {
     Lookup previous;
     Lookup current;
     uint32_t attempted_move = 0;  // The alias number of a DirectoryTable::Move.
+    CreatedFile created_file;
   };
 
   // The reference is valid until the next call.

@@ -9,21 +9,6 @@
 namespace quorumfs::mount {
 namespace {
 
-bool is_special_file(uint32_t mode) { return !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode); }
-
-// The kernel opens FIFOs, sockets and devices by itself, and checks their mode only with
-// default_permissions. The lookup is the only request that can refuse such an open.
-Task<Status> check_special_file_access(Request& request, const Attributes& file) {
-  const uint32_t default_mask =
-      is_owner_or_capable(request.get_caller(), file.get_permissions()) ? 0 : R_OK | W_OK;
-  const uint32_t access_mask =
-      (co_await find_required_access(request.mount.runtime, request.context.pid))
-          .value_or(default_mask);
-  if (access_mask == 0) co_return {};
-  QFS_CO_TRY(co_await request.run_query(query::GetAttributes{{file.inode}, access_mask}));
-  co_return {};
-}
-
 // The kernel names the file of a change by the inode that it has looked up. So the view of a
 // writable mount may resolve only the paths of calls that are known to change nothing.
 Task<bool> needs_master_lookup(const Request& request) {
@@ -90,9 +75,6 @@ EntryTask look_up_file(Request& request, const char* name) {
     if (entry_seconds > 0) co_return fuse_entry_out{.nodeid = 0, .entry_valid = entry_seconds};
   }
   const Attributes attributes = QFS_CO_TRY(std::move(result));
-  if (is_special_file(attributes.mode) && !request.mount.kernel_checks_permissions) {
-    QFS_CO_TRY(co_await check_special_file_access(request, attributes));
-  }
   const Node node = co_await choose_node(request, name, attributes, is_second_name);
   if (S_ISDIR(attributes.mode)) co_await prepare_directory_entry(request, node, name);
   fuse_entry_out reply = make_entry_reply(request, node, attributes, name);

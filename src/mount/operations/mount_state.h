@@ -17,7 +17,6 @@
 #include "mount/metadata/listing_policy.h"
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"
-#include "mount/operations/deferred_creates.h"
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/small_offsets.h"
 #include "mount/operations/working_directories.h"
@@ -71,9 +70,8 @@ struct MountState {
   RestartState& restart_state;
   NodeTable nodes;
   DirectoryTable cached_directories;
-  bool kernel_checks_permissions = false;  // As with default_permissions.
   bool buffers_writes = false;             // See MountOptions.
-  CallerReader callers{kernel_checks_permissions};
+  CallerReader callers;
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};
   bool is_hard = false;  // See MountOptions.
@@ -89,8 +87,6 @@ struct MountState {
   // The files whose locks are being released after close(2) has already returned.
   std::multiset<InodeId> unlocking_inodes;
   Notifier unlock_finished;
-
-  DeferredCreates creates;  // Its tasks use the other members.
 };
 
 }  // namespace quorumfs::mount

@@ -20,7 +20,6 @@ EntryTask look_up_name(Request& request, const char* name);
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info);
 Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values, int field_mask,
                                            fuse_file_info info);
-Task<Status> check_access(Request& request, int access_mask);
 Task<Result<std::string>> read_symlink(Request& request);
 Task<Result<fuse_statfs_out>> get_volume_statistics(Request& request);
 

@@ -32,7 +32,6 @@ Task<Result<std::string>> answer_own_request(Request& request) {
   const char* const arguments = request.message.data() + sizeof(fuse_in_header);
   CacheOwner& cache = request.mount.cache;
   if (opcode == FUSE_LOOKUP) co_return look_up_node(request, arguments);
-  if (opcode == FUSE_ACCESS) co_return std::string();
   if (opcode != FUSE_GETATTR) {
     // It asks for an ACL, and is then judged by the mode alone.
     cache.discard_replies(request.upcall.node_id);

@@ -9,8 +9,7 @@ constexpr Duration kMaxBarrierWait = 1ms;
 
 }  // namespace
 
-// access(2) sends the same ACCESS as chdir, and only /proc can rule it out. Where the kernel checks
-// permissions, each path component sends the same GETATTR, so only a known chdir counts there.
+// Each path component sends the same GETATTR as a chdir, so only a known chdir counts.
 Task<Status> detect_working_directory(Request& request) {
   WorkingDirectories& directories = request.mount.working_directories;
   const Node& node = request.node;
@@ -23,16 +22,14 @@ Task<Status> detect_working_directory(Request& request) {
     co_return {};
   const std::optional<bool> is_chdir =
       co_await is_changing_directory(request.mount.runtime, request.context.pid);
-  if (is_chdir.value_or(!request.mount.kernel_checks_permissions)) {
-    co_return co_await directories.add_directory(node.inode);
-  }
+  if (is_chdir.value_or(false)) co_return co_await directories.add_directory(node.inode);
   if (!is_chdir) directories.request_scan();
   co_return {};
 }
 
 Task<> prepare_directory_entry(Request& request, Node directory, std::string_view name) {
   MountState& mount = request.mount;
-  if (!mount.kernel_checks_permissions || !directory.has_own_id()) co_return;
+  if (!directory.has_own_id()) co_return;
   if (!mount.cached_directories.may_move_entry(directory.inode, request.node, name)) {
     co_return mount.moves.record_lookup_reply(request.upcall, directory.inode);
   }

@@ -1,10 +1,10 @@
 """An open(O_CREAT | O_EXCL) that fails with EINTR must not have created its file.
 
-Steps: processes on two strict mounts with default_permissions create unique names in shared
+Steps: processes on two strict mounts create unique names in shared
 directories, and receive a handled SIGALRM twice a second. Three masters are paused for 3 s, a
 few times.
 Expected: a create may fail with EIO, but no name exists whose create failed with EINTR. The
-control omits default_permissions.
+control pauses no master.
 """
 
 import ctypes
@@ -17,11 +17,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, pause_processes
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case, send_signal
-
-pytestmark = mark_known_bug("2.14")
 
 DIRECTORY_COUNT, PAUSE_COUNT, PAUSE_DURATION = 6, 6, 3
 
@@ -51,9 +48,7 @@ def check_interrupted_creates(context: Context) -> str:
     cluster = Cluster(context).start_nodes()
     mounts = [cluster.create_mount_point() for _ in range(2)]
     for mount in mounts:
-        cluster.run_client(
-            "mount", *([] if context.is_control else ["-o", "default_permissions"]), "--", mount
-        )
+        cluster.run_client("mount", "--", mount)
     (record_path := context.directory / "interrupted").touch()
     master_pids, creator_pids = cluster.get_pids(MASTERS[:3]), []
     for index in range(DIRECTORY_COUNT):
@@ -63,7 +58,7 @@ def check_interrupted_creates(context: Context) -> str:
         ]
     for _ in range(PAUSE_COUNT):
         time.sleep(1)
-        with pause_processes(master_pids):
+        with pause_processes([] if context.is_control else master_pids):
             time.sleep(PAUSE_DURATION)
     send_signal(creator_pids, signal.SIGKILL)
     names = record_path.read_text().split()

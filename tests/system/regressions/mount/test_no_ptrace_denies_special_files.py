@@ -11,11 +11,8 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, run_command, try_call
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("5.9")
 
 USER_ID = 1001
 

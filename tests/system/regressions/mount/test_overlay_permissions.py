@@ -22,7 +22,6 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import (
     Cluster,
     create_directory,
@@ -32,8 +31,6 @@ from regressions.support.cluster import (
     wait_until,
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.1")
 
 ACL_USER_OBJ, ACL_USER, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, NO_ID = 1, 2, 4, 16, 32, 0xFFFFFFFF
 MOUNTER_ID, FIRST_SUBORDINATE_ID = 1000, 100000

@@ -13,12 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.programs import call_as_user
 from regressions.support.cluster import Cluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.1")
 
 UID = 1002
 

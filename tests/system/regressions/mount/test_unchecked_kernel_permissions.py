@@ -19,12 +19,9 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.programs import call_as_user
 from regressions.support.cluster import Cluster, create_directory
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.1")
 
 OWNER_UID, OTHER_UID, IN_CREATE, INOTIFY_EVENT_SIZE = 1001, 1002, 0x100, 16
 
