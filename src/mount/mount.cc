@@ -108,6 +108,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
       grants->record_attributes({.inode = InodeId{grant.node_id}});
     }
   }
+  PermissionTable permissions(client, kernel, cache, restart_state.get_generation() > 0);
   MoveBarriers moves(loop, metadata_kernel);
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,
                     options.mount_point);
@@ -115,6 +116,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    client,
                    cache,
                    grants ? &*grants : nullptr,
+permissions,
                    moves,
                    walker,
                    restart_state,

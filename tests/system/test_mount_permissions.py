@@ -10,7 +10,7 @@ from functools import partial
 import pytest
 
 from harness import Cluster
-from mount_support import expect_errno, mount_two_masters, open_descriptor, switch_user
+from mount_support import expect_errno, mount_two_masters, open_descriptor, run_during_calls, switch_user
 
 USER = 1001
 GROUP = 2001
@@ -111,3 +111,22 @@ def test_modes_of_fifos_and_sockets_apply(cluster: Cluster) -> None:
         (root / "socket").chmod(0o702)
         with switch_user(USER):
             client.connect(str(root / "socket"))
+
+
+@pytest.mark.parametrize("options", [(), ("--writeback",)], ids=["strict", "writeback"])
+def test_remote_chmod_applies_beside_a_local_writer(
+    cluster: Cluster, options: tuple[str, ...]
+) -> None:
+    """The kernel discards each reply that arrives during an extending write."""
+    remote_path = cluster.mount_node("master-1").path / "log"
+    remote_path.touch()
+    local_path = cluster.mount_node("master-2", *options).path / "log"
+
+    def check_modes() -> None:
+        for mode in [0o600, 0o644] * 10:
+            remote_path.chmod(mode)
+            with switch_user(1001):
+                assert os.access(local_path, os.R_OK, effective_ids=True) == (mode == 0o644)
+
+    with open_descriptor(local_path, os.O_WRONLY | os.O_APPEND) as descriptor:
+        run_during_calls(check_modes, *[lambda: os.write(descriptor, b"line\n")] * 2)

@@ -268,16 +268,21 @@ void CacheOwner::record_late_reply(Upcall& upcall, LateReply reply, bool truncat
 // The caller's own reply will be discarded, and the kernel checks permissions by its mode.
 Task<Status> CacheOwner::refresh_for_anonymous_caller(uint64_t node_id,
                                                       const Attributes& attributes) {
-  auto inode = find_inode(node_id);
+  const auto inode = find_inode(node_id);
   if (!S_ISREG(attributes.mode) || needs_adoption(node_id) ||
       (inode ? inode->has_exact_size(attributes.size)
              : closed_files_.has_exact_size(node_id, attributes.size))) {
     co_return {};
   }
-  inode = open_node(node_id, {.attributes = attributes}).shared_from_this();
+  co_return co_await refresh_attributes(node_id, attributes);
+}
+
+Task<Status> CacheOwner::refresh_attributes(uint64_t node_id, const Attributes& attributes, Duration lock_timeout) {
+  const auto inode = open_node(node_id, {.attributes = attributes}).shared_from_this();
   inode->add_handle(F_OK);
   const absl::Cleanup close_node = [&] { remove_handle(node_id, kFenceHandle, F_OK); };
-  co_return co_await finish_refresh(context_, inode->refresh_attributes());
+  auto refresh = lock_timeout > Duration() ? inode->refresh_under_lock(lock_timeout) : inode->refresh_attributes();
+  co_return co_await finish_refresh(context_, std::move(refresh));
 }
 
 Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file, bool seeks_end) {

@@ -108,6 +108,10 @@ class CacheOwner final : public client::ExternalCache {
   // Returns the size to send.
   uint64_t record_size_reply(Upcall& upcall, uint64_t node_id, uint64_t size, bool returns_entry);
 
+  // Makes one of the Kernel's threads fetch the attributes of a regular file. With a `lock_timeout`
+  // other than zero, that thread takes the inode's lock, and is awaited only for so long.
+  Task<Status> refresh_attributes(uint64_t node_id, const Attributes& attributes, Duration lock_timeout = {});
+
   // Returns the current attributes of `file`, once the kernel's size is no smaller. If it
   // `seeks_end`, the size is no larger either.
   Task<Result<Attributes>> get_attributes(Upcall& upcall, InodeId file, bool seeks_end);

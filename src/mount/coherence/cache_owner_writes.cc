@@ -102,7 +102,7 @@ Task<Status> CacheOwner::run_write(Upcall& upcall, OpenFile& file, uint64_t offs
   if (PageWriter* writer = inode->get_page_writer()) co_await writer->wait_for_commits();
   co_await inode->wait_for_refresh();
   const uint64_t end_offset = offset + data.size();
-  if (!may_buffer) {
+  if (!may_buffer || inode->is_refreshing_under_lock()) {
     co_await write_buffers_.flush_buffer(file.handle->get_inode());
   } else if (co_await write_buffers_.buffer_write(
                  file, appends ? std::nullopt : std::optional(offset), data.view())) {

@@ -176,9 +176,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // by then. Fails like Kernel::refresh_size, for which `thread_id` is the user.
   Task<Status> reduce_size(uint64_t size, pid_t thread_id = kAnonymousThreadId);
 
-  // Makes the kernel fetch the attributes, in place of an anonymous caller whose reply is
-  // discarded.
+  // Makes the kernel fetch the attributes, in place of a caller whose reply may be discarded. The
+  // second excludes writers by the inode's lock, and returns after `timeout` at the latest.
   Task<> refresh_attributes();
+  Task<> refresh_under_lock(Duration timeout);
+  bool is_refreshing_under_lock() const { return is_refreshing_under_lock_; }
 
   // Tries a reduction in the background for the newest version, and waits briefly.
   void start_reduction(pid_t thread_id = kAnonymousThreadId);
@@ -359,6 +361,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool is_refreshing_ = false;
   bool is_reducing_ = false;
   bool is_seeking_ = false;
+  bool is_refreshing_under_lock_ = false;
   bool is_watching_replies_ = false;
   bool is_fencing_writes_ = false;
   uint32_t pending_raise_count_ = 0;  // A round counts from its start, as `min_size_` may too.

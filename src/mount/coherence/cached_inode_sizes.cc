@@ -9,6 +9,7 @@ namespace quorumfs::mount {
 namespace {
 
 constexpr size_t kMaxRefreshCount = 8;
+constexpr Duration kSeekCheckInterval = 1ms;
 // An own truncation makes the kernel ignore a refresh, and may itself wait for another host.
 constexpr Duration kReductionTimeout = 100ms;
 
@@ -103,16 +104,17 @@ uint64_t CachedInode::record_size_reply(uint64_t size, SentReply progress, bool 
 
 // An awaited caller may wait for a READ that waits for this reply, which then has the held size.
 Task<Result<Attributes>> CachedInode::answer_refresh(pid_t thread_id) {
-  const bool is_needed = max_size_ > get_target_size() ||
-                         context_.kernel.get_thread_role(thread_id) == ThreadRole::refresher;
+  const bool is_refresher = context_.kernel.get_thread_role(thread_id) == ThreadRole::refresher;
+  const bool is_needed = max_size_ > get_target_size() || is_refreshing_under_lock_ || is_refresher;
   std::optional<Result<Attributes>> newest;
   if (is_needed) newest = co_await run_until(fetch_newest_version(), wait_until_awaiting_callers());
   Attributes attributes = (deferred_version_ ? *deferred_version_ : version_).attributes;
   if (newest) QFS_CO_TRY(*newest);
-  if (is_readable()) {
-    attributes.size = version_.attributes.size;
-  } else if (newest) {
-    attributes = **newest;
+  if (newest) attributes = **newest;
+  if (is_readable()) attributes.size = version_.attributes.size;
+  if (is_refresher && newest && is_lease_lost_ && has_exact_size(kInflatedSize)) {
+    attributes.size = kInflatedSize;  // As in record_size_reply.
+    co_return attributes;
   }
   const bool is_useful = is_awaiting_callers() ? max_size_ > attributes.size : newest.has_value();
   if (is_useful && may_set_size(attributes.size)) {
@@ -187,6 +189,16 @@ Task<> CachedInode::refresh_attributes() {
   has_anonymous_callers_ = true;
   co_await wait_for_refresh();
   std::ignore = co_await run_refresh(kAnonymousThreadId);
+}
+
+Task<> CachedInode::refresh_under_lock(Duration timeout) {
+  is_refreshing_under_lock_ = true;
+  const absl::Cleanup finish_refresh = [this] { is_refreshing_under_lock_ = false; };
+  // The commit of a buffer discards replies, so no write is buffered from now on.
+  co_await context_.write_buffers.flush_buffer(version_.attributes.inode);
+  const MonotonicTime deadline = context_.runtime.get_time() + timeout;
+  start_seek(kAnonymousThreadId);
+  while (is_seeking_ && context_.runtime.get_time() < deadline) co_await context_.runtime.sleep_for(kSeekCheckInterval);
 }
 
 Task<Status> CachedInode::run_refresh(pid_t thread_id) {

@@ -279,6 +279,22 @@ Task<Result<uint64_t>> FuseKernel::read_size(uint64_t node_id, FileUser user) {
   }
 }
 
+Task<Result<KernelPermissions>> FuseKernel::read_permissions(uint64_t node_id) {
+  const auto attributes = std::make_shared<struct statx>();
+  const auto read_attributes = [=, this](int device, auto start_watching) -> Result<uint64_t> {
+    const RoleScope role(*this, ThreadRole::refresher);
+    const std::vector<FileDescriptor> files = QFS_TRY(open_files(device, node_id, {}, O_PATH));
+    start_watching();
+    invalidate_attributes(device, node_id);
+    if (statx(files.front().get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, attributes.get()) != 0) {
+      return make_system_error(errno, "statx failed");
+    }
+    return uint64_t{0};
+  };
+  QFS_CO_TRY(co_await run_until_blocked(read_attributes));
+  co_return KernelPermissions{attributes->stx_mode, attributes->stx_uid, attributes->stx_gid};
+}
+
 // FuseSession answers the open at once, and keeps the pages.
 void FuseKernel::start_seek(uint64_t node_id, FileUser user, Callback on_finished) {
   const auto seek_end = [this, node_id, user](int device) {

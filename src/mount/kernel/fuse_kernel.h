@@ -10,6 +10,14 @@
 
 namespace quorumfs::mount {
 
+struct KernelPermissions {
+  bool operator==(const KernelPermissions&) const = default;
+
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 // The Kernel behind /dev/fuse. Whatever can wait for a page runs on a thread of its own. The
 // destructor joins those threads, so the kernel's requests must be answered meanwhile. See
 // journal/kernel-cache-owner.md.
@@ -21,6 +29,10 @@ class FuseKernel final : public Kernel {
 
   // An unprivileged daemon calls it once its mount is attached. See open_by_name.
   Task<> cache_node_directory();
+
+  // Discards replies, and returns what the kernel's inode has after that. Fails like refresh_size,
+  // or with would_block if it must be repeated.
+  Task<Result<KernelPermissions>> read_permissions(uint64_t node_id);
 
   uint64_t get_page_size() const override;
   bool discard_replies(uint64_t node_id) override;

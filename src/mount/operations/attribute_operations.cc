@@ -37,6 +37,18 @@ Task<Result<MutationResult>> confirm_size(client::Client& client, client::FileHa
                        size, file_size);
 }
 
+// A GETATTR with a handle precedes no permission check.
+Task<Result<Attributes>> get_live_attributes(Request& request, fuse_file_info info) {
+  MountState& mount = request.mount;
+  const auto query_attributes = [&] {
+    return mount.cache.get_attributes(request.upcall, request.node.inode, request.is_seeking_end());
+  };
+  const Attributes file = QFS_CO_TRY(co_await query_attributes());
+  if (info.fh != 0 || !mount.permissions.needs_update(request.upcall.node_id, file)) co_return file;
+  QFS_CO_TRY(co_await mount.permissions.update_kernel(file));
+  co_return co_await query_attributes();
+}
+
 }  // namespace
 
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
@@ -53,7 +65,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
     file.size = cache.record_size_reply(request.upcall, request.upcall.node_id, file.size,
                                         /*returns_entry=*/false);
   };
-  if (auto file = co_await find_checked_permissions(request)) {
+  if (auto file = co_await find_checked_permissions(request); file && !request.mount.permissions.needs_update(request.upcall.node_id, *file)) {
     if (S_ISDIR(file->mode)) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
     record_size(*file);
     co_return make_attribute_reply(request, *file);
@@ -62,8 +74,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   if (grants != nullptr && !grants->get_barriers().allows_attributes(node.inode)) {
     QFS_CO_TRY(co_await grants->get_barriers().pass_barrier(request.activity, node.inode));
   }
-  auto query = node.is_live()
-                   ? cache.get_attributes(request.upcall, node.inode, request.is_seeking_end())
+  auto query = node.is_live() ? get_live_attributes(request, info)
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
   Result<Attributes> result = co_await query;
   if (!result) co_return co_await convert_attribute_error(request, result.error());
@@ -101,6 +112,9 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                       : client.mutate_file(request.get_file_handle(info), update);
   const Attributes attributes = QFS_CO_TRY(co_await request.mount.cache.change_attributes(
       request.upcall, request.node.inode, update.size.has_value(), std::move(mutation)));
+  if (update.mode || update.uid || update.gid) {
+    request.mount.permissions.record_reply(request.upcall.node_id, attributes, /*is_applied=*/true);
+  }
   co_return make_attribute_reply(request, attributes);
 }
 

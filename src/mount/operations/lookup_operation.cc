@@ -58,8 +58,21 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   }
 }
 
+// The kernel checks chmod, unlink and others by the permissions that it has after the lookup.
+Task<Result<Attributes>> resolve_and_update_permissions(Request& request, const char* name) {
+  PermissionTable& permissions = request.mount.permissions;
+  for (InodeId updated_inode{};;) {
+    Result<Attributes> file = co_await resolve_name(request, name);
+    if (!file || !request.node.is_live() || file->inode == updated_inode || !permissions.needs_update(to_underlying(file->inode), *file)) {
+      co_return file;
+    }
+    QFS_CO_TRY(co_await permissions.update_kernel(*file));
+    updated_inode = file->inode;
+  }
+}
+
 EntryTask look_up_file(Request& request, const char* name) {
-  auto result = convert_stale_directory(co_await resolve_name(request, name));
+  auto result = convert_stale_directory(co_await resolve_and_update_permissions(request, name));
   if (!result && !result.has_error(ErrorCode::not_found)) {
     co_return co_await convert_lookup_error(request, name, result.error());
   }

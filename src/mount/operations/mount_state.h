@@ -18,6 +18,7 @@
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"
 #include "mount/operations/lookup_history.h"
+#include "mount/operations/permission_table.h"
 #include "mount/operations/small_offsets.h"
 #include "mount/operations/working_directories.h"
 
@@ -65,6 +66,7 @@ struct MountState {
   client::Client& client;
   CacheOwner& cache;
   MetadataGrants* grants;  // Null unless the mount is lagging.
+  PermissionTable& permissions;
   MoveBarriers& moves;
   PathWalker& walker;
   RestartState& restart_state;

@@ -54,6 +54,10 @@ Node make_node(const Node& relative, const Attributes& attributes) {
 
 fuse_attr_out make_attribute_reply(Request& request, const Attributes& attributes) {
   if (MetadataGrants* grants = request.find_grants()) grants->record_attributes(attributes);
+  // A reply without an inode number is a placeholder for an own thread, and is discarded.
+  if (request.node.is_live() && attributes.inode != InodeId{}) {
+    request.mount.permissions.record_reply(request.upcall.node_id, attributes);
+  }
   return {.attr_valid = CacheOwner::get_attribute_seconds(request.node),
           .attr = convert_attributes(request.mount.cache, request.node, attributes)};
 }
@@ -77,6 +81,8 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
   CacheOwner& cache = request.mount.cache;
   Attributes sent = attributes;
   if (is_live_file) {
+    request.mount.permissions.record_reply(node_id, attributes);
+    request.mount.permissions.add_reference(node_id, attributes.inode);
     sent.size =
         cache.record_size_reply(request.upcall, node_id, attributes.size, /*returns_entry=*/true);
   }

@@ -18,12 +18,9 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.containers import mount_in_pid_namespace, read_with_sendfile
 from regressions.support.cluster import Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.2")
 
 LOAD_DURATION, USER_ID = 10, 1001
 

@@ -17,12 +17,9 @@ from typing import Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.containers import mount_in_pid_namespace
 from regressions.support.cluster import Cluster, create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("4.2")
 
 FORMER_UID, NEW_UID = 1001, 1002
 
