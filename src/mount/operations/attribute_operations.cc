@@ -43,7 +43,9 @@ Task<Result<Attributes>> get_live_attributes(Request& request, fuse_file_info in
   const auto query_attributes = [&] {
     return mount.cache.get_attributes(request.upcall, request.node.inode, request.is_seeking_end());
   };
-  const Attributes file = QFS_CO_TRY(co_await query_attributes());
+  const Result<Attributes> result = co_await query_attributes();
+  if (result.has_error(ErrorCode::stale_inode)) co_return mount.special_files.get_reclaimed_file(request.node.inode);
+  const Attributes file = QFS_CO_TRY(result);
   if (info.fh != 0 || !mount.permissions.needs_update(request.upcall.node_id, file)) co_return file;
   QFS_CO_TRY(co_await mount.permissions.update_kernel(file));
   co_return co_await query_attributes();
@@ -110,8 +112,12 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
                   : request.mount.cache.may_be_rollback(request.upcall.node_id, *update.size)
                       ? confirm_size(client, request.get_file_handle(info), *update.size)
                       : client.mutate_file(request.get_file_handle(info), update);
-  const Attributes attributes = QFS_CO_TRY(co_await request.mount.cache.change_attributes(
-      request.upcall, request.node.inode, update.size.has_value(), std::move(mutation)));
+  Result<Attributes> result = co_await request.mount.cache.change_attributes(
+      request.upcall, request.node.inode, update.size.has_value(), std::move(mutation));
+  if (result.has_error(ErrorCode::stale_inode)) {
+    result = request.mount.special_files.update_reclaimed_file(update, request.mount.runtime.get_wall_time());
+  }
+  const Attributes attributes = QFS_CO_TRY(std::move(result));
   if (update.mode || update.uid || update.gid) {
     request.mount.permissions.record_reply(request.upcall.node_id, attributes, /*is_applied=*/true);
   }

@@ -20,6 +20,7 @@
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/permission_table.h"
 #include "mount/operations/small_offsets.h"
+#include "mount/operations/special_files.h"
 #include "mount/operations/working_directories.h"
 
 namespace quorumfs::mount {
@@ -79,6 +80,7 @@ struct MountState {
   bool is_hard = false;  // See MountOptions.
   SavedListings* saved_listings = nullptr;
   LookupHistory lookups;
+  SpecialFiles special_files;
   ListingPolicy listings;
   EntryTable assigned_entries;
   WorkingDirectories working_directories{client, grants, walker, cached_directories,

@@ -57,6 +57,7 @@ fuse_attr_out make_attribute_reply(Request& request, const Attributes& attribute
   // A reply without an inode number is a placeholder for an own thread, and is discarded.
   if (request.node.is_live() && attributes.inode != InodeId{}) {
     request.mount.permissions.record_reply(request.upcall.node_id, attributes);
+    request.mount.special_files.record_reply(attributes, /*reference_count=*/0);
   }
   return {.attr_valid = CacheOwner::get_attribute_seconds(request.node),
           .attr = convert_attributes(request.mount.cache, request.node, attributes)};
@@ -77,6 +78,7 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
   }
   request.mount.assigned_entries.add_reference(child);
   const uint64_t node_id = request.mount.nodes.acquire_id(child);
+  if (child.is_live()) request.mount.special_files.record_reply(attributes, /*reference_count=*/1);
   const bool is_live_file = S_ISREG(attributes.mode) && child.is_live();
   CacheOwner& cache = request.mount.cache;
   Attributes sent = attributes;

@@ -12,12 +12,9 @@ import subprocess
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import poll_until, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug("5.5")
 
 
 def check_unlinked_fifo(context: Context) -> str:
