@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import Cluster, mark_known_bug
+from harness import Cluster
 from kernel_cache_support import mount_kind
 from mount_support import open_descriptor
 
@@ -22,7 +22,6 @@ def repeat_call(call: Callable[[], object]) -> None:
         call()
 
 
-@mark_known_bug("3.9")
 def test_setxattr_succeeds_beside_an_anonymous_seek(cluster: Cluster) -> None:
     remote_path = cluster.mount_node("master-1").path / "log"
     remote_path.touch()

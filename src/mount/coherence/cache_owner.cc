@@ -350,7 +350,9 @@ Task<Result<Attributes>> CacheOwner::prepare_seek(Upcall& upcall, CachedInode& i
       QFS_CO_TRY(co_await context_.client.wait_for_view());
       continue;
     }
-    record_late_reply(upcall, {LateReply::Kind::seek, attributes.size});
+    // Only a holder of the inode's lock is a proof for an anonymous caller, and may be unrecognized.
+    const bool accepts_newer_size = !context_.client.is_lagging() && !context_.kernel.can_observe_thread(upcall.thread_id);
+    record_late_reply(upcall, {.kind = LateReply::Kind::seek, .size = attributes.size, .accepts_newer_size = accepts_newer_size});
     co_return attributes;
   }
   co_return make_error(ErrorCode::timeout, "cannot update the kernel's file size: inode={}", file);

@@ -71,7 +71,7 @@ void CachedInode::retire_finished_replies() {
 }
 
 bool CachedInode::has_hold() const {
-  return absl::c_any_of(late_replies_, [](auto& reply) { return reply.holds_version(); });
+  return absl::c_any_of(late_replies_, [](auto& reply) { return reply.holds_version() && !reply.accepts_newer_size; });
 }
 
 bool CachedInode::has_reply(Kind kind) const {
@@ -81,7 +81,7 @@ bool CachedInode::has_reply(Kind kind) const {
 bool CachedInode::is_held_against(const client::FileVersion& version) const {
   return is_readable() && absl::c_any_of(late_replies_, [&](const LateReply& reply) {
            return reply.kind == Kind::pages ||
-                  (reply.holds_version() && reply.size != version.attributes.size);
+                  (reply.holds_version() && !reply.accepts_newer_size && reply.size != version.attributes.size);
          });
 }
 
@@ -89,6 +89,7 @@ bool CachedInode::is_conflicting(const LateReply& reply) const {
   if (!is_readable()) return false;
   if (reply.kind == Kind::write) return reply.size > get_target_size();
   if (reply.is_blocked()) return true;
+  if (reply.accepts_newer_size) return get_target_size() != version_.attributes.size;
   return deferred_version_ || reply.size != std::max(get_target_size(), requested_size_);
 }
 
