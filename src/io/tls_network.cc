@@ -8,6 +8,7 @@
 #include "io/descriptor_table.h"
 #include "io/io_threads.h"
 #include "io/movable_connection.h"
+#include "io/revocation_list.h"
 #include "io/tcp_socket.h"
 #include "io/tls_connection.h"
 
@@ -141,12 +142,21 @@ class TlsNetwork final : public Network {
   Task<> reload_credential_periodically() {
     for (std::string logged_message;;) {
       co_await loop_.sleep_for(kCredentialPollInterval);
+      if (const Status list_status = co_await reload_revocation_list(); !list_status) {
+        QFS_LOG(error, "cannot reload the revocation list: {}", list_status.error());
+      }
       const Status status = co_await reload_credential();
       const std::string message = status ? "" : to_string(status.error());
       if (std::exchange(logged_message, message) == message || status) continue;
       QFS_LOG(warning, "keeping the current credential: directory={}: {}",
               escape_bytes(identity_.credential.directory.native()), message);
     }
+  }
+
+  Task<Status> reload_revocation_list() {
+    const auto serial_numbers = loop_.offload_to(resolver_pool_, [directory = identity_.credential.directory] { return read_revocation_list(directory); });
+    for (const uint64_t serial_number : QFS_CO_TRY(co_await serial_numbers)) revoke_credential(serial_number);
+    co_return {};
   }
 
   // While the files are being replaced, the key does not match the certificate, and this fails.
@@ -173,6 +183,10 @@ class TlsNetwork final : public Network {
   }
 
   ConnectionResult create_connection(std::unique_ptr<TlsStream> stream, bool is_accepted) {
+    // A revoked server must receive no request. A revoked client gets an error for each of its own.
+    if (const Status status = check_not_revoked(stream->get_peer()); !status && !is_accepted) {
+      return make_error(ErrorCode::unreachable, "{}", status.error().message);
+    }
     if (stream->get_traffic_class() == TrafficClass::bulk) {
       return create_movable_connection(loop_, QFS_TRY(bulk_threads_.acquire_loop()),
                                        std::move(stream), [] { return true; });
@@ -349,7 +363,12 @@ Task<> resolve_addresses(Network& network, std::vector<std::string> addresses) {
 
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential) {
   raise_descriptor_limit();
-  return std::make_unique<TlsNetwork>(loop, QFS_TRY(create_identity(credential)));
+  std::unique_ptr<Network> network = std::make_unique<TlsNetwork>(loop, QFS_TRY(create_identity(credential)));
+  if (credential.directory.empty()) return network;
+  for (const uint64_t serial_number : QFS_TRY(read_revocation_list(credential.directory))) {
+    network->revoke_credential(serial_number);
+  }
+  return network;
 }
 
 }  // namespace quorumfs

@@ -54,14 +54,19 @@ def wait_until_closed(connection: ssl.SSLSocket) -> None:
             pass
 
 
-def test_one_command_revokes_on_every_node(cluster: Cluster, scratch_directory: Path) -> None:
-    config_path = issue_credential(cluster)
-    # The nodes read their revocation lists elsewhere, as on machines of their own.
+def copy_deployment(cluster: Cluster, scratch_directory: Path) -> Path:
+    """The nodes read their revocation lists elsewhere, as on machines of their own."""
     deployment = scratch_directory / "deployment"
     for name in ["authority", "clients"]:
         shutil.copytree(cluster.directory / name, deployment / name)
     for name in cluster.get_node_names():
         (deployment / "nodes" / name / "credential").mkdir(parents=True)
+    return deployment
+
+
+def test_one_command_revokes_on_every_node(cluster: Cluster, scratch_directory: Path) -> None:
+    config_path = issue_credential(cluster)
+    deployment = copy_deployment(cluster, scratch_directory)
     root = cluster.mount_node(config_path=config_path).path
     (root / "before").touch()
     absent_nodes = "master-5", "cache-1"
@@ -100,6 +105,21 @@ def test_revocation_list_works_without_a_quorum(cluster: Cluster) -> None:
     result = run_quorumfs("credential", "revoke", "artist", "--dir", cluster.directory, check=False)
     assert result.returncode == 1 and "did not confirm the revocation" in result.stderr
     wait_until_closed(connection)
+
+
+def test_clients_refuse_a_revoked_node(cluster: Cluster, scratch_directory: Path) -> None:
+    """The node does not know of its revocation, like an impostor with its key."""
+    cluster.run_client_command("snapshot", "create", "first")
+    cluster.wait_for_replication()
+    deployment = copy_deployment(cluster, scratch_directory)
+    for name in cluster.get_node_names():
+        if name != "slave-1":
+            cluster.kill_nodes(name)
+    run_quorumfs("credential", "revoke", "slave-1", "--dir", deployment, check=False)
+    arguments = "ls", "--offline", "--node=slave-1", "--timeout=2s", "/", "--config"
+    run_quorumfs(*arguments, cluster.config_path)
+    result = run_quorumfs(*arguments, deployment / "clients/admin/client.toml", check=False)
+    assert result.returncode != 0 and "revoked" in result.stderr
 
 
 @pytest.mark.slow

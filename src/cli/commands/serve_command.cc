@@ -17,7 +17,6 @@
 namespace quorumfs::cli {
 namespace {
 
-constexpr Duration kRevocationPollInterval = 2s;
 constexpr Duration kShutdownTimeout = 3s;
 
 struct ServeOptions {
@@ -25,23 +24,6 @@ struct ServeOptions {
   bool is_verbose = false;
   bool lists_directories = false;
 };
-
-Task<Status> load_revocations(Runtime& runtime, Network& network, const std::string& directory) {
-  const auto serial_numbers =
-      runtime.offload([directory] { return read_revocation_list(directory); });
-  for (const uint64_t serial_number : QFS_CO_TRY(co_await serial_numbers)) {
-    network.revoke_credential(serial_number);
-  }
-  co_return {};
-}
-
-Task<> poll_revocations(Runtime& runtime, Network& network, std::string directory) {
-  while (true) {
-    co_await runtime.sleep_for(kRevocationPollInterval);
-    const Status status = co_await load_revocations(runtime, network, directory);
-    if (!status) QFS_LOG(error, "cannot reload the revocation list: {}", status.error());
-  }
-}
 
 // A stalled or full disk must not keep the process running.
 Task<> stop_node(Runtime& runtime, std::unique_ptr<node::Node> node) {
@@ -61,10 +43,6 @@ Task<> stop_node(Runtime& runtime, std::unique_ptr<node::Node> node) {
 Task<Status> run_node(EventLoop& loop, node::Environment environment, const NodeConfig& config,
                       const BootstrapToken& token) {
   Network& network = environment.network;
-  QFS_CO_TRY(co_await load_revocations(loop, network, config.credential_directory));
-  TaskScope tasks;
-  tasks.spawn(poll_revocations(loop, network, config.credential_directory));
-
   std::unique_ptr<node::Node> node;
   StatusServer status_server(loop, network, config.options.nodes, [&] {
     return node ? node->get_status() : NodeStatus{config.options.self, NodeState::catching_up};

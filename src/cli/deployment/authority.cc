@@ -1,8 +1,5 @@
 #include "cli/deployment/authority.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 
 #include "base/text.h"
@@ -16,19 +13,6 @@ namespace {
 constexpr Duration kAuthorityValidity = std::chrono::years(50);
 
 }  // namespace
-
-Result<std::vector<uint64_t>> read_revocation_list(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kRevocationListName;
-  const std::string text = QFS_TRY(read_optional_file(path));
-  std::vector<uint64_t> serial_numbers;
-  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipWhitespace())) {
-    if (!absl::SimpleHexAtoi(line, &serial_numbers.emplace_back())) {
-      return make_error(ErrorCode::invalid_argument, R"({}: invalid serial number "{}")",
-                        path.native(), escape_bytes(std::string(line)));
-    }
-  }
-  return serial_numbers;
-}
 
 Status write_revocation_list(const std::filesystem::path& directory,
                              const std::vector<uint64_t>& serial_numbers) {

@@ -3,16 +3,12 @@
 #include <vector>
 
 #include "io/credentials.h"
+#include "io/revocation_list.h"
 
 namespace quorumfs::cli {
 
 constexpr Duration kDefaultValidity = std::chrono::days(5 * 365);
 
-// The file in a credential directory that lists revoked serial numbers, one on each line.
-constexpr char kRevocationListName[] = "revoked";
-
-// A missing file is an empty list.
-Result<std::vector<uint64_t>> read_revocation_list(const std::filesystem::path& directory);
 Status write_revocation_list(const std::filesystem::path& directory,
                              const std::vector<uint64_t>& serial_numbers);
 

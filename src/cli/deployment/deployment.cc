@@ -144,7 +144,6 @@ Status Deployment::distribute_revocation_list() const {
   const auto serial_numbers = QFS_TRY(read_revocation_list(authority_.get_directory()));
   if (serial_numbers.empty()) return {};
   for (const CertificateInfo& certificate : QFS_TRY(authority_.list_certificates())) {
-    if (!kNodeRoles.contains(certificate.identity.role)) continue;
     QFS_TRY(write_revocation_list(get_credential_directory(certificate.identity), serial_numbers));
   }
   return {};
@@ -158,7 +157,8 @@ Status Deployment::add_client(const PeerIdentity& identity, Duration validity) c
   }
   const std::string text = QFS_TRY(read_text_file(get_client_template_path()));
   QFS_TRY(write_text_file(get_client_config_path(identity.name), text));
-  return authority_.issue_into_directory(identity, validity, get_credential_directory(identity));
+  QFS_TRY(authority_.issue_into_directory(identity, validity, get_credential_directory(identity)));
+  return distribute_revocation_list();
 }
 
 Result<PeerIdentity> Deployment::renew_credential(const std::string& name,
