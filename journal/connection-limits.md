@@ -32,4 +32,3 @@ Two other ways to take descriptors needed rules of their own:
 
 - A node keeps up to 256 idle segment files open, so a limit below 1,024 can be exhausted without any connection.
   An `open` then fails after 30 s.
-- One credential can take all client connections of a node.

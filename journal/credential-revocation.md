@@ -43,4 +43,4 @@ the store therefore selects by signature.
 
 ## Known costs
 
-Clients have no list, so a stolen node key can still answer a client that connects to that node's address.
+Clients have [only the file](bug-clients-accept-revoked-node.md), so a stolen node key can still answer a client that lacks it.

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <ranges>
 
 namespace quorumfs {
@@ -10,6 +11,10 @@ namespace {
 
 constexpr uint64_t kMaxFileReserve = 1024;
 constexpr uint64_t kMaxSocketReserve = 1024;
+
+bool is_ordinary_client(const PeerIdentity& peer) {
+  return peer.role == CredentialRole::read_write || peer.role == CredentialRole::read_only;
+}
 
 }  // namespace
 
@@ -51,6 +56,7 @@ SocketTable::Registration::~Registration() {
   const std::lock_guard lock(table_->mutex_);
   if (entry_->is_accepted) --table_->accepted_count_;
   if (entry_->is_accepted && entry_->peer) --table_->admitted_count_;
+  table_->remove_from_count(*entry_);
   table_->entries_.erase(entry_);
   QFS_ASSERT(table_->admitted_count_ <= table_->accepted_count_);
 }
@@ -59,14 +65,36 @@ bool SocketTable::Registration::admit_peer(const PeerIdentity& peer, WallTime ex
   const uint64_t limit = SocketLimits::read_current().get_peer_limit(peer.role);
   const std::lock_guard lock(table_->mutex_);
   QFS_ASSERT(!entry_->peer);
-  if (entry_->is_accepted && table_->admitted_count_ >= limit) {
+  if (entry_->is_accepted && table_->admitted_count_ >= limit && !table_->evict_for_client(peer)) {
     ++table_->refused_count_;
     return false;
   }
   if (entry_->is_accepted) ++table_->admitted_count_;
   entry_->peer = peer;
   entry_->expiry_time = expiry_time;
+  entry_->is_counted = entry_->is_accepted && is_ordinary_client(peer);
+  if (entry_->is_counted) ++table_->client_counts_[peer.name];
   return true;
+}
+
+// Each eviction makes the counts more even, so two credentials never evict each other in turn.
+bool SocketTable::evict_for_client(const PeerIdentity& client) {
+  if (!is_ordinary_client(client) || client_counts_.empty()) return false;
+  const auto largest = std::ranges::max_element(client_counts_, {}, [](const auto& entry) { return entry.second; });
+  const auto own = client_counts_.find(client.name);
+  if (largest->second <= (own == client_counts_.end() ? 0 : own->second) + 1) return false;
+  const auto newest = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
+    return entry.is_counted && entry.peer->name == largest->first;
+  });
+  shutdown(newest->descriptor, SHUT_RDWR);
+  remove_from_count(*newest);
+  return true;
+}
+
+void SocketTable::remove_from_count(Entry& entry) {
+  if (std::exchange(entry.is_counted, false) && --client_counts_.at(entry.peer->name) == 0) {
+    client_counts_.erase(entry.peer->name);
+  }
 }
 
 bool SocketTable::can_accept() const {

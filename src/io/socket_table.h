@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <list>
@@ -31,6 +32,7 @@ class SocketTable {
     bool is_accepted = false;
     std::optional<PeerIdentity> peer;  // Set once it is admitted.
     WallTime expiry_time;
+    bool is_counted = false;  // In `client_counts_`.
     bool was_revoked = false;  // At the last call of end_invalid_connections.
   };
 
@@ -42,8 +44,9 @@ class SocketTable {
     Registration(Registration&&) = delete;
     ~Registration();
 
-    // Returns false if the socket was accepted, and `peer` is beyond its limit. `expiry_time` is
-    // the earlier one of the two certificates.
+    // Returns false if the socket was accepted, and `peer` is beyond its limit. A client there
+    // takes the newest connection of a credential that has more. `expiry_time` is the earlier one
+    // of the two certificates.
     bool admit_peer(const PeerIdentity& peer, WallTime expiry_time);
 
    private:
@@ -65,7 +68,13 @@ class SocketTable {
   NetworkStatistics get_statistics() const;
 
  private:
+  // These need the mutex.
+  bool evict_for_client(const PeerIdentity& client);
+  void remove_from_count(Entry& entry);
+
   mutable std::mutex mutex_;
+  // The accepted connections of ordinary clients, by the name of their credential.
+  absl::flat_hash_map<std::string, uint64_t> client_counts_;
   std::list<Entry> entries_;
   uint64_t accepted_count_ = 0;
   uint64_t admitted_count_ = 0;  // Of the accepted sockets.

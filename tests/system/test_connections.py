@@ -193,3 +193,16 @@ def test_masters_survive_more_connections_than_descriptors(
         if kind == "authenticated":
             assert "master-1 refuses new clients" in cluster.run_client_command("status").stdout
     assert (cluster.mount_node().path / "file").read_bytes() == contents
+
+
+def test_one_credential_cannot_take_all_connections(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=3, slaves=0, caches=0)
+    config_path = issue_credential(cluster)
+    credential_directory = cluster.directory / "clients/read-only/credential"
+    with contextlib.ExitStack() as connections:
+        for name, address in get_addresses(cluster).items():
+            resource.prlimit(cluster.get_pid(name), resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT,) * 2)
+            for _ in range(DESCRIPTOR_LIMIT // 2):
+                connections.enter_context(open_connection(address, credential_directory))
+        root = cluster.mount_node(config_path=config_path).path
+        (root / "file").write_bytes(os.urandom(2**20))
