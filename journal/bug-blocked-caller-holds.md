@@ -8,7 +8,7 @@
 - **Fix.** An `lseek` cannot block after its reply, so a blocked caller has finished. A blocked caller of SETATTR, LINK, a punch or a clone has set
   the size and can only clear pages. Its hold ends, and the kernel gets none of those pages until there is proof. That needs no list of the requests
   that hold the lock. The waits of GETATTR, OPEN and READ also have the call's deadline. [Anonymous callers and creators](mount-waits.md#what-remains)
-  have only that.
+  have only that. On a strict mount an anonymous `lseek` holds no version at all, since the size of any newer one is a valid result.
 - **Cost.** None measured.
 - **Test.** `regressions/mount/test_setxattr_deadlocks_file.py`, `regressions/mount/test_rename_blocks_view.py`,
-  `regressions/mount/test_getxattr_blocks_view.py`.
+  `regressions/mount/test_getxattr_blocks_view.py`, `test_mount_anonymous_waits.py`, `test_mount_mixed_load.py`.

@@ -80,7 +80,8 @@ bool SocketTable::Registration::admit_peer(const PeerIdentity& peer, WallTime ex
 // Each eviction makes the counts more even, so two credentials never evict each other in turn.
 bool SocketTable::evict_for_client(const PeerIdentity& client) {
   if (!is_ordinary_client(client) || client_counts_.empty()) return false;
-  const auto largest = std::ranges::max_element(client_counts_, {}, [](const auto& entry) { return entry.second; });
+  const auto largest =
+      std::ranges::max_element(client_counts_, {}, [](const auto& entry) { return entry.second; });
   const auto own = client_counts_.find(client.name);
   if (largest->second <= (own == client_counts_.end() ? 0 : own->second) + 1) return false;
   const auto newest = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {

@@ -32,7 +32,7 @@ class SocketTable {
     bool is_accepted = false;
     std::optional<PeerIdentity> peer;  // Set once it is admitted.
     WallTime expiry_time;
-    bool is_counted = false;  // In `client_counts_`.
+    bool is_counted = false;   // In `client_counts_`.
     bool was_revoked = false;  // At the last call of end_invalid_connections.
   };
 

@@ -154,8 +154,11 @@ class TlsNetwork final : public Network {
   }
 
   Task<Status> reload_revocation_list() {
-    const auto serial_numbers = loop_.offload_to(resolver_pool_, [directory = identity_.credential.directory] { return read_revocation_list(directory); });
-    for (const uint64_t serial_number : QFS_CO_TRY(co_await serial_numbers)) revoke_credential(serial_number);
+    const auto serial_numbers = loop_.offload_to(
+        resolver_pool_,
+        [directory = identity_.credential.directory] { return read_revocation_list(directory); });
+    for (const uint64_t serial_number : QFS_CO_TRY(co_await serial_numbers))
+      revoke_credential(serial_number);
     co_return {};
   }
 
@@ -363,7 +366,8 @@ Task<> resolve_addresses(Network& network, std::vector<std::string> addresses) {
 
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential) {
   raise_descriptor_limit();
-  std::unique_ptr<Network> network = std::make_unique<TlsNetwork>(loop, QFS_TRY(create_identity(credential)));
+  std::unique_ptr<Network> network =
+      std::make_unique<TlsNetwork>(loop, QFS_TRY(create_identity(credential)));
   if (credential.directory.empty()) return network;
   for (const uint64_t serial_number : QFS_TRY(read_revocation_list(credential.directory))) {
     network->revoke_credential(serial_number);

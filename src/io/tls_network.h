@@ -12,8 +12,8 @@ namespace quorumfs {
 // allow.
 //
 // A connection ends when either certificate expires. If the credential came from a directory, new
-// connections use a replacement there with the same name and role within a few seconds. The peers in
-// that directory's revocation list are refused.
+// connections use a replacement there with the same name and role within a few seconds. The peers
+// in that directory's revocation list are refused.
 Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, const Credential& credential);
 
 // Waits for the name lookups, which can take longer than the timeout of a call that is not retried.

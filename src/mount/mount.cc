@@ -116,7 +116,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    client,
                    cache,
                    grants ? &*grants : nullptr,
-permissions,
+                   permissions,
                    moves,
                    walker,
                    restart_state,

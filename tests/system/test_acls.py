@@ -86,9 +86,7 @@ def test_snapshot_keeps_and_enforces_acls(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("is_remote", [False, True])
-def test_acl_applies_at_once_to_a_busy_directory(
-    cluster: Cluster, is_remote: bool
-) -> None:
+def test_acl_applies_at_once_to_a_busy_directory(cluster: Cluster, is_remote: bool) -> None:
     root = cluster.mount_node("master-1").path
     changed_root = cluster.mount_node("master-2").path if is_remote else root
     (root / "directory/inner").mkdir(parents=True)

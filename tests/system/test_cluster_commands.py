@@ -76,6 +76,7 @@ def test_status_counts_only_voters(start_cluster: ClusterFactory) -> None:
     cluster.run_cluster_command("add", "master")
     # The other masters refuse it, so its addition cannot finish.
     run_quorumfs("credential", "revoke", "master-4", "--dir", cluster.directory)
+    (cluster.directory / "clients/admin/credential/revoked").unlink()
     command = [str(BINARY), "node", "add", "master-4", f"--config={cluster.config_path}"]
     with subprocess.Popen(command) as process:
         try:

@@ -13,7 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, run_quorumfs, wait_until
+from harness import Cluster, ClusterFactory, mark_known_bug, run_quorumfs, wait_until
+from harness.command import CommandResult
 from mount_support import expect_errno
 
 DESCRIPTOR_LIMIT = 256
@@ -107,19 +108,43 @@ def test_revocation_list_works_without_a_quorum(cluster: Cluster) -> None:
     wait_until_closed(connection)
 
 
-def test_clients_refuse_a_revoked_node(cluster: Cluster, scratch_directory: Path) -> None:
+def copy_offline(config_path: Path, scratch_directory: Path) -> CommandResult:
+    paths = "quorumfs:/", scratch_directory / os.urandom(8).hex()
+    options = "--offline", "--node=slave-1", f"--config={config_path}"
+    return run_quorumfs("cp", *options, *paths, check=False)
+
+
+def test_clients_refuse_a_revoked_node(
+    start_cluster: ClusterFactory, scratch_directory: Path
+) -> None:
     """The node does not know of its revocation, like an impostor with its key."""
-    cluster.run_client_command("snapshot", "create", "first")
-    cluster.wait_for_replication()
+    cluster = start_cluster(masters=3, caches=0, client_timeout="3s")
+    cluster.wait_for_equal_digests()
     deployment = copy_deployment(cluster, scratch_directory)
-    for name in cluster.get_node_names():
-        if name != "slave-1":
-            cluster.kill_nodes(name)
+    cluster.kill_nodes(*cluster.get_node_names("master"))
     run_quorumfs("credential", "revoke", "slave-1", "--dir", deployment, check=False)
-    arguments = "ls", "--offline", "--node=slave-1", "--timeout=2s", "/", "--config"
-    run_quorumfs(*arguments, cluster.config_path)
-    result = run_quorumfs(*arguments, deployment / "clients/admin/client.toml", check=False)
+    assert copy_offline(cluster.config_path, scratch_directory).returncode == 0
+    result = copy_offline(deployment / "clients/admin/client.toml", scratch_directory)
     assert result.returncode != 0 and "revoked" in result.stderr
+
+
+@mark_known_bug("K49")
+def test_returning_node_refuses_offline_reads_of_a_revoked_credential(
+    start_cluster: ClusterFactory, scratch_directory: Path
+) -> None:
+    cluster = start_cluster(masters=3, caches=0, client_timeout="3s")
+    config_path = issue_credential(cluster)
+    deployment = copy_deployment(cluster, scratch_directory)
+    cluster.wait_for_equal_digests()
+    cluster.stop_node("slave-1")
+    run_quorumfs("credential", "revoke", "artist", "--dir", deployment)
+    cluster.kill_nodes(*cluster.get_node_names("master"))
+    cluster.start_node("slave-1")
+    wait_until(
+        lambda: copy_offline(cluster.config_path, scratch_directory).returncode == 0,
+        "the slave serves offline reads",
+    )
+    assert copy_offline(config_path, scratch_directory).returncode != 0
 
 
 @pytest.mark.slow

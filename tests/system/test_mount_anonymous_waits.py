@@ -7,9 +7,8 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import Cluster
-from kernel_cache_support import mount_kind
-from mount_support import open_descriptor
+from harness import Cluster, mark_known_bug
+from mount_support import mount_in_pid_namespace, open_descriptor
 
 pytestmark = pytest.mark.needs_root
 
@@ -22,11 +21,14 @@ def repeat_call(call: Callable[[], object]) -> None:
         call()
 
 
-def test_setxattr_succeeds_beside_an_anonymous_seek(cluster: Cluster) -> None:
+@mark_known_bug("3.9", "lagging")
+@pytest.mark.parametrize("kind", ["strict", "lagging"])
+def test_setxattr_succeeds_beside_an_anonymous_seek(cluster: Cluster, kind: str) -> None:
     remote_path = cluster.mount_node("master-1").path / "log"
     remote_path.touch()
+    options = ("master-2",) if kind == "strict" else ("slave-1", "--writable")
     with (
-        open_descriptor(mount_kind(cluster, "pid_namespace") / "log", os.O_RDONLY) as reader,
+        open_descriptor(mount_in_pid_namespace(cluster, *options) / "log", os.O_RDONLY) as reader,
         open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
         concurrent.futures.ThreadPoolExecutor() as pool,
     ):

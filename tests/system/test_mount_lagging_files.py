@@ -44,9 +44,7 @@ def open_writer_and_reader(
             yield writer, reader
 
 
-def test_sendfile_after_a_marker_sees_earlier_writes(
-    cluster: Cluster
-) -> None:
+def test_sendfile_after_a_marker_sees_earlier_writes(cluster: Cluster) -> None:
     roots = mount_strict_and_lagging(cluster)
     with open_writer_and_reader(*roots) as (writer, reader):
         for size in REPLACEMENT_SIZES:

@@ -3,7 +3,6 @@
 import errno
 import os
 import shutil
-import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -17,9 +16,6 @@ from mount_support import (
 
 FILE_COUNT = 200
 EXCLUSIVE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
-
-
-
 
 
 def write_tree(root: Path) -> None:
@@ -38,9 +34,7 @@ def create_alternately(directories: tuple[Path, Path], prefix: str) -> None:
         os.close(os.open(directories[index % 2] / f"{prefix}-{index}", EXCLUSIVE_FLAGS))
 
 
-def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(
-    cluster: Cluster
-) -> None:
+def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(cluster: Cluster) -> None:
     writer, reader = mount_two_masters(cluster)
     jobs: dict[str, Callable[[], object]] = {
         "write": lambda: write_tree(writer / "tree"),
@@ -52,9 +46,7 @@ def test_trees_are_written_read_and_deleted_without_a_query_for_each_file(
     assert not (writer / "tree").exists()
 
 
-def test_a_leased_subtree_shows_each_change_at_once(
-    cluster: Cluster
-) -> None:
+def test_a_leased_subtree_shows_each_change_at_once(cluster: Cluster) -> None:
     writer, reader = mount_two_masters(cluster)
     for index, mount in enumerate((writer, reader)):
         tree = f"tree-{index}"
@@ -75,7 +67,7 @@ def test_a_leased_subtree_shows_each_change_at_once(
 
 
 def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusive(
-    cluster: Cluster
+    cluster: Cluster,
 ) -> None:
     first, second = (mount / "shared" for mount in mount_two_masters(cluster))
     first.mkdir()
@@ -85,9 +77,7 @@ def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusiv
     )
     if Path("/proc/self/stack").exists():
         # A kernel that checks permissions asks for the attributes of each new file.
-        assert (
-            query_count - FILE_COUNT < FILE_COUNT / 2
-        )
+        assert query_count - FILE_COUNT < FILE_COUNT / 2
     assert (first / ".").stat().st_mtime_ns == (second / "file-199").stat().st_ctime_ns
 
     # The second mount has looked up none of these names.
@@ -109,9 +99,7 @@ def test_exclusive_creates_in_a_shared_directory_need_no_query_and_stay_exclusiv
         os.open(second / "file-4", os.O_RDONLY)
 
 
-def test_renamed_files_are_read_without_a_commit_and_stay_current(
-    cluster: Cluster
-) -> None:
+def test_renamed_files_are_read_without_a_commit_and_stay_current(cluster: Cluster) -> None:
     writer, reader = (mount / "cache" for mount in mount_two_masters(cluster))
     writer.mkdir()
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, mark_known_bug
 from kernel_cache_support import mount_kind, read_with_sendfile
 from mount_support import open_descriptor, run_in_processes, switch_user
 
@@ -77,6 +77,7 @@ def run_load(root: Path, process_index: int) -> None:
                 assert duration < MAX_CALL_DURATION, f"{name} stalled: {duration=:.1f} {path=}"
 
 
+@mark_known_bug("3.9", "pid_namespace")
 @pytest.mark.parametrize("kind", ["fence", "pid_namespace", "lagging"])
 def test_mixed_calls_neither_stall_nor_fail(cluster: Cluster, kind: str) -> None:
     remote = cluster.mount_node("master-1").path

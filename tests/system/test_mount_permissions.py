@@ -6,11 +6,18 @@ import socket
 import stat
 import struct
 from functools import partial
+from permission_support import ACCESS_ACL, encode_acl
 
 import pytest
 
-from harness import Cluster
-from mount_support import expect_errno, mount_two_masters, open_descriptor, run_during_calls, switch_user
+from harness import Cluster, mark_known_bug
+from mount_support import (
+    expect_errno,
+    mount_two_masters,
+    open_descriptor,
+    run_during_calls,
+    switch_user,
+)
 
 USER = 1001
 GROUP = 2001
@@ -130,3 +137,12 @@ def test_remote_chmod_applies_beside_a_local_writer(
 
     with open_descriptor(local_path, os.O_WRONLY | os.O_APPEND) as descriptor:
         run_during_calls(check_modes, *[lambda: os.write(descriptor, b"line\n")] * 2)
+
+
+@mark_known_bug("K48")
+def test_new_owner_sets_an_acl_through_an_older_descriptor(cluster: Cluster) -> None:
+    local, remote = mount_two_masters(cluster)
+    with open_descriptor(local / "file") as descriptor:
+        os.chown(remote / "file", USER, USER)
+        with switch_user(USER):
+            os.setxattr(descriptor, ACCESS_ACL, encode_acl("u::6,g::4,o::0"))

@@ -35,9 +35,7 @@ def pause_victims(load: TreeLoad) -> Iterator[None]:
         yield
 
 
-def test_trees_are_right_while_readers_wait_for_a_core(
-    cluster: Cluster, round_count: int
-) -> None:
+def test_trees_are_right_while_readers_wait_for_a_core(cluster: Cluster, round_count: int) -> None:
     with run_tree_load(cluster) as load:
         with load.starve_readers(*VICTIMS):
             for _ in range(round_count):

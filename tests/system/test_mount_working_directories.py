@@ -110,9 +110,7 @@ def test_exchange_moves_the_directory_under_either_name(cluster: Cluster) -> Non
         check_position(local, remote, expected_path)
 
 
-def test_fchdir_finds_a_directory_that_has_moved_since_its_open(
-    cluster: Cluster
-) -> None:
+def test_fchdir_finds_a_directory_that_has_moved_since_its_open(cluster: Cluster) -> None:
     local = cluster.mount_node("master-1").path
     remote = cluster.mount_node("master-2").path
     create_directories(remote, "old/work", "new")
@@ -175,9 +173,7 @@ def test_lagging_mount_waits_for_a_slow_move(cluster: Cluster, thread_name: str)
 
 
 @pytest.mark.needs_root
-def test_move_into_a_private_directory_grants_nothing(
-    cluster: Cluster
-) -> None:
+def test_move_into_a_private_directory_grants_nothing(cluster: Cluster) -> None:
     squashed_config_path = cluster.directory / "clients/read-write/client.toml"
     local = cluster.mount_node("master-1", config_path=squashed_config_path).path
     remote = cluster.mount_node("master-2").path
@@ -269,9 +265,7 @@ def test_mounts_that_move_each_others_working_directories_finish(cluster: Cluste
     run_in_processes(lambda: move_other_directory(0), lambda: move_other_directory(1))
 
 
-def test_repeated_visits_and_listings_take_no_commit_each(
-    cluster: Cluster
-) -> None:
+def test_repeated_visits_and_listings_take_no_commit_each(cluster: Cluster) -> None:
     local = cluster.mount_node("master-1").path
     remote = cluster.mount_node("master-2").path
     count = 300

@@ -75,7 +75,7 @@ Result<Txid> commit_revocation(const std::string& config_path,
 
 // A node loads the revocations up to a query's txid before it answers, and from then on refuses
 // every message of those credentials. So an answer is a confirmation.
-Task<Status> confirm_revocation(AdminClient& admin, Txid txid) {
+Task<Status> confirm_revocation(AdminClient& admin, const std::string& name, Txid txid) {
   Runtime& runtime = admin.get_runtime();
   const MonotonicTime deadline = runtime.get_time() + kRevocationTimeout;
   const QueryRequest request{
@@ -88,7 +88,7 @@ Task<Status> confirm_revocation(AdminClient& admin, Txid txid) {
     std::string report;
     bool is_serving_node_behind = false;
     for (size_t index = 0; index < nodes.size(); ++index) {
-      if (responses[index]) continue;
+      if (responses[index] || nodes[index].name == name) continue;  // A revoked node is not asked.
       is_serving_node_behind |= cluster.nodes[index].state == NodeState::serving;
       report += nodes[index].name +
                 " has not confirmed the revocation. It applies it when it catches up.\n";
@@ -118,8 +118,9 @@ Status revoke_credentials(const CredentialOptions& options) {
         txid.error(), kRevocationListName);
   }
   print_to(stdout, "Revoked {} at txid {}.\n", options.name, *txid);
-  return run_remote_task(config_path,
-                         [&](AdminClient& admin) { return confirm_revocation(admin, *txid); });
+  return run_remote_task(config_path, [&](AdminClient& admin) {
+    return confirm_revocation(admin, options.name, *txid);
+  });
 }
 
 Status list_credentials(const CredentialOptions& options) {

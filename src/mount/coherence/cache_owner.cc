@@ -277,11 +277,13 @@ Task<Status> CacheOwner::refresh_for_anonymous_caller(uint64_t node_id,
   co_return co_await refresh_attributes(node_id, attributes);
 }
 
-Task<Status> CacheOwner::refresh_attributes(uint64_t node_id, const Attributes& attributes, Duration lock_timeout) {
+Task<Status> CacheOwner::refresh_attributes(uint64_t node_id, const Attributes& attributes,
+                                            Duration lock_timeout) {
   const auto inode = open_node(node_id, {.attributes = attributes}).shared_from_this();
   inode->add_handle(F_OK);
   const absl::Cleanup close_node = [&] { remove_handle(node_id, kFenceHandle, F_OK); };
-  auto refresh = lock_timeout > Duration() ? inode->refresh_under_lock(lock_timeout) : inode->refresh_attributes();
+  auto refresh = lock_timeout > Duration() ? inode->refresh_under_lock(lock_timeout)
+                                           : inode->refresh_attributes();
   co_return co_await finish_refresh(context_, std::move(refresh));
 }
 
@@ -350,9 +352,13 @@ Task<Result<Attributes>> CacheOwner::prepare_seek(Upcall& upcall, CachedInode& i
       QFS_CO_TRY(co_await context_.client.wait_for_view());
       continue;
     }
-    // Only a holder of the inode's lock is a proof for an anonymous caller, and may be unrecognized.
-    const bool accepts_newer_size = !context_.client.is_lagging() && !context_.kernel.can_observe_thread(upcall.thread_id);
-    record_late_reply(upcall, {.kind = LateReply::Kind::seek, .size = attributes.size, .accepts_newer_size = accepts_newer_size});
+    // Only a holder of the inode's lock is a proof for an anonymous caller, and may be
+    // unrecognized.
+    const bool accepts_newer_size =
+        !context_.client.is_lagging() && !context_.kernel.can_observe_thread(upcall.thread_id);
+    record_late_reply(upcall, {.kind = LateReply::Kind::seek,
+                               .size = attributes.size,
+                               .accepts_newer_size = accepts_newer_size});
     co_return attributes;
   }
   co_return make_error(ErrorCode::timeout, "cannot update the kernel's file size: inode={}", file);

@@ -110,7 +110,8 @@ class CacheOwner final : public client::ExternalCache {
 
   // Makes one of the Kernel's threads fetch the attributes of a regular file. With a `lock_timeout`
   // other than zero, that thread takes the inode's lock, and is awaited only for so long.
-  Task<Status> refresh_attributes(uint64_t node_id, const Attributes& attributes, Duration lock_timeout = {});
+  Task<Status> refresh_attributes(uint64_t node_id, const Attributes& attributes,
+                                  Duration lock_timeout = {});
 
   // Returns the current attributes of `file`, once the kernel's size is no smaller. If it
   // `seeks_end`, the size is no larger either.

@@ -142,7 +142,8 @@ uint64_t CachedInode::get_target_size() const {
 // An lseek must not return the inflated size.
 uint64_t CachedInode::get_round_size() const {
   const bool has_seek = is_readable() && has_reply(LateReply::Kind::seek);
-  return std::max(has_seek ? version_.attributes.size : get_target_size(), is_readable() && has_hold() ? 0 : requested_size_);
+  return std::max(has_seek ? version_.attributes.size : get_target_size(),
+                  is_readable() && has_hold() ? 0 : requested_size_);
 }
 
 bool CachedInode::needs_update() const {

@@ -71,7 +71,9 @@ void CachedInode::retire_finished_replies() {
 }
 
 bool CachedInode::has_hold() const {
-  return absl::c_any_of(late_replies_, [](auto& reply) { return reply.holds_version() && !reply.accepts_newer_size; });
+  return absl::c_any_of(late_replies_, [](auto& reply) {
+    return reply.holds_version() && !reply.accepts_newer_size;
+  });
 }
 
 bool CachedInode::has_reply(Kind kind) const {
@@ -81,7 +83,8 @@ bool CachedInode::has_reply(Kind kind) const {
 bool CachedInode::is_held_against(const client::FileVersion& version) const {
   return is_readable() && absl::c_any_of(late_replies_, [&](const LateReply& reply) {
            return reply.kind == Kind::pages ||
-                  (reply.holds_version() && !reply.accepts_newer_size && reply.size != version.attributes.size);
+                  (reply.holds_version() && !reply.accepts_newer_size &&
+                   reply.size != version.attributes.size);
          });
 }
 

@@ -198,7 +198,8 @@ Task<> CachedInode::refresh_under_lock(Duration timeout) {
   co_await context_.write_buffers.flush_buffer(version_.attributes.inode);
   const MonotonicTime deadline = context_.runtime.get_time() + timeout;
   start_seek(kAnonymousThreadId);
-  while (is_seeking_ && context_.runtime.get_time() < deadline) co_await context_.runtime.sleep_for(kSeekCheckInterval);
+  while (is_seeking_ && context_.runtime.get_time() < deadline)
+    co_await context_.runtime.sleep_for(kSeekCheckInterval);
 }
 
 Task<Status> CachedInode::run_refresh(pid_t thread_id) {

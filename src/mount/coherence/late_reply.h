@@ -38,7 +38,8 @@ struct LateReply {
   uint64_t size = 0;
   SentReply progress;
   uint64_t handle = 0;  // That a `create` returns.
-  // For a `seek`: the size of any newer version is a valid result, so it prevents only an inflation.
+  // For a `seek`: the size of any newer version is a valid result, so it prevents only an
+  // inflation.
   bool accepts_newer_size = false;
   // For a `create`: the number of replies with an entry while the kernel lacked the inode, its own
   // included. After a second, a use of the inode does not prove that the creator has run.

@@ -188,9 +188,9 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
             }
             state.cache.check_old_node(node_id);
             if (const Node node = state.nodes.get_node(node_id); node.is_live()) {
-state.permissions.remove_references(node_id, node.inode, reference_count);
-state.special_files.remove_references(node.inode, reference_count);
-}
+              state.permissions.remove_references(node_id, node.inode, reference_count);
+              state.special_files.remove_references(node.inode, reference_count);
+            }
             state.nodes.release_id(node_id, reference_count);
             state.cached_directories.remove_references(InodeId{node_id}, reference_count);
             fuse_reply_none(handle);

@@ -9,7 +9,8 @@ namespace quorumfs::mount {
 enum class OperationKind : uint8_t {
   query,     // It alone cannot take effect after it is abandoned.
   mutation,  // Its reply, an error included, follows CacheOwner::wait_for_view.
-  // A write, a close or the end of a create. The view may be waiting for it, so only the operation decides on that wait.
+  // A write, a close or the end of a create. The view may be waiting for it, so only the operation
+  // decides on that wait.
   handle_update,
   own_thread,  // See answer_own_request.
 };

@@ -56,7 +56,7 @@ std::vector<IdRange> read_id_map(pid_t thread_id, std::string_view name) {
 }  // namespace
 
 CallerReader::CallerReader()
-    :       has_own_proc_filesystem_(has_own_proc_filesystem()),
+    : has_own_proc_filesystem_(has_own_proc_filesystem()),
       user_namespace_(read_namespace_name("/proc/self/ns/user")) {}
 
 Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid) {
@@ -65,8 +65,7 @@ Caller CallerReader::read_caller(pid_t thread_id, uid_t uid, gid_t gid) {
     caller.is_checked_by_host = true;
     return caller;
   }
-  const __user_cap_data_struct sets =
-      read_capability_sets(thread_id);
+  const __user_cap_data_struct sets = read_capability_sets(thread_id);
   Capabilities capabilities = read_capability_scope(thread_id, sets.effective);
   // No group adds anything to all capabilities.
   if (uid == 0 && capabilities.mask == kFileCapabilities && !capabilities.is_in_user_namespace()) {

@@ -286,7 +286,8 @@ Task<Result<KernelPermissions>> FuseKernel::read_permissions(uint64_t node_id) {
     const std::vector<FileDescriptor> files = QFS_TRY(open_files(device, node_id, {}, O_PATH));
     start_watching();
     invalidate_attributes(device, node_id);
-    if (statx(files.front().get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, attributes.get()) != 0) {
+    if (statx(files.front().get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS,
+              attributes.get()) != 0) {
       return make_system_error(errno, "statx failed");
     }
     return uint64_t{0};

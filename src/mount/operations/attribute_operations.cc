@@ -44,7 +44,8 @@ Task<Result<Attributes>> get_live_attributes(Request& request, fuse_file_info in
     return mount.cache.get_attributes(request.upcall, request.node.inode, request.is_seeking_end());
   };
   const Result<Attributes> result = co_await query_attributes();
-  if (result.has_error(ErrorCode::stale_inode)) co_return mount.special_files.get_reclaimed_file(request.node.inode);
+  if (result.has_error(ErrorCode::stale_inode))
+    co_return mount.special_files.get_reclaimed_file(request.node.inode);
   const Attributes file = QFS_CO_TRY(result);
   if (info.fh != 0 || !mount.permissions.needs_update(request.upcall.node_id, file)) co_return file;
   QFS_CO_TRY(co_await mount.permissions.update_kernel(file));
@@ -67,7 +68,8 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
     file.size = cache.record_size_reply(request.upcall, request.upcall.node_id, file.size,
                                         /*returns_entry=*/false);
   };
-  if (auto file = co_await find_checked_permissions(request); file && !request.mount.permissions.needs_update(request.upcall.node_id, *file)) {
+  if (auto file = co_await find_checked_permissions(request);
+      file && !request.mount.permissions.needs_update(request.upcall.node_id, *file)) {
     if (S_ISDIR(file->mode)) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
     record_size(*file);
     co_return make_attribute_reply(request, *file);
@@ -76,7 +78,8 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   if (grants != nullptr && !grants->get_barriers().allows_attributes(node.inode)) {
     QFS_CO_TRY(co_await grants->get_barriers().pass_barrier(request.activity, node.inode));
   }
-  auto query = node.is_live() ? get_live_attributes(request, info)
+  auto query = node.is_live()
+                   ? get_live_attributes(request, info)
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
   Result<Attributes> result = co_await query;
   if (!result) co_return co_await convert_attribute_error(request, result.error());
@@ -115,7 +118,8 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
   Result<Attributes> result = co_await request.mount.cache.change_attributes(
       request.upcall, request.node.inode, update.size.has_value(), std::move(mutation));
   if (result.has_error(ErrorCode::stale_inode)) {
-    result = request.mount.special_files.update_reclaimed_file(update, request.mount.runtime.get_wall_time());
+    result = request.mount.special_files.update_reclaimed_file(
+        update, request.mount.runtime.get_wall_time());
   }
   const Attributes attributes = QFS_CO_TRY(std::move(result));
   if (update.mode || update.uid || update.gid) {

@@ -12,12 +12,12 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
   MountState& mount = request.mount;
   const uint32_t access_mask = to_access_mask(info.flags);
   const operation::Create create{.location = {request.node.inode, name},
-                           .mode = mode,
-                           .is_exclusive = (info.flags & O_EXCL) != 0,
-                           .truncates = (info.flags & O_TRUNC) != 0,
-                           .access_mask = access_mask,
-                           .umask = request.context.umask,
-                           .protected_regular = mount.protected_regular.read_value()};
+                                 .mode = mode,
+                                 .is_exclusive = (info.flags & O_EXCL) != 0,
+                                 .truncates = (info.flags & O_TRUNC) != 0,
+                                 .access_mask = access_mask,
+                                 .umask = request.context.umask,
+                                 .protected_regular = mount.protected_regular.read_value()};
   auto result = co_await mount.client.create_file(request.get_caller(), create);
   // Another mount created a symbolic link or FIFO since the lookup. ESTALE repeats the lookup.
   if (!create.is_exclusive && result.has_error(ErrorCode::already_exists)) {
@@ -45,7 +45,8 @@ bool follows_create(const Request& request) {
   LookupHistory::CreatedFile& file = mount.lookups.get_lookups(request.context.pid).created_file;
   const InodeId inode = request.node.inode;
   if (request.context.pid == kAnonymousThreadId) {
-    return file.inode != InodeId{} && inode != kRootInode && !mount.cached_directories.has_directory(inode);
+    return file.inode != InodeId{} && inode != kRootInode &&
+           !mount.cached_directories.has_directory(inode);
   }
   if (opcode == FUSE_GETATTR && std::exchange(file.has_requested_attributes, true)) file = {};
   return file.inode == inode;

@@ -78,7 +78,8 @@ bool append_entry(std::string& output, size_t max_size, Request& request, OpenDi
 
 Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*info*/) {
   if (!request.node.is_snapshot_list() && !request.is_access_certain(R_OK)) {
-    QFS_CO_TRY(co_await request.mount.client.check_access(request.get_caller(), request.node.inode, R_OK, request.node.view_txid));
+    QFS_CO_TRY(co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
+                                                          R_OK, request.node.view_txid));
   }
   auto directory = std::make_unique<OpenDirectory>(client::ListingView{request.node.view_txid});
   if (co_await is_in_32_bit_open(request.mount.runtime, request.context.pid)) {

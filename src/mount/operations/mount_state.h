@@ -73,7 +73,7 @@ struct MountState {
   RestartState& restart_state;
   NodeTable nodes;
   DirectoryTable cached_directories;
-  bool buffers_writes = false;             // See MountOptions.
+  bool buffers_writes = false;  // See MountOptions.
   CallerReader callers;
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};

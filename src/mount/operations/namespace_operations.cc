@@ -157,8 +157,8 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   QFS_CO_TRY(co_await request.mount.working_directories.run_rename(
       run_removal(request, rename, rename.destination, target)));
   QFS_CO_TRY(co_await request.mount.cache.wait_for_view(request.upcall));
-    const std::array parents{request.node.inode, exchanges ? new_parent.inode : InodeId{}};
-    co_await request.mount.moves.prepare_rename(request.upcall, parents, start_time);
+  const std::array parents{request.node.inode, exchanges ? new_parent.inode : InodeId{}};
+  co_await request.mount.moves.prepare_rename(request.upcall, parents, start_time);
   // The kernel moves the entries that it looked up, even if the names have changed since.
   request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name, exchanges);
   DirectoryTable& directories = request.mount.cached_directories;

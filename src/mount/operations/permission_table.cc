@@ -52,11 +52,13 @@ bool PermissionTable::needs_update(uint64_t node_id, const Attributes& file) {
   return find_stale_node(file).has_value();
 }
 
-std::optional<uint64_t> PermissionTable::find_stale_node(const Attributes& file, uint64_t min_node_id) const {
+std::optional<uint64_t> PermissionTable::find_stale_node(const Attributes& file,
+                                                         uint64_t min_node_id) const {
   for (auto entry = entries_.lower_bound({file.inode, min_node_id});
        entry != entries_.end() && entry->first.first == file.inode; ++entry) {
     const uint64_t node_id = entry->first.second;
-    const bool is_current = entry->second.is_applied && entry->second.last_sent == get_kernel_permissions(file);
+    const bool is_current =
+        entry->second.is_applied && entry->second.last_sent == get_kernel_permissions(file);
     // A refresh would end the inflated size of a dead daemon's file.
     if (!is_current && !cache_.needs_adoption(node_id)) return node_id;
   }
@@ -65,7 +67,8 @@ std::optional<uint64_t> PermissionTable::find_stale_node(const Attributes& file,
 
 Task<Status> PermissionTable::update_kernel(Attributes file) {
   const MonotonicTime deadline = client_.get_runtime().get_time() + client_.get_timeout();
-  for (auto node_id = find_stale_node(file); node_id; node_id = find_stale_node(file, *node_id + 1)) {
+  for (auto node_id = find_stale_node(file); node_id;
+       node_id = find_stale_node(file, *node_id + 1)) {
     QFS_CO_TRY(co_await update_node({file.inode, *node_id}, file, deadline));
   }
   co_return {};
@@ -76,7 +79,8 @@ Task<Status> PermissionTable::update_node(Key key, Attributes file, MonotonicTim
   Runtime& runtime = client_.get_runtime();
   for (int attempt_count = 0; find_stale_node(file, key.second) == key.second;) {
     if (runtime.get_time() >= deadline) {
-      co_return make_error(ErrorCode::timeout, "cannot update the kernel's permissions: inode={}", file.inode);
+      co_return make_error(ErrorCode::timeout, "cannot update the kernel's permissions: inode={}",
+                           file.inode);
     }
     if (std::exchange(find_entry(key)->is_updating, true)) {
       co_await runtime.wait_until(update_finished_, deadline);
@@ -88,7 +92,8 @@ Task<Status> PermissionTable::update_node(Key key, Attributes file, MonotonicTim
     };
     // A local writer makes the kernel discard every refresh that does not hold the inode's lock.
     // But the caller may hold that lock, so the two kinds alternate.
-    const Duration lock_timeout = attempt_count % 2 == 0 ? Duration() : attempt_count * kLockTimeoutIncrement;
+    const Duration lock_timeout =
+        attempt_count % 2 == 0 ? Duration() : attempt_count * kLockTimeoutIncrement;
     ++attempt_count;
     const bool has_finished = QFS_CO_TRY(co_await refresh_node(key, file, lock_timeout));
     if (has_finished) break;

@@ -6,8 +6,7 @@ namespace quorumfs::mount {
 
 Task<std::optional<Attributes>> find_checked_permissions(Request& request) {
   MountState& mount = request.mount;
-  if (!request.node.is_live() ||
-      !mount.client.find_only_permissions(request.node.inode) ||
+  if (!request.node.is_live() || !mount.client.find_only_permissions(request.node.inode) ||
       !co_await is_opening_or_changing_name(mount.runtime, request.context.pid)) {
     co_return std::nullopt;
   }

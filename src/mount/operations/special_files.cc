@@ -27,7 +27,8 @@ Result<Attributes> SpecialFiles::get_reclaimed_file(InodeId inode) const {
 }
 
 // The kernel has checked the caller, and the reply records the result.
-Result<Attributes> SpecialFiles::update_reclaimed_file(const operation::SetAttributes& update, WallTime now) const {
+Result<Attributes> SpecialFiles::update_reclaimed_file(const operation::SetAttributes& update,
+                                                       WallTime now) const {
   Attributes file = QFS_TRY(get_reclaimed_file(update.location.base));
   if (update.mode) file.mode = (file.mode & S_IFMT) | *update.mode;
   file.uid = update.uid.value_or(file.uid);

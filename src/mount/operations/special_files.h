@@ -18,7 +18,8 @@ class SpecialFiles {
   // Takes the place of a query or an `update` of a file that the masters have reclaimed. Fails with
   // stale_inode unless that is a special file.
   Result<Attributes> get_reclaimed_file(InodeId inode) const;
-  Result<Attributes> update_reclaimed_file(const operation::SetAttributes& update, WallTime now) const;
+  Result<Attributes> update_reclaimed_file(const operation::SetAttributes& update,
+                                           WallTime now) const;
 
  private:
   struct Entry {

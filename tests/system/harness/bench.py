@@ -29,7 +29,7 @@ def add_mount_options_argument(parser: argparse.ArgumentParser) -> None:
         "--mount-options",
         type=lambda text: ["-o", text],
         default=[],
-        help="as for `mount -o`; default_permissions acts like a kernel before Linux 7.3",
+        help="as for `mount -o`",
     )
 
 
