@@ -169,9 +169,8 @@ Task<Result<MutationResult>> PathMountModel::rename_file(Thread& thread, operati
   co_return co_await send_request<MutationResult>(
       thread, rename.source.base, RequestKind::mutation,
       [&](Request& request) -> Task<Result<MutationResult>> {
-        QFS_CO_TRY(grants_->admit_rename(thread.id, rename));
-        const MutationResult result =
-            QFS_CO_TRY(co_await grants_->run_rename(rename, {inode}, client_.mutate({}, rename)));
+        const MutationResult result = QFS_CO_TRY(co_await client_.mutate({}, rename));
+        QFS_CO_TRY(co_await client_.wait_for_view(result.txid));
         co_await moves_.prepare_rename(request.upcall, {rename.source.base},
                                        request.activity.arrival_time);
         directories_.record_rename(inode, {rename.destination.base}, rename.destination.path);

@@ -15,6 +15,7 @@ class PathMountModel final : private DentryModel::Daemon {
                  size_t max_grant_count);
 
   DentryModel& get_kernel() { return kernel_; }
+  bool has_grants() const { return max_grant_count_ > 0; }  // Then it must not rename.
 
   // Runs `task` as a process on the mount's host.
   void spawn_process(Task<> task) { kernel_tasks_.spawn(std::move(task)); }

@@ -206,7 +206,7 @@ class PathWorkload : public Workload {
       thread->on_entry = std::bind_front(&PathWorkload::check_entry, this, std::ref(host), txid);
       thread->on_attributes =
           std::bind_front(&PathWorkload::check_attributes, this, std::ref(host), txid);
-      auto call = changes && host.actor.client.is_writable() ? change_names(kernel, *thread, index)
+      auto call = changes && host.actor.client.is_writable() ? change_names(host.mount, *thread, index)
                                                              : read_names(kernel, *thread, index);
       const Status status = co_await call;
       host.actor.violations.expect(
@@ -227,8 +227,9 @@ class PathWorkload : public Workload {
     return kernel.stat_path(thread, std::move(path));
   }
 
-  Task<Status> change_names(DentryModel& kernel, DentryModel::Thread& thread, size_t index) {
-    if (get_random().draw_bool(0.3)) {
+  Task<Status> change_names(PathMountModel& mount, DentryModel::Thread& thread, size_t index) {
+    DentryModel& kernel = mount.get_kernel();
+    if (get_random().draw_bool(0.3) && !mount.has_grants()) {
       co_return co_await move_item(index, [&] {
         return kernel.rename_file(thread, get_path(index, 0), get_path(index, 1));
       });

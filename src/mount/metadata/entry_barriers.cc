@@ -27,27 +27,6 @@ void EntryBarriers::revoke_entry(SavedEntry& entry) {
     tasks_.spawn(run_barrier(barrier));
   }
   barrier->queued_entries.push_back(&entry);
-  if (entry.inode != InodeId{}) entries_.emplace(entry.inode, &entry);
-}
-
-const SavedEntry* EntryBarriers::find_entry(InodeId parent, std::string_view name) const {
-  const auto barrier = barriers_.find(parent);
-  if (barrier == barriers_.end()) return nullptr;
-  for (const auto* entries :
-       {&barrier->second->queued_entries, &barrier->second->expiring_entries}) {
-    const auto entry = std::ranges::find(*entries, name, &SavedEntry::get_name);
-    if (entry != entries->end()) return *entry;
-  }
-  return nullptr;
-}
-
-const SavedEntry* EntryBarriers::find_other_entry(InodeId inode, InodeId parent,
-                                                  std::string_view name) const {
-  for (auto [position, end] = entries_.equal_range(inode); position != end; ++position) {
-    const SavedEntry* entry = position->second;
-    if (entry->get_parent() != parent || entry->get_name() != name) return entry;
-  }
-  return nullptr;
 }
 
 bool EntryBarriers::has_mutation(InodeId directory) const {
@@ -159,11 +138,6 @@ Task<> EntryBarriers::expire_entries(std::shared_ptr<Barrier> barrier) {
 
   for (SavedEntry* entry : std::exchange(barrier->expiring_entries, {})) {
     callbacks_.record_expiry(*entry);
-    if (entry->inode != InodeId{}) {
-      auto position = entries_.lower_bound(entry->inode);
-      while (position->second != entry) ++position;
-      entries_.erase(position);
-    }
     slots_.release_slot(*entry);
   }
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
@@ -19,7 +18,7 @@ namespace quorumfs::mount {
 // attributes before it uses any of its entries. So a barrier invalidates those attributes, and
 // defers the GETATTR of each later walk until a thread has expired the entries.
 //
-// A call that changes the directory sends the same GETATTR while it holds the lock. It is answered
+// After a remount as read-write, a call that tries to change the directory sends the same GETATTR while it holds the lock. It is answered
 // if /proc proves that the call has resolved its paths. Otherwise the call is restarted with
 // ESTALE, upon which the kernel releases the lock and resolves them again. See
 // journal/metadata-grants.md.
@@ -57,11 +56,6 @@ class EntryBarriers {
   bool allows_entries(InodeId directory) const {
     return !is_closed(directory) && !has_barrier(directory);
   }
-
-  // Both return a revoked entry that may not have expired yet, or null. The second finds one of
-  // `inode` other than `name` in `parent`.
-  const SavedEntry* find_entry(InodeId parent, std::string_view name) const;
-  const SavedEntry* find_other_entry(InodeId inode, InodeId parent, std::string_view name) const;
 
   void add_request(ActiveRequest& request) { active_requests_.push_back(request); }
   bool has_mutation(InodeId directory) const;
@@ -120,7 +114,6 @@ class EntryBarriers {
   SlotPool<SavedEntry>& slots_;
   const Callbacks callbacks_;
   absl::flat_hash_map<InodeId, std::shared_ptr<Barrier>> barriers_;
-  absl::btree_multimap<InodeId, const SavedEntry*> entries_;  // By their inode, if they have one.
   AutoUnlinkList<ActiveRequest> active_requests_;
   RestartedCalls restarted_calls_;
   TaskScope tasks_;

@@ -22,16 +22,6 @@ constexpr Duration kAbsenceChangePeriod = 3s;
 // Where a barrier had to restart a call, it gets none at all.
 constexpr Duration kContendedChangePeriod = 10s;
 
-// Returns the old and the new name of each entry that the kernel moves.
-std::vector<std::pair<const Location*, const Location*>> list_moves(
-    const operation::Rename& rename) {
-  std::vector moves{std::pair(&rename.source, &rename.destination)};
-  if (rename.mode == operation::RenameMode::exchange) {
-    moves.emplace_back(&rename.destination, &rename.source);
-  }
-  return moves;
-}
-
 }  // namespace
 
 size_t MetadataGrants::get_max_count(uint64_t memory_limit) {
@@ -174,48 +164,6 @@ bool MetadataGrants::grant_absence(const Caller& caller, InodeId parent, std::st
   return true;
 }
 
-InodeId MetadataGrants::find_cached_inode(const Location& location, InodeId last_lookup) const {
-  const auto granted = entries_.find({location.base, location.path});
-  if (granted != entries_.end()) return granted->second->inode;
-  const SavedEntry* revoked = barriers_.find_entry(location.base, location.path);
-  return last_lookup == InodeId{} && revoked != nullptr ? revoked->inode : last_lookup;
-}
-
-// An entry with a timeout must not move into a closed directory, where it would need a barrier.
-Status MetadataGrants::admit_rename(pid_t thread_id, const operation::Rename& rename) {
-  for (const auto& [old_name, new_name] : list_moves(rename)) {
-    if (!barriers_.is_closed(new_name->base)) continue;
-    if (entries_.contains({old_name->base, old_name->path}) ||
-        barriers_.find_entry(old_name->base, old_name->path) != nullptr) {
-      return barriers_.restart_call(thread_id, new_name->base);
-    }
-  }
-  return {};
-}
-
-// The caller holds the locks of both directories. So an entry that the view has revoked for this
-// rename has not expired, and its new name expires only after the kernel has moved it.
-Task<Result<MutationResult>> MetadataGrants::run_rename(operation::Rename rename,
-                                                        std::array<InodeId, 2> inodes,
-                                                        Task<Result<MutationResult>> mutation) {
-  PendingRename pending{.parents = {rename.source.base, rename.destination.base}, .inodes = inodes};
-  renames_.push_back(pending);
-  const MutationResult result = QFS_CO_TRY(co_await mutation);
-  QFS_CO_TRY(co_await client_.wait_for_view(result.txid));
-  for (const auto& [old_name, new_name] : list_moves(rename)) {
-    if (barriers_.find_entry(old_name->base, old_name->path) == nullptr) continue;
-    barriers_.revoke_entry(save_entry(new_name->base, new_name->path, InodeId{}));
-  }
-  co_return result;
-}
-
-bool MetadataGrants::has_rename(std::array<InodeId, 2> PendingRename::* field,
-                                InodeId inode) const {
-  return std::ranges::any_of(renames_, [&](const PendingRename& rename) {
-    return std::ranges::count(rename.*field, inode) > 0;
-  });
-}
-
 MetadataGrants::Record* MetadataGrants::find_record(InodeId inode) {
   const auto record = records_.find(inode);
   return record == records_.end() ? nullptr : &record->second;
@@ -260,7 +208,6 @@ bool MetadataGrants::grant_held_attributes(Record& record) {
 // False if the daemon needs the GETATTR of each walk through `directory`.
 bool MetadataGrants::may_skip_checks(InodeId directory) {
   return barriers_.allows_attributes(directory) &&
-         !has_rename(&PendingRename::parents, directory) &&
          (follower_ == nullptr || !follower_->has_pending_move(directory)) &&
          try_hold_path(directory);
 }
@@ -270,8 +217,7 @@ bool MetadataGrants::may_skip_checks(InodeId directory) {
 // says.
 bool MetadataGrants::may_grant_entry(InodeId parent, bool is_directory) {
   Record* directory = find_record(parent);
-  if (directory == nullptr || has_anonymous_writers_ || !barriers_.allows_entries(parent) ||
-      has_rename(&PendingRename::parents, parent)) {
+  if (directory == nullptr || has_anonymous_writers_ || !barriers_.allows_entries(parent)) {
     return false;
   }
   const MonotonicTime now = runtime_.get_time();

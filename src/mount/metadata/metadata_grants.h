@@ -16,7 +16,7 @@ namespace quorumfs::mount {
 // The timeout of all that is granted. Nothing depends on its end.
 constexpr uint64_t kGrantSeconds = 24 * 3600;
 
-// Decides which entries and attributes of the live tree the kernel of a lagging mount caches, and
+// Decides which entries and attributes of the live tree the kernel of a read-only lagging mount caches, and
 // ends each such grant before the view shows a change of it. The kernel must check permissions
 // itself. The node ID of each inode is its number. See journal/metadata-grants.md.
 //
@@ -101,19 +101,6 @@ class MetadataGrants {
 
   EntryBarriers& get_barriers() { return barriers_; }
 
-  // Returns the inode that a rename has found at `location`, or zero. `last_lookup` is the result
-  // of its thread's last LOOKUP of that name, which belongs to an earlier call if the entry is
-  // granted.
-  InodeId find_cached_inode(const Location& location, InodeId last_lookup) const;
-
-  // Fails with stale_inode to restart the thread's call. Otherwise run_rename must follow at once.
-  Status admit_rename(pid_t thread_id, const operation::Rename& rename);
-
-  // Runs the `mutation` of an own rename, and waits for the view. The kernel moves the entries of
-  // `inodes` by itself, and they keep their timeouts.
-  Task<Result<MutationResult>> run_rename(operation::Rename rename, std::array<InodeId, 2> inodes,
-                                          Task<Result<MutationResult>> mutation);
-
  private:
   using EntryKey = std::pair<InodeId, std::string_view>;  // The name is in the SavedEntry.
   using EntryMap = absl::btree_map<EntryKey, SavedEntry*>;
@@ -144,11 +131,6 @@ class MetadataGrants {
     MonotonicTime end_time;  // Of its grants.
   };
 
-  struct PendingRename : AutoUnlinkHook {
-    std::array<InodeId, 2> parents{};
-    std::array<InodeId, 2> inodes{};
-  };
-
   // What a new version of an inode ends, besides the grant of its attributes.
   struct Change {
     Attributes attributes;
@@ -164,7 +146,6 @@ class MetadataGrants {
   bool may_grant_entry(InodeId parent, bool is_directory);
   bool may_grant_entry(InodeId parent, const Attributes& file);
   bool add_entry(InodeId parent, std::string_view name, Record& record);
-  bool has_rename(std::array<InodeId, 2> PendingRename::* field, InodeId inode) const;
   SavedEntry& save_entry(InodeId parent, std::string_view name, InodeId inode);
   void record_applied_reply(const CallerTable::Reply& reply);
   bool invalidate_attributes(Record& record);
@@ -219,7 +200,6 @@ class MetadataGrants {
   absl::btree_set<std::pair<InodeId, InodeId>> subdirectories_;  // Held ones, by current parent.
   absl::btree_map<InodeId, UnscannedDirectory> unscanned_directories_;
   uint64_t refusal_count_ = 0;  // Of try_hold_path.
-  AutoUnlinkList<PendingRename> renames_;
   // Those that a reply may still create with revoked attributes, until a barrier ends.
   absl::flat_hash_set<InodeId> late_inodes_;
   bool has_anonymous_writers_ = false;

@@ -35,7 +35,7 @@ std::vector<SavedEntry*> list_entries(const EntryMap& entries, InodeId parent) {
 Task<> MetadataGrants::prepare_view(std::vector<Attributes> versions) {
   std::vector<InodeId> moved_directories;
   for (const Attributes& file : versions) {
-    if (!is_deleted(file) && record_move(file) && !has_rename(&PendingRename::inodes, file.inode) &&
+    if (!is_deleted(file) && record_move(file) &&
         follower_ != nullptr) {
       moved_directories.push_back(file.inode);
     }
@@ -252,10 +252,9 @@ void MetadataGrants::record_restart(InodeId directory, bool is_first) {
   }
 }
 
-// A rename may still bring an entry with a timeout into it.
 bool MetadataGrants::try_close_directory(InodeId directory) {
   revoke_absent_names(directory);
-  return try_revoke_inner_entries(directory) && !has_rename(&PendingRename::parents, directory);
+  return try_revoke_inner_entries(directory);
 }
 
 // A barrier cannot tell the calls of anonymous threads apart, so it could restart one twice.
