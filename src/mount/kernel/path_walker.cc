@@ -1,6 +1,8 @@
 #include "mount/kernel/path_walker.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
@@ -9,6 +11,9 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
+#include <map>
+#include <set>
 #include <thread>
 
 #include "mount/kernel/calling_thread.h"
@@ -35,6 +40,33 @@ void visit_numbered_entries(const std::filesystem::path& directory,
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
     if (std::isdigit(entry->path().filename().native().front()) != 0) visitor(entry->path());
+  }
+}
+
+// Adds the paths in the filesystem with `device_number` on which `process` has a mount.
+void add_mount_points(const std::filesystem::path& process, dev_t device_number, std::set<PathWalker::Path>& paths) {
+  struct Mount {
+    std::string parent_id;
+    std::string device;
+    std::string root;
+    std::string mount_point;
+  };
+  std::map<std::string, Mount> mounts;
+  std::ifstream file(process / "mountinfo");
+  for (std::string line; std::getline(file, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() < 5) continue;
+    Mount& mount = mounts[fields[0]] = {fields[1], fields[2]};
+    absl::CUnescape(fields[3], &mount.root);
+    absl::CUnescape(fields[4], &mount.mount_point);
+  }
+  const std::string device = fmt::format("{}:{}", major(device_number), minor(device_number));
+  for (const auto& [id, mount] : mounts) {
+    const auto parent = mounts.find(mount.parent_id);
+    if (parent == mounts.end() || parent->second.device != device || !mount.mount_point.starts_with(parent->second.mount_point)) continue;
+    const std::string text = parent->second.root + '/' + mount.mount_point.substr(parent->second.mount_point.size());
+    PathWalker::Path path = absl::StrSplit(text, '/', absl::SkipEmpty());
+    if (!path.empty()) paths.insert(std::move(path));
   }
 }
 
@@ -78,6 +110,20 @@ Future<std::vector<uint64_t>> PathWalker::start_process_scan() {
       });
     });
     return inode_numbers;
+  });
+}
+
+Future<std::vector<PathWalker::Path>> PathWalker::start_mount_scan() {
+  return loop_.offload_to(scan_thread_, [device_number = device_number_] {
+    std::set<std::filesystem::path> namespaces;
+    std::set<Path> paths;
+    visit_numbered_entries("/proc", [&](const std::filesystem::path& process) {
+      std::error_code ignored;
+      if (namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", ignored)).second) {
+        add_mount_points(process, device_number, paths);
+      }
+    });
+    return std::vector<Path>(paths.begin(), paths.end());
   });
 }
 

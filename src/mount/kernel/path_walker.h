@@ -45,6 +45,9 @@ class PathWalker {
   // Returns the inode numbers of the working directories in the filesystem that /proc shows.
   Future<std::vector<uint64_t>> start_process_scan();
 
+  // Returns the paths in the filesystem on which a process that /proc shows has another mount.
+  Future<std::vector<Path>> start_mount_scan();
+
  private:
   Result<FileDescriptor> open_root() const;
   std::vector<Outcome> walk_paths(const std::vector<Path>& paths);

@@ -1,6 +1,8 @@
 #include "mount/metadata/directory_table.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "base/checksum.h"
@@ -50,6 +52,41 @@ bool DirectoryTable::has_move(InodeId directory) {
   return entry != nullptr && entry->move.alias_number != 0;
 }
 
+void DirectoryTable::record_move_count(InodeId directory, uint32_t move_count) {
+  directories_.at(directory).move_count = move_count;
+}
+
+bool DirectoryTable::may_have_old_parent(const Attributes& directory) {
+  const Directory* entry = directories_.find(directory.inode);
+  return entry != nullptr && (entry->move_count < directory.move_count || entry->move.alias_number != 0);
+}
+
+// A name can have had several directories that the kernel still references.
+std::vector<InodeId> DirectoryTable::resolve_paths(std::span<const std::vector<std::string>> paths) {
+  if (paths.empty()) return {};
+  absl::flat_hash_map<uint64_t, std::multimap<InodeId, InodeId>> children;  // By name and parent.
+  for (const std::string& name : std::views::join(paths)) children.try_emplace(compute_checksum(name));
+  directories_.visit_entries([&](InodeId inode, const Directory& entry) {
+    const auto name = children.find(entry.name_hash);
+    if (name != children.end()) name->second.emplace(entry.parent.first, inode);
+  });
+  std::vector<InodeId> results;
+  for (const std::vector<std::string>& path : paths) {
+    std::vector<InodeId> level{kRootInode};
+    for (const std::string& name : path) {
+      std::vector<InodeId> next_level;
+      for (const InodeId parent : level) {
+        auto [child, end] = children.at(compute_checksum(name)).equal_range(parent);
+        for (; child != end; ++child) next_level.push_back(child->second);
+      }
+      if (next_level.empty()) break;
+      level = std::move(next_level);
+    }
+    results.insert(results.end(), level.begin(), level.end());
+  }
+  return results;
+}
+
 DirectoryTable::Move* DirectoryTable::record_lookup(InodeId directory, const Node& parent) {
   Directory* entry = directories_.find(directory);
   if (entry == nullptr) return nullptr;
@@ -67,6 +104,7 @@ void DirectoryTable::record_rename(InodeId directory, const Node& parent, std::s
   entry->name_hash = compute_checksum(name);
   entry->move.thread_id = 0;  // Its lookup was in the old parent.
   save_directory(directory, *entry);
+  ++entry->move_count;
   ++rename_count_;
 }
 

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <span>
+
 #include "base/sharded_map.h"
 #include "mount/coherence/node_table.h"
 #include "mount/metadata/saved_grants.h"
@@ -35,6 +37,16 @@ class DirectoryTable {
   bool has_directory(InodeId directory) { return directories_.find(directory) != nullptr; }
   bool has_move(InodeId directory);
 
+  // Records the Attributes::move_count of the reply that add_reference has counted.
+  void record_move_count(InodeId directory, uint32_t move_count);
+
+  // True if the kernel may have `directory` under an earlier parent than these attributes had.
+  bool may_have_old_parent(const Attributes& directory);
+
+  // Returns the last directory of each of the kernel's `paths` from the root. It reads the whole
+  // table.
+  std::vector<InodeId> resolve_paths(std::span<const std::vector<std::string>> paths);
+
   // Records that a lookup found `directory` in `parent`. Returns its unconfirmed move or null. The
   // pointer is valid until the next change of a reference count.
   Move* record_lookup(InodeId directory, const Node& parent);
@@ -66,6 +78,7 @@ class DirectoryTable {
     ParentKey parent;
     uint64_t name_hash = 0;
     uint64_t reference_count = 0;
+    uint32_t move_count = 0;
     Move move;
     SavedDirectory* saved = nullptr;
   };

@@ -64,13 +64,18 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
     if (!status && !status.has_error(ErrorCode::access_denied)) co_return status.error();
   }
   const auto record_size = [&](Attributes& file) {
+    // The kernel must apply the size that a read or an lseek asks for.
+    if (info.fh == 0) request.mount.link_removals.prepare_reply(request.upcall.node_id);
     if (!node.is_live() || !S_ISREG(file.mode)) return;
     file.size = cache.record_size_reply(request.upcall, request.upcall.node_id, file.size,
                                         /*returns_entry=*/false);
   };
   if (auto file = co_await find_checked_permissions(request);
       file && !request.mount.permissions.needs_update(request.upcall.node_id, *file)) {
-    if (S_ISDIR(file->mode)) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
+    if (S_ISDIR(file->mode)) {
+QFS_CO_TRY(co_await update_parent_entry(request, *file));
+co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
+}
     record_size(*file);
     co_return make_attribute_reply(request, *file);
   }
@@ -85,6 +90,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   if (!result) co_return co_await convert_attribute_error(request, result.error());
   if (S_ISDIR(result->mode)) {
     QFS_CO_TRY(co_await detect_working_directory(request));
+    QFS_CO_TRY(co_await update_parent_entry(request, *result));
     if (node.is_live()) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
   }
   record_size(*result);

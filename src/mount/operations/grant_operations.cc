@@ -34,14 +34,16 @@ MetadataGrants::RequestKind classify_request(uint32_t opcode) {
 }  // namespace
 
 void record_request(Request& request) {
-  const MetadataGrants::RequestKind kind = classify_request(request.get_header().opcode);
+  const uint32_t opcode = request.get_header().opcode;
+  const MetadataGrants::RequestKind kind = classify_request(opcode);
   if (kind != MetadataGrants::RequestKind::background) {
     request.mount.moves.record_request(request.context.pid);
+    request.mount.link_removals.record_request(request.context.pid);
+    request.mount.move_attempts.record_request(request.context.pid, request.node.inode, opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR || opcode == FUSE_READLINK);
   }
   if (request.mount.grants == nullptr) return;
   request.activity.thread_id = request.context.pid;
   request.activity.node_id = request.upcall.node_id;
-  const uint32_t opcode = request.get_header().opcode;
   request.activity.reads_entries =
       (opcode == FUSE_LOOKUP || opcode == FUSE_READDIR || opcode == FUSE_READDIRPLUS) &&
       !request.mount.walker.is_walking_thread(request.context.pid);

@@ -98,12 +98,19 @@ EntryTask look_up_file(Request& request, const char* name) {
   co_return reply;
 }
 
+EntryTask look_up_snapshot_name(Request& request, const char* name) {
+  auto lookup = request.node.is_snapshot_list() ? look_up_snapshot(request, name) : look_up_snapshot_list(request);
+  auto result = co_await lookup;
+  if (result) co_return result;
+  co_return co_await convert_lookup_error(request, name, result.error());
+}
+
 }  // namespace
 
 EntryTask look_up_name(Request& request, const char* name) {
-  if (request.node.is_snapshot_list()) return look_up_snapshot(request, name);
-  if (request.node.is_live() && name == kSnapshotDirectoryName) {
-    return look_up_snapshot_list(request);
+  request.mount.working_directories.record_lookup();
+  if (request.node.is_snapshot_list() || (request.node.is_live() && name == kSnapshotDirectoryName)) {
+    return look_up_snapshot_name(request, name);
   }
   return look_up_file(request, name);
 }

@@ -17,7 +17,9 @@
 #include "mount/metadata/listing_policy.h"
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"
+#include "mount/operations/link_removals.h"
 #include "mount/operations/lookup_history.h"
+#include "mount/operations/move_attempts.h"
 #include "mount/operations/permission_table.h"
 #include "mount/operations/small_offsets.h"
 #include "mount/operations/special_files.h"
@@ -73,7 +75,8 @@ struct MountState {
   RestartState& restart_state;
   NodeTable nodes;
   DirectoryTable cached_directories;
-  bool buffers_writes = false;  // See MountOptions.
+  LinkRemovals link_removals;
+  bool buffers_writes = false;             // See MountOptions.
   CallerReader callers;
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};
@@ -82,6 +85,7 @@ struct MountState {
   LookupHistory lookups;
   SpecialFiles special_files;
   ListingPolicy listings;
+  MoveAttempts move_attempts;
   EntryTable assigned_entries;
   WorkingDirectories working_directories{client, grants, walker, cached_directories,
                                          assigned_entries};

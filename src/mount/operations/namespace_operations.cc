@@ -23,9 +23,9 @@ void record_locked_entry(Request& request, const Node& parent, std::string_view 
   mount.nodes.release_id(node_id, 1);
 }
 
-// Returns the inode that the caller has just looked up at `location`, or zero if it is no
-// directory.
-InodeId find_target_directory(const Request& request, const Location& location) {
+// Precedes the removal of `location`. Returns the inode that the caller has just looked up there, or
+// zero if it is no directory.
+InodeId prepare_removal(Request& request, const Location& location) {
   MountState& mount = request.mount;
   const EntryTable::Entry entry{location.base, location.path};
   const LookupHistory::Lookup& lookup = mount.lookups.get_lookups(request.context.pid).current;
@@ -33,6 +33,9 @@ InodeId find_target_directory(const Request& request, const Location& location) 
       lookup.entry == entry
           ? mount.assigned_entries.find_node(entry, lookup.inode).value_or(Node{lookup.inode})
           : mount.assigned_entries.find_node(entry);
+  if (node && node->has_own_id() && (lookup.entry != entry || lookup.has_other_names)) {
+    mount.link_removals.add_removal(request.upcall, to_underlying(node->inode));
+  }
   const bool may_be_directory =
       node && (node->alias_number != 0 || mount.cached_directories.has_directory(node->inode));
   return may_be_directory ? node->inode : InodeId{};
@@ -60,7 +63,7 @@ Task<Status> remove_entry(Request& request, std::string_view name, Operation cha
   record_locked_entry(request, request.node, name);
   const Location location{request.node.inode, std::string(name)};
   QFS_CO_TRY(co_await run_removal(request, std::move(change), location,
-                                  find_target_directory(request, location)));
+                                  prepare_removal(request, location)));
   request.mount.assigned_entries.record_removal(request.node, name);
   co_return {};
 }
@@ -79,7 +82,11 @@ Result<operation::RenameMode> to_rename_mode(unsigned flags) {
 }
 
 // Returns the inode that the kernel has found at `location` for a rename, or zero.
-InodeId find_renamed_inode(const LookupHistory::Lookups& lookups, const Location& location) {
+InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups& lookups, const Location& location) {
+  if (request.context.pid == kAnonymousThreadId) {
+    const auto node = request.mount.assigned_entries.find_node({location.base, location.path});
+    return node && node->has_own_id() ? node->inode : InodeId{};
+  }
   InodeId inode{};
   for (const LookupHistory::Lookup* lookup : {&lookups.previous, &lookups.current}) {
     if (lookup->entry.parent == location.base && lookup->entry.name == location.path) {
@@ -144,15 +151,15 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
   const bool exchanges = mode == operation::RenameMode::exchange;
   const InodeId target = mode == operation::RenameMode::replace
-                             ? find_target_directory(request, rename.destination)
+                             ? prepare_removal(request, rename.destination)
                              : InodeId{};
   // Clearing the history avoids needless aliases.
   const auto lookups = std::exchange(request.mount.lookups.get_lookups(request.context.pid), {});
   request.mount.lookups.record_rename(request.node.inode);
   request.mount.lookups.record_rename(new_parent.inode);
   const std::array moved_inodes{
-      find_renamed_inode(lookups, rename.source),
-      exchanges ? find_renamed_inode(lookups, rename.destination) : InodeId{}};
+      find_renamed_inode(request, lookups, rename.source),
+      exchanges ? find_renamed_inode(request, lookups, rename.destination) : InodeId{}};
   const MonotonicTime start_time = request.mount.runtime.get_time();
   QFS_CO_TRY(co_await request.mount.working_directories.run_rename(
       run_removal(request, rename, rename.destination, target)));

@@ -74,8 +74,8 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
   DirectoryTable::Move* move = directories.record_lookup(directory, request.node);
   if (move == nullptr) co_return 0;
 
-  uint32_t& attempted_move = request.mount.lookups.get_lookups(thread_id).attempted_move;
-  const bool is_repeated = std::exchange(attempted_move, 0) == move->alias_number;
+  MoveAttempts& attempts = request.mount.move_attempts;
+  const bool is_repeated = attempts.may_be_repeating(thread_id);
   // The kernel repeats a call only once, which an alias as the parent may have used up.
   if (use == PathUse::rename || is_repeated || request.node.alias_number != 0) {
     // Replacing the entry of a working directory would make getcwd fail.
@@ -83,12 +83,12 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
       request.mount.assigned_entries.assign_node(
           request.node, name, {.inode = directory, .alias_number = move->alias_number});
     }
+    if (is_repeated) attempts.record_reply(thread_id, directory, /*discards_alias=*/false);
     move->was_alias_last = true;
     co_return move->alias_number;
   }
   move->thread_id = thread_id;
-  // The first reply after an alias only makes the kernel discard the alias.
-  if (!std::exchange(move->was_alias_last, false)) attempted_move = move->alias_number;
+  attempts.record_reply(thread_id, directory, std::exchange(move->was_alias_last, false));
   co_return 0;
 }
 
@@ -105,7 +105,7 @@ Task<bool> is_second_rename_name(Request& request, std::string_view name,
   // For anonymous callers, see assign_node.
   if (thread_id == kAnonymousThreadId || !request.mount.client.is_writable()) co_return false;
   const LookupHistory::Lookup& previous =
-      history.record_lookup(thread_id, request.node.inode, name, inode);
+      history.record_lookup(thread_id, request.node.inode, name, inode, file && !S_ISDIR(file->mode) && file->link_count > 1);
   if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;
 
   const std::vector<EntryTable::Entry> first_names{previous.entry};

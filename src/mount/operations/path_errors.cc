@@ -16,6 +16,12 @@ Task<bool> is_cached_directory(const Request& request, std::string_view name) {
   co_return file&& request.mount.cached_directories.has_directory(file->inode);
 }
 
+// Returns true if `name` is in the path of any mount point, in whichever directory.
+Task<bool> may_lead_to_mount(const Request& request, std::string_view name) {
+  const std::vector<PathWalker::Path> paths = co_await request.mount.walker.start_mount_scan();
+  co_return std::ranges::any_of(paths, [&](const PathWalker::Path& path) { return std::ranges::count(path, name) > 0; });
+}
+
 Task<Error> convert_path_timeout(const Request& request, Error error) {
   if (error.code != ErrorCode::timeout ||
       !co_await is_changing_path(request.mount.runtime, request.context.pid)) {
@@ -40,13 +46,20 @@ Task<Error> convert_attribute_error(const Request& request, Error error) {
 Task<Error> convert_lookup_error(const Request& request, std::string_view name, Error error) {
   if (keeps_entry_after_error()) co_return co_await convert_path_timeout(request, std::move(error));
   const bool is_transient = to_errno(error.code) == EIO;
-  const bool is_denied = error.code == ErrorCode::access_denied && request.node.is_live();
-  if (!is_transient && !(is_denied && co_await is_cached_directory(request, name))) co_return error;
+  const bool is_denied = error.code == ErrorCode::access_denied;
+  // For a snapshot's name the GETATTR may succeed or be left out, so EINTR could repeat for ever.
+  const bool is_live = request.node.is_live() && name != kSnapshotDirectoryName;
+  const bool can_repeat = is_transient && is_live;
+  if (!is_transient && !is_denied) co_return error;
+  if (!can_repeat && !(is_live && co_await is_cached_directory(request, name)) &&
+      !co_await may_lead_to_mount(request, name)) {
+    co_return error;
+  }
   QFS_LOG(warning, "lookup failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
           error);
   MetadataGrants* grants = request.find_grants();
-  if (is_transient && grants != nullptr) grants->end_attribute_grant(request.node.inode);
-  co_return Error{is_transient ? ErrorCode::interrupted : ErrorCode::no_memory};
+  if (can_repeat && grants != nullptr) grants->end_attribute_grant(request.node.inode);
+  co_return Error{can_repeat ? ErrorCode::interrupted : ErrorCode::no_memory};
 }
 
 }  // namespace quorumfs::mount

@@ -27,6 +27,28 @@ Task<Status> detect_working_directory(Request& request) {
   co_return {};
 }
 
+// The kernel moves an entry only while its old parent is unlocked, and no rename across directories
+// runs. So each call that may take one of those locks waits too, unless it may hold one already.
+Task<Status> update_parent_entry(Request& request, Attributes directory) {
+  MountState& mount = request.mount;
+  WorkingDirectories& directories = mount.working_directories;
+  if (!request.node.has_own_id() || request.context.pid == kAnonymousThreadId) co_return {};
+  const bool has_moved = mount.cached_directories.may_have_old_parent(directory);
+  if (!has_moved && !directories.is_moving([](InodeId, InodeId) { return true; })) co_return {};
+  const pid_t thread_id = request.context.pid;
+  const DirectoryCall call = co_await find_directory_call(mount.runtime, thread_id);
+  if (call == DirectoryCall::resolved) co_return {};
+  if (has_moved) QFS_CO_TRY(co_await directories.add_directory(directory.inode));
+  if (call != DirectoryCall::query) co_return {};
+  const bool is_change = co_await is_changing_path(mount.runtime, thread_id);
+  const bool is_rename = is_change && co_await find_path_use(mount.runtime, thread_id) == PathUse::rename;
+  const auto must_wait = [&](InodeId moved_directory, InodeId old_parent) {
+    return is_rename || moved_directory == directory.inode || (is_change && old_parent == directory.inode);
+  };
+  co_await directories.wait_for_moves(must_wait);
+  co_return {};
+}
+
 Task<> prepare_directory_entry(Request& request, Node directory, std::string_view name) {
   MountState& mount = request.mount;
   if (!directory.has_own_id()) co_return;

@@ -14,6 +14,7 @@ constexpr Duration kMaxStrictMoveWait = 2s;
 constexpr Duration kMaxLaggingMoveWait = 20s;
 // From this age on, the obstructions of a move count even if no request explains them.
 constexpr Duration kMinUnexplainedAge = 5s;
+constexpr Duration kMaxCallWait = 20s;  // See is_moving.
 // An obstructed walk is checked or repeated at this interval, up to a number of times. The caller
 // that obstructs it on a lagging mount is usually waiting for the view, and so for the walk.
 constexpr Duration kObstructionInterval = 2ms;
@@ -47,6 +48,7 @@ WorkingDirectories::WorkingDirectories(client::Client& client, MetadataGrants* g
   if (grants != nullptr) grants->set_follower(this);
   tasks_.spawn(run_walks());
   tasks_.spawn(run_scans());
+  tasks_.spawn(run_mount_scans());
 }
 
 WorkingDirectories::~WorkingDirectories() {
@@ -103,6 +105,29 @@ bool WorkingDirectories::has_pending_move(InodeId parent) const {
   };
   return std::ranges::any_of(loading_directories_, is_in_parent) ||
          std::ranges::any_of(pending_moves_, [&](auto& move) { return is_in_parent(move.first); });
+}
+
+bool WorkingDirectories::is_moving(MoveFilter is_selected) const {
+  for (const auto& [inode, move] : pending_moves_) {
+    const DirectoryPosition* position = watcher_.find_position(inode);
+    if (position == nullptr || move.start_time + kMaxCallWait <= runtime_.get_time()) continue;
+    for (const InodeId parent : cached_directories_.list_parents(inode)) {
+      if (parent != InodeId{} && parent != position->parent && is_selected(inode, parent)) return true;
+    }
+  }
+  return false;
+}
+
+Task<> WorkingDirectories::wait_for_moves(MoveFilter is_selected) {
+  const MonotonicTime deadline = runtime_.get_time() + kMaxCallWait;
+  while (is_moving(is_selected) && runtime_.get_time() < deadline) {
+    co_await runtime_.wait_for(move_finished_, kBackgroundRetryInterval);
+  }
+}
+
+void WorkingDirectories::record_lookup() {
+  last_lookup_time_ = runtime_.get_time();
+  lookup_received_.notify_all();
 }
 
 void WorkingDirectories::request_scan() {
@@ -304,10 +329,24 @@ Task<> WorkingDirectories::run_scans() {
   }
 }
 
+// No request says that a filesystem has been mounted, but a lookup precedes that.
+Task<> WorkingDirectories::run_mount_scans() {
+  while (true) {
+    const MonotonicTime start_time = runtime_.get_time();
+    const std::vector<PathWalker::Path> paths = co_await walker_.start_mount_scan();
+    mount_points_ = cached_directories_.resolve_paths(paths);
+    if (!mount_points_.empty()) request_scan();
+    co_await runtime_.sleep_for(kScanInterval);
+    if (paths.empty() && last_lookup_time_ + kScanInterval < start_time) co_await lookup_received_.wait();
+  }
+}
+
 Task<> WorkingDirectories::scan_processes() {
   const MonotonicTime start_time = runtime_.get_time();
   std::vector<InodeId> new_directories;
-  for (const uint64_t inode_number : co_await walker_.start_process_scan()) {
+  std::vector<uint64_t> inode_numbers = co_await walker_.start_process_scan();
+  for (const InodeId inode : mount_points_) inode_numbers.push_back(to_underlying(inode));
+  for (const uint64_t inode_number : inode_numbers) {
     const InodeId directory{inode_number};
     if (!is_live_inode_number(inode_number) || refresh_directory(directory) || !has_room())
       continue;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <set>
 
@@ -17,7 +18,7 @@ namespace quorumfs::mount {
 
 // Keeps the kernel's entries of the working directories and their ancestors under their current
 // parents and names. The kernel answers ".." and getcwd from those entries without a request, so
-// they are moved before another client's rename returns. See journal/working-directories.md.
+// they are moved before another client's rename returns. So are the mount points of other filesystems, which a lookup of the old name would detach. See journal/working-directories.md.
 class WorkingDirectories final : public client::PositionCache, public DirectoryFollower {
  public:
   struct Entry {
@@ -38,6 +39,17 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
 
   bool hold_path(InodeId directory) override;
   bool has_pending_move(InodeId parent) const override;
+
+  // Selects pending moves by their directory and its old parent.
+  using MoveFilter = absl::FunctionRef<bool(InodeId directory, InodeId old_parent)>;
+
+  // True if the kernel has yet to move a selected directory to another parent, even if no rename or
+  // view waits for that any longer. Each move counts for a limited time, and so does the wait.
+  bool is_moving(MoveFilter is_selected) const;
+  Task<> wait_for_moves(MoveFilter is_selected);
+
+  // Call it for each LOOKUP, which may be that of a new mount point.
+  void record_lookup();
 
   // Reports that a process may have entered a directory unnoticed.
   void request_scan() override;
@@ -63,7 +75,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   // A position that the kernel may not have.
   struct PendingMove {
     uint64_t number = 0;     // Rises with each record_position.
-    MonotonicTime deadline;  // Nobody waits for it any longer.
+    MonotonicTime deadline;  // No rename or view waits for it any longer.
     MonotonicTime start_time;
     size_t obstruction_count = 0;
   };
@@ -80,6 +92,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   void record_obstruction(bool is_walk_blocked);
   Task<> run_scans();
   Task<> scan_processes();
+  Task<> run_mount_scans();
 
   Runtime& runtime_;
   client::DirectoryWatcher& watcher_;
@@ -94,11 +107,14 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   std::multiset<InodeId> loading_directories_;  // Whose positions add_directory waits for.
   absl::btree_map<InodeId, PendingMove> pending_moves_;
   absl::btree_map<EntryTable::Entry, InodeId> walked_entries_;  // Of the walk in progress.
+  std::vector<InodeId> mount_points_;  // Or the parent, for one that is no directory.
+  MonotonicTime last_lookup_time_;
   uint64_t last_move_number_ = 0;
   bool is_scan_requested_ = false;
   Notifier move_added_;
   Notifier move_finished_;
   Notifier scan_requested_;
+  Notifier lookup_received_;
   TaskScope tasks_;
 };
 

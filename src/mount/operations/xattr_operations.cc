@@ -79,7 +79,10 @@ Task<Result<std::string>> read_xattr_value(Request& request, std::string_view na
     co_return std::string("1");
   }
   if (name == kNewestTxidXattrName) {
-    co_return std::to_string(QFS_CO_TRY(co_await request.mount.client.wait_for_newest_txid()));
+    const Txid txid = QFS_CO_TRY(co_await request.mount.client.wait_for_newest_txid());
+    const auto is_any_move = [](InodeId, InodeId) { return true; };
+    co_await request.mount.working_directories.wait_for_moves(is_any_move);
+    co_return std::to_string(txid);
   }
   if (request.node.is_snapshot_list()) {
     co_return is_acl_name(name) ? ErrorCode::no_attribute : ErrorCode::not_supported;

@@ -28,7 +28,7 @@ from regressions.support.cluster import (
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("failed_lookup_detaches_mounts")
+pytestmark = mark_known_bug("failed_lookup_detaches_mounts", "restart")
 
 
 def check_squashed_root(is_file: bool, context: Context) -> str:

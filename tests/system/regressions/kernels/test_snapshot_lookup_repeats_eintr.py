@@ -14,12 +14,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.connectors import NEEDS_GUEST, mount_cluster, start_cluster
 from regressions.support.cluster import create_directory, pause_processes
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("snapshot_lookup_repeats_eintr")
 
 
 def run_scenario(context: Context) -> str:

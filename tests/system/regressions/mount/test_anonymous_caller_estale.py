@@ -23,7 +23,6 @@ from typing import Any
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, run_command, try_call, wait_until
 from regressions.support.runner import (
     Case,
@@ -33,8 +32,6 @@ from regressions.support.runner import (
     list_mounts,
     run_case,
 )
-
-pytestmark = mark_known_bug("5.1")
 
 ROUND_COUNT = 25
 PHASE_DURATION = 1

@@ -13,11 +13,8 @@ from typing import Any, Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, start_call, try_call
 from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("5.1")
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 LOAD_DURATION, READER_COUNT, EXCHANGE_INTERVAL = 20, 4, 0.005

@@ -2,23 +2,29 @@
 
 Steps: for up to 60 s, one process repeats link and unlink of a second name of a file. Nobody
 removes the first name. Another process repeatedly opens the file read-only and closes it.
-Expected: every link succeeds.
+Expected: every link succeeds, and the link count that the kernel has cached is never zero. With
+fs.protected_hardlinks=0, link checks that count without a request.
 With --control, the other process calls stat instead of open.
 """
 
+import ctypes
 import os
 import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import try_call
-from regressions.support.runner import Case, Context, check_behavior, run_case
+from regressions.support.runner import LIBC, Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
 
-pytestmark = mark_known_bug("2.12")
-
 DURATION = 60
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 0x4
+
+
+def get_cached_link_count(descriptor: int) -> int:
+    fields = (ctypes.c_uint32 * 64)()
+    assert LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, fields) == 0
+    return int(fields[4])
 
 
 def check_links(context: Context) -> str:
@@ -33,12 +39,13 @@ def check_links(context: Context) -> str:
             else:
                 os.close(os.open(path, os.O_RDONLY))
         os._exit(0)
-    link_count = 0
+    link_count, descriptor = 0, os.open(path, os.O_PATH)
     while time.monotonic() < deadline:
         link_count += 1
         error = try_call(os.link, path, link_path)
         check_behavior(error is None, f"link number {link_count} failed with {error}")
         os.unlink(link_path)
+        check_behavior(get_cached_link_count(descriptor) > 0, f"no link after unlink {link_count}")
     return f"{link_count} links succeeded"
 
 

@@ -19,12 +19,9 @@ from typing import Any
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("1.25")
 
 ROUND_COUNT = 40
 CREATOR_COUNT = 3

@@ -22,7 +22,7 @@ from regressions.support.containers import mount_in_pid_namespace, restart_daemo
 from regressions.support.cluster import Cluster, create_directory, run_command, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("2.11")
+pytestmark = mark_known_bug("2.11", "remote_rename", "rename_and_restart", "working_directory")
 
 
 def use_nested_mount(context: Context, case_name: str) -> str:

@@ -12,11 +12,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, get_user_prefix, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.11")
 
 # Longer than the daemon follows a directory that may be a working directory.
 IDLE_SECONDS = 25
