@@ -122,7 +122,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    restart_state,
                    NodeTable(resources.state->root, &resources.state->node_slots),
                    DirectoryTable(resources.state->metadata_grants.directories),
-LinkRemovals(loop, kernel),
+                   LinkRemovals(loop, kernel),
                    options.buffers_writes};
   state.is_hard = options.is_hard;
   state.saved_listings = &resources.state->listings;

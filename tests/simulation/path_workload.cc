@@ -206,8 +206,9 @@ class PathWorkload : public Workload {
       thread->on_entry = std::bind_front(&PathWorkload::check_entry, this, std::ref(host), txid);
       thread->on_attributes =
           std::bind_front(&PathWorkload::check_attributes, this, std::ref(host), txid);
-      auto call = changes && host.actor.client.is_writable() ? change_names(host.mount, *thread, index)
-                                                             : read_names(kernel, *thread, index);
+      auto call = changes && host.actor.client.is_writable()
+                      ? change_names(host.mount, *thread, index)
+                      : read_names(kernel, *thread, index);
       const Status status = co_await call;
       host.actor.violations.expect(
           status || status.has_error(ErrorCode::not_found) || has_faults_ ||

@@ -251,7 +251,8 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
 Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return std::nullopt;
-  co_return absl::c_linear_search(kChangeDirectoryCalls, call[0]) || call[0] == SYS_mount || call[0] == SYS_move_mount;
+  co_return absl::c_linear_search(kChangeDirectoryCalls, call[0]) || call[0] == SYS_mount ||
+      call[0] == SYS_move_mount;
 }
 
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {

@@ -56,7 +56,8 @@ enum class PathUse : uint8_t {
 // Classifies the system call in which the thread is blocked.
 Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id);
 
-// Returns true if the thread is blocked in chdir, fchdir or a mount, or nullopt if /proc does not show that.
+// Returns true if the thread is blocked in chdir, fchdir or a mount, or nullopt if /proc does not
+// show that.
 Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id);
 
 // Returns true if the thread is blocked in a call that changes a path, or opens it for writing or

@@ -44,7 +44,8 @@ void visit_numbered_entries(const std::filesystem::path& directory,
 }
 
 // Adds the paths in the filesystem with `device_number` on which `process` has a mount.
-void add_mount_points(const std::filesystem::path& process, dev_t device_number, std::set<PathWalker::Path>& paths) {
+void add_mount_points(const std::filesystem::path& process, dev_t device_number,
+                      std::set<PathWalker::Path>& paths) {
   struct Mount {
     std::string parent_id;
     std::string device;
@@ -63,8 +64,11 @@ void add_mount_points(const std::filesystem::path& process, dev_t device_number,
   const std::string device = fmt::format("{}:{}", major(device_number), minor(device_number));
   for (const auto& [id, mount] : mounts) {
     const auto parent = mounts.find(mount.parent_id);
-    if (parent == mounts.end() || parent->second.device != device || !mount.mount_point.starts_with(parent->second.mount_point)) continue;
-    const std::string text = parent->second.root + '/' + mount.mount_point.substr(parent->second.mount_point.size());
+    if (parent == mounts.end() || parent->second.device != device ||
+        !mount.mount_point.starts_with(parent->second.mount_point))
+      continue;
+    const std::string text =
+        parent->second.root + '/' + mount.mount_point.substr(parent->second.mount_point.size());
     PathWalker::Path path = absl::StrSplit(text, '/', absl::SkipEmpty());
     if (!path.empty()) paths.insert(std::move(path));
   }

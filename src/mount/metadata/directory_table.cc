@@ -58,14 +58,17 @@ void DirectoryTable::record_move_count(InodeId directory, uint32_t move_count) {
 
 bool DirectoryTable::may_have_old_parent(const Attributes& directory) {
   const Directory* entry = directories_.find(directory.inode);
-  return entry != nullptr && (entry->move_count < directory.move_count || entry->move.alias_number != 0);
+  return entry != nullptr &&
+         (entry->move_count < directory.move_count || entry->move.alias_number != 0);
 }
 
 // A name can have had several directories that the kernel still references.
-std::vector<InodeId> DirectoryTable::resolve_paths(std::span<const std::vector<std::string>> paths) {
+std::vector<InodeId> DirectoryTable::resolve_paths(
+    std::span<const std::vector<std::string>> paths) {
   if (paths.empty()) return {};
   absl::flat_hash_map<uint64_t, std::multimap<InodeId, InodeId>> children;  // By name and parent.
-  for (const std::string& name : std::views::join(paths)) children.try_emplace(compute_checksum(name));
+  for (const std::string& name : std::views::join(paths))
+    children.try_emplace(compute_checksum(name));
   directories_.visit_entries([&](InodeId inode, const Directory& entry) {
     const auto name = children.find(entry.name_hash);
     if (name != children.end()) name->second.emplace(entry.parent.first, inode);

@@ -18,10 +18,10 @@ namespace quorumfs::mount {
 // attributes before it uses any of its entries. So a barrier invalidates those attributes, and
 // defers the GETATTR of each later walk until a thread has expired the entries.
 //
-// After a remount as read-write, a call that tries to change the directory sends the same GETATTR while it holds the lock. It is answered
-// if /proc proves that the call has resolved its paths. Otherwise the call is restarted with
-// ESTALE, upon which the kernel releases the lock and resolves them again. See
-// journal/metadata-grants.md.
+// After a remount as read-write, a call that tries to change the directory sends the same GETATTR
+// while it holds the lock. It is answered if /proc proves that the call has resolved its paths.
+// Otherwise the call is restarted with ESTALE, upon which the kernel releases the lock and resolves
+// them again. See journal/metadata-grants.md.
 class EntryBarriers {
  public:
   struct Callbacks {

@@ -16,9 +16,9 @@ namespace quorumfs::mount {
 // The timeout of all that is granted. Nothing depends on its end.
 constexpr uint64_t kGrantSeconds = 24 * 3600;
 
-// Decides which entries and attributes of the live tree the kernel of a read-only lagging mount caches, and
-// ends each such grant before the view shows a change of it. The kernel must check permissions
-// itself. The node ID of each inode is its number. See journal/metadata-grants.md.
+// Decides which entries and attributes of the live tree the kernel of a read-only lagging mount
+// caches, and ends each such grant before the view shows a change of it. The kernel must check
+// permissions itself. The node ID of each inode is its number. See journal/metadata-grants.md.
 //
 // Each granted inode is held in the view, and so is the directory of each granted entry. A change
 // waits only for callers to apply their replies, and never for a lock of the kernel.

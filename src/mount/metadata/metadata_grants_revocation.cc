@@ -35,8 +35,7 @@ std::vector<SavedEntry*> list_entries(const EntryMap& entries, InodeId parent) {
 Task<> MetadataGrants::prepare_view(std::vector<Attributes> versions) {
   std::vector<InodeId> moved_directories;
   for (const Attributes& file : versions) {
-    if (!is_deleted(file) && record_move(file) &&
-        follower_ != nullptr) {
+    if (!is_deleted(file) && record_move(file) && follower_ != nullptr) {
       moved_directories.push_back(file.inode);
     }
   }

@@ -73,9 +73,9 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   if (auto file = co_await find_checked_permissions(request);
       file && !request.mount.permissions.needs_update(request.upcall.node_id, *file)) {
     if (S_ISDIR(file->mode)) {
-QFS_CO_TRY(co_await update_parent_entry(request, *file));
-co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
-}
+      QFS_CO_TRY(co_await update_parent_entry(request, *file));
+      co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
+    }
     record_size(*file);
     co_return make_attribute_reply(request, *file);
   }

@@ -39,7 +39,9 @@ void record_request(Request& request) {
   if (kind != MetadataGrants::RequestKind::background) {
     request.mount.moves.record_request(request.context.pid);
     request.mount.link_removals.record_request(request.context.pid);
-    request.mount.move_attempts.record_request(request.context.pid, request.node.inode, opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR || opcode == FUSE_READLINK);
+    request.mount.move_attempts.record_request(
+        request.context.pid, request.node.inode,
+        opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR || opcode == FUSE_READLINK);
   }
   if (request.mount.grants == nullptr) return;
   request.activity.thread_id = request.context.pid;

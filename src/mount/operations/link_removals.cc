@@ -22,8 +22,10 @@ void LinkRemovals::record_request(pid_t thread_id) {
 }
 
 void LinkRemovals::prepare_reply(uint64_t node_id) {
-  removals_.remove_if([&](Removal& removal) { return removal.node_id == node_id && has_finished(removal); });
-  if (std::ranges::count(removals_, node_id, &Removal::node_id) > 0) kernel_.discard_replies(node_id);
+  removals_.remove_if(
+      [&](Removal& removal) { return removal.node_id == node_id && has_finished(removal); });
+  if (std::ranges::count(removals_, node_id, &Removal::node_id) > 0)
+    kernel_.discard_replies(node_id);
 }
 
 // The decrement follows the reply at once, and itself discards the replies to earlier requests.

@@ -14,8 +14,8 @@ class LookupHistory {
  public:
   struct Lookup {
     EntryTable::Entry entry;
-    InodeId inode{};            // Zero if the lookup failed or was answered with an alias.
-    uint64_t rename_count = 0;  // Of the whole history, at the time of the lookup.
+    InodeId inode{};               // Zero if the lookup failed or was answered with an alias.
+    uint64_t rename_count = 0;     // Of the whole history, at the time of the lookup.
     bool has_other_names = false;  // The inode is no directory, and has several links.
   };
 
@@ -49,8 +49,8 @@ class LookupHistory {
 
   // Returns the thread's last lookup of another name. Its inode is zero if record_rename has proved
   // that it belongs to another call.
-  const Lookup& record_lookup(pid_t thread_id, InodeId parent, std::string_view name,
-InodeId inode, bool has_other_names) {
+  const Lookup& record_lookup(pid_t thread_id, InodeId parent, std::string_view name, InodeId inode,
+                              bool has_other_names) {
     Lookups& lookups = get_lookups(thread_id);
     // The kernel repeats a lookup whose result differs from its cached entry.
     if (lookups.current.entry.parent != parent || lookups.current.entry.name != name) {

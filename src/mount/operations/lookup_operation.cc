@@ -99,7 +99,8 @@ EntryTask look_up_file(Request& request, const char* name) {
 }
 
 EntryTask look_up_snapshot_name(Request& request, const char* name) {
-  auto lookup = request.node.is_snapshot_list() ? look_up_snapshot(request, name) : look_up_snapshot_list(request);
+  auto lookup = request.node.is_snapshot_list() ? look_up_snapshot(request, name)
+                                                : look_up_snapshot_list(request);
   auto result = co_await lookup;
   if (result) co_return result;
   co_return co_await convert_lookup_error(request, name, result.error());
@@ -109,7 +110,8 @@ EntryTask look_up_snapshot_name(Request& request, const char* name) {
 
 EntryTask look_up_name(Request& request, const char* name) {
   request.mount.working_directories.record_lookup();
-  if (request.node.is_snapshot_list() || (request.node.is_live() && name == kSnapshotDirectoryName)) {
+  if (request.node.is_snapshot_list() ||
+      (request.node.is_live() && name == kSnapshotDirectoryName)) {
     return look_up_snapshot_name(request, name);
   }
   return look_up_file(request, name);

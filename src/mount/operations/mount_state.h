@@ -76,7 +76,7 @@ struct MountState {
   NodeTable nodes;
   DirectoryTable cached_directories;
   LinkRemovals link_removals;
-  bool buffers_writes = false;             // See MountOptions.
+  bool buffers_writes = false;  // See MountOptions.
   CallerReader callers;
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};

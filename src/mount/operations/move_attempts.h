@@ -23,7 +23,8 @@ class MoveAttempts {
   // True if the thread's current lookup may be part of a repetition.
   bool may_be_repeating(pid_t thread_id) const {
     const auto attempt = attempts_.find(thread_id);
-    return attempt != attempts_.end() && (!attempt->second.discards_alias || attempt->second.request_count > 1);
+    return attempt != attempts_.end() &&
+           (!attempt->second.discards_alias || attempt->second.request_count > 1);
   }
 
   // Records a reply with the moved `directory`, which the thread's next request confirms by using

@@ -23,8 +23,8 @@ void record_locked_entry(Request& request, const Node& parent, std::string_view 
   mount.nodes.release_id(node_id, 1);
 }
 
-// Precedes the removal of `location`. Returns the inode that the caller has just looked up there, or
-// zero if it is no directory.
+// Precedes the removal of `location`. Returns the inode that the caller has just looked up there,
+// or zero if it is no directory.
 InodeId prepare_removal(Request& request, const Location& location) {
   MountState& mount = request.mount;
   const EntryTable::Entry entry{location.base, location.path};
@@ -82,7 +82,8 @@ Result<operation::RenameMode> to_rename_mode(unsigned flags) {
 }
 
 // Returns the inode that the kernel has found at `location` for a rename, or zero.
-InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups& lookups, const Location& location) {
+InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups& lookups,
+                           const Location& location) {
   if (request.context.pid == kAnonymousThreadId) {
     const auto node = request.mount.assigned_entries.find_node({location.base, location.path});
     return node && node->has_own_id() ? node->inode : InodeId{};

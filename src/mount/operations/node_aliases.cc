@@ -105,7 +105,8 @@ Task<bool> is_second_rename_name(Request& request, std::string_view name,
   // For anonymous callers, see assign_node.
   if (thread_id == kAnonymousThreadId || !request.mount.client.is_writable()) co_return false;
   const LookupHistory::Lookup& previous =
-      history.record_lookup(thread_id, request.node.inode, name, inode, file && !S_ISDIR(file->mode) && file->link_count > 1);
+      history.record_lookup(thread_id, request.node.inode, name, inode,
+                            file && !S_ISDIR(file->mode) && file->link_count > 1);
   if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;
 
   const std::vector<EntryTable::Entry> first_names{previous.entry};

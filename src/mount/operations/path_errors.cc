@@ -19,7 +19,8 @@ Task<bool> is_cached_directory(const Request& request, std::string_view name) {
 // Returns true if `name` is in the path of any mount point, in whichever directory.
 Task<bool> may_lead_to_mount(const Request& request, std::string_view name) {
   const std::vector<PathWalker::Path> paths = co_await request.mount.walker.start_mount_scan();
-  co_return std::ranges::any_of(paths, [&](const PathWalker::Path& path) { return std::ranges::count(path, name) > 0; });
+  co_return std::ranges::any_of(
+      paths, [&](const PathWalker::Path& path) { return std::ranges::count(path, name) > 0; });
 }
 
 Task<Error> convert_path_timeout(const Request& request, Error error) {

@@ -80,7 +80,8 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
   request.mount.assigned_entries.add_reference(child);
   const uint64_t node_id = request.mount.nodes.acquire_id(child);
   if (child.is_live()) request.mount.special_files.record_reply(attributes, /*reference_count=*/1);
-  if (request.get_header().opcode == FUSE_LOOKUP) request.mount.link_removals.prepare_reply(node_id);
+  if (request.get_header().opcode == FUSE_LOOKUP)
+    request.mount.link_removals.prepare_reply(node_id);
   const bool is_live_file = S_ISREG(attributes.mode) && child.is_live();
   CacheOwner& cache = request.mount.cache;
   Attributes sent = attributes;

@@ -41,9 +41,11 @@ Task<Status> update_parent_entry(Request& request, Attributes directory) {
   if (has_moved) QFS_CO_TRY(co_await directories.add_directory(directory.inode));
   if (call != DirectoryCall::query) co_return {};
   const bool is_change = co_await is_changing_path(mount.runtime, thread_id);
-  const bool is_rename = is_change && co_await find_path_use(mount.runtime, thread_id) == PathUse::rename;
+  const bool is_rename =
+      is_change && co_await find_path_use(mount.runtime, thread_id) == PathUse::rename;
   const auto must_wait = [&](InodeId moved_directory, InodeId old_parent) {
-    return is_rename || moved_directory == directory.inode || (is_change && old_parent == directory.inode);
+    return is_rename || moved_directory == directory.inode ||
+           (is_change && old_parent == directory.inode);
   };
   co_await directories.wait_for_moves(must_wait);
   co_return {};

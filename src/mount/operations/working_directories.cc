@@ -112,7 +112,8 @@ bool WorkingDirectories::is_moving(MoveFilter is_selected) const {
     const DirectoryPosition* position = watcher_.find_position(inode);
     if (position == nullptr || move.start_time + kMaxCallWait <= runtime_.get_time()) continue;
     for (const InodeId parent : cached_directories_.list_parents(inode)) {
-      if (parent != InodeId{} && parent != position->parent && is_selected(inode, parent)) return true;
+      if (parent != InodeId{} && parent != position->parent && is_selected(inode, parent))
+        return true;
     }
   }
   return false;
@@ -337,7 +338,8 @@ Task<> WorkingDirectories::run_mount_scans() {
     mount_points_ = cached_directories_.resolve_paths(paths);
     if (!mount_points_.empty()) request_scan();
     co_await runtime_.sleep_for(kScanInterval);
-    if (paths.empty() && last_lookup_time_ + kScanInterval < start_time) co_await lookup_received_.wait();
+    if (paths.empty() && last_lookup_time_ + kScanInterval < start_time)
+      co_await lookup_received_.wait();
   }
 }
 

@@ -18,7 +18,8 @@ namespace quorumfs::mount {
 
 // Keeps the kernel's entries of the working directories and their ancestors under their current
 // parents and names. The kernel answers ".." and getcwd from those entries without a request, so
-// they are moved before another client's rename returns. So are the mount points of other filesystems, which a lookup of the old name would detach. See journal/working-directories.md.
+// they are moved before another client's rename returns. So are the mount points of other
+// filesystems, which a lookup of the old name would detach. See journal/working-directories.md.
 class WorkingDirectories final : public client::PositionCache, public DirectoryFollower {
  public:
   struct Entry {

@@ -6,7 +6,8 @@ to /b/work. The process then overwrites ../output.
   rename.
 - working_directory: a writable lagging mount, after `quorumfs wait`, while other processes
   create files in /a.
-Expected: /a/output keeps its contents.
+- getcwd: as working_directory, but the process only waits until the mount shows a later change.
+Expected: /a/output keeps its contents, and getcwd shows /b/work.
 Control: the process uses its working directory (descriptor), or nothing else changes /a
 (working_directory).
 """
@@ -19,9 +20,12 @@ from typing import Any
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.cluster import create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
+
+pytestmark = mark_known_bug("1.25", "getcwd")
 
 ROUND_COUNT = 40
 CREATOR_COUNT = 3
@@ -59,7 +63,7 @@ def create_files(directory: Path, stop_event: Any) -> None:
         try_call(os.mknod, directory / f"{os.getpid()}-{time.monotonic_ns()}")
 
 
-def check_working_directory(context: Context) -> str:
+def check_working_directory(context: Context, uses_getcwd: bool = False) -> str:
     cluster = OperatedCluster(context).start_nodes("--masters", 3, caches=1)
     local, remote = (
         cluster.mount_with_options("--node", "cache-1", "--writable"),
@@ -79,13 +83,20 @@ def check_working_directory(context: Context) -> str:
             creator.start()
         time.sleep(0.05)
         os.rename(remote / name / "a/work", remote / name / "b/work")
-        cluster.run_client("wait", local)
-        try_call(overwrite_sibling, None)
+        if uses_getcwd:
+            (remote / name / "moved").touch()
+            deadline = time.monotonic() + 30
+            while not (local / name / "moved").exists():
+                assert time.monotonic() < deadline
+            wrong_count += os.getcwd() != str(local / name / "b/work")
+        else:
+            cluster.run_client("wait", local)
+            try_call(overwrite_sibling, None)
         stop_event.set()
         for creator in creators:
             creator.join()
         wrong_count += (remote / name / "a/output").read_text() != "original"
-    return check_behavior(wrong_count == 0, f"wrong_file_overwritten={wrong_count}/{ROUND_COUNT}")
+    return check_behavior(wrong_count == 0, f"wrong_parent_count={wrong_count}/{ROUND_COUNT}")
 
 
 @pytest.mark.parametrize(
@@ -93,6 +104,7 @@ def check_working_directory(context: Context) -> str:
     [
         Case("descriptor", check_descriptor),
         Case("working_directory", check_working_directory, timeout=170),
+        Case("getcwd", lambda context: check_working_directory(context, True), timeout=170),
     ],
     ids=str,
 )
