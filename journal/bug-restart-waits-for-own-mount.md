@@ -11,4 +11,4 @@ fails all requests once a daemon has been starting for 10 s, which releases the 
 
 **Cost.** A configuration that the mount covers must be moved.
 
-**Tests.** `test_restart_waits_for_own_mount.py`, `test_user_mount_sigterm_hangs.py`.
+**Tests.** `test_restart_waits_for_own_mount.py`, `test_user_mount_sigterm_hangs.py`, `test_restart_ends_a_wait_for_the_own_bind_mount`.

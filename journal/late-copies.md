@@ -19,6 +19,8 @@ if the file had been deleted with the session, since no larger size ever became 
 A thread between the two steps is runnable or sleeps uninterruptibly. The daemon lists those in `/proc`, once for all files of an outage, and forgets each that sleeps, exits, runs in user mode or has been denied.
 That replaced the numbers of the events, the half second, and the rounds for which the fence stayed raised until its queue was empty. A restarted daemon treats its predecessor's files in the same way.
 
+The checks run on a worker thread. On the event loop they took about 12 reads of `/proc` for each runnable thread of the machine, which failed `test_outage_costs_no_request_for_each_open_file` at a load of 200.
+
 ## Holding one file
 
 One starved thread must not slow every read of the mount. An inode's mark cannot override its mount's ignore mask, and a third group would lower the limit from 64 mounts to 42. So while any file is held,

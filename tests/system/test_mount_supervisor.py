@@ -293,6 +293,18 @@ def test_crash_loop_backs_off_and_fails_calls_until_it_ends(cluster: Cluster) ->
     assert (mount.path / "file").read_text() == "contents"
 
 
+def test_restart_ends_a_wait_for_the_own_bind_mount(cluster: Cluster, bind_point: Path) -> None:
+    mount = cluster.mount_node(command_prefix=("env", f"LD_LIBRARY_PATH={bind_point}/lib"))
+    (mount.path / "file").touch()
+    run_command("mount", "--bind", mount.path, bind_point)
+    mount.daemon.kill()
+    mount.daemon.wait()
+    wait_until(
+        lambda: run_command("stat", mount.path / "file", check=False).returncode == 0,
+        "a daemon serves again",
+    )
+
+
 def test_daemon_and_supervisor_replace_each_other(cluster: Cluster) -> None:
     mount = cluster.mount_node()
     for _ in range(2):

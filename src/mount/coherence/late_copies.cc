@@ -41,10 +41,15 @@ Task<> LateCopies::watch_threads() {
       state_changed_.notify_all();
       continue;
     }
-    absl::erase_if(busy_threads_, [this](auto& thread) {
-      const ReplyState state = kernel_.check_reply(thread.second);
-      return state == ReplyState::applied || state == ReplyState::running;
-    });
+    std::vector<SentReply> threads;
+    for (const auto& [thread_id, thread] : busy_threads_) threads.push_back(thread);
+    threads = co_await kernel_.filter_busy_threads(std::move(threads));
+    const auto listed_threads =
+        std::exchange(busy_threads_, {});  // take_copy may have erased some.
+    for (const SentReply& thread : threads) {
+      if (listed_threads.contains(thread.thread_id)) busy_threads_[thread.thread_id] = thread;
+    }
+    if (listed_count_ < added_count_) continue;
     if (busy_threads_.empty()) break;
     co_await runtime_.wait_for(state_changed_, interval);
     interval = std::min(2 * interval, kMaxCheckInterval);

@@ -351,6 +351,13 @@ Task<std::vector<pid_t>> FuseKernel::list_busy_threads() {
   co_return co_await loop_.offload_to(threads_, read_busy_threads);
 }
 
+// A loaded machine has hundreds, each of which costs a read of /proc.
+Task<std::vector<SentReply>> FuseKernel::filter_busy_threads(std::vector<SentReply> threads) {
+  co_return co_await loop_.offload_to(threads_, [this, threads = std::move(threads)]() mutable {
+    return select_busy_threads(std::move(threads));
+  });
+}
+
 Task<ReadCall> FuseKernel::classify_call(pid_t thread_id) {
   if (!can_observe_callers_) co_return ReadCall::unknown;
   co_return co_await find_read_call(loop_, thread_id);

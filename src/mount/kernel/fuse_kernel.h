@@ -48,6 +48,7 @@ class FuseKernel final : public Kernel {
   Task<bool> is_in_dynamic_linker(pid_t thread_id) override;
   ReplyState check_reply(SentReply& reply) override;
   Task<std::vector<pid_t>> list_busy_threads() override;
+  Task<std::vector<SentReply>> filter_busy_threads(std::vector<SentReply> threads) override;
   ThreadRole get_thread_role(pid_t thread_id) const override;
   Task<ReadCall> classify_call(pid_t thread_id) override;
 

@@ -123,10 +123,26 @@ class Kernel {
   // See read_busy_threads.
   virtual Task<std::vector<pid_t>> list_busy_threads() = 0;
 
+  // Returns those of `threads` that may not have run yet, as check_reply has updated them.
+  virtual Task<std::vector<SentReply>> filter_busy_threads(std::vector<SentReply> threads) {
+    co_return select_busy_threads(std::move(threads));
+  }
+
   virtual ThreadRole get_thread_role(pid_t thread_id) const = 0;
 
   // Classifies the call in which `thread_id` waits at the fence.
   virtual Task<ReadCall> classify_call(pid_t thread_id) = 0;
+
+ protected:
+  std::vector<SentReply> select_busy_threads(std::vector<SentReply> threads) {
+    std::vector<SentReply> busy_threads;
+    for (SentReply& thread : threads) {
+      const ReplyState state = check_reply(thread);
+      if (state != ReplyState::applied && state != ReplyState::running)
+        busy_threads.push_back(thread);
+    }
+    return busy_threads;
+  }
 };
 
 }  // namespace quorumfs::mount
