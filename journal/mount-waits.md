@@ -30,6 +30,7 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 | The end of a suspension | Page READ; `lseek` (inode) | The cluster | No lock is involved. Only `lseek` has a deadline |
 | `raise_size`, `reduce_size`, `wait_for_refresh` | Any (inode, pages) | A thread's notification or GETATTR | `run_until_blocked` returns once the thread waits for a page |
 | `wait_for_late_writes`, `take_copy` | Calls at the fence | A writer's progress; a scan of `/proc` | The call's deadline; the scan has its own thread |
+| `BackgroundQueue::wait_for_release` | OPEN, SETLK; SETATTR (inode) | The write-back of other files | The call's deadline |
 | `wait_for_releases` | OPEN; SETATTR (inode) | A RELEASE | 100 ms, or the call's deadline |
 | `PermissionTable::update_kernel` | LOOKUP, GETATTR (inode, directories) | A refresh that the kernel applies | Every second one needs no lock, and the others are awaited only briefly. The call's deadline |
 | `adopt_node` | GETATTR (inode), OPEN | The cluster, then an update | See `wait_for_callers` and `finish_round` |

@@ -13,6 +13,7 @@ struct OpenFile {
   bool is_program = false;  // The kernel or the dynamic linker reads it, through the page cache.
   // Those who took a lock through this file and have not closed it since.
   std::set<std::pair<LockFamily, uint64_t>> lock_owners;
+  bool may_be_closed = false;  // It has had a FLUSH after which it still had locks.
   // The kernel sends the pieces of a large asynchronous write concurrently.
   Semaphore append_mutex{1};
   Semaphore write_flags_mutex{1};

@@ -107,7 +107,7 @@ Task<Result<fuse_attr_out>> set_attributes(Request& request, struct stat values,
   operation::SetAttributes update = make_update(request.node, values, field_mask);
   update.is_open = update.size && info.fh != 0;
   if (update.size && !update.is_open && request.node.is_live()) {
-    co_await request.mount.cache.wait_for_releases(request.node.inode, W_OK);
+    co_await wait_for_text_releases(request.mount, request.node.inode, W_OK);
     if (request.mount.cache.is_text_busy(request.node.inode, W_OK)) co_return ErrorCode::busy;
   }
   // A write sets the modification time and clears set-ID bits. A truncation blocks write-back.

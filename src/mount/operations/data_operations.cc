@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "mount/kernel/calling_thread.h"
 #include "mount/operations/operations.h"
 
@@ -38,6 +40,10 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
   Buffer bytes = request.message.slice(data - request.message.data(), size);
   cache.record_handle_use(request.upcall.node_id, info.fh);
   if (info.writepage) {
+    request.mount.background_queue.start_write_back();
+    const absl::Cleanup finish_write_back = [&] {
+      request.mount.background_queue.finish_write_back();
+    };
     co_await cache.write_pages(request.upcall.node_id, *file.handle, offset, std::move(bytes));
     co_return fuse_write_out{size};
   }

@@ -45,6 +45,13 @@ fuse_open_out register_file(MountState& mount, const Node& node,
           .open_flags = CacheOwner::keeps_contents(node) ? kSnapshotOpenFlags : kLiveOpenFlags};
 }
 
+Task<> wait_for_text_releases(MountState& mount, InodeId file, uint32_t access_mask) {
+  const auto is_open = [&] { return mount.cache.is_text_busy(file, access_mask); };
+  if (!is_open()) co_return;
+  co_await mount.background_queue.wait_for_release(is_open);
+  co_await mount.cache.wait_for_releases(file, access_mask);
+}
+
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   MountState& mount = request.mount;
   const Node& node = request.node;
@@ -52,7 +59,7 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   if (mount.cache.needs_adoption(request.upcall.node_id)) {
     QFS_CO_TRY(co_await mount.cache.adopt_node(request.upcall, node.inode, request.get_caller()));
   }
-  if (node.is_live()) co_await mount.cache.wait_for_releases(node.inode, access_mask);
+  if (node.is_live()) co_await wait_for_text_releases(mount, node.inode, access_mask);
   auto handle = QFS_CO_TRY(co_await open_handle(request, access_mask));
   request.upcall.has_waited_for_view = true;  // In the client's open.
   if (!node.is_live()) co_return register_file(mount, node, std::move(handle), access_mask);
@@ -87,6 +94,9 @@ Task<Status> flush_file(Request& request, fuse_file_info info) {
   request.mount.cache.record_handle_use(request.upcall.node_id, info.fh);
   OpenFile& file = request.mount.files.get_object(info.fh);
   file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
+  if (!file.lock_owners.empty() && !std::exchange(file.may_be_closed, true)) {
+    request.mount.flushed_lock_inodes.insert(request.node.inode);
+  }
   QFS_CO_TRY(co_await request.mount.client.release_locks(*file.handle, LockFamily::fcntl,
                                                          info.lock_owner));
   // The failure stays for the next fsync, since this may be a child that closes its copy.
@@ -101,6 +111,7 @@ Task<Status> flush_file(Request& request, fuse_file_info info) {
 Task<Status> release_file(Request& request, fuse_file_info info) {
   MountState& mount = request.mount;
   const std::unique_ptr<OpenFile> file = unregister_file(request, info.fh);
+  if (file->may_be_closed) mount.flushed_lock_inodes.extract(request.node.inode);
   if (file->lock_owners.empty()) co_return {};
   const auto registration = mount.unlocking_inodes.insert(request.node.inode);
   const absl::Cleanup finish_unlock = [&] {

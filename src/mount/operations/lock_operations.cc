@@ -22,6 +22,22 @@ Task<> wait_for_closed_files(Request& request) {
   while (mount.unlocking_inodes.contains(request.node.inode)) co_await mount.unlock_finished.wait();
 }
 
+// If it `waits_for_release`, it meets no lock whose RELEASE the kernel is holding back.
+Task<Status> try_set_lock(Request& request, OpenFile& file, FileLock lock, bool waits_for_release) {
+  MountState& mount = request.mount;
+  const auto has_flushed_holder = [&] {
+    return mount.flushed_lock_inodes.count(request.node.inode) > (file.may_be_closed ? 1U : 0U);
+  };
+  const bool may_meet_closed_file =
+      has_flushed_holder() || mount.unlocking_inodes.contains(request.node.inode);
+  const Status status = co_await mount.client.set_lock(*file.handle, lock, /*waits=*/false);
+  if (!waits_for_release || !may_meet_closed_file || !status.has_error(ErrorCode::would_block))
+    co_return status;
+  co_await mount.background_queue.wait_for_release(has_flushed_holder);
+  co_await wait_for_closed_files(request);
+  co_return co_await mount.client.set_lock(*file.handle, lock, /*waits=*/false);
+}
+
 Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool waits) {
   OpenFile& file = request.mount.files.get_object(info.fh);
   if (lock.type != LockType::unlocked) {
@@ -33,7 +49,7 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
   const bool has_mappings = request.node.is_live();
   if (has_mappings) co_await cache.synchronize_mappings(request.node.inode);
   // A signal must not fail a call that meets no conflict, so the first attempt does not wait.
-  Status status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/false);
+  Status status = co_await try_set_lock(request, file, lock, /*waits_for_release=*/!waits);
   if (waits && status.has_error(ErrorCode::would_block)) {
     request.start_lock_wait();
     status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);

@@ -17,6 +17,7 @@
 #include "mount/metadata/listing_policy.h"
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"
+#include "mount/operations/background_queue.h"
 #include "mount/operations/link_removals.h"
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/move_attempts.h"
@@ -95,6 +96,9 @@ struct MountState {
   // The files whose locks are being released after close(2) has already returned.
   std::multiset<InodeId> unlocking_inodes;
   Notifier unlock_finished;
+  // The file of each handle that `may_be_closed`.
+  std::multiset<InodeId> flushed_lock_inodes;
+  BackgroundQueue background_queue{client};
 };
 
 }  // namespace quorumfs::mount

@@ -40,6 +40,8 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
 // handle_operations.cc. The first is no operation; it returns the reply for a new `handle`.
 fuse_open_out register_file(MountState& mount, const Node& node,
                             std::unique_ptr<client::FileHandle> handle, uint32_t access_mask);
+// Must precede CacheOwner::is_text_busy.
+Task<> wait_for_text_releases(MountState& mount, InodeId file, uint32_t access_mask);
 Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info);
 Task<Status> flush_file(Request& request, fuse_file_info info);
 Task<Status> release_file(Request& request, fuse_file_info info);
