@@ -5,8 +5,9 @@
 - **Cause:** Kept files were copied from a view of the start of the run, and the old tree was then removed whole.
 - **Fix:** `OldTree` first records a fingerprint of each entry. Before the exchange it links what has changed since, or refuses if
   the source would replace that. After the exchange it removes only entries that are as recorded, each under a precondition, and
-  moves the others into the new tree until the directory can be removed. The old tree's name holds its inode and latest change
-  time, so after a kill the next run saves the files with a later modification time.
-- **Cost:** Two more listings of the old tree, one request for each removed file, and up to 60 bytes of memory for each file.
-- **Open:** after such a kill, a file that was moved into the old tree with an old modification time is still removed.
+  moves the others into the new tree until the directory can be removed. Before the exchange it stores the fingerprints
+  in a manifest beside the tree, by which the next run finishes the removal after a kill. A first attempt stored only the
+  tree's latest change time, and so removed a file that was moved into the old tree with an old modification time.
+- **Cost:** Two more listings of the old tree, one request for each removed file, and for each file up to 80 bytes of memory
+  and 10 bytes in the manifest. An old tree whose manifest is lost stays until somebody removes it.
 - **Test:** `tests/system/test_sync_concurrent_writes.py`.

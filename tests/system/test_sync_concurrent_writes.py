@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from copy_support import run_as_user, run_sync
-from harness import BINARY, Cluster, ClusterFactory, mark_known_bug
+from harness import BINARY, Cluster, ClusterFactory, mark_known_bug, run_command
 from permission_support import DEFAULT_ACL, encode_acl
 
 pytestmark = pytest.mark.needs_root
@@ -159,7 +159,6 @@ def test_user_deletes_an_own_unreadable_directory(
     assert read_files(root / "t") == {"both/new": ""}
 
 
-@mark_known_bug("1.32")
 def test_old_file_that_moves_into_the_tree_of_a_killed_run_stays(publication: Publication) -> None:
     destination = publication.destination
     with publication.pause_when(publication.is_removing_old_tree) as process:
@@ -168,6 +167,100 @@ def test_old_file_that_moves_into_the_tree_of_a_killed_run_stays(publication: Pu
         process.kill()
     publication.cluster.run_client_command("sync", *publication.list_arguments())
     assert (destination / "restored").exists()
+    assert not publication.is_staged()
+
+
+@pytest.mark.parametrize(
+    "damage", [Path.unlink, lambda path: os.truncate(path, 9)], ids=["missing", "truncated"]
+)
+def test_tree_of_a_killed_run_stays_without_its_manifest(
+    publication: Publication, damage: Callable[[Path], None]
+) -> None:
+    destination = publication.destination
+    with publication.pause_when(publication.is_removing_old_tree) as process:
+        process.kill()
+    (manifest,) = destination.parent.glob(".quorumfs-manifest-*")
+    (old_tree,) = destination.parent.glob(".quorumfs-staging-*")
+    damage(manifest)
+    expected = read_files(destination)
+    result = publication.cluster.run_client_command("sync", *publication.list_arguments())
+    assert old_tree.name in result.stderr and old_tree.exists()
+    assert read_files(destination) == expected
+
+
+@pytest.mark.parametrize("options", [[], ["--delete"]], ids=["merge", "delete"])
+def test_old_tree_may_be_deeper_than_path_max(
+    cluster: Cluster, scratch_directory: Path, options: list[str]
+) -> None:
+    run_sync(cluster, write_files(scratch_directory / "source", {"build": "new"}), "quorumfs:/t")
+    destination = write_files(scratch_directory / "parent/copy", {"build": "older"})
+    deep_path = Path(*["d" * 200] * 50)
+    run_command("mkdir", "-p", str(deep_path), cwd=destination)
+    run_command(
+        "find",
+        "-type",
+        "d",
+        "-empty",
+        "-execdir",
+        "touch",
+        "{}/file",
+        ";",
+        cwd=destination,
+        env={"PATH": "/usr/bin:/bin"},
+    )
+    try:
+        run_sync(cluster, "--atomic", *options, "quorumfs:/t", destination)
+        names = run_command("find", "-type", "f", "-printf", "%f ", cwd=destination.parent).stdout
+        assert sorted(names.split()) == (["build"] if options else ["build", "file"])
+    finally:
+        run_command("rm", "-r", str(destination.parent))
+
+
+@pytest.mark.parametrize("options", [[], ["--atomic"]], ids=["in_place", "atomic"])
+def test_file_with_the_name_of_an_excluded_source_directory_stays(
+    cluster: Cluster, options: list[str]
+) -> None:
+    files = {"source/b/file": "", "source/a/file": "new", "t/b": "kept", "t/a/b": "extra"}
+    root = write_files(cluster.mount_node().path, files)
+    run_sync(cluster, *options, "--delete", "--exclude=b/", "quorumfs:/source", "quorumfs:/t")
+    assert read_files(root / "t") == {"a/file": "new", "b": "kept"}
+
+
+@pytest.mark.parametrize("name", ["log", "build"])
+@mark_known_bug("atomic_publishes_damaged_staged_tree", "build")
+def test_file_that_is_removed_from_the_staged_tree_stays(cluster: Cluster, name: str) -> None:
+    root = cluster.mount_node().path
+    deep_file = str(Path(*["d"] * DEPTHS["cluster"], "log"))
+    write_files(root / "source", {"build": "new"})
+    destination = write_files(root / "parent/t", {"build": "old", "log": "old", deep_file: "old"})
+    publication = Publication(cluster, destination, "quorumfs:/parent/t", destination.stat().st_ino)
+
+    def find_staged_links() -> list[Path]:
+        return [
+            path / "log"
+            for path in destination.parent.glob(".quorumfs-staging-*")
+            if (path / "log").exists()
+        ]
+
+    with publication.pause_when(lambda: bool(find_staged_links())):
+        (link,) = find_staged_links()
+        if destination.stat().st_ino == publication.old_inode:
+            link.with_name(name).unlink()
+    assert (destination / name).exists()
+
+
+@mark_known_bug("atomic_refuses_foreign_group")
+def test_user_keeps_an_own_directory_of_a_foreign_group(
+    cluster: Cluster, scratch_directory: Path
+) -> None:
+    home, root = scratch_directory / "home", cluster.mount_node().path
+    write_files(root, {"1/extra/old": "", "2/new": ""})
+    run_as_user(cluster, home, "sync", "quorumfs:/1", "quorumfs:/t")
+    os.chown(root / "t/extra", 1000, 4242)
+    result = run_as_user(
+        cluster, home, "sync", "--atomic", "quorumfs:/2", "quorumfs:/t", check=False
+    )
+    assert (result.returncode, (root / "t/extra").stat().st_gid) == (0, 4242)
 
 
 def test_local_file_of_another_user_keeps_its_owner(

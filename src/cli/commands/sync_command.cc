@@ -175,7 +175,7 @@ class SyncCommand {
       status = make_error(ErrorCode::io_error, "nothing was published: failure_count={}",
                           totals.count_all_failures());
     }
-    if (status) status = co_await staged.publish_tree();
+    if (status) status = co_await staged.publish_tree(source_);
     if (is_transient(status)) co_return status;
     const Status removal = co_await staged.remove_trees();
     QFS_CO_TRY(status);

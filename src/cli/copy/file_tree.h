@@ -46,6 +46,9 @@ struct ListingCursor {
 // In the argument of FileTree::install_file, the group that a new file gets anyway.
 constexpr uint32_t kAnyGroup = UINT32_MAX;
 
+// A local FileTree::remove_entry first renames the file to such a name.
+constexpr std::string_view kRemovedNamePrefix = ".quorumfs-removed-";
+
 // The whole contents of a small file: `data`, or those of `clone_source`.
 struct SmallContents {
   Buffer data;

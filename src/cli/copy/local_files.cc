@@ -23,6 +23,24 @@ constexpr const char* kDescriptorDirectory = "/proc/self/fd";
 
 constexpr size_t kPageEntryCount = 2048;
 
+// A path that fits in PATH_MAX. It may start at `ancestor`.
+struct ShortPath {
+  FileDescriptor ancestor;
+  std::string text;
+};
+
+Result<ShortPath> shorten_path(std::string path) {
+  ShortPath result{FileDescriptor(), std::move(path)};
+  while (result.text.size() >= PATH_MAX) {
+    const size_t offset = result.text.rfind('/', PATH_MAX - 1);
+    if (offset == std::string::npos || offset < PATH_MAX / 2) return ErrorCode::name_too_long;
+    result.ancestor = QFS_TRY(open_descriptor(result.text.substr(0, offset), O_PATH | O_DIRECTORY));
+    result.text.replace(0, offset,
+                        fmt::format("{}/{}", kDescriptorDirectory, result.ancestor.get()));
+  }
+  return result;
+}
+
 TreeFile make_file(std::string path, const struct stat& status) {
   return {
       .path = std::move(path),
@@ -94,7 +112,8 @@ Error make_replacement_error(const TreeFile& file) {
 Status check_identity(const TreeFile& file) {
   if (file.descriptor) return {};
   struct stat status{};
-  QFS_TRY(check_system_call(lstat(file.path.c_str(), &status), "lstat", file.path));
+  const ShortPath short_path = QFS_TRY(shorten_path(file.path));
+  QFS_TRY(check_system_call(lstat(short_path.text.c_str(), &status), "lstat", file.path));
   return has_same_inode(make_file({}, status), file) &&
                  ((status.st_mode ^ file.attributes.mode) & S_IFMT) == 0
              ? Status()
@@ -124,7 +143,8 @@ Result<FileDescriptor> open_source(const TreeFile& file) {
 }
 
 Result<FileDescriptor> open_same_file(const TreeFile& file, int flags) {
-  FileDescriptor descriptor = QFS_TRY(open_descriptor(file.path, flags | O_NOFOLLOW));
+  const ShortPath short_path = QFS_TRY(shorten_path(file.path));
+  FileDescriptor descriptor = QFS_TRY(open_descriptor(short_path.text, flags | O_NOFOLLOW));
   if (has_same_inode(QFS_TRY(describe_descriptor(descriptor, file.path)), file)) return descriptor;
   return make_replacement_error(file);
 }
@@ -137,9 +157,9 @@ Status close_written_file(FileDescriptor descriptor, const std::string& path) {
 Status link_at(const TreeFile& file, const FileDescriptor& parent, const std::string& name,
                const std::string& path) {
   const int flags = file.descriptor ? AT_SYMLINK_FOLLOW : 0;
+  const ShortPath short_path = QFS_TRY(shorten_path(get_access_path(file)));
   return check_system_call(
-      linkat(AT_FDCWD, get_access_path(file).c_str(), parent.get(), name.c_str(), flags), "link",
-      path);
+      linkat(AT_FDCWD, short_path.text.c_str(), parent.get(), name.c_str(), flags), "link", path);
 }
 
 Status set_descriptor_mode_and_times(const FileDescriptor& descriptor, const std::string& path,
@@ -167,7 +187,8 @@ Result<uint32_t> get_verified_mode(const TreeFile& file, const Attributes& model
 }  // namespace
 
 Result<TreeFile> find_file(const std::string& path) {
-  return describe_entry(AT_FDCWD, path.c_str(), path);
+  const ShortPath short_path = QFS_TRY(shorten_path(path));
+  return describe_entry(AT_FDCWD, short_path.text.c_str(), path);
 }
 
 Result<TreeFile> find_target(const std::string& path) {
@@ -225,12 +246,13 @@ Result<std::string> read_symlink(const std::string& path) {
 Result<std::vector<Xattr>> read_xattrs(const std::string& path) {
   char names[XATTR_LIST_MAX];
   char value[XATTR_SIZE_MAX];
-  const ssize_t list_size = llistxattr(path.c_str(), names, sizeof names);
+  const ShortPath short_path = QFS_TRY(shorten_path(path));
+  const ssize_t list_size = llistxattr(short_path.text.c_str(), names, sizeof names);
   if (list_size < 0 && errno == ENOTSUP) return {};
   QFS_TRY(check_system_call(list_size, "llistxattr", path));
   std::vector<Xattr> xattrs;
   for (const char* name = names; name < names + list_size; name += std::strlen(name) + 1) {
-    const ssize_t size = lgetxattr(path.c_str(), name, value, sizeof value);
+    const ssize_t size = lgetxattr(short_path.text.c_str(), name, value, sizeof value);
     QFS_TRY(check_system_call(size, "lgetxattr", path));
     xattrs.push_back({name, std::string(value, size)});
   }
@@ -376,8 +398,8 @@ Status remove_entry(const TreeFile& directory, const TreeFile& file) {
                              file.path);
   }
   // Nobody opens or replaces the temporary name between the comparison and the unlink.
-  const std::string temporary_name =
-      fmt::format(".quorumfs-removed-{}-{:016x}", file.attributes.inode, compute_checksum(name));
+  const std::string temporary_name = fmt::format("{}{}-{:016x}", kRemovedNamePrefix,
+                                                 file.attributes.inode, compute_checksum(name));
   QFS_TRY(
       check_system_call(renameat(parent.get(), name.c_str(), parent.get(), temporary_name.c_str()),
                         "rename", file.path));
@@ -413,18 +435,20 @@ Status set_size(const TreeFile& file, uint64_t size) {
 
 Status set_owner(const TreeFile& file, uint32_t uid, uint32_t gid) {
   QFS_TRY(check_identity(file));
+  const ShortPath short_path = QFS_TRY(shorten_path(file.path));
   const int result = file.descriptor ? fchown(file.descriptor->get(), uid, gid)
-                                     : lchown(file.path.c_str(), uid, gid);
+                                     : lchown(short_path.text.c_str(), uid, gid);
   return check_system_call(result, "chown", file.path);
 }
 
 Status set_xattr(const TreeFile& file, const Xattr& xattr) {
   QFS_TRY(check_identity(file));
   const auto& [name, value] = xattr;
+  const ShortPath short_path = QFS_TRY(shorten_path(file.path));
   const int result =
       file.descriptor
           ? fsetxattr(file.descriptor->get(), name.c_str(), value.data(), value.size(), 0)
-          : lsetxattr(file.path.c_str(), name.c_str(), value.data(), value.size(), 0);
+          : lsetxattr(short_path.text.c_str(), name.c_str(), value.data(), value.size(), 0);
   Status status = check_system_call(result, "setxattr", file.path);
   // ext4 reports a large value as ENOSPC, which must not end the whole copy.
   if (status.has_error(ErrorCode::no_space)) status.error().code = ErrorCode::value_too_large;
@@ -433,8 +457,9 @@ Status set_xattr(const TreeFile& file, const Xattr& xattr) {
 
 Status remove_xattr(const TreeFile& file, const std::string& name) {
   QFS_TRY(check_identity(file));
+  const ShortPath short_path = QFS_TRY(shorten_path(file.path));
   const int result = file.descriptor ? fremovexattr(file.descriptor->get(), name.c_str())
-                                     : lremovexattr(file.path.c_str(), name.c_str());
+                                     : lremovexattr(short_path.text.c_str(), name.c_str());
   return check_system_call(result, "removexattr", file.path);
 }
 
@@ -447,9 +472,11 @@ Result<uint32_t> set_mode_and_times(const TreeFile& file, const Attributes& mode
   }
   const mode_t mode = model.mode & ALLPERMS;
   const timespec times[] = {to_timespec(model.access_time), to_timespec(model.modify_time)};
-  if (!S_ISLNK(model.mode)) QFS_TRY(check_system_call(chmod(path.c_str(), mode), "chmod", path));
-  QFS_TRY(check_system_call(utimensat(AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW),
-                            "utimensat", path));
+  const ShortPath short_path = QFS_TRY(shorten_path(path));
+  if (!S_ISLNK(model.mode))
+    QFS_TRY(check_system_call(chmod(short_path.text.c_str(), mode), "chmod", path));
+  QFS_TRY(check_system_call(
+      utimensat(AT_FDCWD, short_path.text.c_str(), times, AT_SYMLINK_NOFOLLOW), "utimensat", path));
   return get_verified_mode(QFS_TRY(find_file(path)), model);
 }
 

@@ -85,6 +85,24 @@ bool is_outdated(const auto& result) {
 OldTree::OldTree(CopyContext& context, bool deletes)
     : context_(context), tree_(context.destination), deletes_(deletes) {}
 
+OldTree::OldTree(CopyContext& context, Manifest manifest) : OldTree(context, /*deletes=*/false) {
+  is_resumed_ = true;
+  obsolete_entries_.insert(manifest.obsolete_entries.begin(), manifest.obsolete_entries.end());
+  shared_entries_.insert(manifest.shared_entries.begin(), manifest.shared_entries.end());
+  unreadable_paths_ = std::move(manifest.unreadable_paths);
+  latest_change_time_ = manifest.latest_change_time;
+}
+
+Manifest OldTree::make_manifest() const {
+  Manifest manifest{{obsolete_entries_.begin(), obsolete_entries_.end()},
+                    {shared_entries_.begin(), shared_entries_.end()},
+                    unreadable_paths_,
+                    latest_change_time_};
+  for (const auto& [identity, fingerprint] : kept_entries_)
+    manifest.shared_entries.push_back(identity);
+  return manifest;
+}
+
 // Visits many entries at a time, and returns the first error.
 Task<Status> OldTree::visit_entries(const Directory& directory, Visitor visitor) {
   DirectoryIndex counterparts(tree_, directory.replacement.value_or(TreeFile()));
@@ -113,10 +131,9 @@ Task<Status> OldTree::visit_entries(const Directory& directory, Visitor visitor)
   co_return status;
 }
 
-Task<Result<WallTime>> OldTree::record_entries(const TreeFile& root) {
+Task<Status> OldTree::record_entries(const TreeFile& root) {
   latest_change_time_ = root.attributes.change_time;
-  QFS_CO_TRY(co_await record_directory({root}, deletes_));
-  co_return latest_change_time_;
+  return record_directory({root}, deletes_);
 }
 
 Task<Status> OldTree::record_directory(Directory directory, bool is_deletable) {
@@ -157,11 +174,12 @@ bool OldTree::is_recorded(const Directory& directory, const TreeFile& entry) con
 
 bool OldTree::is_obsolete(const Directory& directory, const TreeFile& entry) const {
   if (obsolete_entries_.contains(compute_fingerprint(directory.relative_path, entry))) return true;
-  if (!assumed_time_ && !is_unreadable(directory)) return false;
+  const bool is_half_removed = is_resumed_ && entry.get_name().starts_with(kRemovedNamePrefix);
+  if (!is_half_removed && !is_unreadable(directory)) return false;
   const Attributes& file = entry.attributes;
   // No write sets a modification time after the change time.
   return is_directory(entry) || file.modify_time > file.change_time ||
-         file.modify_time <= assumed_time_.value_or(latest_change_time_);
+         file.modify_time <= latest_change_time_;
 }
 
 void OldTree::mark_obsolete(const Directory& directory, const TreeFile& entry) {
@@ -185,7 +203,9 @@ bool OldTree::is_changed_since_exchange(const TreeFile& file) const {
   return file.attributes.change_time >= exchange_time_;
 }
 
-Task<Status> OldTree::keep_entries(const TreeFile& root, const TreeFile& staged_root) {
+Task<Status> OldTree::keep_entries(const TreeFile& root, const TreeFile& staged_root,
+                                   const TreeFile& source_root) {
+  source_path_ = source_root.path;
   return keep_extra_entries({root, staged_root});
 }
 
@@ -199,14 +219,30 @@ Task<Status> OldTree::keep_extra_entries(Directory directory) {
     if (match.counterpart) co_return co_await check_replacement(directory, match);
     const bool may_hold_excluded =
         is_directory(match.entry) && !context_.policy.excludes.is_empty();
-    if (!may_hold_excluded && is_obsolete(directory, match.entry)) co_return {};
+    bool keeps_all = !is_obsolete(directory, match.entry);
+    if (!keeps_all) keeps_all = QFS_CO_TRY(co_await is_excluded_in_source(directory, match.entry));
+    if (!may_hold_excluded && !keeps_all) co_return {};
     is_modified = true;
-    QFS_CO_TRY(co_await keep_entry(directory, match.entry, /*keeps_all=*/false));
+    QFS_CO_TRY(co_await keep_entry(directory, match.entry, keeps_all));
     co_return {};
   };
   QFS_CO_TRY(co_await visit_entries(directory, visit_entry));
   if (is_modified) QFS_CO_TRY(co_await tree_.set_mode_and_times(copy, copy.attributes));
   co_return {};
+}
+
+// True if the source has an excluded directory with the name of the file `entry`. As in
+// prune_directory, that is no extra file.
+Task<Result<bool>> OldTree::is_excluded_in_source(const Directory& parent, const TreeFile& entry) {
+  if (is_directory(entry) || !context_.policy.excludes.excludes_entry(
+                                 parent.relative_path, entry.get_name(), /*is_directory=*/true)) {
+    co_return false;
+  }
+  const auto original = co_await context_.source.find_file(
+      source_path_ + join_path(parent.relative_path, entry.get_name()));
+  if (original.has_error(ErrorCode::not_found)) co_return false;
+  QFS_CO_TRY(original);
+  co_return true;
 }
 
 Task<Status> OldTree::check_replacement(const Directory& parent, const Match& match) {
@@ -434,9 +470,9 @@ Task<Status> OldTree::copy_quota(const Directory& directory) {
 Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& match) {
   const auto& [entry, copy] = match;
   const TreeFile& receiver = *parent.replacement;
-  // Another run may have kept this file, which was then renamed in the new tree.
+  // If the earlier run has kept this file under another name, that link is still in the new tree.
   const bool may_be_renamed =
-      assumed_time_ && !is_directory(entry) && entry.attributes.link_count > 1;
+      is_resumed_ && !is_directory(entry) && entry.attributes.link_count > 1;
   if (entry.attributes.link_count > 1) moved_inodes_.insert(entry.attributes.inode);
   if (copy ? may_replace(parent, *copy) && !is_directory(entry) : !may_be_renamed) {
     co_return co_await tree_.move_entry(parent.original, entry,

@@ -9,6 +9,7 @@
 #include "base/semaphore.h"
 #include "cli/copy/copy_context.h"
 #include "cli/copy/directory_index.h"
+#include "cli/copy/manifest.h"
 
 namespace quorumfs::cli {
 
@@ -16,16 +17,20 @@ class OldTree {
  public:
   OldTree(CopyContext& context, bool deletes);
 
-  // Records all entries below `root`, and returns their latest change time. Fails if the tree has a
-  // quota or a mount point, which its replacement would lack.
-  Task<Result<WallTime>> record_entries(const TreeFile& root);
+  // For the tree that another run has replaced. Only remove_tree may follow.
+  OldTree(CopyContext& context, Manifest manifest);
 
-  // Replaces record_entries for the tree of another run, for which that returned `change_time`.
-  void assume_recorded(WallTime change_time) { assumed_time_ = change_time; }
+  // Records all entries below `root`. Fails if the tree has a quota or a mount point, which its
+  // replacement would lack.
+  Task<Status> record_entries(const TreeFile& root);
 
   // Hard-links into `staged_root` the entries that are excluded or not as recorded, and unless the
   // run `deletes`, all that the source lacks. Fails if the staged tree would replace a new write.
-  Task<Status> keep_entries(const TreeFile& root, const TreeFile& staged_root);
+  Task<Status> keep_entries(const TreeFile& root, const TreeFile& staged_root,
+                            const TreeFile& source_root);
+
+  // Follows keep_entries.
+  Manifest make_manifest() const;
 
   // Later changes of the old tree may be those of another remover, so they are not repeated.
   void set_exchange_time(WallTime time) { exchange_time_ = time; }
@@ -34,6 +39,7 @@ class OldTree {
   // meanwhile into `new_root`. Reports and counts each failure in `totals`.
   Task<Status> remove_tree(const TreeFile& parent, const TreeFile& root, const TreeFile& new_root,
                            client::RemovalTotals& totals);
+  bool has_removed_root() const { return has_removed_root_; }
 
  private:
   using Match = DirectoryMatcher::Match;
@@ -66,6 +72,7 @@ class OldTree {
   bool is_changed_since_exchange(const TreeFile& file) const;
 
   Task<Status> keep_extra_entries(Directory directory);
+  Task<Result<bool>> is_excluded_in_source(const Directory& parent, const TreeFile& entry);
   Task<Status> check_replacement(const Directory& parent, const Match& match);
   // Both return whether the staged tree now has `entry`.
   Task<Result<bool>> keep_entry(const Directory& parent, const TreeFile& entry, bool keeps_all);
@@ -90,7 +97,8 @@ class OldTree {
   const bool deletes_;
   size_t task_count_ = 0;
   WallTime latest_change_time_;
-  std::optional<WallTime> assumed_time_;
+  bool is_resumed_ = false;  // From a manifest.
+  std::string source_path_;
   WallTime exchange_time_ = WallTime::min();
   // The fingerprints of what the run deletes or replaces, and of the directories that it has
   // staged.

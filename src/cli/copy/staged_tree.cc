@@ -1,8 +1,9 @@
 #include "cli/copy/staged_tree.h"
 
-#include <absl/strings/numbers.h>
 #include <sys/stat.h>
 
+#include "base/print.h"
+#include "base/text.h"
 #include "cli/copy/metadata_copier.h"
 
 namespace quorumfs::cli {
@@ -10,23 +11,18 @@ namespace {
 
 using operation::RenameMode;
 
-// The exchange gives the staged name to the old tree. The name ends in this text and a time, by
-// which a later run tells that tree from an unpublished one.
+// The exchange gives the staged name to the old tree. The name ends in this text and the run's ID,
+// by which a later run tells that tree from an unpublished one.
 std::string format_replacement_tag(const TreeFile& old_tree) {
   return fmt::format(".replaces-{}-", old_tree.attributes.inode);
 }
 
 // Returns nullopt for a tree that was never published.
-std::optional<WallTime> find_recorded_time(const TreeFile& tree) {
+std::optional<std::string> find_run_id(const TreeFile& tree) {
   const std::string tag = format_replacement_tag(tree);
-  const std::string name(tree.get_name());
-  const size_t offset = name.find(tag);
-  int64_t nanoseconds = 0;
-  if (offset == std::string::npos ||
-      !absl::SimpleAtoi(name.substr(offset + tag.size()), &nanoseconds)) {
-    return std::nullopt;
-  }
-  return WallTime(Duration(nanoseconds));
+  const size_t offset = tree.get_name().find(tag);
+  if (offset == std::string::npos) return std::nullopt;
+  return std::string(tree.get_name().substr(offset + tag.size()));
 }
 
 }  // namespace
@@ -38,14 +34,16 @@ StagedTree::StagedTree(CopyContext& context, Placement destination,
       destination_(std::move(destination)),
       existing_(std::move(existing)),
       name_prefix_(fmt::format(".quorumfs-staging-{:016x}-", compute_checksum(destination_.name))),
+      manifest_prefix_(
+          fmt::format(".quorumfs-manifest-{:016x}-", compute_checksum(destination_.name))),
+      run_id_(fmt::format("{:016x}", context.client.get_runtime().get_random()())),
       staged_name_(generate_name()),
       old_tree_(context, deletes) {}
 
 Task<Status> StagedTree::record_old_tree() {
   if (!existing_) co_return {};
-  const WallTime time = QFS_CO_TRY(co_await old_tree_.record_entries(*existing_));
-  staged_name_ +=
-      format_replacement_tag(*existing_) + std::to_string(time.time_since_epoch().count());
+  QFS_CO_TRY(co_await old_tree_.record_entries(*existing_));
+  staged_name_ += format_replacement_tag(*existing_) + run_id_;
   co_return {};
 }
 
@@ -55,16 +53,19 @@ Task<Result<std::vector<TreeFile>>> StagedTree::claim_earlier_trees() {
     auto page = co_await tree_.read_directory(destination_.directory, cursor);
     if (page.has_error(ErrorCode::access_denied)) break;
     for (TreeFile& entry : QFS_CO_TRY(std::move(page))) {
-      if (entry.get_name().starts_with(name_prefix_) && S_ISDIR(entry.attributes.mode) &&
-          may_change_metadata(entry.attributes)) {
+      if (!may_change_metadata(entry.attributes)) continue;
+      if (entry.get_name().starts_with(manifest_prefix_)) {
+        unused_run_ids_.emplace(entry.get_name().substr(manifest_prefix_.size()));
+      } else if (entry.get_name().starts_with(name_prefix_) && S_ISDIR(entry.attributes.mode)) {
         trees.push_back(std::move(entry));
       }
     }
   }
   std::vector<TreeFile> claimed_trees;
   for (TreeFile& earlier : trees) {
-    if (const std::optional<WallTime> time = find_recorded_time(earlier)) {
-      replaced_trees_.emplace_back(std::move(earlier), *time);
+    if (const std::optional<std::string> run_id = find_run_id(earlier)) {
+      unused_run_ids_.erase(*run_id);
+      replaced_trees_.push_back(std::move(earlier));
     } else if (QFS_CO_TRY(co_await claim_tree(earlier))) {
       claimed_names_.emplace_back(earlier.get_name());
       claimed_trees.push_back(std::move(earlier));
@@ -77,7 +78,7 @@ Task<Result<std::vector<TreeFile>>> StagedTree::claim_earlier_trees() {
 Task<Result<bool>> StagedTree::claim_tree(TreeFile& earlier) {
   const TreeFile& parent = destination_.directory;
   std::string name = generate_name();
-  if (find_recorded_time(earlier)) name += earlier.path.substr(earlier.path.rfind('.'));
+  if (find_run_id(earlier)) name += earlier.path.substr(earlier.path.rfind('.'));
   const Status status =
       co_await tree_.move_entry(parent, earlier, {parent, name}, RenameMode::replace);
   if (!status && affects_all_files(status.error().code)) co_return status.error();
@@ -101,9 +102,11 @@ Task<Status> StagedTree::check_destination() {
 
 // Neither a local rename nor one before `upgrade finalize` has preconditions, so this checks the
 // destination before the exchange, and reverts an exchange with another tree than `existing_`.
-Task<Status> StagedTree::exchange_trees(const TreeFile& staged) {
+Task<Status> StagedTree::exchange_trees(const TreeFile& staged, const TreeFile& source_root) {
   const TreeFile& parent = destination_.directory;
-  QFS_CO_TRY(co_await old_tree_.keep_entries(*existing_, staged));
+  QFS_CO_TRY(co_await old_tree_.keep_entries(*existing_, staged, source_root));
+  QFS_CO_TRY(co_await write_manifest(tree_, parent, manifest_prefix_ + run_id_,
+                                     old_tree_.make_manifest()));
   QFS_CO_TRY(co_await check_not_in_removal(
       tree_, QFS_CO_TRY(co_await tree_.find_child(parent, staged_name_))));
   QFS_CO_TRY(co_await check_destination());
@@ -127,12 +130,12 @@ Task<Status> StagedTree::exchange_trees(const TreeFile& staged) {
   co_return {};
 }
 
-Task<Status> StagedTree::publish_tree() {
+Task<Status> StagedTree::publish_tree(const TreeFile& source_root) {
   const TreeFile& parent = destination_.directory;
   auto staged = co_await tree_.find_child(parent, staged_name_);
   Status status = staged ? Status() : staged.error();
   if (status && existing_) {
-    status = co_await exchange_trees(*staged);
+    status = co_await exchange_trees(*staged, source_root);
   } else if (status) {
     // A plain rename of a directory replaces only an empty one.
     status = co_await tree_.move_entry(parent, *staged, {parent, destination_.name},
@@ -152,8 +155,11 @@ Task<Status> StagedTree::publish_tree() {
 
 Task<Status> StagedTree::remove_trees() {
   for (const std::string& name : claimed_names_) QFS_CO_TRY(co_await remove_unpublished_tree(name));
-  if (!published_) co_return co_await remove_unpublished_tree(staged_name_);
-  co_return co_await remove_replaced_trees();
+  if (published_) co_return co_await remove_replaced_trees();
+  const auto staged = co_await tree_.find_child(destination_.directory, staged_name_);
+  if (staged && find_run_id(*staged)) co_return {};  // The exchange ran despite its error.
+  if (staged || staged.has_error(ErrorCode::not_found)) co_await remove_manifest(run_id_);
+  co_return co_await remove_unpublished_tree(staged_name_);
 }
 
 Task<Status> StagedTree::remove_replaced_trees() {
@@ -163,16 +169,38 @@ Task<Status> StagedTree::remove_replaced_trees() {
     const TreeFile root = confine_changes(QFS_CO_TRY(replaced));
     QFS_CO_TRY(co_await old_tree_.remove_tree(parent, root, *published_, context_.totals.deleted));
   }
-  for (auto& [earlier, recorded_time] : replaced_trees_) {
-    if (!QFS_CO_TRY(co_await claim_tree(earlier))) continue;
-    OldTree remainder(context_, /*deletes=*/true);
-    remainder.assume_recorded(recorded_time);
-    client::RemovalTotals totals;
-    QFS_CO_TRY(
-        co_await remainder.remove_tree(parent, confine_changes(earlier), *published_, totals));
-    context_.totals.deleted.failure_count += totals.failure_count;
-  }
+  // Otherwise a later run needs it.
+  if (old_tree_.has_removed_root()) co_await remove_manifest(run_id_);
+  for (const TreeFile& earlier : replaced_trees_) QFS_CO_TRY(co_await resume_removal(earlier));
+  // Their runs have not published before this one, and now they cannot.
+  for (const std::string& run_id : unused_run_ids_) co_await remove_manifest(run_id);
   co_return {};
+}
+
+Task<Status> StagedTree::resume_removal(TreeFile earlier) {
+  const TreeFile& parent = destination_.directory;
+  const std::string run_id = *find_run_id(earlier);
+  auto manifest = co_await read_manifest(tree_, parent, manifest_prefix_ + run_id);
+  if (!manifest && affects_all_files(manifest.error().code)) co_return manifest.error();
+  if (!manifest) {
+    if (co_await tree_.find_child(parent, std::string(earlier.get_name()))) {
+      print_to(stderr, "quorumfs: the old tree {} stays, because its manifest is unreadable: {}\n",
+               escape_bytes(earlier.path), manifest.error());
+    }
+    co_return {};
+  }
+  if (!QFS_CO_TRY(co_await claim_tree(earlier))) co_return {};
+  OldTree remainder(context_, manifest.take_value());
+  client::RemovalTotals totals;
+  QFS_CO_TRY(co_await remainder.remove_tree(parent, confine_changes(earlier), *published_, totals));
+  context_.totals.deleted.failure_count += totals.failure_count;
+  if (remainder.has_removed_root()) co_await remove_manifest(run_id);
+  co_return {};
+}
+
+// After a failure, the next run removes it.
+Task<> StagedTree::remove_manifest(std::string run_id) {
+  std::ignore = co_await tree_.unlink_file(destination_.directory, manifest_prefix_ + run_id);
 }
 
 std::string StagedTree::generate_name() const {
@@ -183,7 +211,7 @@ std::string StagedTree::generate_name() const {
 Task<Status> StagedTree::remove_unpublished_tree(const std::string& name) {
   const auto file = co_await tree_.find_child(destination_.directory, name);
   if (file.has_error(ErrorCode::not_found)) co_return {};
-  if (find_recorded_time(QFS_CO_TRY(file))) co_return {};  // The exchange ran despite its error.
+  if (find_run_id(QFS_CO_TRY(file))) co_return {};
   client::RemovalTotals totals;
   QFS_CO_TRY(co_await tree_.remove_tree(destination_.directory, *file, totals));
   context_.totals.deleted.failure_count += totals.failure_count;

@@ -23,7 +23,7 @@ class StagedTree {
   Placement get_placement() const { return {destination_.directory, staged_name_}; }
 
   // Fails unless the destination still is `existing`.
-  Task<Status> publish_tree();
+  Task<Status> publish_tree(const TreeFile& source_root);
 
   // Removes the claimed trees, and the staged one or, after publish_tree, the replaced ones.
   Task<Status> remove_trees();
@@ -32,21 +32,25 @@ class StagedTree {
   std::string generate_name() const;
   Task<Result<bool>> claim_tree(TreeFile& earlier);
   Task<Status> check_destination();
-  Task<Status> exchange_trees(const TreeFile& staged);
+  Task<Status> exchange_trees(const TreeFile& staged, const TreeFile& source_root);
   Task<Status> remove_unpublished_tree(const std::string& name);
   Task<Status> remove_replaced_trees();
+  Task<Status> resume_removal(TreeFile earlier);
+  Task<> remove_manifest(std::string run_id);
 
   CopyContext& context_;
   FileTree& tree_;
   const Placement destination_;
   const std::optional<TreeFile> existing_;
   const std::string name_prefix_;
+  const std::string manifest_prefix_;
+  const std::string run_id_;  // Ends the names of the manifest and the staged tree.
   std::string staged_name_;
   OldTree old_tree_;
   std::optional<TreeFile> published_;
   std::vector<std::string> claimed_names_;
-  // What earlier runs have replaced and not removed yet, with the times that they recorded.
-  std::vector<std::pair<TreeFile, WallTime>> replaced_trees_;
+  std::vector<TreeFile> replaced_trees_;  // What earlier runs have replaced and not removed yet.
+  absl::flat_hash_set<std::string> unused_run_ids_;  // Of the manifests of no such tree.
 };
 
 }  // namespace quorumfs::cli

@@ -1,0 +1,12 @@
+# An atomic sync refuses the user's own directory of a foreign group (atomic_refuses_foreign_group)
+
+- **Found by:** an independent tester (a model), in the area "tools".
+- **Symptom:** `sync --atomic` fails and publishes nothing if it must keep a directory whose group the user is not in.
+  Release 0.2.0 changed the group instead.
+- **Cause:** A directory cannot be linked, so it is created again, and only root or a member can give it that group.
+- **Fix:** None. Another group would change who has access, and moving the directory after the exchange would leave its
+  paths missing meanwhile. The error now names the group as a possible cause.
+- **Cost:** None.
+- **Open:** change the directory's group with `chgrp`, or omit `--atomic`.
+- **Test:** `tests/system/test_sync_concurrent_writes.py`: `test_user_keeps_an_own_directory_of_a_foreign_group`, a
+  known bug.
