@@ -6,5 +6,6 @@
 - **Cause.** Only `EINTR` and `ENOMEM` [keep the entry](mount-lookup-errors.md). The daemon chose `ENOMEM` only for a directory that the parent's
   owner could look up.
 - **Fix.** It also does so for each name that occurs in the path of a mount point, in snapshots too.
+- **Restart.** The same test's lookups that a dead daemon left are now answered by the next one.
 - **Cost.** On those kernels, each lookup that only the servers deny reads `mountinfo` of all mount namespaces.
 - **Test.** `regressions/kernels/test_failed_lookup_detaches_mounts.py`.

@@ -21,7 +21,7 @@ With that added to the model, 102 of 120 runs of the path workload failed.
 The kernel checks permissions on all these mounts, so a GETATTR of the parent precedes each walk. A caller has passed once it sends another request or has run. If it sleeps, the daemon must also have read all that was queued by then.
 The barrier lasts until the move is applied. An own rename waits only for walks that began after it did, so it usually waits for nothing.
 
-A lagging mount grants the parent no attributes while a held directory has yet to be moved. For one that was not held, the walks sent no request, so the move waits for [every busy thread](late-copies.md) of the machine.
+A lagging mount grants the parent no attributes while a held directory has yet to be moved. For one that was not held, the walks sent no request, so the move waits for [every busy thread](late-copies.md) of the machine whose kernel stack does not rule out a walk.
 
 ## What the model found
 

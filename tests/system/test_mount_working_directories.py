@@ -6,6 +6,7 @@ import fcntl
 import multiprocessing
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -170,6 +171,35 @@ def test_lagging_mount_waits_for_a_slow_move(cluster: Cluster, thread_name: str)
     with starve_threads(local.get_daemon_pid(), thread_name, seconds=2):
         for index in range(2, 6):
             move_directory(index)
+
+
+@pytest.mark.needs_root
+def test_move_ignores_unrelated_starved_threads(cluster: Cluster) -> None:
+    local = cluster.mount_node("slave-1").path
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "0/work", "1", "2", "3", "signals")
+    wait_until((local / "signals").exists, "the mount shows the directories")
+    os.chdir(local / "0/work")
+    command = [
+        "taskset",
+        "-c",
+        str(max(os.sched_getaffinity(0))),
+        "sh",
+        "-c",
+        "while :; do :; done",
+    ]
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(subprocess.Popen(command, cwd="/")) for _ in range(8)]
+        for process in processes:
+            stack.callback(process.kill)
+        wait_until(lambda: Path(f"/proc/{processes[0].pid}/comm").read_text() == "sh\n", "sh runs")
+        time.sleep(0.2)  # Until it has entered its loop.
+        os.sched_setscheduler(processes[0].pid, os.SCHED_IDLE, os.sched_param(0))
+        for index in range(1, 4):
+            (remote / str(index - 1)).rename(remote / f"{index}/{index - 1}")
+            (remote / f"signals/{index}").touch()
+            wait_until((local / f"signals/{index}").exists, "the mount shows the later change")
+        assert Path.cwd() == local / "3/2/1/0/work"
 
 
 @pytest.mark.needs_root

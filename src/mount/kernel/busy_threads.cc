@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <functional>
 
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/proc_files.h"
@@ -15,6 +16,11 @@ namespace {
 
 constexpr uint64_t kKernelThreadFlag = 0x200000;  // PF_KTHREAD.
 constexpr size_t kMaxListingCount = 100;
+// Of the outermost functions of a complete kernel stack, on x86-64 and on arm64.
+constexpr std::string_view kKernelEntryPrefixes[] = {"asm_", "entry_", "el0t_", "ret_from_fork"};
+// Each path walk has several functions with one of these in their names.
+constexpr std::string_view kPathFunctionParts[] = {"path_",     "lookup", "walk",
+                                                   "filename_", "_open",  "fuse"};
 
 bool has_exited(pid_t thread_id) { return sched_getscheduler(thread_id) < 0 && errno == ESRCH; }
 
@@ -40,7 +46,29 @@ std::vector<pid_t> list_threads(pid_t process_id) {
   return {seen_ids.begin(), seen_ids.end()};
 }
 
+// The stack is empty without CAP_SYS_ADMIN, and incomplete while the thread is on a processor.
+bool may_be_in_path_walk(pid_t thread_id) {
+  const Buffer stack = read_proc_file(open_proc_file(thread_id, "stack"));
+  const std::string_view text = stack.view();
+  const size_t last_index = text.rfind("] ");
+  if (last_index == std::string_view::npos) return true;
+  const std::string_view outermost_function = text.substr(last_index + 2);
+  const auto is_outermost = [&](std::string_view prefix) {
+    return outermost_function.starts_with(prefix);
+  };
+  const auto is_in_stack = [&](std::string_view part) {
+    return text.find(part) != std::string_view::npos;
+  };
+  return std::ranges::none_of(kKernelEntryPrefixes, is_outermost) ||
+         std::ranges::any_of(kPathFunctionParts, is_in_stack);
+}
+
 }  // namespace
+
+std::vector<pid_t> select_path_walkers(std::vector<pid_t> thread_ids) {
+  std::erase_if(thread_ids, std::not_fn(may_be_in_path_walk));
+  return thread_ids;
+}
 
 // Whatever hides a process also hides the kernel's own threads.
 std::vector<pid_t> read_busy_threads() {

@@ -11,6 +11,10 @@ namespace quorumfs::mount {
 // thread, as outside the first PID namespace. It reads a file for each thread of the machine.
 std::vector<pid_t> read_busy_threads();
 
+// Drops the threads whose kernel stacks prove that they are resolving no path. It can block while
+// one of them is in execve.
+std::vector<pid_t> select_path_walkers(std::vector<pid_t> thread_ids);
+
 // Returns false if no thread of the process with `pidfd` sleeps uninterruptibly, and /proc shows
 // all.
 bool may_have_blocked_thread(int pidfd);

@@ -95,6 +95,11 @@ Task<std::vector<pid_t>> FuseMetadataKernel::list_busy_threads() {
   co_return co_await loop_.offload_to(threads_, read_busy_threads);
 }
 
+Task<std::vector<pid_t>> FuseMetadataKernel::list_path_walkers(std::vector<pid_t> thread_ids) {
+  co_return co_await loop_.offload_to(threads_,
+                                      [thread_ids] { return select_path_walkers(thread_ids); });
+}
+
 std::optional<ThreadState> FuseMetadataKernel::read_caller_state(pid_t thread_id) {
   if (!can_observe_callers_ || thread_id == kAnonymousThreadId) return std::nullopt;
   return read_thread_state(thread_id);

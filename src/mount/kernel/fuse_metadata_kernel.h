@@ -18,6 +18,7 @@ class FuseMetadataKernel final : public MetadataKernel {
                                Callback on_finished) override;
   bool has_queued_requests() const override;
   Task<std::vector<pid_t>> list_busy_threads() override;
+  Task<std::vector<pid_t>> list_path_walkers(std::vector<pid_t> thread_ids) override;
   std::optional<ThreadState> read_caller_state(pid_t thread_id) override;
   Task<DirectoryCall> classify_directory_call(pid_t thread_id) override;
 

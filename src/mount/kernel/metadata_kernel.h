@@ -37,6 +37,11 @@ class MetadataKernel {
   // See read_busy_threads.
   virtual Task<std::vector<pid_t>> list_busy_threads() = 0;
 
+  // See select_path_walkers.
+  virtual Task<std::vector<pid_t>> list_path_walkers(std::vector<pid_t> thread_ids) {
+    co_return thread_ids;
+  }
+
   // Returns nullopt if the thread cannot be observed. One that has exited is idle.
   virtual std::optional<ThreadState> read_caller_state(pid_t thread_id) = 0;
 

@@ -142,16 +142,19 @@ Task<> MoveBarriers::wait_for_callers(ReplyFilter is_selected) {
   }
 }
 
+// A starved thread can take minutes to show progress, but its stack usually rules it out.
 Task<> MoveBarriers::wait_for_busy_threads() {
-  std::vector<std::pair<pid_t, ObservedReply>> threads;
-  for (const pid_t thread_id : co_await kernel_.list_busy_threads()) {
-    threads.emplace_back(thread_id, ObservedReply{std::make_shared<WriteFlag>(true)});
-  }
-  const auto has_run = [this](auto& thread) {
-    return thread.second.check_progress(kernel_, thread.first) != ReplyProgress::pending;
+  std::vector<pid_t> thread_ids = co_await kernel_.list_busy_threads();
+  absl::flat_hash_map<pid_t, ObservedReply> observations;
+  const auto has_run = [&](pid_t thread_id) {
+    ObservedReply& observation = observations[thread_id];
+    if (!observation.is_written) observation.is_written = std::make_shared<WriteFlag>(true);
+    return observation.check_progress(kernel_, thread_id) != ReplyProgress::pending;
   };
-  for (std::erase_if(threads, has_run); !threads.empty(); std::erase_if(threads, has_run)) {
-    co_await runtime_.sleep_for(kMaxCheckInterval);
+  for (std::erase_if(thread_ids, has_run); !thread_ids.empty();
+       std::erase_if(thread_ids, has_run)) {
+    thread_ids = co_await kernel_.list_path_walkers(thread_ids);
+    if (!thread_ids.empty()) co_await runtime_.sleep_for(kMaxCheckInterval);
   }
   co_await wait_for_queued_requests();
 }

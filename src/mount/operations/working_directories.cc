@@ -10,10 +10,8 @@ namespace {
 
 // Below the time after which the cluster revokes the leases of a holder that confirms nothing.
 constexpr Duration kMaxStrictMoveWait = 2s;
-// No rename waits for a lagging mount, and a move can wait for any starved thread of the machine.
-constexpr Duration kMaxLaggingMoveWait = 20s;
-// From this age on, the obstructions of a move count even if no request explains them.
-constexpr Duration kMinUnexplainedAge = 5s;
+// No rename waits for a lagging mount, but its calls do. This is below their default timeout.
+constexpr Duration kMaxLaggingMoveWait = 5s;
 constexpr Duration kMaxCallWait = 20s;  // See is_moving.
 // An obstructed walk is checked or repeated at this interval, up to a number of times. The caller
 // that obstructs it on a lagging mount is usually waiting for the view, and so for the walk.
@@ -309,8 +307,8 @@ void WorkingDirectories::record_obstruction(bool is_walk_blocked) {
   const bool is_explained = std::ranges::any_of(pending_moves_, [&](const auto& entry) {
     return may_wait_for_caller(entry.first, is_walk_blocked);
   });
+  if (!is_explained) return;
   for (auto& [directory, move] : pending_moves_) {
-    if (!is_explained && runtime_.get_time() < move.start_time + kMinUnexplainedAge) continue;
     if (++move.obstruction_count >= max_obstruction_count_) move.deadline = {};
   }
   move_finished_.notify_all();

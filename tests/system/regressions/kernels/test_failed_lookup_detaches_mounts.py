@@ -16,7 +16,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.connectors import NEEDS_GUEST, is_mounted, mount_cluster, start_cluster
 from regressions.support.cluster import (
     create_directory,
@@ -27,8 +26,6 @@ from regressions.support.cluster import (
     wait_until,
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("failed_lookup_detaches_mounts", "restart")
 
 
 def check_squashed_root(is_file: bool, context: Context) -> str:
