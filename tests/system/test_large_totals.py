@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, mark_known_bug
+from harness import Cluster, ClusterFactory, mark_known_bug, wait_until
 from harness.release import use_release
 
 MAX_FILE_SIZE = 2**63 - 1
@@ -17,6 +17,11 @@ def create_sparse_files(directory: Path) -> None:
     for name in "abc":
         (directory / name).touch()
         os.truncate(directory / name, MAX_FILE_SIZE)
+
+
+def count_inodes(root: Path) -> int:
+    statistics = os.statvfs(root)
+    return statistics.f_files - statistics.f_ffree
 
 
 def test_du_and_the_xattr_report_the_exact_size(cluster: Cluster) -> None:
@@ -34,7 +39,13 @@ def test_du_and_the_xattr_report_the_exact_size(cluster: Cluster) -> None:
 def test_upgrade_repairs_a_wrapped_total(start_cluster: ClusterFactory) -> None:
     with use_release("0.1.0"):
         cluster = start_cluster(masters=3, slaves=0, caches=0)
-        create_sparse_files(cluster.mount_node().path / "sparse")
+        root = cluster.mount_node().path
+        create_sparse_files(root / "sparse")
+        # The totals are stored before a deleted directory is reclaimed.
+        inode_count = count_inodes(root)
+        (root / "deleted").mkdir()
+        (root / "deleted").rmdir()
+        wait_until(lambda: count_inodes(root) == inode_count, "the directory is reclaimed")
         cluster.stop_all_nodes()
     cluster.start_all_nodes()
     cluster.run_client_command("upgrade", "finalize")
