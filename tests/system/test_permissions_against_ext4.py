@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import itertools
 import os
 import random
 import stat
@@ -32,15 +31,6 @@ IDS = (0, 1001, 1002, 1003)  # Of users and of groups.
 MAPPED_IDS = range(1001, 1003)
 CALLER_COUNT = 40
 CALLS_PER_CALLER = 10
-
-# Where two errors apply to a change of names, the kernel reports a missing file or a wrong type
-# before it asks a FUSE filesystem, but after it has asked ext4. Each pair is (actual, expected).
-REORDERED_ERRORS: dict[object, set[tuple[str, str]]] = {
-    os.unlink: {("EISDIR", "EACCES"), ("EISDIR", "EPERM")},
-    os.rmdir: {("ENOTDIR", "EACCES"), ("ENOTDIR", "EPERM")},
-    os.link: {("EPERM", "EACCES")},
-    os.rename: set(itertools.product(["EISDIR", "ENOTDIR", "ENOENT"], ["EACCES", "EPERM"])),
-}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -184,8 +174,7 @@ def compare_random_calls(seed: int, root: Path, ext4_root: Path, is_caller_visib
         credentials = draw_credentials(generator)
         outcomes = run_with_credentials(credentials, partial(run_calls, calls, root, ext4_root))
         for call, (actual, expected) in zip(calls, outcomes):
-            is_reordered = (str(actual), str(expected)) in REORDERED_ERRORS.get(call.function, ())
-            assert actual == expected or is_reordered, f"seed={seed} {credentials} {call}"
+            assert actual == expected, f"seed={seed} {credentials} {call}"
         assert describe_tree(root) == describe_tree(ext4_root), f"seed={seed} {credentials}"
 
 
