@@ -387,6 +387,17 @@ TEST_P(LateCallerTest, WriterFailsIfACallerOutlastsItsTimeout) {
   EXPECT_EQ(splice_text(file), "oldnew");
 }
 
+TEST_P(LateCallerTest, SpliceShowsNoPaddingBeforeATruncationIsApplied) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  const auto call = start_late_change(file, 1, 500ms);
+  simulation.run_for(100ms);
+  const std::string text = splice_text(file);
+  EXPECT_TRUE(text == "o" || text == "old") << "size=" << text.size();
+  EXPECT_TRUE(wait_for_result(call));
+  EXPECT_EQ(splice_text(file), "o");
+}
+
 TEST_P(LateCallerTest, WriteDuringATruncationOfADirtyFileIsVisibleOnceAcknowledged) {
   start_mount();
   const Descriptor file = open_cached_file("file");

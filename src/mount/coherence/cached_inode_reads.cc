@@ -102,6 +102,17 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
 
     // The kernel pads a short READ with zeros, which are visible up to its size.
     const bool is_padded = data && is_readable() && data->version.attributes.size < range.end;
+    // The caller of a truncation sets the size before it can wait for this READ.
+    if (is_padded && std::ranges::any_of(late_replies_, &LateReply::reduces_size)) {
+      const FileUser user{thread_id, to_underlying(file.get_inode())};
+      const Result<uint64_t> size = co_await context_.kernel.read_size(node_id_, user);
+      if (size && *size > max_size_) {
+        co_await sleep_for(context_.runtime, kRetryInterval);
+      } else {
+        for (LateReply& reply : late_replies_) reply.reduces_size = false;
+      }
+      continue;
+    }
     const bool awaits_reply = (is_padded && std::ranges::any_of(late_replies_, may_raise_size)) ||
                               std::ranges::any_of(late_replies_, may_zero_pages);
     if (is_padded && !awaits_reply && max_size_ > data->version.attributes.size) {

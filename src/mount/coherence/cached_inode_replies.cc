@@ -24,6 +24,7 @@ void CachedInode::record_late_reply(LateReply reply, bool truncates) {
   if (reply.kind == Kind::attributes && !is_raising())
     reply.cleared_offset = std::min(min_size_, reply.size);
   if (truncates) {
+    reply.reduces_size = reply.kind == Kind::attributes && max_size_ > reply.size;
     // The kernel drops the pages itself, and discards the replies to earlier requests.
     min_size_ = max_size_ = min_append_offset_ = reply.size;
     requested_size_ = 0;

@@ -47,6 +47,7 @@ struct LateReply {
   std::optional<MonotonicTime> blocked_time;  // Since which each check found the caller blocked.
   uint64_t cleared_offset = 0;                // The caller changes no byte of a page before it.
   bool has_dropped_pages = false;  // It `is_blocked`, and the kernel has no page left to remove.
+  bool reduces_size = false;       // Until the caller has run, the kernel may have a larger size.
 };
 
 using LateReplies = absl::InlinedVector<LateReply, 1>;
