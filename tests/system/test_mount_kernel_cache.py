@@ -173,7 +173,9 @@ def test_mount_stays_current_without_its_mount_point(
             root.mkdir()
             run_command("mount", "--bind", mount.path, root)
             stack.callback(run_command, "umount", "--lazy", root)
-            run_command("umount", mount.path)
+            # A daemon without the fence opens its mount point once, before it reports readiness.
+            unmount = partial(run_command, "umount", mount.path, check=False)
+            wait_until(lambda: unmount().returncode == 0, "the mount point is unmounted", timeout=5)
         writer = stack.enter_context(open_descriptor(remote_path))
         reader = stack.enter_context(open_descriptor(root / "file"))
         if fate == "detached":
