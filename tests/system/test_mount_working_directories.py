@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster, mark_known_bug, wait_until
 from harness.mount import DENY_FSOPEN
 from mount_support import (
     mount_two_masters,
@@ -173,13 +173,8 @@ def test_lagging_mount_waits_for_a_slow_move(cluster: Cluster, thread_name: str)
             move_directory(index)
 
 
-@pytest.mark.needs_root
-def test_move_ignores_unrelated_starved_threads(cluster: Cluster) -> None:
-    local = cluster.mount_node("slave-1").path
-    remote = cluster.mount_node("master-2").path
-    create_directories(remote, "0/work", "1", "2", "3", "signals")
-    wait_until((local / "signals").exists, "the mount shows the directories")
-    os.chdir(local / "0/work")
+@contextlib.contextmanager
+def run_starved_process() -> Iterator[None]:
     command = [
         "taskset",
         "-c",
@@ -195,11 +190,45 @@ def test_move_ignores_unrelated_starved_threads(cluster: Cluster) -> None:
         wait_until(lambda: Path(f"/proc/{processes[0].pid}/comm").read_text() == "sh\n", "sh runs")
         time.sleep(0.2)  # Until it has entered its loop.
         os.sched_setscheduler(processes[0].pid, os.SCHED_IDLE, os.sched_param(0))
+        yield
+
+
+@pytest.mark.needs_root
+def test_move_ignores_unrelated_starved_threads(cluster: Cluster) -> None:
+    local = cluster.mount_node("slave-1").path
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "0/work", "1", "2", "3", "signals")
+    wait_until((local / "signals").exists, "the mount shows the directories")
+    os.chdir(local / "0/work")
+    with run_starved_process():
         for index in range(1, 4):
             (remote / str(index - 1)).rename(remote / f"{index}/{index - 1}")
             (remote / f"signals/{index}").touch()
             wait_until((local / f"signals/{index}").exists, "the mount shows the later change")
         assert Path.cwd() == local / "3/2/1/0/work"
+
+
+@mark_known_bug("K36")
+@pytest.mark.needs_root
+def test_move_ignores_starved_threads_with_unreadable_stacks(cluster: Cluster) -> None:
+    prefix = ("setpriv", "--bounding-set=-sys_ptrace")
+    local = cluster.mount_node("slave-1", command_prefix=prefix).path
+    remote = cluster.mount_node("master-2").path
+    create_directories(remote, "old/work", "new", "archive")
+    wait_until((local / "archive").exists, "the mount shows the directories")
+    command = [*prefix, "sh", "-c", 'cd "$0" && read -r line', str(local / "old/work")]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as shell:
+
+        def wait_for_directory(path: str, timeout: float = 60) -> None:
+            link = Path(f"/proc/{shell.pid}/cwd")
+            wait_until(lambda: link.readlink() == local / path, f"sh is in {path}", timeout)
+
+        wait_for_directory("old/work")
+        (remote / "old/work").rename(remote / "new/work")
+        wait_for_directory("new/work")
+        with run_starved_process():
+            (remote / "new").rename(remote / "archive/new")
+            wait_for_directory("archive/new/work", timeout=2)
 
 
 @pytest.mark.needs_root
