@@ -79,11 +79,11 @@ bool CommandQueue::can_create_entry() {
   const MemoryLog& log = state_.log;
   const size_t uncommitted_count = log.get_last().txid - log.get_commit_txid();
   if (uncommitted_count >= kMaxUncommittedCount || state_.is_backlog_full() ||
-      log.get_size_after(log.get_commit_txid()) >= state_.limits.uncommitted_size) {
+      log.get_size_after(log.get_commit_txid()) >= state_.get_max_uncommitted_size()) {
     return false;
   }
   if (uncommitted_count == 0 || commands_.size() >= kMaxEntryCommandCount ||
-      queued_size_ >= state_.limits.batch_size || state_.now >= entry_time_ + kSlowEntryInterval) {
+      queued_size_ >= kMaxEntrySize || state_.now >= entry_time_ + kSlowEntryInterval) {
     return true;
   }
   state_.schedule_step(entry_time_ + kSlowEntryInterval);
@@ -110,7 +110,7 @@ std::vector<ProposedCommand> CommandQueue::take_batch() {
   Peer* sole_proposer = state_.find_peer(commands_.front().proposer);
   while (!commands_.empty() && batch.size() < kMaxEntryCommandCount) {
     QueuedCommand& command = commands_.front();
-    if (!batch.empty() && size + command.bytes.size() > state_.limits.batch_size) break;
+    if (!batch.empty() && size + command.bytes.size() > kMaxEntrySize) break;
     Peer* proposer = state_.find_peer(command.proposer);
     if (proposer != nullptr) proposer->progress.command_number = command.number;
     if (proposer != sole_proposer) sole_proposer = nullptr;

@@ -7,6 +7,8 @@
 namespace quorumfs::consensus {
 
 constexpr size_t kMaxCommandSize = 256 * kKiB;
+// Of the commands in an entry. It is the batch_size of the smallest log, which any peer may have.
+constexpr size_t kMaxEntrySize = kMaxCommandSize;
 constexpr size_t kMaxEntryCommandCount = 256;
 constexpr size_t kMaxMemberCount = 15;
 constexpr uint64_t kMinLogSize = 2 * kMiB;
@@ -19,7 +21,7 @@ struct LogLimits {
         retained_size(log_size / 2),
         backlog_size(log_size) {}
 
-  // Of the commands in an entry, a message or a disk write. At least kMaxCommandSize.
+  // Of the entries in a message or a disk write. At least kMaxEntrySize.
   uint64_t batch_size;
   // Small enough that a checkpoint always makes room for the entry that commits the others.
   uint64_t uncommitted_size;

@@ -235,7 +235,7 @@ void LogStore::record_batch(const BatchHeader& header, const EntryBatch& batch) 
   if (header.cursor != superblock_.start) {
     start_points_.push_back({header.cursor, batch.previous.txid});
   }
-  commit_txid_ = std::max(commit_txid_, batch.commit_txid);
+  record_commit(batch.commit_txid);
   write_sequence_ = std::max(write_sequence_, header.write_sequence);
   end_ = get_cursor_after(header);
   end_txid_ = batch.get_last_txid();

@@ -35,6 +35,10 @@ class LogStore {
   Task<uint64_t> repair_superblocks();
   Task<bool> find_damaged_batch();
 
+  // Reports that the stored entries up to `txid` have committed, which a full log cannot learn
+  // from a further batch.
+  void record_commit(Txid txid) { commit_txid_ = std::max(commit_txid_, txid); }
+
   bool has_space() const;
   bool is_half_full() const { return get_used_size() >= superblock_.ring_size / 2; }
   bool can_release_space(Txid checkpoint_txid) const;
@@ -72,7 +76,7 @@ class LogStore {
   Semaphore slot_mutex_{1};
   std::deque<StartPoint> start_points_;  // After superblock_.start, ascending.
   Txid end_txid_ = 0;                    // Of the last entry before end_.
-  Txid commit_txid_ = 0;                 // The highest in any batch.
+  Txid commit_txid_ = 0;                 // Of the stored entries.
 };
 
 }  // namespace quorumfs::consensus

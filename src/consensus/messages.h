@@ -22,6 +22,9 @@ struct PeerReport {
 };
 
 struct Heartbeat {
+  static constexpr size_t kMinFieldCount = 10;
+  static constexpr uint32_t kLogSizeWireVersion = 3;
+
   NodeDescriptor sender;
   PeerReport report;
   std::optional<Duration> probe_time;  // On the sender's clock. Requests a heartbeat in reply.
@@ -33,6 +36,7 @@ struct Heartbeat {
   // From the sender's membership.
   uint64_t receiver_incarnation = 0;
   uint64_t receiver_claim_id = 0;
+  uint64_t log_size = 0;  // Of the sender. Zero before kLogSizeWireVersion.
 };
 
 struct VoteRequest {

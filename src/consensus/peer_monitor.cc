@@ -124,6 +124,7 @@ void PeerMonitor::handle_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
     if (Peer* other = state_.find_peer(id))
       other->disk_version = std::max(other->disk_version, version);
   }
+  peer.log_size = heartbeat.log_size >= kMinLogSize ? heartbeat.log_size : 0;
   peer.lists_self_as_member = heartbeat.is_receiver_member;
   if (heartbeat.echo_time) {
     peer.detector.record_reply(MonotonicTime(*heartbeat.echo_time), state_.now);
@@ -190,7 +191,8 @@ void PeerMonitor::send_heartbeat(Peer& peer, bool is_probe, std::optional<Durati
                       .local_time = WallTime(state_.now.time_since_epoch() + state_.clock_offset),
                       .disk_versions = list_disk_versions(),
                       .receiver_incarnation = member == nullptr ? 0 : member->incarnation,
-                      .receiver_claim_id = member == nullptr ? 0 : member->claim_id};
+                      .receiver_claim_id = member == nullptr ? 0 : member->claim_id,
+                      .log_size = state_.limits.backlog_size};
   if (is_probe) {
     heartbeat.probe_time = state_.now.time_since_epoch();
     peer.probe_time = state_.now;

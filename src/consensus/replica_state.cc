@@ -70,6 +70,14 @@ Txid ReplicaState::get_evictable_txid() const {
   return has_log_gap() ? log.get_commit_txid() : std::min(applied.txid, log.get_durable_txid());
 }
 
+uint64_t ReplicaState::get_max_uncommitted_size() const {
+  uint64_t size = limits.uncommitted_size;
+  for (const auto& [id, peer] : peers) {
+    if (peer.log_size != 0) size = std::min(size, LogLimits(peer.log_size).uncommitted_size);
+  }
+  return size;
+}
+
 Duration ReplicaState::get_recent_disk_latency() const {
   return write_wait_time.value_or(now) - last_write_time < kDiskLatencyLifetime ? disk_latency
                                                                                 : Duration();

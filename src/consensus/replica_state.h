@@ -33,6 +33,7 @@ struct Peer {
   FailureDetector detector;
   PeerReport report;
   PeerProgress progress;
+  uint64_t log_size = 0;             // Zero if it is unknown.
   bool lists_self_as_member = true;  // Whether the peer's membership includes this master.
   DiskVersion disk_version;          // The highest that any master has seen it report as verified.
   std::optional<Duration> clock_offset;  // Its wall clock minus the local monotonic clock.
@@ -91,6 +92,9 @@ struct ReplicaState {
   bool is_backlog_high() const { return get_backlog_size() >= limits.backlog_size / 4 * 3; }
   bool is_backlog_full() const { return get_backlog_size() >= limits.backlog_size; }
   Txid get_evictable_txid() const;
+
+  // Returns the LogLimits::uncommitted_size of the smallest log of any master.
+  uint64_t get_max_uncommitted_size() const;
 
   // Unlike disk_latency, this shows a write that has stalled.
   Duration get_current_disk_latency() const {

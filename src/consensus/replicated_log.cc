@@ -142,6 +142,10 @@ class LogDriver final : public ReplicatedLog {
       loss_notifier_.notify_all();
       for (Notifier& notifier : round_notifiers_) notifier.notify_all();
     }
+    const MemoryLog& log = state_.log;
+    if (!store_->has_space() && log.is_durable(log.get_durable_txid())) {
+      store_->record_commit(std::min(log.get_commit_txid(), log.get_durable_txid()));
+    }
     if (state_.write_wait_time) write_needed_.notify_all();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
     if (state_.has_unsecured_data()) data_check_needed_.notify_all();

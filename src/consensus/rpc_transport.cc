@@ -13,6 +13,12 @@ RpcTransport::RpcTransport(Runtime& runtime, Network& network, RpcServer& server
 bool RpcTransport::send_envelope(const NodeDescriptor& node, const Envelope& envelope) {
   const auto channel =
       channels_.try_emplace(node.id, runtime_, network_, node, TrafficClass::control).first;
+  if (std::holds_alternative<Heartbeat>(envelope.message) &&
+      channel->second.get_peer_version() < Heartbeat::kLogSizeWireVersion) {
+    Envelope compatible_envelope = envelope;
+    std::get<Heartbeat>(compatible_envelope.message).log_size = 0;
+    return channel->second.send(compatible_envelope);
+  }
   return channel->second.send(envelope);
 }
 
