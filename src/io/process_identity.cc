@@ -124,6 +124,7 @@ std::vector<std::string> ProcessIdentity::list_refusals(MonotonicTime now) const
 
 void ProcessIdentity::reset() {
   stamp_ = {};
+  history_ = {};
   is_master_ = false;
   is_volume_replaced_ = false;
   adoption_threshold_ = 1;

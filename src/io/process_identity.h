@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "io/peer_identity.h"
+#include "io/volume_history.h"
 #include "io/volume_id.h"
 
 namespace quorumfs {
@@ -24,6 +25,9 @@ class ProcessIdentity {
   const SenderStamp& get_stamp() const { return stamp_; }
   VolumeId get_volume() const { return stamp_.volume; }
   Notifier& get_volume_notifier() { return volume_changed_; }
+
+  VolumeHistory& get_history() { return history_; }
+  bool is_master() const { return is_master_; }
 
   // Records that this process holds data of `volume`. Fails with volume_mismatch.
   Status bind_volume(VolumeId volume);
@@ -72,6 +76,7 @@ class ProcessIdentity {
   void record_master_volume(const std::string& name, const SenderStamp& stamp);
 
   SenderStamp stamp_;
+  VolumeHistory history_;
   bool is_master_ = false;
   bool is_volume_replaced_ = false;  // Never on a master.
   size_t adoption_threshold_ = 1;

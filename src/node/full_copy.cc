@@ -6,6 +6,7 @@
 #include "btree/tree_reader.h"
 #include "btree/verify.h"
 #include "fs/maintenance/invariant_checker.h"
+#include "io/process_identity.h"
 
 namespace quorumfs::node {
 
@@ -14,6 +15,7 @@ FullCopy::FullCopy(Environment environment, Parts parts, Duration checkpoint_int
     : runtime_(environment.runtime),
       parts_(parts),
       callbacks_(std::move(callbacks)),
+      history_(runtime_, parts.tree, environment.network.get_process_identity().get_history()),
       resync_(runtime_, environment.network, parts.tree, [this] { record_resync(); }),
       pins_(runtime_, parts.tree, parts.feed,
             [this](Txid txid) { parts_.chunks.retain_chunks(txid); }),
@@ -41,6 +43,7 @@ Task<Status> FullCopy::apply_transaction(const btree::ChangeSet& changes,
     if (status.has_error(ErrorCode::corruption)) report_apply_failure();
     co_return status;
   }
+  history_.record_transaction(changes);
   parts_.chunks.record_transaction(changes, embedded_chunks);
   co_return {};
 }
@@ -133,6 +136,7 @@ void FullCopy::record_measurement() {
 }
 
 void FullCopy::record_resync() {
+  history_.reload_history();
   parts_.chunks.record_resync();
   parts_.feed.reset_position(parts_.tree.get_txid(), parts_.tree.get_digest());
   pins_.reset_history();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/disk_reserve.h"
+#include "node/history_tracker.h"
 #include "node/node.h"
 #include "node/tree_query_executor.h"
 #include "replication/resync/page_repairer.h"
@@ -79,6 +80,7 @@ class FullCopy {
   Runtime& runtime_;
   const Parts parts_;
   const Callbacks callbacks_;
+  HistoryTracker history_;
   replication::Resync resync_;
   replication::PinService pins_;
   replication::TreeService tree_service_;

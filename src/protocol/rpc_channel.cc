@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "io/process_identity.h"
+#include "protocol/history_message.h"
+
 namespace quorumfs {
 namespace {
 
@@ -91,6 +94,13 @@ Task<Result<Buffer>> RpcChannel::exchange_frames(uint64_t call_id, BufferChain f
 }
 
 void RpcChannel::send_call(PendingCall& call) {
+  ProcessIdentity& identity = network_.get_process_identity();
+  const HistoryPosition position = identity.get_history().get_position();
+  if (!identity.is_master() && position.txid != 0 &&
+      std::exchange(sent_term_start_, position.term_start) != position.term_start) {
+    connection_->send_frame(
+        encode_frame(network_, HistoryMessage::kType, 0, HistoryMessage{position}));
+  }
   connection_->send_frame(std::exchange(call.unsent_frame, {}));
 }
 
@@ -127,6 +137,7 @@ Task<> RpcChannel::run_connection() {
 void RpcChannel::handle_frame(Buffer frame) {
   Decoder decoder(frame);
   const auto header = decoder.read_value<FrameHeader>();
+  if (header.type == HistoryMessage::kType) return handle_history_message(header, decoder);
   const auto iterator = pending_calls_.find(header.call_id);
   if (iterator == pending_calls_.end()) return;
   const size_t body_size = decoder.get_remaining_size();
@@ -149,10 +160,25 @@ void RpcChannel::handle_frame(Buffer frame) {
   pending_calls_.erase(iterator);
 }
 
+void RpcChannel::handle_history_message(const FrameHeader& header, Decoder& decoder) {
+  const auto message = decoder.read_value<HistoryMessage>();
+  ProcessIdentity& identity = network_.get_process_identity();
+  const PeerIdentity& peer = connection_->get_peer();
+  if (!decoder.check_complete() || !network_.check_not_revoked(peer) ||
+      !identity.check_sender(peer, header.sender) ||
+      identity.get_volume() != header.sender.volume ||
+      identity.get_history().adopt_position(message.position)) {
+    return;
+  }
+  // On the next connection the node compares the histories before it runs a request.
+  close_connection(make_error(ErrorCode::disconnected, "it has another history of the volume"));
+}
+
 void RpcChannel::close_connection(const Error& reason) {
   if (state_ == State::disconnected) return;
   ++close_count_;
   peer_version_ = 0;
+  sent_term_start_.reset();
   const bool is_refusal =
       reason.code == ErrorCode::unauthorized || reason.code == ErrorCode::version_mismatch;
   connect_error_ =

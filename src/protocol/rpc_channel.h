@@ -7,6 +7,7 @@
 #include "base/task_scope.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "io/volume_history.h"
 #include "protocol/rpc_frame.h"
 #include "protocol/topology.h"
 
@@ -95,6 +96,7 @@ class RpcChannel {
   void send_call(PendingCall& call);
   Task<> run_connection();
   void handle_frame(Buffer frame);
+  void handle_history_message(const FrameHeader& header, Decoder& decoder);
   void close_connection(const Error& reason);
 
   Runtime& runtime_;
@@ -106,6 +108,7 @@ class RpcChannel {
   std::unique_ptr<Connection> connection_;
   Error connect_error_;
   uint32_t peer_version_ = 0;
+  std::optional<TermStart> sent_term_start_;  // Of the connection's last HistoryMessage.
   uint64_t close_count_ = 0;
   uint64_t received_frame_count_ = 0;
   Duration backoff_{};

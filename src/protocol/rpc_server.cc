@@ -1,6 +1,10 @@
 #include "protocol/rpc_server.h"
 
 #include "base/log.h"
+#include "io/process_identity.h"
+#include "protocol/client_messages.h"
+#include "protocol/history_message.h"
+#include "protocol/subscription_messages.h"
 
 namespace quorumfs {
 namespace {
@@ -11,6 +15,18 @@ constexpr size_t kMaxRequestBytes = 64 * kMiB;
 constexpr size_t kMaxUnsentBytes = 64 * kMiB;
 
 constexpr Duration kDrainPollInterval = 1ms;
+constexpr Duration kHistoryMessageInterval = 100ms;
+
+// An operator must reach every node, whichever history it has.
+bool is_independent_of_history(MessageType type) {
+  return type == PingRequest::kType || type == GetStatusRequest::kType ||
+         type == GetTopologyRequest::kType;
+}
+
+bool names_inodes(MessageType type) {
+  return type == MutateRequest::kType || type == QueryRequest::kType ||
+         type == UpdateSubscriptionRequest::kType;
+}
 
 }  // namespace
 
@@ -25,17 +41,60 @@ struct RpcServer::ServerConnection {
     transport->send_frame(encode_frame(network, {}, call_id, Status(std::move(error))));
   }
 
+  // Fails if the peer has seen transactions that are not in this node's history, or if a master
+  // cannot tell that yet.
+  Status check_history(MessageType type) {
+    if (shares_history || is_independent_of_history(type)) return {};
+    ProcessIdentity& identity = network.get_process_identity();
+    const VolumeHistory& history = identity.get_history();
+    const HistoryMatch match = history.match_position(peer_position);
+    if (match == HistoryMatch::different) {
+      const Error error = make_error(
+          ErrorCode::volume_mismatch,
+          "it has another history of the volume, as after the masters were restored from "
+          "backups: its_txid={}",
+          peer_position.txid);
+      identity.record_refusal(peer, error, runtime.get_time());
+      return make_error(error.code, "the node refuses {}: {}", peer.name, error.message);
+    }
+    if (match == HistoryMatch::unknown_term && identity.is_master() && history.is_complete() &&
+        names_inodes(type)) {
+      return make_error(ErrorCode::unavailable, "the master is behind: txid={} minimum_txid={}",
+                        history.get_position().txid, peer_position.term_start.txid);
+    }
+    shares_history = match == HistoryMatch::same;
+    return {};
+  }
+
+  void send_history_position() {
+    if (!shares_history || peer.role == CredentialRole::master) return;
+    const HistoryPosition position = network.get_process_identity().get_history().get_position();
+    if (position.txid == sent_position.txid || (position.term_start == sent_position.term_start &&
+                                                runtime.get_time() < next_position_time)) {
+      return;
+    }
+    sent_position = position;
+    next_position_time = runtime.get_time() + kHistoryMessageInterval;
+    transport->send_frame(
+        encode_frame(network, HistoryMessage::kType, 0, HistoryMessage{position}));
+  }
+
   void mark_closed() {
     is_closed = true;
     state_changed.notify_all();
   }
 
+  Runtime& runtime;
   const Network& network;
   PeerIdentity peer;
   std::unique_ptr<Connection> transport;
   PeerActivity& activity;
   bool has_versions = false;
   bool is_closed = false;
+  HistoryPosition peer_position;
+  bool shares_history = false;  // This node's history includes `peer_position`.
+  HistoryPosition sent_position;
+  MonotonicTime next_position_time;
   size_t call_count = 0;
   size_t request_bytes = 0;
   Notifier state_changed;
@@ -94,7 +153,9 @@ void RpcServer::finish_call(ServerConnection& connection, uint64_t call_id, size
         call_id, make_error(ErrorCode::value_too_large, "response too large: size={} max_size={}",
                             size, kMaxFrameSize));
   }
-  if (call_id != 0) connection.transport->send_frame(std::move(response));
+  if (call_id == 0) return;
+  connection.send_history_position();
+  connection.transport->send_frame(std::move(response));
 }
 
 void RpcServer::add_route(MessageType type, RoleSet roles, Dispatcher dispatch) {
@@ -107,7 +168,8 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
   const PeerIdentity peer = transport->get_peer();
   const auto activity =
       peer_activity_.try_emplace({peer.name, peer.host}, peer.name, peer.host, peer.role).first;
-  ServerConnection connection{.network = network_,
+  ServerConnection connection{.runtime = runtime_,
+                              .network = network_,
                               .peer = peer,
                               .transport = std::move(transport),
                               .activity = activity->second};
@@ -155,6 +217,12 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
   const auto header = decoder.read_value<FrameHeader>();
   if (decoder.has_failed()) return decoder.check_complete();
 
+  if (header.type == HistoryMessage::kType) {
+    connection.peer_position = decoder.read_value<HistoryMessage>().position;
+    connection.shares_history = false;
+    return decoder.check_complete();
+  }
+
   ++connection.activity.request_count;
   connection.activity.request_bytes += frame.size();
   if (Status status = network_.check_not_revoked(connection.peer); !status) {
@@ -165,6 +233,11 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
   if (const Status status = check_sender(runtime_, network_, connection.peer, header); !status) {
     connection.send_error(header.call_id, make_error(status.error().code, "the node refuses {}: {}",
                                                      connection.peer.name, status.error().message));
+    return {};
+  }
+
+  if (Status status = connection.check_history(header.type); !status) {
+    connection.send_error(header.call_id, std::move(status.error()));
     return {};
   }
 

@@ -179,6 +179,51 @@ TEST_F(Rpc, UnnamedVolumeMatchesAnUpgradedOneButNoNewOne) {
   EXPECT_TRUE(call_server(EchoRequest{}));
 }
 
+class RpcHistory : public Rpc {
+ public:
+  // The client sees txid 50 of the term that starts at txid 40.
+  RpcHistory() {
+    restart_server({{10, 1}, {40, 2}}, 50);
+    EXPECT_TRUE(call_server(EchoRequest{}));
+    EXPECT_EQ(client_identity.get_history().get_position().txid, 50);
+    handled_count = 0;
+  }
+
+  void restart_server(std::vector<TermStart> term_starts, Txid txid) {
+    channel = create_channel("server");
+    server_identity.set_own_incarnation(0);
+    server_identity.get_history().load_tree_history(std::move(term_starts), txid);
+  }
+};
+
+TEST_F(RpcHistory, RunsNoRequestFromAnotherHistory) {
+  const std::vector<std::vector<TermStart>> histories{{{10, 1}},
+                                                      {{10, 1}, {20, 3}},
+                                                      {{10, 1}, {40, 3}},
+                                                      {{10, 1}, {40, 2}, {50, 3}},
+                                                      {{10, 1}, {60, 3}}};
+  for (const std::vector<TermStart>& term_starts : histories) {
+    restart_server(term_starts, 70);
+    EXPECT_TRUE(call_server(EchoRequest{}).has_error(ErrorCode::volume_mismatch));
+    EXPECT_TRUE(call_server(PingRequest{}));
+  }
+  EXPECT_EQ(handled_count, 0);
+  EXPECT_EQ(client_identity.get_history().get_position().txid, 50);
+}
+
+TEST_F(RpcHistory, MasterRunsNoMutationBeforeItReachesTheTermOfTheClient) {
+  restart_server({{10, 1}}, 39);
+  EXPECT_TRUE(call_server(EchoRequest{}).has_error(ErrorCode::unavailable));
+  server_identity.get_history().load_tree_history({{10, 1}, {40, 2}}, 40);
+  EXPECT_TRUE(call_server(EchoRequest{}));
+}
+
+TEST_F(RpcHistory, ClientFollowsLaterTermsOfItsHistory) {
+  restart_server({{10, 1}, {40, 2}, {51, 3}, {60, 4}}, 70);
+  EXPECT_TRUE(call_server(EchoRequest{}));
+  EXPECT_EQ(client_identity.get_history().get_position().term_start, (TermStart{60, 4}));
+}
+
 TEST_F(Rpc, MasterRefusesTheResponseOfAnEarlierIncarnation) {
   client_identity.set_own_incarnation(0);
   client_identity.set_member_incarnations({{"server", 5}});

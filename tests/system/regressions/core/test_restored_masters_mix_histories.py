@@ -23,12 +23,9 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("1.31")
 
 NAMES = MASTERS[:3]
 MODES = ["stale_cache", "old_reader", "old_writer"]
