@@ -117,14 +117,18 @@ Task<> EntryPipeline::resync_state() {
   const Txid minimum_txid = std::max(state_.log.get_base().txid, state_.applied.txid);
   std::vector<NodeDescriptor> sources = replica_.find_resync_sources(minimum_txid);
   // Damage may be repaired without a master that is as far: from a slave, or page by page.
-  if (!sources.empty() || !state_.has_log_gap()) {
+  // A master that has kept its log and lost its tree may have no other master.
+  const bool is_source_expected = !sources.empty() || !state_.has_log_gap();
+  if (is_source_expected || state_.hard_state.disk_state != DiskState::stale) {
     const Status status = co_await state_machine_.resync_state(std::move(sources), minimum_txid);
     if (status) {
       replica_.report_resync(state_machine_.get_applied_state());
       epoch_changed_.notify_all();
       co_return callbacks_.request_step();
     }
-    QFS_LOG(warning, "resync failed: minimum_txid={}: {}", minimum_txid, status.error());
+    if (is_source_expected) {
+      QFS_LOG(warning, "resync failed: minimum_txid={}: {}", minimum_txid, status.error());
+    }
   }
   co_await runtime_.sleep_for(kResyncRetryInterval);
 }

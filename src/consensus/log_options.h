@@ -16,6 +16,7 @@ struct LogOptions {
   bool bootstraps = false;
   uint64_t log_size = 256 * kMiB;        // An existing log is resized.
   std::vector<Buffer> initial_commands;  // Of the first entry, if this master creates it.
+  bool is_state_damaged = false;  // The state machine cannot read its position before a resync.
 };
 
 }  // namespace quorumfs::consensus

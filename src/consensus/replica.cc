@@ -43,6 +43,7 @@ Replica::Replica(const LogOptions& options, RecoveredLog recovered, const Applie
   } else {
     report_resync(applied);
   }
+  if (options.is_state_damaged) report_damage();
   state_.observe_term(state_.log.get_last().term);
   state_.has_voted = true;
   for (const NodeDescriptor& node : options.seeds) peer_monitor_.add_contact(node);

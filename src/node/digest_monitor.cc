@@ -47,6 +47,10 @@ Task<Status> DigestMonitor::confirm_digest() {
 }
 
 Task<Status> DigestMonitor::compare_digests() {
+  if (peers_.get_voter_count() == 0) {
+    co_return make_error(ErrorCode::no_quorum,
+                         "the tree is empty or damaged, and names no masters");
+  }
   const Txid txid = last_txid_;
   const Digest local_digest = QFS_CO_TRY(co_await wait_for_digest(txid));
   const auto responses = co_await peers_.call_all(GetDigestRequest{txid}, 2 * kApplyTimeout);

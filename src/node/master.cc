@@ -62,7 +62,9 @@ class Master final : public Node, private consensus::StateMachine {
   Task<Status> resync_state(std::vector<NodeDescriptor> sources, Txid minimum_txid) override;
   Task<> wait_for_data(Txid txid) override;
   Task<> wait_for_acknowledged_data(Txid txid) override {
-    return chunks_->wait_for_acknowledged_data(txid);
+    // The proof that a majority holds a chunk needs the membership.
+    while (!has_applied_state_) co_await applied_state_loaded_.wait();
+    co_await chunks_->wait_for_acknowledged_data(txid);
   }
 
   Task<Status> open_full_copy();
@@ -86,6 +88,8 @@ class Master final : public Node, private consensus::StateMachine {
   VolumeMarker volume_marker_{environment_};
   RpcServer server_;
   consensus::AppliedState applied_state_;
+  bool has_applied_state_ = false;  // False until a leaf that was damaged at start is repaired.
+  Notifier applied_state_loaded_;
   bool was_tree_behind_log_ = false;  // At start, which only a restore of the tree causes.
   bool has_forked_ = false;  // Slaves may share the fork, so they are no source for its repair.
   fs::ExecutionQueue executions_;
@@ -133,7 +137,11 @@ Master::Master(Environment environment, NodeOptions options, std::unique_ptr<btr
       scrubs_(runtime_, server_, std::bind_front(&Master::run_scrub, this)) {}
 
 Task<Status> Master::open_and_serve() {
-  QFS_CO_TRY(co_await load_applied_state());
+  // With a damaged leaf, the master starts at txid 0 and its tree stays a source for its peers.
+  if (const Status status = co_await load_applied_state();
+      !status.has_error(ErrorCode::corruption)) {
+    QFS_CO_TRY(status);
+  }
   QFS_CO_TRY(co_await volume_marker_.load_volume());
   QFS_CO_TRY(co_await open_full_copy());
   QFS_CO_TRY(co_await open_log());
@@ -180,7 +188,9 @@ NodeStatus Master::get_status() {
                     .applied_txid = txid,
                     .root_digest = tree_->get_digest(),
                     .data_complete = chunks_->is_data_complete(),
-                    .semantics_version = txid == 0 ? 0 : executions_.get_volume().semantics_version,
+                    .semantics_version = txid == 0 || !has_applied_state_
+                                             ? 0
+                                             : executions_.get_volume().semantics_version,
                     .max_semantics_version = fs::kMaxSemanticsVersion};
   for (const consensus::Member& member : log_->get_membership().members) {
     if (!member.is_voter) status.non_voters.push_back(member.node.id);
@@ -323,7 +333,8 @@ Task<Status> Master::open_full_copy() {
                                                if (log_) log_->request_resync();
                                              },
                                          .list_nodes =
-                                             [list_masters, slaves] {
+                                             [this, list_masters, slaves] {
+                                               if (!has_applied_state_) return options_.nodes;
                                                std::vector<NodeDescriptor> nodes = list_masters();
                                                nodes.insert(nodes.end(), slaves.begin(),
                                                             slaves.end());
@@ -347,13 +358,16 @@ Task<Status> Master::open_log() {
        std::move(seeds),
        options_.bootstraps,
        options_.log_size,
-       {encode_to_buffer(select_version)}}));
+       {encode_to_buffer(select_version)},
+       /*is_state_damaged=*/!has_applied_state_}));
   was_tree_behind_log_ = log_->get_status().has_gap;
   co_return {};
 }
 
 Task<Status> Master::load_applied_state() {
   applied_state_ = QFS_CO_TRY(co_await executions_.load_applied_state());
+  has_applied_state_ = true;
+  applied_state_loaded_.notify_all();
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
   co_return {};
 }

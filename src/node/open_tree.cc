@@ -1,7 +1,10 @@
 #include "node/open_tree.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/text.h"
+#include "btree/page_repair.h"
 #include "btree/tree_reader.h"
 #include "fs/queries/query.h"
 
@@ -13,12 +16,25 @@ namespace {
 constexpr int kOpenAttemptCount = 3;
 constexpr Duration kRetryInterval = 100ms;
 
+Task<bool> has_only_damaged_leaves(btree::Tree& tree) {
+  const btree::TreeDamage damage = co_await btree::find_damaged_pages(tree);
+  co_return !damage.pages.empty() &&
+      std::ranges::all_of(damage.pages, [](const auto& page) { return page.leaf.has_value(); });
+}
+
 Task<Result<std::unique_ptr<btree::Tree>>> open_and_check(const Environment& environment,
-                                                          const btree::TreeOptions& options) {
+                                                          const btree::TreeOptions& options,
+                                                          bool accepts_damaged_leaf) {
   auto tree =
       QFS_CO_TRY(co_await btree::Tree::open(environment.runtime, environment.data_disk, options));
   btree::TreeReader reader(*tree);
-  QFS_CO_TRY(co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); }));
+  const auto state =
+      co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); });
+  if (accepts_damaged_leaf && state.has_error(ErrorCode::corruption) &&
+      co_await has_only_damaged_leaves(*tree)) {
+    co_return std::move(tree);
+  }
+  QFS_CO_TRY(state);
   co_return std::move(tree);
 }
 
@@ -28,10 +44,10 @@ Task<Result<std::unique_ptr<btree::Tree>>> open_tree(const Environment& environm
                                                      const NodeOptions& options) {
   const btree::TreeOptions tree_options{.page_size = options.tree_page_size,
                                         .cache_size = options.page_cache_size};
-  auto tree = co_await open_and_check(environment, tree_options);
+  auto tree = co_await open_and_check(environment, tree_options, /*accepts_damaged_leaf=*/false);
   for (int count = 1; count < kOpenAttemptCount && tree.has_error(ErrorCode::corruption); ++count) {
     co_await environment.runtime.sleep_for(kRetryInterval);
-    tree = co_await open_and_check(environment, tree_options);
+    tree = co_await open_and_check(environment, tree_options, count == kOpenAttemptCount - 1);
   }
   if (tree && (*tree)->get_statistics().page_size != options.tree_page_size) {
     co_return make_error(ErrorCode::invalid_argument,

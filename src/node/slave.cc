@@ -17,9 +17,11 @@ constexpr Duration kQuorumCheckInterval = 100ms;
 
 Task<Status> bind_tree_volume(ProcessIdentity& identity, btree::Tree& tree) {
   btree::TreeReader reader(tree);
-  const consensus::AppliedState state =
-      QFS_CO_TRY(co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); }));
-  co_return identity.bind_volume(consensus::get_volume(state.membership));
+  const auto state =
+      co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); });
+  if (state.has_error(ErrorCode::corruption)) co_return {};  // The volume marker names it too.
+  QFS_CO_TRY(state);
+  co_return identity.bind_volume(consensus::get_volume(state->membership));
 }
 
 class Slave final : public ReadNode {

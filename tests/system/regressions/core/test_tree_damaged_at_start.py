@@ -1,13 +1,14 @@
-"""A master whose first leaf is damaged must stay a source for its other pages.
+"""A master whose tree is damaged where a start reads it must stay a source for its other pages.
 
 Steps, with three masters:
 1. Create 3,000 symbolic links, more than the log holds, and a file. Stop the masters.
-2. Flip one bit in the leaf of master-1 that holds the membership, which a start reads, and in a
-   leaf of master-2 that holds a link. Erase master-3.
+2. Damage the leaf of master-1 that holds the membership (first_leaf), or its manifest (manifest).
+   Flip one bit in a leaf of master-2 that holds a link. Erase master-3.
 3. Start the masters, and read the file.
 Expected: it is readable, since each record has an intact copy. Control: master-1 stays intact.
 """
 
+import functools
 import os
 import shutil
 
@@ -18,12 +19,12 @@ from regressions.support.cluster import MASTERS, create_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
 
-pytestmark = mark_known_bug("1.1")
+pytestmark = mark_known_bug("1.1", "manifest")
 
 NAMES = MASTERS[:3]
 
 
-def check_first_leaf(context: Context) -> str:
+def check_damage(damages_manifest: bool, context: Context) -> str:
     cluster = OperatedCluster(context).start_nodes(
         "--masters", 3, "--client-timeout", "10s", log_size="4MiB"
     )
@@ -35,9 +36,13 @@ def check_first_leaf(context: Context) -> str:
     cluster.write_file("/file", b"data")
     cluster.wait_until_replicated()
     cluster.stop_processes(*NAMES)
-    markers = [("master-1", "master-3"), ("master-2", targets[1500][:64])]
-    for name, marker in markers[int(context.is_control) :]:
-        flip_bit_in_marker(cluster.get_data_directory(name) / "tree/pages", marker.encode())
+    tree_directories = [cluster.get_data_directory(name) / "tree" for name in NAMES]
+    if not context.is_control and damages_manifest:
+        for path in tree_directories[0].glob("manifest.*"):
+            path.write_bytes(bytes(8) + path.read_bytes()[8:])
+    elif not context.is_control:
+        flip_bit_in_marker(tree_directories[0] / "pages", b"master-3")
+    flip_bit_in_marker(tree_directories[1] / "pages", targets[1500][:64].encode())
     shutil.rmtree(cluster.get_data_directory("master-3"))
     cluster.start_processes(*NAMES)
     cluster.wait_until_healthy(15, check=False)
@@ -45,6 +50,13 @@ def check_first_leaf(context: Context) -> str:
     return check_behavior(contents == b"data", f"contents={contents!r}")
 
 
-@pytest.mark.parametrize("case", [Case("first_leaf", check_first_leaf, timeout=150)], ids=str)
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case(name, functools.partial(check_damage, name == "manifest"), timeout=150)
+        for name in ("first_leaf", "manifest")
+    ],
+    ids=str,
+)
 def test_tree_damaged_at_start(case: Case, is_control: bool) -> None:
     run_case(case, is_control)
