@@ -51,12 +51,11 @@ class Cache final : public ReadNode {
 };
 
 Task<Status> Cache::open_and_serve() {
-  const Status status = co_await load_saved_ranges(get_environment().data_disk, ranges_);
-  if (!status) QFS_LOG(warning, "dropped saved ranges: {}", status.error());
   QFS_CO_TRY(co_await get_volume_marker().load_volume());
-  // Only the first release saved ranges without a marker.
-  if (ranges_.get_size() > 0 && !get_volume_marker().was_found()) {
-    QFS_CO_TRY(get_environment().network.get_process_identity().bind_volume(kUnnamedVolume));
+  // Ranges without a marker may belong to any volume.
+  if (get_volume_marker().was_found()) {
+    const Status status = co_await load_saved_ranges(get_environment().data_disk, ranges_);
+    if (!status) QFS_LOG(warning, "dropped saved ranges: {}", status.error());
   }
   chunks_ = QFS_CO_TRY(co_await replication::open_cache_chunks(
       get_chunk_environment(), get_chunk_options(),

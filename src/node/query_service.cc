@@ -42,19 +42,33 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
                                              return handle_request(peer, std::move(request));
                                            });
   server.set_recipient_check(std::bind_front(&QueryService::check_recipient, this));
+  tasks_.spawn(wait_until_caught_up());
+}
+
+Task<Status> QueryService::confirm_catch_up() {
+  if (has_caught_up_) co_return {};
+  const QueryRequest strict_request;
+  if (const Status status = co_await wait_until_readable_(strict_request); !status) {
+    co_return make_error(ErrorCode::unavailable, "node has not caught up: {}", status.error());
+  }
+  has_caught_up_ = true;
+  co_return {};
+}
+
+// The first request may arrive only after the quorum is lost, when a master cannot confirm it.
+Task<> QueryService::wait_until_caught_up() {
+  constexpr Duration kRetryInterval = 50ms;
+  while (!has_caught_up_) {
+    co_await runtime_.sleep_for(kRetryInterval);
+    std::ignore = co_await confirm_catch_up();
+  }
 }
 
 // A node that has been away does not know the revocations until it has caught up. Masters are
 // exempt, because they catch up from each other.
 Task<Status> QueryService::check_recipient(const PeerIdentity& peer, bool is_offline) {
   if (peer.role == CredentialRole::master) co_return {};
-  if (!has_caught_up_ && !is_offline) {
-    const QueryRequest strict_request;
-    if (const Status status = co_await wait_until_readable_(strict_request); !status) {
-      co_return make_error(ErrorCode::unavailable, "node has not caught up: {}", status.error());
-    }
-    has_caught_up_ = true;
-  }
+  if (!is_offline) QFS_CO_TRY(co_await confirm_catch_up());
   co_return co_await revocations_.check_peer(peer);
 }
 

@@ -23,6 +23,8 @@ class QueryService {
   void record_fork() { ++fork_count_; }
 
  private:
+  Task<Status> confirm_catch_up();
+  Task<> wait_until_caught_up();
   Task<Status> check_recipient(const PeerIdentity& peer, bool is_offline);
   Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request);
   Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request);
@@ -41,6 +43,7 @@ class QueryService {
   SubscriptionService subscriptions_;
   AdmissionQueue admission_{runtime_};
   RequestMetrics metrics_{runtime_, "query", "queries"};
+  TaskScope tasks_;
 };
 
 }  // namespace quorumfs::node

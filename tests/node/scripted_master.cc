@@ -1,4 +1,5 @@
 #include "btree/page_repair.h"
+#include "io/process_identity.h"
 #include "node/open_tree.h"
 #include "node/query_service.h"
 #include "node/tree_query_executor.h"
@@ -29,6 +30,9 @@ class ScriptedMaster final : public Node {
   }
 
   Task<Status> open_and_serve(const NodeOptions& options) {
+    ProcessIdentity& identity = environment_.network.get_process_identity();
+    QFS_CO_TRY(identity.bind_volume(kUnnamedVolume));
+    identity.confirm_volume();
     chunks_ = QFS_CO_TRY(co_await replication::open_slave_chunks(
         {environment_.runtime, environment_.network, server_, environment_.data_disk},
         {options.self.id, [] { return std::vector<NodeDescriptor>(); }}, *tree_));

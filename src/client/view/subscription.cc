@@ -1,6 +1,7 @@
 #include "client/view/subscription.h"
 
 #include "client/routing/node_call.h"
+#include "protocol/admin_messages.h"
 
 namespace quorumfs::client {
 namespace {
@@ -71,6 +72,20 @@ bool Subscription::check_liveness() {
     router_.start_probe(*link_, now);
   }
   return now < update_time_ + kMaxUpdateAge;
+}
+
+Task<> Subscription::wait_until_node_stalls() {
+  constexpr Duration kCheckInterval = 15s;
+  while (true) {
+    const Txid previous_txid = txid_;
+    co_await runtime_.sleep_for(kCheckInterval);
+    if (txid_ != previous_txid || link_ == nullptr) continue;
+    const Result<NodeStatus> status = co_await call_node(router_, *link_, GetStatusRequest(), 0s);
+    if (!status) continue;
+    // Only a node with a live feed reports its lag.
+    const auto lag = std::ranges::find(status->metrics, "lag_transactions", &Metric::name);
+    if (lag == status->metrics.end() || lag->value > 0) co_return;
+  }
 }
 
 Task<Result<SubscriptionUpdate>> Subscription::receive_update(

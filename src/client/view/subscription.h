@@ -56,6 +56,10 @@ class Subscription {
   // Returns false if changes may be going unreported. While it is called, it also probes the node.
   bool check_liveness();
 
+  // Waits until the updates have stopped advancing, and their node reports that it has lost its
+  // feed or is behind it.
+  Task<> wait_until_node_stalls();
+
  private:
   struct WatchState {
     bool is_carried() const { return is_confirmed && !is_sent; }

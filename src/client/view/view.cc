@@ -280,7 +280,21 @@ void View::move_to(Txid txid) {
 }
 
 void View::start_following() {
-  if (is_caching() && !std::exchange(is_following_, true)) tasks_.spawn(follow_changes());
+  if (!is_caching() || std::exchange(is_following_, true)) return;
+  tasks_.spawn(follow_changes());
+  tasks_.spawn(leave_stalled_nodes());
+}
+
+// A node that lacks the masters' txid refuses the subscription, which then moves. Without a quorum
+// the masters do not answer, so it stays.
+Task<> View::leave_stalled_nodes() {
+  while (!router_.is_offline()) {
+    co_await subscription_->wait_until_node_stalls();
+    const QueryRequest request{.query = query::GetAttributes{}};
+    if (const auto response = co_await sender_.send_query(request, Destination::master)) {
+      subscription_->raise_minimum_txid(response->txid);
+    }
+  }
 }
 
 Task<> View::follow_changes() {

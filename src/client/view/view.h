@@ -111,6 +111,7 @@ class View {
 
   void start_following();
   Task<> follow_changes();
+  Task<> leave_stalled_nodes();
   void record_change(const InodeChange& change);
   bool cache_new_version(const InodeChange& change, Checksum previous_fingerprint, bool is_open);
   Txid get_last_valid_txid_of_readers(Txid update_txid) const;

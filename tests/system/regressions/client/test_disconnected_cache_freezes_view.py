@@ -15,11 +15,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until, run_command
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case, send_signal
-
-pytestmark = mark_known_bug("3.33")
 
 CACHE_GID, POLL_TIMEOUT = 4242, 75
 

@@ -18,11 +18,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, create_directory, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case, send_signal
-
-pytestmark = mark_known_bug("3.32")
 
 
 def check_reads_without_quorum(context: Context) -> str:

@@ -8,12 +8,9 @@ Control: `volume` is kept.
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import wait_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
-
-pytestmark = mark_known_bug("3.36")
 
 
 def check_cache_restart(context: Context) -> str:
