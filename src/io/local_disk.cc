@@ -32,8 +32,17 @@ class PendingOperations {
   }
 
   Duration get_delay() {
-    while (!operations_.empty() && operations_.front().is_finished()) operations_.pop_front();
-    return operations_.empty() ? Duration() : loop_.get_time() - operations_.front().start_time;
+    const MonotonicTime previous_check_time = std::exchange(check_time_, loop_.get_time());
+    for (; !operations_.empty() && operations_.front().is_finished(); operations_.pop_front()) {
+      progress_time_ = previous_check_time;
+    }
+    return operations_.empty() ? Duration() : check_time_ - operations_.front().start_time;
+  }
+
+  // Like get_delay, without the time for which the oldest operation was queued behind older ones.
+  Duration get_stall_duration() {
+    const Duration delay = get_delay();
+    return std::min(delay, check_time_ - progress_time_);
   }
 
  private:
@@ -43,6 +52,7 @@ class PendingOperations {
   };
 
   void remove_finished_operations() {
+    get_delay();
     std::erase_if(operations_, [](const Operation& operation) { return operation.is_finished(); });
     max_count_ = 2 * operations_.size();
   }
@@ -50,6 +60,8 @@ class PendingOperations {
   EventLoop& loop_;
   std::deque<Operation> operations_;
   size_t max_count_ = 0;
+  MonotonicTime check_time_;
+  MonotonicTime progress_time_;  // The oldest operation last finished after this.
 };
 
 // Where the operations of one file run. See journal/disk-backend.md.
@@ -246,7 +258,7 @@ class LocalDisk final : public Disk {
     return loop_.offload_to(read_pool_, [this] { return root_.get_space(); });
   }
 
-  DiskDelays get_delays() override { return {reads_.get_delay(), writes_.get_delay()}; }
+  DiskDelays get_delays() override { return {reads_.get_stall_duration(), writes_.get_delay()}; }
 
  private:
   struct ExclusiveFile {

@@ -85,6 +85,7 @@ void DiskReserve::append_metrics(std::vector<Metric>& metrics) const {
     metrics.emplace_back("disk_available_inodes", *count);
   }
   metrics.emplace_back("disk_reserved_bytes", levels_.write_level);
+  metrics.emplace_back("disk_min_available_bytes", levels_.snapshot_level);
 }
 
 Task<Status> DiskReserve::measure_space() {

@@ -33,6 +33,11 @@ bool has_stalled_disk(const NodeStatus& status) {
   return find_metric(status, "disk_stall_seconds") > kMaxNormalStallSeconds;
 }
 
+bool refuses_file_data(const NodeStatus& status) {
+  return find_metric(status, "disk_available_bytes").value_or(0) <
+         find_metric(status, "disk_min_available_bytes").value_or(0);
+}
+
 // Returns how many serving masters the master of `status` cannot reach, at least.
 int count_cut_links(const NodeStatus& status, const std::vector<NodeStatus>& all_statuses) {
   const int stopped_count = std::ranges::count_if(all_statuses, [](const NodeStatus& other) {
@@ -47,7 +52,8 @@ int count_reliable_masters(const std::vector<NodeStatus>& statuses) {
   int connected_count = 0;
   bool has_cut_link = false;
   for (const NodeStatus& status : statuses) {
-    if (!is_serving_master(status) || has_stalled_disk(status)) continue;
+    if (!is_serving_master(status) || has_stalled_disk(status) || refuses_file_data(status))
+      continue;
     if (count_cut_links(status, statuses) > 0) {
       has_cut_link = true;
     } else {
