@@ -33,6 +33,7 @@ constexpr Duration kSegmentIdleTimeout = 10s;
 ChunkReplicator::ChunkReplicator(ChunkEnvironment environment, NodeId self,
                                  MasterChunkCallbacks callbacks, WriteChunk write_chunk)
     : runtime_(environment.runtime),
+      network_(environment.network),
       self_(self),
       callbacks_(std::move(callbacks)),
       write_chunk_(std::move(write_chunk)),
@@ -144,7 +145,7 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(std::shared_ptr<T
       // The peer may have restarted without the chunk. No transaction lists it yet, so the peer
       // cannot notice that.
       if (copy.peer && Copy::is_durable(copy) &&
-          copy.close_count != copy.peer->get_channel().get_close_count()) {
+          copy.close_count != copy.get_channel().get_close_count()) {
         copy.state = CopyState::absent;
       }
     }
@@ -198,19 +199,40 @@ const RequestMonitor& ChunkReplicator::get_monitor(const Copy& copy) const {
   return copy.peer ? copy.peer->get_monitor() : disk_monitor_;
 }
 
+// Returns null if the chunk takes the peer's bulk connection.
+std::shared_ptr<ChunkReplicator::PriorityChannel> ChunkReplicator::acquire_priority_channel(
+    const ChunkPeer& peer, uint64_t size) {
+  const RequestMonitor& monitor = peer.get_monitor();
+  if (monitor.get_pending_size() == 0 ||
+      !StoreWindow::should_overtake(size, monitor.get_average_latency())) {
+    return nullptr;
+  }
+  std::shared_ptr<PriorityChannel>& channel = priority_channels_[peer.get_node().id];
+  if (channel == nullptr || channel->rpc.get_node() != peer.get_node()) {
+    channel = std::make_shared<PriorityChannel>(runtime_, network_, peer.get_node());
+  }
+  return std::exchange(channel->is_busy, true) ? nullptr : channel;
+}
+
 void ChunkReplicator::start_copy(const std::shared_ptr<Transfer>& transfer, Copy& copy,
                                  bool sends_parts) {
   if (!get_monitor(copy).has_capacity()) return;
-  if (copy.peer && get_monitor(copy).get_pending_size() >= window_.get_max_peer_size()) return;
+  if (copy.peer) {
+    copy.priority_channel = acquire_priority_channel(*copy.peer, transfer->chunk.stored_size);
+    if (!copy.priority_channel &&
+        get_monitor(copy).get_pending_size() >= window_.get_max_peer_size())
+      return;
+  }
   copy.state = CopyState::in_transit;
-  if (copy.peer) copy.close_count = copy.peer->get_channel().get_close_count();
+  if (copy.peer) copy.close_count = copy.get_channel().get_close_count();
   tasks_.spawn(send_copy(transfer, copy, sends_parts));
 }
 
 Task<> ChunkReplicator::send_copy(std::shared_ptr<Transfer> transfer, Copy& copy,
                                   bool sends_parts) {
-  const auto response = co_await (copy.peer ? store_remote_copy(*transfer, *copy.peer, sends_parts)
+  const auto response = co_await (copy.peer ? store_remote_copy(*transfer, copy, sends_parts)
                                             : store_local_copy(transfer->chunk, *transfer->data));
+  if (copy.priority_channel) copy.priority_channel->is_busy = false;
   if (response && response->incarnation == copy.incarnation) {
     copy.state = CopyState::durable;
     copy.failure_count = 0;
@@ -224,9 +246,10 @@ Task<> ChunkReplicator::send_copy(std::shared_ptr<Transfer> transfer, Copy& copy
 }
 
 Task<Result<StoreChunkResponse>> ChunkReplicator::store_remote_copy(const Transfer& transfer,
-                                                                    ChunkPeer& peer,
+                                                                    const Copy& copy,
                                                                     bool sends_parts) {
   const ChunkReference& chunk = transfer.chunk;
+  ChunkPeer& peer = *copy.peer;
   StoreChunkRequest request{chunk};
   TaskScope sender;
   if (sends_parts && peer.get_channel().is_connected()) {
@@ -235,6 +258,8 @@ Task<Result<StoreChunkResponse>> ChunkReplicator::store_remote_copy(const Transf
   } else {
     request.encoded = QFS_CO_TRY(co_await transfer.data->wait_for_all_parts());
   }
+  if (copy.priority_channel)
+    co_return co_await copy.get_channel().call(request, ChunkPeer::kCallTimeout);
   co_return co_await peer.send_request(request, chunk.stored_size);
 }
 

@@ -42,17 +42,31 @@ class ChunkReplicator {
 
   enum class CopyState : uint8_t { absent, in_transit, durable };
 
+  // A second connection to a peer, on which one small chunk at a time passes the backlog of
+  // streams.
+  struct PriorityChannel {
+    PriorityChannel(Runtime& runtime, Network& network, const NodeDescriptor& node)
+        : rpc(runtime, network, node, TrafficClass::control) {}
+
+    RpcChannel rpc;
+    bool is_busy = false;
+  };
+
   struct Copy {
     static bool is_durable(const Copy& copy) { return copy.state == CopyState::durable; }
+    RpcChannel& get_channel() const {
+      return priority_channel ? priority_channel->rpc : peer->get_channel();
+    }
 
     std::shared_ptr<ChunkPeer> peer;  // Null for this master.
     uint64_t incarnation = 0;
     bool is_voter = false;
     CopyState state = CopyState::absent;
     bool is_disk_full = false;  // It is not tried again.
-    uint64_t close_count = 0;   // Of the peer's channel, when the copy was sent.
+    uint64_t close_count = 0;   // Of get_channel(), when the copy was sent.
     size_t failure_count = 0;
     MonotonicTime retry_time;
+    std::shared_ptr<PriorityChannel> priority_channel;  // Set if the copy was sent on it.
   };
 
   // The sending of one chunk to the members of one epoch.
@@ -74,9 +88,10 @@ class ChunkReplicator {
                                                 MonotonicTime deadline);
   Task<Status> run_pipeline(const std::shared_ptr<Transfer>& transfer);
   const RequestMonitor& get_monitor(const Copy& copy) const;
+  std::shared_ptr<PriorityChannel> acquire_priority_channel(const ChunkPeer& peer, uint64_t size);
   void start_copy(const std::shared_ptr<Transfer>& transfer, Copy& copy, bool sends_parts);
   Task<> send_copy(std::shared_ptr<Transfer> transfer, Copy& copy, bool sends_parts);
-  Task<Result<StoreChunkResponse>> store_remote_copy(const Transfer& transfer, ChunkPeer& peer,
+  Task<Result<StoreChunkResponse>> store_remote_copy(const Transfer& transfer, const Copy& copy,
                                                      bool sends_parts);
   Task<Result<StoreChunkResponse>> handle_store_request(const PeerIdentity& peer,
                                                         StoreChunkRequest request);
@@ -84,11 +99,13 @@ class ChunkReplicator {
                                                     chunk::ArrivingChunk& data);
 
   Runtime& runtime_;
+  Network& network_;
   const NodeId self_;
   const MasterChunkCallbacks callbacks_;
   const WriteChunk write_chunk_;
   PartReceiver receiver_;
   ChunkPeers peers_;
+  absl::btree_map<NodeId, std::shared_ptr<PriorityChannel>> priority_channels_;
   RequestMonitor disk_monitor_;
   StoreWindow window_;
   MonotonicTime last_store_time_;  // When a majority last stored a chunk.

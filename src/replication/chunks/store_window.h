@@ -21,6 +21,11 @@ class StoreWindow {
   // A peer with more bytes in transit lags the majority. It is skipped, and has to backfill.
   uint64_t get_max_peer_size() const { return size_ * 7 / 3; }
 
+  // Returns whether a chunk of `size` bytes should pass the queue of a peer with `peer_latency`.
+  static bool should_overtake(uint64_t size, Duration peer_latency) {
+    return size <= kMaxSmallChunkSize && peer_latency > kMaxLatency;
+  }
+
   // One window of late stores halves the size, and one of timely stores adds a half.
   void record_store(uint64_t size, Duration latency) {
     size_ =
