@@ -6,5 +6,5 @@
 - **Fix:** Partial. `status` names a full or stalled disk in every state, and suggests `node trust-disk` after 10 s. Counting the
   term of a master that stores nothing was rejected: it could afterwards complete an election with a vote that a restored disk has
   forgotten.
-- **Cost:** The cluster still waits for the operator to free that disk or to trust the others.
+- **Cost:** The cluster still waits for the operator to free that disk or to trust the others (`test_unrecoverable_states.py`).
 - **Test:** `regressions/core/test_full_disk_blocks_power_recovery.py`.

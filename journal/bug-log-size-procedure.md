@@ -6,5 +6,5 @@
 - **Fix:** A master resizes its log at start. It writes the hard state and the entries after its checkpoint to a new file with the
   same write sequence, and renames that. The runbook states that emptying a master needs three.
 - **Cost:** A smaller size is refused after a crash if the entries since the checkpoint do not fit. Two voters still do not
-  survive the loss of one disk.
+  survive the loss of one disk (`test_unrecoverable_states.py`).
 - **Test:** `regressions/core/test_log_size_procedure.py`, and `LogStoreTest.InterruptedResizeKeepsTheEntriesAndTheDiskState`.

@@ -12,4 +12,4 @@
   refuses the clients that have seen it, which then use another master.
 - **Open:** A restarted mount daemon and a client of release 0.2.0 have no position. A client's position may be 100 ms older than its last
   response. A cache knows only the terms since its start, so an emptied one may answer an old client's reads.
-- **Test:** `regressions/core/test_restored_masters_mix_histories.py`, and `RpcHistory`.
+- **Test:** `regressions/core/test_restored_masters_mix_histories.py`, and `RpcHistory`. Its case `restarted_daemon` is expected to fail.

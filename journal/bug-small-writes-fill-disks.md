@@ -12,5 +12,5 @@
   A disk that is already full releases
   space as in bug 3.23.
 - **Cost:** A write just after a deletion may get `ENOSPC` until the space has returned. The bound needs `upgrade finalize`.
-- **Test:** `EmbeddedSpaceTest` in the simulator, `regressions/core/test_rewrite_after_deletion_fills_disks.py` and
-  `test_smaller_disk_never_frees_space.py`.
+- **Test:** `EmbeddedSpaceTest` in the simulator, `regressions/core/test_rewrite_after_deletion_fills_disks.py`,
+  `test_smaller_disk_never_frees_space.py` and `test_all_disks_exhausted.py`.

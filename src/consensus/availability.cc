@@ -86,7 +86,8 @@ std::optional<std::string_view> AvailabilityTracker::find_quorum_problem() const
            "or run `quorumfs node trust-disk` for each master whose disk was not restored";
   }
   if (has_majority(DiskState::stale)) {
-    return "too many of the reachable masters have an empty, older or damaged disk";
+    return "too many of the reachable masters have an empty, older or damaged disk; "
+           "unless their current disks return, copy the files out with `--offline`";
   }
   return "it cannot reach a majority of the masters";
 }

@@ -6,8 +6,8 @@ Steps:
    start them.
 3. Copy a file into the cluster, repeatedly for 40 s.
 
-Expected: a copy succeeds, since four of five masters run and the documented wait needs a
-rebooted majority. The control keeps the runtime directories.
+Expected: a copy succeeds, since four of five masters run. journal/bug-minority-reboot-outage.md
+shows why they must wait instead. The control keeps the runtime directories.
 """
 
 import pytest

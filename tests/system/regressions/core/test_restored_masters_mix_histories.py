@@ -14,21 +14,28 @@ Steps:
 - old_writer: the first mount is strict. After the masters have passed its txid, write to the
   descriptor.
   Expected: /new is unchanged.
+- restarted_daemon: the same, with an O_PATH descriptor that is reopened after the first mount's
+  daemon has been killed and replaced.
 Control: the masters reboot with their current disks.
 """
 
 import functools
 import os
 import time
+from pathlib import Path
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, try_call
+from regressions.support.containers import restart_daemon
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster
 
+pytestmark = mark_known_bug("1.31", "restarted_daemon")
+
 NAMES = MASTERS[:3]
-MODES = ["stale_cache", "old_reader", "old_writer"]
+MODES = ["stale_cache", "old_reader", "old_writer", "restarted_daemon"]
 OLD_DATA, NEW_DATA = b"old" * 10000, b"new" * 10000
 
 
@@ -49,6 +56,7 @@ def check_histories(mode: str, context: Context) -> str:
     descriptor = os.open(old_mount / "old", os.O_RDWR | os.O_CREAT)
     for _ in range(200):
         os.pwrite(descriptor, OLD_DATA, 0)
+    path_descriptor = os.open(old_mount / "old", os.O_PATH)
     cluster.wait_until_replicated()
     os.listdir(old_mount)
 
@@ -76,7 +84,11 @@ def check_histories(mode: str, context: Context) -> str:
     if mode == "old_reader":
         result = try_call(os.pread, descriptor, 9, 0)
         return check_behavior(result != NEW_DATA[:9], f"the descriptor of /old returns {result!r}")
-    results = [try_call(os.pwrite, descriptor, b"written", 0) for _ in range(2)]
+    if mode == "restarted_daemon":
+        restart_daemon(context, old_mount)
+        results = [try_call(Path(f"/proc/self/fd/{path_descriptor}").write_bytes, b"written")]
+    else:
+        results = [try_call(os.pwrite, descriptor, b"written", 0) for _ in range(2)]
     contents = new_path.read_bytes()
     return check_behavior(
         contents == NEW_DATA, f"write_results={results} /new begins with {contents[:12]!r}"

@@ -9,16 +9,19 @@ Steps:
      master-1.
    - lost_write: master-1 starts before the other four. Create /later, start them, and read it
      through master-2.
+   - restored_config: the same, and node.toml is restored with the disk.
 
 Expected: each read returns the new contents or EIO, and /later is either refused or readable
 afterwards. The control takes the copy after the cluster has grown.
 """
 
+import functools
 import shutil
 import time
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.nodes import (
@@ -30,6 +33,8 @@ from regressions.support.nodes import (
     stop_nodes,
     wait_until_healthy,
 )
+
+pytestmark = mark_known_bug("1.3", "restored_config")
 
 READ_COUNT = 20
 
@@ -45,7 +50,7 @@ def write_file(context: Context, cluster: Cluster, node: str, name: str, content
     )
 
 
-def create_cluster_with_restored_master(context: Context) -> Cluster:
+def create_cluster_with_restored_master(context: Context, restores_config: bool = False) -> Cluster:
     """Returns a cluster of five masters in which master-1 is restored and stopped."""
     cluster = Cluster(context).start_nodes("--masters", 1, "--client-timeout", "3s")
     data_directory, copy_directory = (
@@ -53,7 +58,13 @@ def create_cluster_with_restored_master(context: Context) -> Cluster:
         context.directory / "copy",
     )
 
+    config_path, config_copy_path = (
+        data_directory.with_name("node.toml"),
+        context.directory / "config",
+    )
+
     def copy_disk() -> None:
+        shutil.copy(config_path, config_copy_path)
         stop_nodes(cluster, "master-1")
         shutil.copytree(data_directory, copy_directory)
         start_nodes(cluster, "master-1")
@@ -72,6 +83,8 @@ def create_cluster_with_restored_master(context: Context) -> Cluster:
     stop_nodes(cluster, "master-1")
     shutil.rmtree(data_directory)
     shutil.copytree(copy_directory, data_directory)
+    if restores_config:
+        shutil.copy(config_copy_path, config_path)
     simulate_reboot(cluster, "master-1")
     return cluster
 
@@ -95,8 +108,8 @@ def check_stale_read(context: Context) -> str:
     )
 
 
-def check_lost_write(context: Context) -> str:
-    cluster = create_cluster_with_restored_master(context)
+def check_lost_write(restores_config: bool, context: Context) -> str:
+    cluster = create_cluster_with_restored_master(context, restores_config)
     stop_nodes(cluster, *MASTERS[1:])
     start_nodes(cluster, "master-1")
     time.sleep(1)
@@ -116,7 +129,8 @@ def check_lost_write(context: Context) -> str:
     "case",
     [
         Case("stale_read", check_stale_read, timeout=150),
-        Case("lost_write", check_lost_write, timeout=150),
+        Case("lost_write", functools.partial(check_lost_write, False), timeout=150),
+        Case("restored_config", functools.partial(check_lost_write, True), timeout=150),
     ],
     ids=str,
 )
