@@ -125,6 +125,24 @@ TEST_F(ChunkReads, HedgesAroundStalledDiskAndFrozenPeer) {
   EXPECT_LT(simulation.get_time() - start_time, 100ms);
 }
 
+TEST_F(ChunkReads, HedgesFewReadsToPeersWhoseDisksAreAsSlow) {
+  for (int index = 0; index < 32; ++index) write_chunk(nodes[0], kMiB);
+  simulation.run_for(10s);
+  for (size_t index = 0; index < kMasterCount; ++index) restart_node(nodes[index]);
+  simulation.run_for(10s);
+  for (Node& node : nodes) node.disk.set_stalled(true);
+  const double previous_count = get_metric(nodes[1], "chunk_reads_total");
+  const auto read_whole_chunk = [this](ChunkReference chunk) -> Task<> {
+    EXPECT_TRUE(co_await nodes[0].service->read_slice({chunk, 0, chunk.logical_size}));
+  };
+  TaskScope reads;
+  for (const auto& [id, chunk] : chunks) reads.spawn(read_whole_chunk(chunk));
+  simulation.run_for(1s);
+  EXPECT_LE(get_metric(nodes[1], "chunk_reads_total") - previous_count, 2);
+  for (Node& node : nodes) node.disk.set_stalled(false);
+  simulation.run_task(reads.join_all());
+}
+
 TEST_F(ChunkReads, InvalidReferenceFailsAndChangesNothing) {
   const ChunkReference chunk = write_chunk(nodes[0]);
   simulation.run_for(1s);

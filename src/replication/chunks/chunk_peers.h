@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/semaphore.h"
 #include "protocol/health/health_monitor.h"
 #include "protocol/health/hedge_timer.h"
 
@@ -64,6 +65,10 @@ class ChunkPeer {
     return monitor_.run_request(size, call_with_timeout(request, timeout));
   }
 
+  // Bounds the reads that duplicate a read of the local disk. An idle peer returns its permits
+  // quickly, and a saturated one gets little additional work.
+  auto acquire_hedge_permit(uint64_t size) { return hedge_budget_.acquire(size); }
+
   RpcChannel& get_channel() { return channel_.rpc; }
   const NodeDescriptor& get_node() const { return link_.get_node(); }
   bool is_silent() const { return link_.is_silent(); }
@@ -87,11 +92,13 @@ class ChunkPeer {
   }
 
   static constexpr Duration kMinProbeDelay = 20ms;
+  static constexpr uint64_t kMaxHedgedSize = 2 * kMiB;
 
   HealthMonitor& health_;
   NodeLink& link_;
   NodeLink::Channel& channel_;
   RequestMonitor monitor_;
+  Semaphore hedge_budget_{kMaxHedgedSize};
 };
 
 // One connection to each node. Stores, reads and backfill each have their own set, so that one kind

@@ -126,7 +126,8 @@ Task<Result<Buffer>> ChunkReader::read_any_copy(ChunkReference chunk) {
       delay = std::max(
           delay, minimum_delay + std::min(runtime_.get_time() - start_time, kMaxHedgeBackoff));
     }
-    co_await read.try_source(fetch_copy(peer, chunk), delay, peer);
+    co_await read.try_source(read.limit_hedge(fetch_copy(peer, chunk), peer, chunk.stored_size),
+                             delay, peer);
   }
   // A client finds out that a chunk has moved only by not_found, so that must not take a timeout.
   const bool may_be_freed =

@@ -24,6 +24,14 @@ class HedgedRead {
     co_await runtime_.wait_for(state_->attempt_finished, hedge_delay);
   }
 
+  // Returns `attempt`, a read of `size` bytes from `peer`, limited by that peer's hedge permits if
+  // the local attempt is still running. It is skipped if another attempt succeeds first.
+  Task<Result<T>> limit_hedge(Task<Result<T>> attempt, std::shared_ptr<ChunkPeer> peer,
+                              uint64_t size) const {
+    if (std::ranges::count(state_->pending_peers, nullptr) == 0) return attempt;
+    return run_with_permit(std::move(attempt), state_, std::move(peer), size);
+  }
+
   bool has_succeeded() const { return state_->value.has_value(); }
 
   // Waits for the result. Returns false instead once `may_give_up()` holds while only silent peers
@@ -70,6 +78,13 @@ class HedgedRead {
     absl::InlinedVector<std::shared_ptr<ChunkPeer>, 2> pending_peers;
     Notifier attempt_finished;
   };
+
+  static Task<Result<T>> run_with_permit(Task<Result<T>> attempt, std::shared_ptr<State> state,
+                                         std::shared_ptr<ChunkPeer> peer, uint64_t size) {
+    const Semaphore::Permit permit = co_await peer->acquire_hedge_permit(size);
+    if (state->value) co_return ErrorCode::unavailable;
+    co_return co_await attempt;
+  }
 
   static Task<> run_attempt(Task<Result<T>> attempt, std::shared_ptr<State> state,
                             std::shared_ptr<ChunkPeer> peer) {
