@@ -14,14 +14,16 @@ using testing::ElementsAre;
 // A tree that serves diffs and can resync.
 struct Replica {
   Replica(Simulation& simulation, const std::string& name)
+      : Replica(simulation, name, simulation.add_machine({name, CredentialRole::master})) {}
+  Replica(Simulation& simulation, const std::string& name, SimulatedMachine& existing_machine)
       : node{.name = name, .address = name + ":1"},
-        machine(simulation.add_machine({name, CredentialRole::master})),
+        machine(existing_machine),
         tree(simulation.run_task(btree::Tree::open(machine, machine.get_disk(), {})).take_value()) {
     EXPECT_TRUE(server.listen(node.address));
   }
   ~Replica() {
     server.stop();
-    EXPECT_EQ(btree::count_page_failures(*tree), 0);
+    if (!has_damaged_leaves) EXPECT_EQ(btree::count_page_failures(*tree), 0);
   }
 
   Task<> apply_changes(btree::ChangeSet change_set) {
@@ -40,6 +42,7 @@ struct Replica {
     return metric == metrics.end() ? 0 : metric->value;
   }
 
+  bool has_damaged_leaves = false;
   NodeDescriptor node;
   SimulatedMachine& machine;
   std::unique_ptr<btree::Tree> tree;
@@ -291,6 +294,65 @@ TEST_F(ResyncTest, CopiesEverythingIfSnapshotHasForked) {
   simulation.run_task(write_records({&receiver}, {20}, 'c'));
   apply_changes(all_replicas, {.creates_snapshot = true});
   resync_receiver();
+}
+
+// `older` is behind `newer`, and each has a damaged leaf that is intact on the other.
+class DamagedResyncTest : public ResyncTest {
+ protected:
+  void SetUp() override {
+    const std::vector<Replica*> replicas{&*older, &*newer};
+    create_records(replicas, 20'000);
+    simulation.run_task(write_records(replicas, {5000}, 'x'));
+    simulation.run_task(write_records(replicas, {15'000}, 'y'));
+    apply_changes(replicas, {.creates_snapshot = true});
+    // One batch of `older` includes these records besides the leaf that `newer` lacks.
+    simulation.run_task(write_records({&*newer}, {5500, 10, 50}, 'b'));
+    apply_changes({&*newer}, {.creates_snapshot = true});
+    simulation.run_task(write_records({&*newer}, {5500, 10, 50}, kDeleted));
+  }
+
+  // Reopens `replica` with a flipped bit in each leaf that has a value of `letter`.
+  void damage_leaves(std::optional<Replica>& replica, char letter) {
+    ASSERT_TRUE(simulation.run_task(replica->tree->write_checkpoint({})));
+    SimulatedMachine& machine = replica->machine;
+    const std::string name = replica->node.name;
+    replica.reset();
+    simulation.run_for(1s);
+    const SparseBytes& file = machine.get_disk().get_contents("tree/pages");
+    const Buffer pages = file.read(0, file.get_size());
+    const std::string value(kValueSize, letter);
+    for (size_t offset = 0;
+         (offset = pages.view().find(value, offset + 1)) != std::string_view::npos;) {
+      machine.get_disk().flip_bit("tree/pages", offset);
+    }
+    replica.emplace(simulation, name, machine);
+    replica->has_damaged_leaves = true;
+    replica->feed.reset_position(replica->tree->get_txid(), replica->tree->get_digest());
+  }
+
+  Status damage_and_resync() {
+    damage_leaves(newer, 'x');
+    damage_leaves(older, 'y');
+    return simulation.run_task(older->resync.run({newer->node}, 0, &older->node));
+  }
+
+  std::optional<Replica> older{std::in_place, simulation, "older"};
+  std::optional<Replica> newer{std::in_place, simulation, "newer"};
+};
+
+TEST_F(DamagedResyncTest, TakesUnchangedRangeFromItsOwnOlderTree) {
+  status = damage_and_resync();
+  ASSERT_TRUE(*status) << to_string(status->error());
+  status = simulation.run_task(receiver.resync.run({older->node}, 0));
+  finish_resync(*newer);
+}
+
+TEST_F(DamagedResyncTest, KeepsItsTreeIfTheDamagedRangeHasChanged) {
+  simulation.run_task(write_records({&*newer}, {5000}, 'z'));
+  const Digest digest = older->tree->get_digest();
+  damage_leaves(newer, 'z');
+  EXPECT_FALSE(damage_and_resync());
+  EXPECT_EQ(older->tree->get_digest(), digest);
 }
 
 }  // namespace

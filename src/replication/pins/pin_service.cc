@@ -121,8 +121,10 @@ Status PinService::pin_resync_roots() {
 }
 
 Result<btree::PinnedRoot> PinService::find_resync_root(Txid txid) {
-  if (const Pin* pin = renew_pin(PinPurpose::resync, txid)) return pin->view.get_base_root();
+  const Pin* const root_pin = renew_pin(PinPurpose::resync, txid);
+  // The snapshot comes first, since the pin may belong to a damaged tree that has been replaced.
   if (btree::PinnedRoot snapshot = tree_.pin_snapshot(txid)) return snapshot;
+  if (root_pin != nullptr) return root_pin->view.get_base_root();
   for (const auto& [pinned_txid, pin] : get_pins(PinPurpose::resync)) {
     const auto snapshot = std::ranges::lower_bound(pin.snapshots, txid, {}, &btree::Root::txid);
     if (snapshot != pin.snapshots.end() && (*snapshot)->txid == txid) return *snapshot;

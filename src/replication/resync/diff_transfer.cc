@@ -47,6 +47,7 @@ Task<Result<bool>> DiffTransfer::run_stage() {
   if (status) co_return true;
 
   QFS_LOG(warning, "repairing the tree by range digests: {}", status.error());
+  older_channel_ = nullptr;
   QFS_CO_TRY(co_await queue_differing_ranges());
   QFS_CO_TRY(co_await transfer_pending_ranges(0));
   co_return receiver_.finish_stage(target_.txid, target_.digest).has_value();
@@ -64,6 +65,11 @@ Task<Status> DiffTransfer::transfer_pending_ranges(Txid base_txid) {
     co_await workers.join_all();
     if (local_error_) co_return *local_error_;
     if (pending_ranges_.empty()) co_return {};
+    if (older_channel_ != nullptr && !channels_.empty()) {
+      const Status status = co_await transfer_older_batch();
+      if (status) continue;
+      if (!status.has_error(ErrorCode::unavailable)) co_return status;
+    }
     const Duration timeout = std::min(batch_time_ - start_time, kResyncPinTerm);
     if (channels_.empty() || runtime_.get_time() >= batch_time_ + timeout) co_return source_error_;
     co_await runtime_.sleep_for(kRetryInterval);
@@ -96,10 +102,40 @@ Task<Status> DiffTransfer::transfer_batch(RpcChannel& channel, Txid base_txid,
       .base_txid = base_txid,
       .range = range.keys,
       .includes_split_key = range.weight > kProgressResolution || pending_ranges_.empty()};
-  const DiffResponse response = QFS_CO_TRY(co_await call_source(channel, request));
+  const DiffResponse response = QFS_CO_TRY(co_await fetch_batch(channel, request));
+  co_return co_await apply_batch(channel, response, range);
+}
+
+// Transfers one batch of the range at which the sources have failed.
+Task<Status> DiffTransfer::transfer_older_batch() {
+  // A source that answers a diff without pages has failed because of that range.
+  const DiffRequest empty_diff{.root_txid = target_.txid, .base_txid = target_.txid};
+  QFS_CO_TRY(co_await call_source(*channels_.front(), empty_diff));
+  const PendingRange range = pending_ranges_.back();
+  const DiffRequest request{.root_txid = older_txid_, .range = range.keys};
+  DiffResponse response = QFS_CO_TRY(co_await fetch_batch(*older_channel_, request));
+  // Equal digests do not exclude a record that was created and deleted after `older_txid_`.
+  response.batch.target_txid = target_.txid;
+  for (btree::DiffRange& leaf : response.batch.ranges) {
+    leaf.max_txid = leaf.deletion_txid = target_.txid;
+  }
+  pending_ranges_.pop_back();
+  const Status status = co_await apply_batch(*older_channel_, response, range);
+  if (!status) pending_ranges_.push_back(range);
+  co_return status;
+}
+
+Task<Result<DiffResponse>> DiffTransfer::fetch_batch(RpcChannel& channel,
+                                                     const DiffRequest& request) {
+  DiffResponse response = QFS_CO_TRY(co_await call_source(channel, request));
   if (!answers_request(response, request)) {
     co_return make_source_error(channel, {ErrorCode::corruption, "batch differs from the request"});
   }
+  co_return response;
+}
+
+Task<Status> DiffTransfer::apply_batch(const RpcChannel& channel, const DiffResponse& response,
+                                       const PendingRange& range) {
   Status status = co_await receiver_.apply_batch(response.batch);
   if (status.has_error(ErrorCode::invalid_argument)) {
     co_return make_source_error(channel, status.error());

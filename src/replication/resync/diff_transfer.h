@@ -24,6 +24,13 @@ class DiffTransfer {
         target_(target),
         progress_(progress) {}
 
+  // The root at `txid` behind `channel`, which may be null, supplies the ranges that are damaged on
+  // all sources. The target's digest shows whether they have changed since.
+  void set_older_source(RpcChannel* channel, Txid txid) {
+    older_channel_ = channel;
+    older_txid_ = txid;
+  }
+
   // Transfers the diff, repairs the ranges whose digests still differ, and finishes the stage.
   // Returns false if the digest differs even then. Fails with `unavailable` if every source fails;
   // any other error comes from the local tree.
@@ -40,6 +47,10 @@ class DiffTransfer {
   Task<Status> transfer_pending_ranges(Txid base_txid);
   Task<> run_worker(RpcChannel& channel, Txid base_txid);
   Task<Status> transfer_batch(RpcChannel& channel, Txid base_txid, const PendingRange& range);
+  Task<Status> transfer_older_batch();
+  Task<Result<DiffResponse>> fetch_batch(RpcChannel& channel, const DiffRequest& request);
+  Task<Status> apply_batch(const RpcChannel& channel, const DiffResponse& response,
+                           const PendingRange& range);
   void record_batch(const DiffResponse& response, const PendingRange& range);
   Task<Status> queue_differing_ranges();
 
@@ -47,6 +58,8 @@ class DiffTransfer {
   btree::DiffReceiver& receiver_;
   std::vector<RpcChannel*> channels_;  // Without those whose nodes have lost the target.
   const RootSummary target_;
+  RpcChannel* older_channel_ = nullptr;
+  Txid older_txid_ = 0;
   TransferProgress& progress_;
   std::vector<PendingRange> pending_ranges_;
   size_t active_range_count_ = 0;

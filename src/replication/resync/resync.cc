@@ -118,6 +118,9 @@ Task<Status> Resync::run_pass(const ResyncTarget& target) {
   for (RpcChannel* channel : target.channels) {
     renewals.spawn(renew_pin(runtime_, *channel, target.tree.root.txid));
   }
+  if (target.older_channel != nullptr) {
+    renewals.spawn(renew_pin(runtime_, *target.older_channel, target.older_txid));
+  }
   for (const RootSummary& snapshot : target.tree.snapshots) {
     if (snapshot.txid <= receiver_->get_txid()) continue;
     QFS_CO_TRY(co_await run_stage(target, snapshot));
@@ -149,6 +152,7 @@ bool Resync::has_equal_snapshots(const TreeSummary& target) const {
 Task<Status> Resync::run_stage(const ResyncTarget& target, RootSummary root) {
   stage_start_time_ = runtime_.get_time();
   DiffTransfer transfer(runtime_, *receiver_, target.channels, root, progress_);
+  transfer.set_older_source(target.older_channel, std::min(target.older_txid, root.txid));
   const Result<bool> has_equal_digest = co_await transfer.run_stage();
   if (has_equal_digest.has_error(ErrorCode::corruption)) is_damaged_ = true;
   if (QFS_CO_TRY(has_equal_digest)) {

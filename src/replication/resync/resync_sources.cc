@@ -127,7 +127,12 @@ Task<Result<ResyncTarget>> ResyncSources::pin_target(Txid minimum_txid) {
   }
   if (local_channel_) {
     const auto tree = co_await local_channel_->call(PinRootRequest(), kCallTimeout);
-    if (tree && *tree == best.tree) best.channels.push_back(&*local_channel_);
+    if (tree && *tree == best.tree) {
+      best.channels.push_back(&*local_channel_);
+    } else if (tree && tree->root.txid < best.tree.root.txid) {
+      best.older_channel = &*local_channel_;
+      best.older_txid = tree->root.txid;
+    }
   }
   co_return best;
 }

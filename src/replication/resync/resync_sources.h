@@ -12,6 +12,9 @@ namespace quorumfs::replication {
 struct ResyncTarget {
   TreeSummary tree;
   std::vector<RpcChannel*> channels;
+  // This node, if it is damaged and has pinned a tree that precedes `tree`.
+  RpcChannel* older_channel = nullptr;
+  Txid older_txid = 0;
 };
 
 // The connections to the nodes from which one resync may read.
@@ -20,7 +23,8 @@ class ResyncSources {
   // Ignores the caches in `nodes`.
   ResyncSources(Runtime& runtime, Network& network, const std::vector<NodeDescriptor>& nodes);
 
-  // Adds this node as the last source of each target that it has too.
+  // Adds this node as the last source of each target that it has too, and as the older source
+  // of a later one.
   void add_local_node(const NodeDescriptor& node) {
     local_channel_.emplace(runtime_, network_, node, TrafficClass::bulk);
   }
