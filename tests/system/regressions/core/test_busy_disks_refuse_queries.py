@@ -5,6 +5,7 @@ Steps, with three masters whose data disks each read 20 MiB/s:
 2. 32 clients read that data for 20 s, with 96 reads of 1 MiB in flight, which the disks need 1.6 s
    for. Meanwhile, a mount looks up missing names in the root.
    In the case `scrub`, the disks read 10 MiB/s, and the only reader is `quorumfs scrub`.
+   In the case `long_queue`, they read 5 MiB/s, and 256 reads are in flight, which take 17 s.
 Expected: no call fails, and during the scrub no lookup takes 1 s.
 Control: the disks have no limit.
 """
@@ -24,7 +25,7 @@ from regressions.support.cluster import MASTERS, MIB, try_call
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("busy_disks_refuse_queries", "readers")
+pytestmark = mark_known_bug("busy_disks_refuse_queries", "long_queue")
 
 NAMES = MASTERS[:3]
 
@@ -59,7 +60,9 @@ class ThrottledImage(disks.DiskImage):
         return self.queue.read_size
 
 
-def check_busy_disks(is_scrub: bool, context: Context) -> str:
+def check_busy_disks(read_rate: int, read_count: int, context: Context) -> str:
+    """A `read_count` of 0 selects the scrub."""
+    is_scrub = read_count == 0
     cluster = OperatedCluster(context).start_nodes("--masters", 3)
     cluster.stop_processes(*NAMES)
     directories = [cluster.get_data_directory(name) for name in NAMES]
@@ -67,7 +70,7 @@ def check_busy_disks(is_scrub: bool, context: Context) -> str:
     faulty_disks = disks.FaultyDisks(context, directories)
     cluster.start_processes(*NAMES)
     cluster.wait_until_healthy()
-    file_count, read_rate = (12, 10 * MIB) if is_scrub else (32, 20 * MIB)
+    file_count = 12 if is_scrub else 32
     workload = f"bench stream-read --files {file_count} --file-size 16MiB --keep-files".split()
     cluster.run_client(*workload, "--populate-only")
     cluster.wait_until_replicated()
@@ -78,7 +81,7 @@ def check_busy_disks(is_scrub: bool, context: Context) -> str:
     if not context.is_control:
         faulty_disks.call_images(directories, "set_read_rate", bytes_per_second=read_rate)
     output_path = context.directory / "bench-output"
-    workload += "--clients 32 --concurrency 96 --duration 20s".split()
+    workload += f"--clients 32 --concurrency {read_count} --duration 20s".split()
     readers = cluster.start_client(*(["scrub"] if is_scrub else workload), output_path=output_path)
     calls: list[tuple[float, Any]] = []
     while readers.poll() is None:
@@ -100,8 +103,9 @@ def check_busy_disks(is_scrub: bool, context: Context) -> str:
 @pytest.mark.parametrize(
     "case",
     [
-        Case("readers", functools.partial(check_busy_disks, False), 200),
-        Case("scrub", functools.partial(check_busy_disks, True), 200),
+        Case("readers", functools.partial(check_busy_disks, 20 * MIB, 96), 200),
+        Case("scrub", functools.partial(check_busy_disks, 10 * MIB, 0), 200),
+        Case("long_queue", functools.partial(check_busy_disks, 5 * MIB, 256), 200),
     ],
     ids=str,
 )

@@ -16,13 +16,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory, try_call
 from regressions.support.node_files import find_offsets, flip_bit
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("distinct_damaged_inner_pages")
 
 NAMES = MASTERS[:3]
 PAGE_SIZE = 4096
