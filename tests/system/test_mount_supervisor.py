@@ -385,20 +385,17 @@ def test_supervisor_is_small_and_sleeps_while_the_mount_is_used(cluster: Cluster
 
 def test_locks_of_a_dead_daemon_end_before_its_session_expires(cluster: Cluster) -> None:
     mount, other = cluster.mount_node(), cluster.mount_node()
-    for session_count in (1, 2):
+    for _ in range(2):
         holder = os.open(mount.path / "lock", os.O_RDWR | os.O_CREAT)
         fcntl.flock(holder, fcntl.LOCK_EX)
+        start_time = time.monotonic()
         mount.kill_daemon()
         with open_descriptor(other.path / "lock") as waiter:
             fcntl.flock(waiter, fcntl.LOCK_EX)
+        # A session expires 15 s after its last heartbeat.
+        assert time.monotonic() - start_time < 8
         with expect_errno(errno.EIO):
             os.close(holder)
-        # The daemon logs after the commit, so the next round must not kill it earlier.
-        wait_until(
-            lambda: mount.log_path.read_text().count("closed the session of a dead daemon")
-            == session_count,
-            "the session was closed and did not expire",
-        )
 
 
 def test_restarted_daemon_refuses_another_cluster(
