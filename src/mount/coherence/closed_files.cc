@@ -6,6 +6,7 @@ namespace quorumfs::mount {
 namespace {
 
 constexpr size_t kMinRemovalCount = 8192;
+constexpr size_t kMaxOriginCount = 8192;
 
 void remove_replies(LateReplies& replies, absl::FunctionRef<bool(const LateReply&)> is_finished) {
   replies.erase(std::remove_if(replies.begin(), replies.end(), is_finished), replies.end());
@@ -59,10 +60,16 @@ void ClosedFiles::add_file(uint64_t node_id, ClosedFile file) {
 // A caller keeps the inode in the kernel.
 void ClosedFiles::remove_unneeded_files() {
   if (files_.size() < 2 * kept_count_ + kMinRemovalCount) return;
-  absl::erase_if(files_, [this](auto& entry) {
+  size_t origin_count = 0;
+  absl::erase_if(files_, [&](auto& entry) {
     auto& [node_id, file] = entry;
-    if (file.has_anonymous_callers || file.page_origin.is_known())
-      return !kernel_.discard_replies(node_id);
+    // Forgetting the origin costs only a drop of the pages.
+    const bool keeps_origin = file.page_origin.is_known() && origin_count < kMaxOriginCount;
+    if (file.has_anonymous_callers || keeps_origin) {
+      if (!kernel_.discard_replies(node_id)) return true;
+      ++origin_count;
+      return false;
+    }
     return std::ranges::all_of(file.late_replies,
                                [this](LateReply& reply) { return replies_.has_finished(reply); });
   });

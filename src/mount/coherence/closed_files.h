@@ -17,7 +17,8 @@ struct ClosedFile {
 };
 
 // Keeps a ClosedFile for some thousands of recent files, and until its late replies have finished.
-// That of a file with anonymous callers or reusable pages stays while the kernel has the inode.
+// While the kernel has their inodes, it also keeps the files with anonymous callers, and some
+// thousands with reusable pages.
 class ClosedFiles {
  public:
   ClosedFiles(Kernel& kernel, ReplyTracker& replies) : kernel_(kernel), replies_(replies) {}

@@ -17,12 +17,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.blocked_calls import Mount
 
-pytestmark = mark_known_bug("5.6")
 
 DIRECTORY_COUNT, FILES_PER_DIRECTORY = 300, 1000
 MAX_MEMORY_MIB = 16 + 64
