@@ -35,12 +35,23 @@ struct LockHeld {
   uint64_t owner = 0;
 };
 
+// No other session has made a Replacement in `file` from `begin` up to `end` after `txid`, and the
+// mutation's session has confirmed no later txid. Otherwise: would_block. It always holds if that
+// session has no contents lease on `file`.
+struct RangeUnreplaced {
+  InodeId file{};
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  Txid txid = 0;
+};
+
 }  // namespace quorumfs::precondition
 
 namespace quorumfs {
 
-using Precondition = std::variant<precondition::NameMapsTo, precondition::IsAtOrBelow,
-                                  precondition::InodeUnchanged, precondition::LockHeld>;
+using Precondition =
+    std::variant<precondition::NameMapsTo, precondition::IsAtOrBelow, precondition::InodeUnchanged,
+                 precondition::LockHeld, precondition::RangeUnreplaced>;
 using Preconditions = std::vector<Precondition>;
 
 constexpr size_t kMaxPreconditionCount = 16;  // Their paths have at most kMaxPathSize bytes in all.

@@ -7,6 +7,7 @@
 
 #include "protocol/file_types.h"
 #include "protocol/path_changes.h"
+#include "protocol/replacement.h"
 
 namespace quorumfs {
 
@@ -264,20 +265,28 @@ struct ListRevocations {
   uint64_t first_index = 0;
 };
 
+// Returns the changes of `file` that a holder of a contents lease has yet to confirm, and possibly
+// earlier ones. Only for a master, from kReplacementWireVersion on.
+struct ListReplacements {
+  using Answer = std::vector<Replacement>;
+  InodeId file{};
+};
+
 }  // namespace query
 
-using Query = std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile,
-                           query::ReadSymlink, query::SeekExtent, query::GetXattr,
-                           query::ListXattrs, query::FindRealName, query::TestLock,
-                           query::ListSnapshots, query::GetVolumeUsage, query::GetDirectoryTotals,
-                           query::ListSnapshotSchedules, query::ListChanges, query::ListRevocations,
-                           query::ListAttributes, query::ListPositions, query::FetchInodes>;
+using Query =
+    std::variant<query::GetAttributes, query::ListDirectory, query::ReadFile, query::ReadSymlink,
+                 query::SeekExtent, query::GetXattr, query::ListXattrs, query::FindRealName,
+                 query::TestLock, query::ListSnapshots, query::GetVolumeUsage,
+                 query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
+                 query::ListRevocations, query::ListAttributes, query::ListPositions,
+                 query::FetchInodes, query::ListReplacements>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
                  std::vector<std::string>, FileLock, std::vector<SnapshotInfo>, VolumeUsage,
                  DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>,
                  std::vector<std::optional<Attributes>>, std::vector<DirectoryPosition>,
-                 std::vector<FetchedInode>>;
+                 std::vector<FetchedInode>, std::vector<Replacement>>;
 
 }  // namespace quorumfs

@@ -1,5 +1,6 @@
 #include "base/codec.h"
 #include "fs/operations/mutation_checks.h"
+#include "fs/operations/replacements.h"
 #include "protocol/position_lease.h"
 #include "test_volume.h"
 
@@ -26,6 +27,11 @@ class SessionTest : public VolumeTest {
 
   LeaseRecalls read_recalls() {
     return *read_records([&](auto& source) { return read_lease_recalls(source, client.session); });
+  }
+
+  std::vector<Replacement> list_replacements() {
+    return std::get<std::vector<Replacement>>(*read_records(
+        [&](auto& source) { return run_query(source, {}, query::ListReplacements{file}); }));
   }
 
   TestClient client = open_client();
@@ -197,6 +203,51 @@ TEST_F(SessionTest, ChangeOfLeasedContentsRunsAndThenNeedsAConfirmation) {
   apply_commands({ExpireLeases{client.session, 0}});
   EXPECT_OUTCOME(success, run_mutation(operation::CheckConfirmations{file, second.txid}));
   EXPECT_EQ(count_records(KeySpace::lease), 0U);
+}
+
+TEST_F(SessionTest, ReplacementsLastUntilEachOtherHolderHasConfirmedThem) {
+  using testing::FieldsAre;
+  constexpr auto kAny = testing::_;
+  ASSERT_TRUE(run_mutation(append, "unleased"));
+  ASSERT_TRUE(run_mutation(operation::AcquireLease{{file}, LeaseScope::contents}));
+  ASSERT_TRUE(run_mutation(append, "own"));
+  EXPECT_THAT(list_replacements(), IsEmpty());
+
+  ASSERT_TRUE(run_mutation(client, operation::AcquireLease{{file}, LeaseScope::contents}));
+  const Txid txid = run_mutation(append, "x")->txid;
+  ASSERT_TRUE(
+      run_mutation(operation::Write{.location = {file}, .unchanged_since_txid = txid}, "y"));
+  ASSERT_TRUE(run_mutation(operation::SetAttributes{.location = {file}, .size = 2}));
+  EXPECT_THAT(list_replacements(), ElementsAre(FieldsAre(txid, kAny, root.session, 11, 12, true),
+                                               FieldsAre(kAny, kAny, root.session, 2, 12, true)));
+
+  ASSERT_TRUE(run_mutation(client, operation::ConfirmContents{file, txid}));
+  for (size_t count = 1; count < kMaxReplacementCount; ++count)
+    ASSERT_TRUE(run_mutation(append, "z"));
+  EXPECT_THAT(list_replacements().front(), FieldsAre(kAny, kAny, root.session, 2, 12, true));
+  ASSERT_TRUE(run_mutation(append, "z"));
+  EXPECT_EQ(list_replacements().size(), kMaxReplacementCount);
+  EXPECT_THAT(list_replacements().front(), FieldsAre(kAny, kAny, root.session, 2, 12, false));
+
+  ASSERT_TRUE(run_mutation(operation::ReleaseLeases{{file}}));
+  ASSERT_TRUE(run_mutation(client, operation::ReleaseLeases{{file}}));
+  EXPECT_EQ(count_records(KeySpace::lease), 0U);
+}
+
+TEST_F(SessionTest, RangeUnreplacedFailsAfterAnOverlappingChangeOrAConfirmation) {
+  const Txid txid =
+      run_mutation(client, operation::AcquireLease{{file}, LeaseScope::contents})->txid;
+  const auto write_byte = [&](uint64_t offset) {
+    ClientMutation write = client.make_mutation(operation::Write{{file}, offset}, "s");
+    write.preconditions = {precondition::RangeUnreplaced{file, offset, offset + 1, txid}};
+    return apply_command(write);
+  };
+  const Txid write_txid = run_mutation(operation::Write{{file}, 1}, "w")->txid;
+  EXPECT_OUTCOME(success, write_byte(0));
+  EXPECT_OUTCOME(would_block, write_byte(1));
+  EXPECT_OUTCOME(success, write_byte(2));
+  ASSERT_TRUE(run_mutation(client, operation::ConfirmContents{file, write_txid}));
+  EXPECT_OUTCOME(would_block, write_byte(2));
 }
 
 TEST_F(SessionTest, ContentsLeaseDoesNotConfirmTheTransactionOfItsGrant) {

@@ -87,7 +87,8 @@ inline std::vector<Query> list_example_queries() {
           ListChanges{},
           ListRevocations{},
           ListAttributes{{kRootInode}},
-          ListPositions{{kRootInode, InodeId{2}}}};
+          ListPositions{{kRootInode, InodeId{2}}},
+          ListReplacements{InodeId{2}}};
 }
 
 }  // namespace quorumfs

@@ -98,7 +98,7 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   }
   if (update.size) {
     QFS_TRY(resize_file(transaction, inode, *update.size));
-    mark_modified(context, inode);
+    mark_modified(context, inode, inode.size, previous.size);
   }
   if (update.uid || update.gid) remove_capabilities(transaction, inode);
   change_ownership_and_mode(caller, update, inode);

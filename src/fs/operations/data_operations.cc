@@ -33,7 +33,6 @@ Status check_unchanged(Transaction& transaction, InodeId file, Txid txid) {
 
 OperationResult store_modified_file(const OperationContext& context, const Inode& previous,
                                     Inode& file, MutationResult result) {
-  mark_modified(context, file);
   QFS_TRY(update_inode(context.transaction, previous, file));
   result.attributes = file.get_attributes();
   return result;
@@ -97,6 +96,9 @@ OperationResult run_operation(const OperationContext& context, const operation::
   const uint64_t offset = write.appends ? file.size : write.offset;
   const uint64_t size = QFS_TRY(write_data(transaction, file, offset, context.data));
   if (size == 0) return MutationResult{.attributes = file.get_attributes(), .offset = offset};
+  // The write-back of mapped pages may also rewrite the bytes between its stores.
+  const bool is_write_back = write.unchanged_since_txid != 0;
+  mark_modified(context, file, offset, is_write_back ? offset : offset + size);
   return store_modified_file(context, previous, file, {.offset = offset, .size = size});
 }
 
@@ -119,6 +121,7 @@ OperationResult run_operation(const OperationContext& context,
     QFS_TRY(transaction.get_volume().check_space(allocate.size - file.allocated_size));
   }
   if (!allocate.keeps_size) file.size = std::max(file.size, end);
+  mark_modified(context, file, allocate.offset, allocate.punches_hole ? end : allocate.offset);
   return store_modified_file(context, previous, file, {});
 }
 
@@ -139,6 +142,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
 
   Inode file = previous;
   const uint64_t cloned_size = QFS_TRY(clone_extents(transaction, file, clone, source.map));
+  mark_modified(context, file, offset, offset + cloned_size);
   return store_modified_file(context, previous, file, {.offset = offset, .size = cloned_size});
 }
 

@@ -3,6 +3,7 @@
 #include "chunk/chunk_codec.h"
 #include "fs/operations/chunk_references.h"
 #include "fs/operations/extent_changes.h"
+#include "fs/operations/replacements.h"
 #include "fs/operations/xattrs.h"
 #include "fs/schema/permissions.h"
 
@@ -131,7 +132,8 @@ Status check_file_range(uint64_t offset, uint64_t size) {
   return {};
 }
 
-void mark_modified(const OperationContext& context, Inode& file) {
+void mark_modified(const OperationContext& context, Inode& file, uint64_t begin, uint64_t end) {
+  add_replacement(context.transaction, context.session, file.id, begin, end);
   ++file.content_version;
   context.transaction.add_change({NotedChangeKind::contents, file.id});
   // Clients validate cached data by this time, so it must change even if it was set explicitly.

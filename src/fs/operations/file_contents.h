@@ -19,6 +19,7 @@ Status resize_file(Transaction& transaction, Inode& file, uint64_t size);
 Status check_file_range(uint64_t offset, uint64_t size);
 
 // Applies the side effects of a write: another modification time, and the loss of privileges.
-void mark_modified(const OperationContext& context, Inode& file);
+// It has replaced the bytes from `begin` up to `end`.
+void mark_modified(const OperationContext& context, Inode& file, uint64_t begin, uint64_t end);
 
 }  // namespace quorumfs::fs

@@ -1,5 +1,7 @@
 #include "fs/operations/lease_records.h"
 
+#include "fs/operations/replacements.h"
+
 namespace quorumfs::fs {
 namespace {
 
@@ -57,6 +59,14 @@ std::vector<Lease> list_leases(Transaction& transaction, InodeId inode, LeaseSco
   return leases;
 }
 
+void erase_lease_records(Transaction& transaction, const Lease& lease) {
+  const bool is_recalled = transaction.has_record(lease.get_recall_key());
+  if (is_recalled) transaction.erase_record(lease.get_recall_key());
+  transaction.erase_record(lease.get_key());
+  transaction.erase_record(lease.get_index_key());
+  count_lease(transaction, lease, -1, is_recalled);
+}
+
 }  // namespace
 
 Lease read_lease(Transaction& transaction, InodeId inode, SessionId session) {
@@ -79,11 +89,13 @@ void add_lease(Transaction& transaction, const Lease& lease, Txid confirmed_txid
 
 void remove_lease(Transaction& transaction, const Lease& lease) {
   if (lease.scope == LeaseScope::none) return;
-  const bool is_recalled = transaction.has_record(lease.get_recall_key());
-  if (is_recalled) transaction.erase_record(lease.get_recall_key());
-  transaction.erase_record(lease.get_key());
-  transaction.erase_record(lease.get_index_key());
-  count_lease(transaction, lease, -1, is_recalled);
+  erase_lease_records(transaction, lease);
+  if (lease.scope == LeaseScope::contents) remove_unleased_replacements(transaction, lease.inode);
+}
+
+void confirm_lease(Transaction& transaction, const Lease& lease, Txid txid) {
+  erase_lease_records(transaction, lease);
+  add_lease(transaction, lease, txid);
 }
 
 bool has_other_holders(Transaction& transaction, SessionId author, InodeId inode,

@@ -27,6 +27,9 @@ Lease read_lease(Transaction& transaction, InodeId inode, SessionId session);
 void add_lease(Transaction& transaction, const Lease& lease, Txid confirmed_txid);
 void remove_lease(Transaction& transaction, const Lease& lease);
 
+// Ends the recall of a contents lease, whose holder has confirmed `txid`.
+void confirm_lease(Transaction& transaction, const Lease& lease, Txid txid);
+
 // Returns whether a lease of exactly `scope` on `inode` may be in force for another session than
 // `author`. It recalls nothing, but removes the void leases that it meets.
 bool has_other_holders(Transaction& transaction, SessionId author, InodeId inode, LeaseScope scope);

@@ -134,8 +134,7 @@ OperationResult run_operation(const OperationContext& context,
   Transaction& transaction = context.transaction;
   const Lease lease = read_lease(transaction, confirmation.file, context.session);
   if (lease.scope != LeaseScope::contents) return MutationResult();
-  remove_lease(transaction, lease);  // Ends the recall.
-  add_lease(transaction, lease, std::min(confirmation.txid, transaction.get_txid() - 1));
+  confirm_lease(transaction, lease, std::min(confirmation.txid, transaction.get_txid() - 1));
   return MutationResult();
 }
 

@@ -65,7 +65,7 @@ OperationResult open_existing_file(const OperationContext& context, const operat
   QFS_TRY(version1::recall_parent_leases(context, existing));
   QFS_TRY(resize_file(context.transaction, file, 0));
   QFS_TRY(write_data(context.transaction, file, 0, context.data));
-  mark_modified(context, file);
+  mark_modified(context, file, 0, existing.size);
   QFS_TRY(update_inode(context.transaction, existing, file));
   return grant_lease(context, file, create.lease_scope);
 }

@@ -1,5 +1,7 @@
 #include "fs/operations/precondition_checks.h"
 
+#include "fs/operations/lease_records.h"
+#include "fs/operations/replacements.h"
 #include "fs/schema/path_resolution.h"
 
 namespace quorumfs::fs {
@@ -36,6 +38,23 @@ struct PreconditionChecker {
     const Key prefix(KeySpace::lock, expected.inode, context.session, expected.family,
                      expected.owner);
     return context.transaction.has_prefix(prefix) ? Status() : ErrorCode::no_locks;
+  }
+
+  Status operator()(const precondition::RangeUnreplaced& expected) const {
+    Transaction& transaction = context.transaction;
+    if (!transaction.find_session(context.session)) return {};
+    const Lease lease = read_lease(transaction, expected.file, context.session);
+    if (lease.scope != LeaseScope::contents) return {};
+    // The confirmed changes may have been removed.
+    if (transaction.find_value<Txid>(lease.get_key()) > expected.txid)
+      return ErrorCode::would_block;
+    for (const Replacement& change : read_replacements(transaction, expected.file)) {
+      if (change.txid > expected.txid && change.session != context.session &&
+          change.begin < expected.end && expected.begin < change.end) {
+        return ErrorCode::would_block;
+      }
+    }
+    return {};
   }
 
   const OperationContext& context;

@@ -8,6 +8,7 @@
 #include "fs/operations/locks.h"
 #include "fs/operations/mutation_checks.h"
 #include "fs/operations/quotas.h"
+#include "fs/operations/replacements.h"
 #include "fs/operations/totals.h"
 #include "fs/operations/xattrs.h"
 #include "fs/queries/fetched_inodes.h"
@@ -138,6 +139,13 @@ class QueryRunner {
     const Inode directory = QFS_TRY(resolve_directory(query.directory, X_OK));
     if (query.name.size() > kMaxNameSize) return ErrorCode::name_too_long;
     return find_real_name(reader_, directory.id, query.name);
+  }
+
+  Result<std::vector<Replacement>> operator()(const query::ListReplacements& query) {
+    if (caller_.is_squashed) {
+      QFS_TRY(check_descriptor(QFS_TRY(reader_.get_inode(query.file)), R_OK | W_OK));
+    }
+    return read_replacements(reader_, query.file);
   }
 
   Result<FileLock> operator()(const query::TestLock& query) {

@@ -63,10 +63,11 @@ enum class SessionPart : uint8_t {
   open_inode,       // inode
 };
 
-// The records of a directory under KeySpace::lease that are no lease. They have the scope zero.
+// The records of an inode under KeySpace::lease that are no lease. They have the scope zero.
 enum class LeaseStatePart : uint8_t {
-  summary,      // -> LeaseSummary
-  suspensions,  // -> Suspension list
+  summary,       // -> LeaseSummary
+  suspensions,   // -> Suspension list
+  replacements,  // part -> blob of a Replacement list
 };
 
 enum class PinPart : uint8_t {
@@ -195,8 +196,8 @@ Key make_key(SessionId session, SessionPart part, const Components&... component
   return Key(KeySpace::session_part, session, part, components...);
 }
 
-inline Key make_key(InodeId directory, LeaseStatePart part) {
-  return Key(KeySpace::lease, directory, 0U, part);
+inline Key make_key(InodeId inode, LeaseStatePart part) {
+  return Key(KeySpace::lease, inode, 0U, part);
 }
 
 inline btree::KeyRange make_key_range(KeySpace first, KeySpace last) {
