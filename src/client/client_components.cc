@@ -90,6 +90,7 @@ Task<> ClientComponents::run_session(std::shared_ptr<Session> started_session) {
 }
 
 void ClientComponents::record_session_end(const Session& ended_session) {
+  view.get_sender().record_ended_session(ended_session.get_id());
   locks.fence_handles(ended_session);
   reserved_inodes.clear();
   if (!router.is_lagging() && readers.has_exposed_files() && readers.get_cache() != nullptr) {

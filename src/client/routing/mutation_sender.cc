@@ -4,6 +4,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "chunk/part_sender.h"
+#include "client/routing/peer_version.h"
 
 namespace quorumfs::client {
 namespace {
@@ -106,19 +107,8 @@ Task<Result<MutationResult>> MutationSender::call_master(RpcChannel& channel,
 Task<Result<MutationResult>> MutationSender::send_compatible_request(RpcChannel& channel,
                                                                      MutateRequest request,
                                                                      TentativeHandler handler) {
-  if (channel.get_peer_version() == 0) {
-    // The master's versions precede its first response.
-    const auto probe = co_await channel.call(GetTopologyRequest{}, RoutedCall::kCopyTimeout);
-    if (probe.has_error(ErrorCode::unauthorized) || probe.has_error(ErrorCode::version_mismatch)) {
-      co_return probe.error();
-    }
-    if (probe.has_error(ErrorCode::disconnected) || probe.has_error(ErrorCode::unreachable) ||
-        channel.get_peer_version() == 0) {
-      co_return Error{ErrorCode::unreachable,
-                      probe ? "the connection has closed" : probe.error().message};
-    }
-  }
-  if (channel.get_peer_version() < kPreconditionWireVersion) request.preconditions.clear();
+  const uint32_t version = QFS_CO_TRY(co_await fetch_peer_version(channel));
+  if (version < kPreconditionWireVersion) request.preconditions.clear();
   co_return co_await send_request(channel, request, handler);
 }
 

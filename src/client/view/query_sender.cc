@@ -1,13 +1,28 @@
 #include "client/view/query_sender.h"
 
-#include "client/routing/routed_call.h"
+#include "client/routing/peer_version.h"
+#include "client/routing/query_answer.h"
 
 namespace quorumfs::client {
+namespace {
+
+// A master that cannot decode the query has recorded no Replacement.
+Task<Result<QueryResponse>> request_replacements(RpcChannel& channel, const QueryRequest& request) {
+  const uint32_t version = QFS_CO_TRY(co_await fetch_peer_version(channel));
+  if (version < kReplacementWireVersion) {
+    co_return QueryResponse{.answer = QueryAnswer(std::vector<Replacement>())};
+  }
+  co_return co_await channel.call(request, RoutedCall::kCopyTimeout);
+}
+
+}  // namespace
 
 Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination) {
   CallWindow::Slot slot(destination == Destination::master ? master_window_ : reader_window_);
   co_await slot;
   request.is_offline = router_.is_offline();
+  // Nothing invalidates what an offline client has read, and its node may apply more transactions.
+  if (request.view_txid == 0) request.view_txid = offline_txid_;
   if (get_session_id_) request.claim.session = get_session_id_();
   const auto* batch = std::get_if<query::FetchInodes>(&request.query);
   const bool is_bulk = batch != nullptr && (batch->includes_data || !batch->files.empty());
@@ -19,7 +34,27 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
        .is_balanced = !request.retains_view,
        .slot = &slot});
   slot.record_result(response);
+  if (request.is_offline && request.view_txid == 0 && response) {
+    if (offline_txid_ == 0) offline_txid_ = response->txid;
+    if (offline_txid_ != response->txid) co_return ErrorCode::txid_not_covered;
+  }
   co_return response;
+}
+
+Task<Result<ReplacementList>> QuerySender::list_replacements(InodeId file) {
+  QueryRequest request{.query = query::ListReplacements{file}};
+  if (get_session_id_) request.claim.session = get_session_id_();
+  auto response = co_await route_call<QueryResponse>(
+      router_, {.is_balanced = true},
+      [&request](RpcChannel& channel) { return request_replacements(channel, request); });
+  ReplacementList list{.txid = response ? response->txid : 0};
+  list.replacements = QFS_CO_TRY(take_answer<std::vector<Replacement>>(std::move(response)));
+  std::erase_if(list.replacements, [&](const Replacement& change) {
+    return change.session != SessionId{} &&
+           (change.session == request.claim.session ||
+            std::ranges::count(ended_sessions_, change.session) > 0);
+  });
+  co_return list;
 }
 
 }  // namespace quorumfs::client

@@ -8,6 +8,11 @@
 
 namespace quorumfs::client {
 
+struct ReplacementList {
+  Txid txid = 0;  // Of the answer.
+  std::vector<Replacement> replacements;
+};
+
 // Sends queries within the windows that congested nodes allow.
 class QuerySender {
  public:
@@ -20,11 +25,18 @@ class QuerySender {
     get_session_id_ = std::move(source);
   }
 
+  void record_ended_session(SessionId session) { ended_sessions_.push_back(session); }
+
+  // Asks a master for the Replacements of `file` that no session of this client has made.
+  Task<Result<ReplacementList>> list_replacements(InodeId file);
+
  private:
   Router& router_;
   CallWindow master_window_{router_.get_runtime()};
   CallWindow reader_window_{router_.get_runtime()};
   std::function<SessionId()> get_session_id_;
+  std::vector<SessionId> ended_sessions_;
+  Txid offline_txid_ = 0;  // The only one that an offline client shows: that of its first response.
 };
 
 }  // namespace quorumfs::client

@@ -17,11 +17,8 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("2.16")
 
 FILE_SIZE = 16 * 4096
 
