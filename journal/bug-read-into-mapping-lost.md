@@ -20,3 +20,4 @@ request.
 changes in or around that page, a failed write-back, the eviction of served pages, and any remote change on a mount without a fence. The kernel makes
 the drop for `mmap` without a request. `test_mount_write_limits.py` shows the first.
 A `read` of the mapped file during a comparison drops its pages too.
+The daemon cannot detect the loss either: a READ does not name its buffer, and the source may be on another filesystem. So the case of `mmap` needs a change in the kernel.

@@ -15,3 +15,5 @@ have fixed only calls that do not overlap.
 
 **What remains.** The flag of an `io_uring` or `io_submit` request is in no file of `/proc`, and neither is that of a 32-bit caller or of one that the
 daemon may not trace. Those writes still follow the descriptor's flags.
+No daemon can fix that: such a WRITE has the same bytes as one at a chosen offset that equals the kernel's size, and the two must differ if another mount has
+appended meanwhile.

@@ -17,5 +17,6 @@ fault costs a commit.
 
 **Test.** `tests/system/regressions/mount/test_mapping_drops_stored_bytes.py` and `tests/system/regressions/mount/test_lost_store_on_stale_page.py`.
 
-**What remains.** From reading: while the same mount truncates the file, it confirms a change before it can drop a dirty page. A store of the stale
-value in that time is still omitted.
+**During a truncation.** A mount that truncates the file confirms a change before it can drop a dirty page, so a store of the stale value was still omitted. Now
+`msync` fails with `EIO` if another client has written into such a page, since the page cannot tell. `LateCallerTest.StoreOfTheStaleValueDuringATruncationIsKeptOrFails`
+shows it. That needs `upgrade finalize`.

@@ -11,10 +11,13 @@ end.
 commits if the file is still unchanged. Recalling before the change was rejected: a truncation blocks the write-back of its own mount, so two hosts
 with dirty pages would deadlock.
 
-**Cost.** One read for each write-back. Before, only scattered stores needed it.
+That first fix missed each byte that the later write sets to its old value: "idle", a store of "BUSY" and a write of "done" gave "donY". So the masters
+now keep the replaced ranges of a file until each holder of a contents lease has confirmed them. A mount fetches them before it confirms or writes back, drops
+their pages and omits their stores. After four conflicts, each run of stores commits on the condition that its own range was not replaced.
 
-**Test.** `tests/system/regressions/mount/test_store_undoes_remote_change.py` and `tests/system/regressions/mount/test_old_store_undoes_change.py`.
+**Cost.** One read and one query for each write-back, and one query for each recall of a mapped file. A change of a file that another mount has open writes one
+more record. Beyond 128 unconfirmed changes the oldest ranges are joined, and a store within such a span is dropped and fails `msync`. The ranges need
+`upgrade finalize`.
 
-**What remains.** A byte that the later write sets to the value from before the store looks unchanged, so the store still replaces it
-(`test_mount_write_limits.py`). A fix needs the masters to record the written ranges for each lease. Also, after four conflicts in a row the stores
-are written without a condition, and can undo a change in that last round trip.
+**Test.** `regressions/mount/test_store_undoes_remote_change.py`, `regressions/mount/test_old_store_undoes_change.py`, `test_mount_write_limits.py` and
+`LateCallerTest.StoreUndoesNoLaterWriteOfTheServedValue`.

@@ -182,6 +182,32 @@ TEST_P(LateCallerTest, WriteBackAfterAnOwnTruncationKeepsTheExtension) {
   EXPECT_EQ(read_stored_text(file), "Xnew");
 }
 
+TEST_P(LateCallerTest, StoreUndoesNoLaterWriteOfTheServedValue) {
+  start_mount("slave-1");
+  const Descriptor file = open_cached_file("file");
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  ASSERT_TRUE(run_task(mount->store_byte(file, 1, 'Y')));
+  mutate(operation::Write{.location = {InodeId{file.node_id}}, .offset = 1}, "l");
+  ASSERT_TRUE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "Xld");
+
+  ASSERT_TRUE(run_task(mount->store_byte(file, 1, 'Z')));
+  ASSERT_TRUE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "XZd");
+}
+
+TEST_P(LateCallerTest, StoreOfTheStaleValueDuringATruncationIsKeptOrFails) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  const auto truncation = start_late_change(file, 3, 1s);
+  mutate(operation::Write{.location = {InodeId{file.node_id}}, .offset = 1}, "N");
+  ASSERT_TRUE(run_task(mount->store_byte(file, 1, 'l')));
+  ASSERT_TRUE(wait_for_result(truncation));
+  const Status status = run_task(mount->sync_mapping(file));
+  EXPECT_EQ(read_stored_text(file), status ? "Xld" : "XNd");
+}
+
 TEST_P(LateCallerTest, LateStatZeroesNoMappedPage) {
   start_mount();
   const Descriptor file = open_cached_file("file");

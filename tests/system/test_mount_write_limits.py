@@ -57,15 +57,17 @@ def test_io_submit_with_rwf_noappend_writes_at_its_offset(cluster: Cluster) -> N
     assert path.read_bytes() == b"b"
 
 
-@mark_known_bug("1.7")
-def test_store_undoes_no_later_write_of_the_original_value(cluster: Cluster) -> None:
+@pytest.mark.parametrize("data", [b"done", b"idle"])
+def test_store_undoes_no_later_write_of_the_original_value(cluster: Cluster, data: bytes) -> None:
     first, second = mount_two_masters(cluster)
     (first / "file").write_bytes(b"idle")
     with open_descriptor(first / "file") as descriptor, mmap.mmap(descriptor, 0) as mapping:
         mapping[:] = b"BUSY"
         with open_descriptor(second / "file") as writer:
-            os.pwrite(writer, b"done", 0)
-    assert (second / "file").read_bytes() == b"done"
+            os.pwrite(writer, data, 0)
+        assert mapping[:] == data
+        mapping.flush()
+    assert (second / "file").read_bytes() == data
 
 
 @mark_known_bug("1.6")

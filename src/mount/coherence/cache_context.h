@@ -23,6 +23,10 @@ struct CacheContext {
   // Returns when a call that starts now must fail.
   MonotonicTime get_call_deadline() const { return runtime.get_time() + client.get_timeout(); }
 
+  // If they are asynchronous, the WRITEs may occupy the kernel's background slots. A drop can wait
+  // for a READ or a write-back that is queued behind them, so they must not wait for it.
+  bool has_many_writes() const { return write_count >= kMaxBackgroundRequestCount / 2; }
+
   void add_fence_holder() {
     if (fence_holder_count++ == 0) fence.raise_fence();
   }
@@ -50,6 +54,8 @@ struct CacheContext {
   MonotonicTime lease_deadline = MonotonicTime::max();
   bool is_suspended = false;  // There is no fence, and `lease_deadline` is near or has passed.
   size_t fence_holder_count = 0;
+  absl::btree_set<uint64_t> dropping_node_ids;
+  size_t write_count = 0;  // Of the unanswered WRITEs from callers' buffers.
   uint64_t ended_lapse_count = 0;
   Notifier state_changed;  // For the lease, the suspension and room in `served_pages`.
   Notifier pages_served;

@@ -132,6 +132,7 @@ Status CacheOwner::add_opened_handle(const Upcall& upcall, const client::FileHan
 
 Task<Status> CacheOwner::finish_open(uint64_t node_id) {
   const auto inode = find_inode(node_id);
+  inode->request_unleased_page_drop();
   QFS_CO_TRY(co_await inode->update_under_lock());
   co_await inode->wait_for_refresh();
   co_return {};
@@ -201,7 +202,7 @@ Task<> CacheOwner::wait_for_releases(InodeId file, uint32_t access_mask) {
 bool CacheOwner::keep_pages(uint64_t node_id, uint32_t access_mask, bool is_program) {
   const auto inode = find_inode(node_id);
   // A drop also removes the pages that a read into a mapping has pinned, and so loses its data.
-  if (inode->has_other_mapper(access_mask)) return true;
+  if (inode->has_other_mapper(access_mask) && !inode->may_have_unleased_pages()) return true;
   const bool keeps_pages = is_program && inode->has_current_pages();
   keeps_pages ? inode->record_keeping_open() : inode->record_dropping_open();
   return keeps_pages;
@@ -399,16 +400,17 @@ Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::F
 Task<Status> CacheOwner::invalidate_files(std::span<const client::FileVersion> files) {
   Inodes inodes;
   std::vector<bool> is_partial;
+  std::vector<Txid> txids;
   for (const client::FileVersion& version : files) {
     for (auto& inode : list_inodes(version.attributes.inode)) {
       is_partial.push_back(inode->start_partial_invalidation(version));
       if (!is_partial.back()) inode->record_invalidation(version);
       inodes.push_back(std::move(inode));
+      txids.push_back(version.txid);
     }
   }
-  co_await visit_concurrently(inodes.size(), [&](size_t index) -> Task<> {
-    if (is_partial[index]) co_return co_await inodes[index]->compare_served_pages();
-    co_await inodes[index]->update_or_fence();
+  co_await visit_concurrently(inodes.size(), [&](size_t index) {
+    return inodes[index]->finish_invalidation(txids[index], is_partial[index]);
   });
   for (const auto& inode : inodes) inode->start_reduction();
   if (context_.client.is_lagging()) co_return {};

@@ -78,6 +78,15 @@ Task<Status> CacheOwner::refuse_inflated_offset(const Upcall& upcall, InodeId fi
 
 Task<Status> CacheOwner::write_file(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data,
                                     bool appends, bool may_buffer) {
+  const bool had_many_writes = context_.has_many_writes();
+  ++context_.write_count;
+  const absl::Cleanup finish_request = [this] { --context_.write_count; };
+  if (!had_many_writes && context_.has_many_writes()) {
+    for (const uint64_t node_id :
+         std::vector(context_.dropping_node_ids.begin(), context_.dropping_node_ids.end())) {
+      if (const auto inode = find_inode(node_id)) inode->update_page_writer();
+    }
+  }
   Status status = file.write_status;
   if (status)
     status = co_await run_write(upcall, file, offset, std::move(data), appends, may_buffer);
@@ -290,7 +299,7 @@ Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint6
   const auto inode = find_inode(node_id);
   if (inode->get_page_writer() == nullptr) {
     inode->set_page_writer(std::make_unique<PageWriter>(
-        context_.client, write_buffers_,
+        context_.client, write_buffers_, inode->get_replacements(),
         [this, node_id](const MutationResult& result) {
           for (const auto& changed : record_change(node_id, result, {}, true)) {
             changed->start_update();
@@ -303,7 +312,7 @@ Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint6
   }
   PageWriter& writer = *inode->get_page_writer();
   for (DirtyPage& page : context_.served_pages.record_write(node_id, offset, data.view())) {
-    writer.add_page(file, std::move(page), inode->has_overdue_pages());
+    writer.add_page(file, std::move(page), inode->has_overdue_pages(), inode->is_update_overdue());
   }
   context_.pages_served.notify_all();
   co_await writer.wait_before_reply();

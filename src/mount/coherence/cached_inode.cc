@@ -32,7 +32,7 @@ bool CachedInode::has_other_mapper(uint32_t access_mask) const {
 
 void CachedInode::add_handle(uint32_t access_mask) {
   ++handle_count_;
-  if ((access_mask & R_OK) != 0) ++reader_count_;
+  if ((access_mask & R_OK) != 0 && reader_count_++ == 0) may_have_unleased_pages_ = true;
   if ((access_mask & W_OK) != 0) ++writer_count_;
   if (access_mask == X_OK) ++executor_count_;
   if (!is_mappable()) has_unrecorded_pages_ = has_pages_;
@@ -65,6 +65,11 @@ void CachedInode::remove_handle(uint32_t access_mask) {
 // The opener drops the pages whenever it next runs, so a READ of another handle may come first.
 void CachedInode::record_dropping_open() {
   if (handle_count_ == 1) page_origin_.record_drop();
+}
+
+// Only an open of a file that may be mapped for writing keeps pages of an unknown version.
+void CachedInode::request_unleased_page_drop() {
+  if (may_have_unleased_pages_ && is_mappable() && handle_count_ > 1) stale_range_ = kWholeFile;
 }
 
 // The kernel's size comes from a lookup, which is older than the open.
@@ -182,7 +187,8 @@ Task<> CachedInode::update_or_fence() {
   const uint64_t round_count = started_round_count_ + (needs_update() ? 1 : 0);
   start_update();
   while (is_updating_ && finished_round_count_ < round_count) {
-    if (!is_drop_blocked() || !context_.fence.is_available()) {
+    const bool may_be_blocked = is_drop_blocked() || (is_dropping_ && context_.has_many_writes());
+    if (!may_be_blocked || !context_.fence.is_available()) {
       co_await state_changed_.wait();
     } else if (!co_await context_.runtime.wait_for(state_changed_, kUnblockedDropTime)) {
       context_.add_fence_holder();
@@ -254,9 +260,10 @@ void CachedInode::record_write_back_failure(uint64_t failure_number, ByteRange r
 void CachedInode::update_page_writer() {
   if (page_writer_) {
     const bool collects = is_dropping_ && !is_truncating_;
-    page_writer_->set_mode(collects                ? PageWriter::Mode::collect
-                           : is_awaiting_callers() ? PageWriter::Mode::answer_early
-                                                   : PageWriter::Mode::commit);
+    const bool answers_early = collects || is_awaiting_callers();
+    page_writer_->set_mode(collects && !context_.has_many_writes() ? PageWriter::Mode::collect
+                           : answers_early                         ? PageWriter::Mode::answer_early
+                                                                   : PageWriter::Mode::commit);
   }
   state_changed_.notify_all();
 }
@@ -267,7 +274,8 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
     ++started_round_count_;
     replaced_version_ = std::exchange(shown_version_, version_);
     const std::optional<uint64_t> lapse_count = std::exchange(growth_lapse_count_, std::nullopt);
-    const uint64_t size = get_round_size();
+    uint64_t size = get_round_size();
+    const uint64_t truncation_count = truncation_count_;
     if (size >= requested_size_) requested_size_ = 0;
     const bool raises_size =
         (std::exchange(has_unapplied_extension_, false) && size > 0) || min_size_ < size;
@@ -276,6 +284,8 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
     if (min_size_ < size) record_stale_pages(kWholeFile);
     co_await drop_pages(std::exchange(stale_range_, {}));
     if (raises_size) {
+      // The kernel ignores each reduction until that truncation ends, which may need a READ.
+      if (truncation_count_ != truncation_count) size = std::min(size, get_round_size());
       min_size_ = std::max(min_size_, size);
       co_await raise_size(size);
       --pending_raise_count_;
@@ -299,6 +309,7 @@ Task<> CachedInode::drop_pages(ByteRange range) {
   const bool is_whole_file = range == kWholeFile;
   if (is_whole_file) has_pages_ = has_unrecorded_pages_ = false;
   is_dropping_ = true;
+  context_.dropping_node_ids.insert(node_id_);
   context_.readahead.add_drop();
   update_page_writer();
   for (ByteRange part; !(part = find_unlocked_range(range)).is_empty();) {
@@ -312,6 +323,7 @@ Task<> CachedInode::drop_pages(ByteRange range) {
   }
   context_.readahead.remove_drop();
   is_dropping_ = false;
+  context_.dropping_node_ids.erase(node_id_);
   if (is_whole_file && !has_pages_) record_complete_drop();
   update_page_writer();
 }

@@ -66,6 +66,11 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void record_dropping_open();
   void record_keeping_open() { has_pages_ = true; }
 
+  // True until the pages from before the first reader are known to be gone. They got no
+  // invalidation, and that opener drops them only when it next runs. The second needs an update.
+  bool may_have_unleased_pages() const { return may_have_unleased_pages_; }
+  void request_unleased_page_drop();
+
   // Gives the kernel the newest size, for an open while the file has no reader.
   void initialize_size(std::optional<uint64_t> only_sent_size);
 
@@ -98,6 +103,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   void finish_suspension();
 
   void set_truncating(bool is_truncating);
+
+  // Call it when the drop may have become blocked, or the writer's mode may have to change.
+  void update_page_writer();
 
   // Returns once a truncation has probably held back a drop for `duration`, or does during a
   // suspension.
@@ -223,12 +231,15 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // cached_inode_mappings.cc
 
   // Like record_invalidation, but returns false and does nothing unless pages of a writable mapping
-  // may be kept. compare_served_pages must then follow, in place of update_or_fence.
+  // may be kept. finish_invalidation must follow either, and `is_partial` is that result.
   bool start_partial_invalidation(const client::FileVersion& version);
-  Task<> compare_served_pages();
+  Task<> finish_invalidation(Txid txid, bool is_partial);
+
+  ReplacementLog& get_replacements() { return replacements_; }
 
   // A change may return before the update in progress has dropped the pages.
   void record_overdue_update() { is_update_overdue_ = is_updating_; }
+  bool is_update_overdue() const { return is_update_overdue_; }
   // Also true if a write-back with an unknown outcome may have made pages stale.
   bool has_overdue_pages() const {
     return is_update_overdue_ || write_back_status_.has_error(ErrorCode::timeout);
@@ -262,7 +273,6 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<> finish_round();
   Task<> run_updates(std::shared_ptr<CachedInode> self);
   Task<> lower_fence_after_update(std::shared_ptr<CachedInode> self);
-  void update_page_writer();
   Task<> drop_pages(ByteRange range);
   ByteRange find_unlocked_range(ByteRange range) const;
 
@@ -290,7 +300,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<> fence_late_writes(std::shared_ptr<CachedInode> self);
 
   // cached_inode_mappings.cc
-  Task<ByteRange> find_changed_pages();
+  Task<> compare_served_pages();
+  Task<ByteRange> find_changed_pages(bool is_shown);
+  Task<Status> fetch_replacements();
   Task<> wait_for_mapping_lease();
   Task<> acquire_mapping_lease(std::shared_ptr<CachedInode> self);
 
@@ -339,6 +351,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
 
   ByteRange stale_range_;
   AutoUnlinkList<PageRead> page_reads_;
+  ReplacementLog replacements_;
   std::unique_ptr<PageWriter> page_writer_;
   Status write_back_status_;  // Of the last failure.
   uint64_t write_back_failure_number_ = 0;
@@ -346,6 +359,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   std::unique_ptr<Caller> page_reader_;  // Of the last READ that ServedPages has recorded.
   std::optional<MonotonicTime> lease_wait_deadline_;  // While a lagging mount requests the lease.
   bool has_unrecorded_pages_ = false;  // The kernel may have pages that ServedPages lacks.
+  bool may_have_unleased_pages_ = true;
   bool has_uncompared_pages_ = false;  // They may be older than `shown_version_`.
   bool is_update_overdue_ = false;
   bool has_pages_ = false;
@@ -365,6 +379,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool is_watching_replies_ = false;
   bool is_fencing_writes_ = false;
   uint32_t pending_raise_count_ = 0;  // A round counts from its start, as `min_size_` may too.
+  uint32_t sent_raise_count_ = 0;     // Of those, the ones that the kernel may apply at any time.
+  uint64_t truncation_count_ = 0;     // Of the replies to own truncations.
   uint64_t started_round_count_ = 0;
   uint64_t finished_round_count_ = 0;
   Semaphore round_mutex_{1};

@@ -10,6 +10,10 @@ constexpr Duration kMaxLeaseWait = 2s;
 constexpr Duration kComparisonTimeout = 2s;
 constexpr size_t kMaxComparedRangeCount = 128;
 
+Task<> wait_for_comparison_timeout(Runtime& runtime) {
+  co_await runtime.sleep_for(kComparisonTimeout);
+}
+
 }  // namespace
 
 // A drop also removes the pages that a read into a mapping has pinned, and so loses its data.
@@ -26,20 +30,42 @@ bool CachedInode::start_partial_invalidation(const client::FileVersion& version)
   return true;
 }
 
+Task<> CachedInode::finish_invalidation(Txid txid, bool is_partial) {
+  if (is_partial) {
+    co_await compare_served_pages();
+  } else {
+    co_await update_or_fence();
+    // The pages that were dirty have reached the PageWriter, unless the drop is overdue.
+    if (context_.served_pages.has_pages(node_id_) || (page_writer_ && !page_writer_->is_idle())) {
+      co_await run_until(fetch_replacements(), wait_for_comparison_timeout(context_.runtime));
+    }
+  }
+  const MonotonicTime now = context_.runtime.get_time();
+  if (!is_update_overdue_) replacements_.record_drop(txid, now);
+  replacements_.remove_expired_entries(
+      page_writer_ ? page_writer_->get_oldest_queue_time().value_or(now) : now);
+}
+
+// A view must advance without a quorum too, and then has no valid lease.
+Task<Status> CachedInode::fetch_replacements() {
+  const InodeId file = version_.attributes.inode;
+  if (!context_.client.get_contents_lease(file).is_valid) co_return ErrorCode::unavailable;
+  QFS_CO_TRY(co_await replacements_.fetch_replacements(context_.client, file));
+  co_return {};
+}
+
 Task<> CachedInode::compare_served_pages() {
-  const auto time_out = [this]() -> Task<> {
-    co_await context_.runtime.sleep_for(kComparisonTimeout);
-  };
   // Otherwise a READ could yet be answered from an older version.
   const bool is_shown = shown_version_.attributes == version_.attributes && !deferred_version_;
-  std::optional<ByteRange> range;
-  if (is_shown) range = co_await run_until(find_changed_pages(), time_out());
+  const std::optional<ByteRange> range = co_await run_until(
+      find_changed_pages(is_shown), wait_for_comparison_timeout(context_.runtime));
   record_stale_pages(range.value_or(kWholeFile));
   co_await update_or_fence();
   has_uncompared_pages_ = false;
 }
 
-Task<ByteRange> CachedInode::find_changed_pages() {
+Task<ByteRange> CachedInode::find_changed_pages(bool is_shown) {
+  if (!co_await fetch_replacements() || !is_shown) co_return kWholeFile;
   const std::vector<ByteRange> ranges = context_.served_pages.list_ranges(node_id_, kMaxChunkSize);
   if (ranges.size() > kMaxComparedRangeCount) co_return kWholeFile;
   const Txid view_txid = context_.client.is_lagging() ? version_.txid : 0;
@@ -50,6 +76,11 @@ Task<ByteRange> CachedInode::find_changed_pages() {
     if (!bytes) co_return kWholeFile;
     changed_range = changed_range.join_range(
         context_.served_pages.find_changed_range(node_id_, range, flatten_chain(*bytes).view()));
+  }
+  // A write of the served bytes also replaces the stores since.
+  for (const Replacement& change : replacements_.get_entries()) {
+    changed_range =
+        changed_range.join_range(context_.served_pages.find_replaced_range(node_id_, change));
   }
   co_return changed_range;
 }

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kShownReadTimeout = 100ms;
 constexpr Duration kCallerTimeout = 1s;
 constexpr Duration kLaterReadTimeout = 20ms;
+constexpr Duration kBlockedReductionTimeout = 500ms;
 constexpr Duration kRetryInterval = 2ms;
 
 // For this long, an own write that a read has overtaken may still report the range that it changed.
@@ -52,6 +53,8 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
   PageRead read{.range = {range.begin, align_up(range.end, context_.kernel.get_page_size())}};
   page_reads_.push_back(read);
   has_had_page_reads_ = true;
+  // If all handles are readers, the open of this one has dropped the pages or kept current ones.
+  if (handle_count_ == reader_count_) may_have_unleased_pages_ = false;
   state_changed_.notify_all();
   const auto needs_memory = [this] {
     return is_mappable() && !is_awaiting_callers() &&
@@ -72,6 +75,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
   if (is_mappable() && context_.client.is_lagging()) co_await wait_for_mapping_lease();
   const MonotonicTime start_time = context_.runtime.get_time();
   MonotonicTime deadline = context_.get_call_deadline();
+  std::optional<MonotonicTime> reduction_deadline;
   for (bool reads_newest = true; context_.runtime.get_time() < deadline;) {
     // A program whose pages were dropped must survive the outage, so this has no timeout.
     while (context_.is_suspended || needs_memory()) {
@@ -119,12 +123,23 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
       QFS_CO_TRY(co_await reduce_size(data->version.attributes.size, thread_id));
       if (max_size_ <= data->version.attributes.size) continue;
       data.reset();
+      // The kernel ignores each reduction until a truncation ends, which may wait for these pages.
+      const MonotonicTime now = context_.runtime.get_time();
+      if (!has_reply(LateReply::Kind::blocked_change)) {
+        reduction_deadline.reset();
+      } else if (!reduction_deadline) {
+        reduction_deadline = now + kBlockedReductionTimeout;
+      } else if (now >= *reduction_deadline) {
+        co_return ErrorCode::interrupted;
+      }
     }
     if (data && !awaits_reply) {
       has_pages_ = true;
       page_origin_.record_read(data->version.attributes);
       if (is_mappable()) {
-        context_.served_pages.record_read(node_id_, range, flatten_chain(data->bytes).view());
+        context_.served_pages.record_read(
+            node_id_, range, flatten_chain(data->bytes).view(),
+            {data->version.txid, data->version.attributes.change_time});
         page_reader_ = std::make_unique<Caller>(file.get_caller());
         context_.pages_served.notify_all();
       }

@@ -28,6 +28,7 @@ void CachedInode::record_late_reply(LateReply reply, bool truncates) {
     // The kernel drops the pages itself, and discards the replies to earlier requests.
     min_size_ = max_size_ = min_append_offset_ = reply.size;
     requested_size_ = 0;
+    ++truncation_count_;
     shown_version_ = version_;
   }
   if (reply.kind != Kind::write && reply.kind != Kind::seek) widen_bounds(reply.size);
@@ -232,6 +233,7 @@ void CachedInode::end_hold(LateReply& reply) {
 // From now on, CPU time of a caller is not that of a removal of pages.
 void CachedInode::record_complete_drop() {
   page_origin_.record_drop();
+  may_have_unleased_pages_ = false;
   for (LateReply& reply : late_replies_) {
     if (reply.is_blocked() && !std::exchange(reply.has_dropped_pages, true)) {
       reply.progress.initial_user_ticks.reset();

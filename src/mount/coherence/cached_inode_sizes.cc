@@ -144,7 +144,8 @@ Task<Result<uint64_t>> CachedInode::prepare_attribute_reply() {
   const MonotonicTime deadline = context_.get_call_deadline();
   for (uint64_t raised_size = 0; is_readable();) {
     const uint64_t size = get_target_size();
-    if (deferred_version_) {
+    // A raise that followed a truncation's reply would undo it.
+    if (deferred_version_ || (is_truncating_ && sent_raise_count_ > 0)) {
       if (co_await context_.runtime.wait_until(state_changed_, deadline)) continue;
       co_return make_error(ErrorCode::timeout, "the change ran, but an earlier call has not ended");
     }
@@ -159,7 +160,9 @@ Task<> CachedInode::raise_size(uint64_t size) {
   context_.kernel.discard_replies(node_id_);
   raise_max_size(size);
   ++pending_raise_count_;
+  ++sent_raise_count_;
   const absl::Cleanup finish_raise = [this] {
+    --sent_raise_count_;
     --pending_raise_count_;
     state_changed_.notify_all();
   };

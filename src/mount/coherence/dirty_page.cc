@@ -36,6 +36,17 @@ DirtyPage::Conflicts DirtyPage::remove_replaced_stores(std::string_view bytes) {
   return conflicts;
 }
 
+bool DirtyPage::apply_replacement(const Replacement& change) {
+  if (!version.precedes_change(change)) return false;
+  bool has_store = false;
+  const uint64_t end = std::min(get_end(), change.end);
+  for (uint64_t position = std::max(offset, change.begin); position < end; ++position) {
+    has_store |= is_stored[position - offset];
+    is_stored[position - offset] = false;
+  }
+  return has_store;
+}
+
 void DirtyPage::apply_stores(uint64_t bytes_offset, std::span<char> bytes) const {
   const uint64_t end = std::min(get_end(), bytes_offset + bytes.size());
   for (uint64_t position = std::max(offset, bytes_offset); position < end; ++position) {

@@ -5,8 +5,21 @@
 #include <vector>
 
 #include "mount/kernel/kernel.h"
+#include "protocol/replacement.h"
 
 namespace quorumfs::mount {
+
+// The version of the file from which a page was served. The default precedes no change.
+struct PageVersion {
+  // Neither field decides alone: a transaction can change a file several times, and the cluster's
+  // time can go back.
+  bool precedes_change(const Replacement& change) const {
+    return txid <= change.txid && change_time < change.change_time;
+  }
+
+  Txid txid = UINT64_MAX;
+  WallTime change_time;
+};
 
 // A page that the kernel has written back, up to its size of the file.
 struct DirtyPage {
@@ -29,6 +42,10 @@ struct DirtyPage {
   // `offset` on.
   Conflicts remove_replaced_stores(std::string_view bytes);
 
+  // Removes the stores that `change` has replaced, whatever it wrote. Returns true if there were
+  // any.
+  bool apply_replacement(const Replacement& change);
+
   // Applies the stores to `bytes`, which the file has at `bytes_offset`, unless they were replaced.
   void apply_stores(uint64_t bytes_offset, std::span<char> bytes) const;
 
@@ -36,6 +53,7 @@ struct DirtyPage {
   std::string data;
   std::string served_data;  // Of the same size, or empty if it is unknown.
   std::vector<bool> is_stored;
+  PageVersion version;
 };
 
 }  // namespace quorumfs::mount

@@ -7,6 +7,16 @@ constexpr size_t kMaxCollectedBlockCount = 8;
 constexpr size_t kMaxMergeAttemptCount = 4;
 constexpr size_t kMaxConcurrentRunCount = 64;
 
+// Returns those of `runs` that begin within one of `ranges`. Both are sorted.
+std::vector<ByteRange> select_covered_runs(std::vector<ByteRange> runs,
+                                           const std::vector<ByteRange>& ranges) {
+  std::erase_if(runs, [&](ByteRange run) {
+    const auto range = std::ranges::upper_bound(ranges, run.begin, {}, &ByteRange::end);
+    return range == ranges.end() || range->begin > run.begin;
+  });
+  return runs;
+}
+
 }  // namespace
 
 std::vector<ByteRange> PageWriter::Block::list_runs() const {
@@ -24,18 +34,35 @@ void PageWriter::Block::apply_changes(uint64_t bytes_offset, std::span<char> byt
   for (const auto& [offset, page] : pages) page.apply_stores(bytes_offset, bytes);
 }
 
-void PageWriter::add_page(client::FileHandle& file, DirtyPage page, bool is_overdue) {
+void PageWriter::add_page(client::FileHandle& file, DirtyPage page, bool is_overdue,
+                          bool follows_confirmation) {
   const client::ContentsLease lease = client_.get_contents_lease(file.get_inode());
   if (lease.is_valid && page.data == page.served_data) return;
   Block& block = blocks_[page.offset / kMaxChunkSize];
   block.file = &file;
+  if (block.pages.empty()) block.queue_time = client_.get_runtime().get_time();
+  // Its earlier stores will take the version of `page`.
+  if (const auto earlier = block.pages.find(page.offset);
+      earlier != block.pages.end() &&
+      earlier->second.version.change_time != page.version.change_time) {
+    apply_replacements(block);
+  }
   block.is_overdue |= is_overdue;
+  block.follows_confirmation |= follows_confirmation;
   if (block.pages.empty() || block.lease.is_valid) block.lease = lease;
   const auto [entry, is_new] = block.pages.try_emplace(page.offset);
   if (!is_new) page.add_earlier_stores(entry->second);
   entry->second = std::move(page);
   if (!std::exchange(is_running_, true)) tasks_.spawn(commit_batches());
   state_changed_.notify_all();
+}
+
+std::optional<MonotonicTime> PageWriter::get_oldest_queue_time() const {
+  std::optional<MonotonicTime> time;
+  for (const auto& [index, block] : batch_.empty() ? blocks_ : batch_) {
+    time = std::min(time.value_or(block.queue_time), block.queue_time);
+  }
+  return time;
 }
 
 void PageWriter::set_mode(Mode mode) {
@@ -102,17 +129,76 @@ Task<Status> PageWriter::commit_block(Block& block) {
     if (runs.empty() || count == kMaxMergeAttemptCount) break;
     const Status status = co_await commit_run(block, merged, {runs.front().begin, runs.back().end},
                                               data.version.txid);
-    if (status.has_error(ErrorCode::version_mismatch)) break;
+    if (status && block.has_all_replacements)
+      logged_change_time_ = block.version.attributes.change_time;
+    if (status.has_error(ErrorCode::version_mismatch))
+      co_return co_await commit_runs(block, merged, 0);
     if (!status.has_error(ErrorCode::would_block)) co_return status;
   }
+  if (runs.empty()) co_return {};
+  // This condition always holds, and keeps the writes from counting as Replacements.
+  co_return co_await commit_runs(block, merged, UINT64_MAX);
+}
+
+// Writes each run by itself, so that only a Replacement of its own bytes is a conflict.
+Task<Status> PageWriter::commit_runs(Block& block, const Buffer& merged,
+                                     Txid unchanged_since_txid) {
+  const InodeId file = block.file->get_inode();
+  std::vector<ByteRange> runs = block.list_runs();
   while (!runs.empty()) {
-    std::vector<Task<Status>> writes;
-    for (; !runs.empty() && writes.size() < kMaxConcurrentRunCount; runs.pop_back()) {
-      writes.push_back(commit_run(block, merged, runs.back()));
+    const Txid txid = QFS_CO_TRY(co_await replacements_.fetch_replacements(client_, file));
+    apply_replacements(block);
+    co_await check_lease(block);
+    runs = select_covered_runs(block.list_runs(), runs);
+    std::vector<ByteRange> failed_runs;
+    const auto commit_unreplaced_run = [&](ByteRange run) -> Task<Status> {
+      Preconditions preconditions{precondition::RangeUnreplaced{file, run.begin, run.end, txid}};
+      const Status status =
+          co_await commit_run(block, merged, run, unchanged_since_txid, std::move(preconditions));
+      if (!status.has_error(ErrorCode::would_block)) co_return status;
+      failed_runs.push_back(run);
+      co_return {};
+    };
+    while (!runs.empty() && failed_runs.empty()) {
+      std::vector<Task<Status>> writes;
+      for (; !runs.empty() && writes.size() < kMaxConcurrentRunCount; runs.pop_back()) {
+        writes.push_back(commit_unreplaced_run(runs.back()));
+      }
+      QFS_CO_TRY(co_await run_concurrently(std::move(writes)));
     }
-    QFS_CO_TRY(co_await run_concurrently(std::move(writes)));
+    std::ranges::sort(failed_runs, {}, &ByteRange::begin);
+    runs.insert(runs.end(), failed_runs.begin(), failed_runs.end());
   }
   co_return {};
+}
+
+bool PageWriter::was_replaced(const DirtyPage& page) const {
+  return std::ranges::any_of(replacements_.get_entries(), [&](const Replacement& change) {
+    return page.version.precedes_change(change) && change.begin < page.get_end() &&
+           page.offset < change.end;
+  });
+}
+
+void PageWriter::apply_replacements(Block& block) const {
+  const ByteRange range = block.get_range();
+  for (const Replacement& change : replacements_.get_entries()) {
+    if (change.end <= range.begin || change.begin >= range.end) continue;
+    auto page = block.pages.upper_bound(change.begin);
+    if (page != block.pages.begin()) --page;
+    for (; page != block.pages.end() && page->first < change.end; ++page) {
+      if (!page->second.apply_replacement(change)) continue;
+      block.has_conflict = true;
+      block.may_have_lost_store |= block.is_overdue || !change.is_exact;
+    }
+  }
+}
+
+// Without the lease, a store may have followed the change that conflicts with it.
+Task<> PageWriter::check_lease(Block& block) {
+  if (!block.has_conflict || block.lease.is_valid || block.may_have_lost_store) co_return;
+  block.lease.is_valid =
+      co_await client_.confirm_contents_lease(block.file->get_inode(), block.lease);
+  block.may_have_lost_store = !block.lease.is_valid;
 }
 
 // Removes the stores that later changes have replaced. Returns the file's bytes in the block's
@@ -125,32 +211,39 @@ Task<Result<client::FileData>> PageWriter::merge_block(Block& block, bool is_ret
   client::FileData data = QFS_CO_TRY(
       co_await client_.read_version(*block.file, {}, range.begin, range.end - range.begin));
   Buffer bytes = Buffer::copy_from(flatten_chain(data.bytes).view());
-  bool has_conflict = false;
+  std::vector<const DirtyPage*> ambiguous_pages;
   for (auto& [offset, page] : block.pages) {
     const DirtyPage::Conflicts conflicts = page.remove_replaced_stores(
         bytes.view().substr(std::min(offset - range.begin, bytes.size())));
-    has_conflict |= conflicts.has_stored_byte || conflicts.has_other_byte;
+    block.has_conflict |= conflicts.has_stored_byte || conflicts.has_other_byte;
     block.may_have_lost_store |= block.is_overdue && conflicts.has_stored_byte;
+    if (block.follows_confirmation && conflicts.has_other_byte) ambiguous_pages.push_back(&page);
   }
-  if (has_conflict && !block.lease.is_valid && !block.may_have_lost_store) {
-    block.lease.is_valid =
-        co_await client_.confirm_contents_lease(block.file->get_inode(), block.lease);
-    block.may_have_lost_store = !block.lease.is_valid;
+  const bool has_changed = std::ranges::any_of(block.pages, [&](const auto& entry) {
+    return entry.second.version.change_time != data.version.attributes.change_time;
+  });
+  block.has_all_replacements = logged_change_time_ == data.version.attributes.change_time;
+  if (has_changed && !block.has_all_replacements) {
+    QFS_CO_TRY(co_await replacements_.fetch_replacements(client_, block.file->get_inode()));
+    block.has_all_replacements = true;
   }
+  apply_replacements(block);
+  for (const DirtyPage* page : ambiguous_pages) block.may_have_lost_store |= was_replaced(*page);
+  co_await check_lease(block);
   block.apply_changes(range.begin, {bytes.mutable_data(), bytes.size()});
   data.bytes = {std::move(bytes)};
   co_return data;
 }
 
 Task<Status> PageWriter::commit_run(Block& block, const Buffer& merged, ByteRange run,
-                                    Txid unchanged_since_txid) {
+                                    Txid unchanged_since_txid, Preconditions preconditions) {
   const operation::Write write{.location = block.file->get_location(),
                                .offset = run.begin,
                                .is_open = true,
                                .unchanged_since_txid = unchanged_since_txid};
   Buffer bytes = merged.slice(run.begin - block.get_range().begin, run.end - run.begin);
-  const MutationResult result =
-      QFS_CO_TRY(co_await client_.write_back(*block.file, write, std::move(bytes)));
+  const MutationResult result = QFS_CO_TRY(co_await client_.mutate(
+      block.file->get_caller(), write, std::move(bytes), std::move(preconditions)));
   const client::FileVersion version{result.txid, result.attributes.value_or(Attributes())};
   if (is_newer(version, block.version)) block.version = version;
   on_commit_(result);

@@ -8,6 +8,7 @@
 #include "base/task_scope.h"
 #include "client/client.h"
 #include "mount/coherence/dirty_page.h"
+#include "mount/coherence/replacement_log.h"
 #include "mount/coherence/write_buffers.h"
 #include "mount/kernel/kernel.h"
 
@@ -39,16 +40,19 @@ class PageWriter {
   };
 
   // `on_failure` receives each range whose stores may be lost.
-  PageWriter(client::Client& client, WriteBuffers& write_buffers, ResultHandler on_commit,
-             FailureHandler on_failure)
+  PageWriter(client::Client& client, WriteBuffers& write_buffers, ReplacementLog& replacements,
+             ResultHandler on_commit, FailureHandler on_failure)
       : client_(client),
         write_buffers_(write_buffers),
+        replacements_(replacements),
         on_commit_(std::move(on_commit)),
         on_failure_(std::move(on_failure)) {}
 
   // Queues a page. `file` must stay open until a later wait_for_commits returns. If `is_overdue`, a
-  // change may have returned before the page was dropped, in spite of the lease.
-  void add_page(client::FileHandle& file, DirtyPage page, bool is_overdue);
+  // change may have returned before the page was dropped, in spite of the lease. If it
+  // `follows_confirmation`, that may be a change by another client.
+  void add_page(client::FileHandle& file, DirtyPage page, bool is_overdue,
+                bool follows_confirmation);
 
   void set_mode(Mode mode);
 
@@ -64,6 +68,9 @@ class PageWriter {
 
   bool is_idle() const { return !is_running_; }
 
+  // Returns when the oldest page that has yet to commit was queued.
+  std::optional<MonotonicTime> get_oldest_queue_time() const;
+
  private:
   // The changes within kMaxChunkSize aligned bytes.
   struct Block {
@@ -74,7 +81,11 @@ class PageWriter {
     client::FileHandle* file = nullptr;
     std::map<uint64_t, DirtyPage> pages;  // By offset.
     client::ContentsLease lease;          // Under which all of them were written back.
+    MonotonicTime queue_time;
     bool is_overdue = false;
+    bool follows_confirmation = false;
+    bool has_all_replacements = false;  // Up to the version with which it was last merged.
+    bool has_conflict = false;          // Another change of its pages is known.
     bool may_have_lost_store = false;
     client::FileVersion version;  // After its last commit.
   };
@@ -82,17 +93,23 @@ class PageWriter {
   Task<> commit_batches();
   Task<Status> commit_block(Block& block);
   Task<Result<client::FileData>> merge_block(Block& block, bool is_retry);
+  Task<Status> commit_runs(Block& block, const Buffer& merged, Txid unchanged_since_txid);
+  bool was_replaced(const DirtyPage& page) const;
+  void apply_replacements(Block& block) const;
+  Task<> check_lease(Block& block);
   Task<Status> commit_run(Block& block, const Buffer& merged, ByteRange run,
-                          Txid unchanged_since_txid = 0);
+                          Txid unchanged_since_txid, Preconditions preconditions = {});
 
   client::Client& client_;
   WriteBuffers& write_buffers_;
+  ReplacementLog& replacements_;
   ResultHandler on_commit_;
   FailureHandler on_failure_;
   std::map<uint64_t, Block, std::greater<>> blocks_;  // The next batch, by block index.
   std::map<uint64_t, Block, std::greater<>> batch_;
   std::vector<Block> committed_blocks_;  // Those that are newer than `base_version_`.
   client::FileVersion base_version_;
+  std::optional<WallTime> logged_change_time_;  // `replacements_` is complete up to that version.
   Mode mode_ = Mode::commit;
   uint64_t started_batch_count_ = 0;
   uint64_t finished_batch_count_ = 0;

@@ -14,9 +14,10 @@ bool ServedPages::has_pages(uint64_t node_id) const {
   return page != pages_.end() && page->first.first == node_id;
 }
 
-void ServedPages::record_read(uint64_t node_id, ByteRange range, std::string_view bytes) {
+void ServedPages::record_read(uint64_t node_id, ByteRange range, std::string_view bytes,
+                              PageVersion version) {
   for (uint64_t offset = range.begin; offset < range.end; offset += page_size_) {
-    store_page({node_id, offset}, bytes.substr(0, page_size_));
+    store_page({node_id, offset}, bytes.substr(0, page_size_), version);
     bytes.remove_prefix(std::min(bytes.size(), page_size_));
   }
 }
@@ -35,11 +36,12 @@ std::vector<DirtyPage> ServedPages::record_write(uint64_t node_id, uint64_t offs
     std::string served = page->second.contents;
     served.resize(page_size_);
     DirtyPage& dirty_page = dirty_pages.back();
+    dirty_page.version = page->second.version;
     dirty_page.served_data = served.substr(0, written.size());
     for (size_t index = 0; index < written.size(); ++index) {
       if (written[index] == served[index]) dirty_page.is_stored[index] = false;
     }
-    store_page(id, served.replace(0, written.size(), written));
+    store_page(id, served.replace(0, written.size(), written), dirty_page.version);
   }
   return dirty_pages;
 }
@@ -70,13 +72,25 @@ ByteRange ServedPages::find_changed_range(uint64_t node_id, ByteRange range,
   return changed_range;
 }
 
+ByteRange ServedPages::find_replaced_range(uint64_t node_id, const Replacement& change) const {
+  ByteRange replaced_range;
+  for (auto page = pages_.lower_bound({node_id, change.begin - change.begin % page_size_});
+       page != pages_.end() && page->first < PageId{node_id, change.end}; ++page) {
+    const uint64_t offset = page->first.second;
+    if (page->second.version.precedes_change(change)) {
+      replaced_range = replaced_range.join_range({offset, offset + page_size_});
+    }
+  }
+  return replaced_range;
+}
+
 std::vector<ServedPages::Span> ServedPages::list_oldest_spans(size_t memory_size) const {
   std::vector<PageId> ids;
   size_t total_size = 0;
   for (const Page& page : pages_by_age_) {
     if (total_size >= memory_size) break;
     total_size += page.get_memory_size();
-    ids.push_back(page.id);
+    ids.push_back(*page.id);
   }
   std::ranges::sort(ids);
   std::vector<Span> spans;
@@ -101,11 +115,12 @@ void ServedPages::remove_span(const Span& span) {
   }
 }
 
-void ServedPages::store_page(PageId id, std::string_view contents) {
+void ServedPages::store_page(PageId id, std::string_view contents, PageVersion version) {
   const auto [entry, is_new] = pages_.try_emplace(id);
   Page& page = entry->second;
   if (!is_new) memory_size_ -= page.get_memory_size();
-  page.id = id;
+  page.id = &entry->first;
+  page.version = version;
   page.sequence = next_sequence_++;
   page.contents = std::string(trim_zeros(contents));
   page.contents.shrink_to_fit();

@@ -29,7 +29,8 @@ class ServedPages {
   bool has_pages(uint64_t node_id) const;
 
   // Records the reply to a READ of whole pages. The kernel pads `bytes` with zeros.
-  void record_read(uint64_t node_id, ByteRange range, std::string_view bytes);
+  void record_read(uint64_t node_id, ByteRange range, std::string_view bytes,
+                   PageVersion version = {});
 
   // Returns the pages in a write-back of `bytes` at the page boundary `offset`, and makes them the
   // served contents. An unknown page counts as wholly stored.
@@ -40,6 +41,9 @@ class ServedPages {
 
   // Returns the span of the pages in `range` that differ from `bytes`, the file's contents there.
   ByteRange find_changed_range(uint64_t node_id, ByteRange range, std::string_view bytes) const;
+
+  // Returns the span of the pages that `change` has replaced since they were served.
+  ByteRange find_replaced_range(uint64_t node_id, const Replacement& change) const;
 
   // Returns the least recently served pages that occupy `memory_size` bytes.
   std::vector<Span> list_oldest_spans(size_t memory_size) const;
@@ -55,12 +59,13 @@ class ServedPages {
 
     static constexpr size_t kEntrySize = 128;
 
-    PageId id;
+    const PageId* id = nullptr;  // Its key. A copy would make the entry exceed kEntrySize.
     uint64_t sequence = 0;
+    PageVersion version;
     std::string contents;  // Without trailing zeros.
   };
 
-  void store_page(PageId id, std::string_view contents);
+  void store_page(PageId id, std::string_view contents, PageVersion version);
 
   const uint64_t page_size_;
   AutoUnlinkList<Page> pages_by_age_;

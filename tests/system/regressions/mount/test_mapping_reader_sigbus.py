@@ -18,11 +18,8 @@ from typing import Callable
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug("3.13")
 
 MIN_SIZE, SIZE_RANGE, DURATION = 12000, 9000, 140
 
