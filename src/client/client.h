@@ -123,7 +123,8 @@ class Client {
 
   // Like mutate_file, for the stores to the shared mappings of a file. They can be of any of its
   // handles, so it fails if one was fenced.
-  Task<Result<MutationResult>> write_back(FileHandle& file, operation::Write write, Buffer data);
+  Task<Result<MutationResult>> write_back(FileHandle& file, operation::Write write, Buffer data,
+                                          Preconditions preconditions);
 
   // Like mutate_file of `destination`, but also fails if `source` was fenced.
   Task<Result<MutationResult>> clone_range(FileHandle& source, FileHandle& destination,

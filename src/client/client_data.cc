@@ -137,9 +137,8 @@ Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation ope
 }
 
 Task<Result<MutationResult>> Client::write_back(FileHandle& file, operation::Write write,
-                                                Buffer data) {
-  return components_->run_mutation(nullptr, {.caller = file.caller_, .operation = std::move(write)},
-                                   std::move(data));
+                                                Buffer data, Preconditions preconditions) {
+  return mutate(file.caller_, std::move(write), std::move(data), std::move(preconditions));
 }
 
 Task<Result<MutationResult>> Client::clone_range(FileHandle& source, FileHandle& destination,

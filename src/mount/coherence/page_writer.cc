@@ -242,8 +242,8 @@ Task<Status> PageWriter::commit_run(Block& block, const Buffer& merged, ByteRang
                                .is_open = true,
                                .unchanged_since_txid = unchanged_since_txid};
   Buffer bytes = merged.slice(run.begin - block.get_range().begin, run.end - run.begin);
-  const MutationResult result = QFS_CO_TRY(co_await client_.mutate(
-      block.file->get_caller(), write, std::move(bytes), std::move(preconditions)));
+  const MutationResult result = QFS_CO_TRY(
+      co_await client_.write_back(*block.file, write, std::move(bytes), std::move(preconditions)));
   const client::FileVersion version{result.txid, result.attributes.value_or(Attributes())};
   if (is_newer(version, block.version)) block.version = version;
   on_commit_(result);
