@@ -1,12 +1,15 @@
 """A cluster of the previous release upgrades one node at a time, without an error."""
 
 import contextlib
+import mmap
+import os
 
 import pytest
 
 from harness import ClusterFactory
 from harness.load import run_checked_load
 from harness.release import use_release
+from mount_support import mount_two_masters, open_descriptor
 
 PREVIOUS_VERSION = "0.2.0"
 
@@ -36,3 +39,18 @@ def test_upgrade_rolls_under_load(
         cluster.kill_nodes(sequencer)
         load.wait_for_progress()
         cluster.recover_nodes(sequencer)
+
+
+def test_new_mount_writes_pages_back_to_old_masters(start_cluster: ClusterFactory) -> None:
+    """Those masters cannot decode the query for replaced ranges."""
+    with use_release(PREVIOUS_VERSION):
+        cluster = start_cluster()
+    first, second = mount_two_masters(cluster)
+    (first / "file").write_bytes(b"abc")
+    with open_descriptor(first / "file") as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        mapping[0:1] = b"A"
+        with open_descriptor(second / "file") as writer:
+            os.pwrite(writer, b"B", 1)
+        mapping[2:3] = b"C"
+        mapping.flush()
+    assert (second / "file").read_bytes() == b"ABC"
