@@ -14,3 +14,6 @@ shrink the file while the caller is blocked. The READ then fails after 500 ms, w
 **Cost.** None in the first case. In the second, a caller that gets no CPU for another 500 ms fails the repeated READ too, which is a `SIGBUS`.
 
 **Test.** `tests/system/regressions/mount/test_truncation_blocks_page_fault.py` and `tests/system/regressions/mount/test_mapping_reader_sigbus.py`.
+
+**What remains.** On a loaded machine, the lagging case of the first test still stalled for over 8 s in three of four runs, of which one preceded the 500 ms
+timeout. Its cause is unknown, so that test is still expected to fail.

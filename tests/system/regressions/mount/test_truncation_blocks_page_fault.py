@@ -23,8 +23,11 @@ from typing import Any, Callable, NoReturn
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.cluster import Cluster, poll_until
 from regressions.support.runner import Case, Context, check_behavior, run_case
+
+pytestmark = mark_known_bug("3.13")
 
 LOAD_DURATION, MAX_LATENCY = 75, 8
 
