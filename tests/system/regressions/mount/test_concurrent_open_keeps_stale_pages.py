@@ -53,7 +53,7 @@ def check_concurrent_opens(context: Context) -> str:
         os.pwrite(writer, make_contents(round_index), 0)
         barrier.wait()
         barrier.wait()
-        stale_count = sum(stale_counts[:])
+        stale_count = sum(stale_counts[index] for index in range(READER_COUNT))
         check_behavior(not stale_count, f"{stale_count} stale reads in round_index={round_index}")
     return f"no stale read in {ROUND_COUNT} rounds"
 
