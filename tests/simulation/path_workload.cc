@@ -68,9 +68,10 @@ class PathWorkload : public Workload {
     if (kernel_ == nullptr) kernel_ = &actor.runtime.get_simulation().add_machine();
     if (!actor.is_mount || !actor.client.is_lagging()) return;
     const size_t max_grant_count = get_random().draw_bool(0.2) ? 12 : 1000;
-    // A mount without grants sends the requests of a strict one.
-    hosts_.try_emplace(actor.index, *kernel_, actor,
-                       get_random().draw_bool(0.1) ? 0 : max_grant_count);
+    // A mount without grants sends the requests of a strict one. No writable mount has any.
+    hosts_.try_emplace(
+        actor.index, *kernel_, actor,
+        get_random().draw_bool(0.1) || actor.client.is_writable() ? 0 : max_grant_count);
   }
 
   Task<Status> create_files(Actor& actor) override {

@@ -241,9 +241,11 @@ TEST_P(PrefetchTest, SmallReadsAtRandomOffsetsNeedFewQueries) {
                 data.substr(offset, 16));
     }
   };
-  // count_queries pauses first, so no read races the lease that the first ones have requested.
-  const double query_count =
-      count_queries([&] { read_pieces(4); }) + count_queries([&] { read_pieces(4996); });
+  const double query_count = count_queries([&] {
+    read_pieces(4);
+    simulation.run_for(50ms);  // No read races the lease that these have requested.
+    read_pieces(4996);
+  });
   EXPECT_LE(query_count, 5 + get_unleased_request_count());
 }
 

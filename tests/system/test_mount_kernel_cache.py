@@ -175,7 +175,7 @@ def test_mount_stays_current_without_its_mount_point(
             stack.callback(run_command, "umount", "--lazy", root)
             # A daemon without the fence opens its mount point once, before it reports readiness.
             unmount = partial(run_command, "umount", mount.path, check=False)
-            wait_until(lambda: unmount().returncode == 0, "the mount point is unmounted", timeout=5)
+            wait_until(lambda: unmount().returncode == 0, "it is unmounted", 0 if has_fence else 5)
         writer = stack.enter_context(open_descriptor(remote_path))
         reader = stack.enter_context(open_descriptor(root / "file"))
         if fate == "detached":

@@ -57,16 +57,20 @@ def test_io_submit_with_rwf_noappend_writes_at_its_offset(cluster: Cluster) -> N
     assert path.read_bytes() == b"b"
 
 
+@pytest.mark.parametrize("is_flushed", [True, False])
 @pytest.mark.parametrize("data", [b"done", b"idle"])
-def test_store_undoes_no_later_write_of_the_original_value(cluster: Cluster, data: bytes) -> None:
+def test_store_undoes_no_later_write_of_the_original_value(
+    cluster: Cluster, data: bytes, is_flushed: bool
+) -> None:
     first, second = mount_two_masters(cluster)
     (first / "file").write_bytes(b"idle")
     with open_descriptor(first / "file") as descriptor, mmap.mmap(descriptor, 0) as mapping:
         mapping[:] = b"BUSY"
         with open_descriptor(second / "file") as writer:
             os.pwrite(writer, data, 0)
-        assert mapping[:] == data
-        mapping.flush()
+        if is_flushed:
+            assert mapping[:] == data
+            mapping.flush()
     assert (second / "file").read_bytes() == data
 
 
