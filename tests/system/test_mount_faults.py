@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from harness import Cluster, pause_daemon
+from harness import Cluster, pause_daemon, wait_until
 from harness.history.open_files import list_read_calls
 from harness.history.system_calls import has_io_uring
 from harness.load import Load, Recorder, run_checked_load
@@ -36,6 +36,22 @@ class FaultLog:
         yield
         for node in nodes:
             self.intervals[node].append((start_time, time.time()))
+
+    def wait_for_successes(self, load: Load) -> None:
+        """The calls are drawn at random, so a slow machine may not have made the rare ones yet."""
+
+        def has_successes(node: str) -> bool:
+            counts = collections.Counter(
+                f"{operation.kind}:{operation.call}"
+                for workload in load.file_workloads
+                for operation in load.recorders[f"{workload}-{node}"].read_operations(0)
+                if operation.has_result
+            )
+            reads, others = list_expected_calls(is_read_only=node == "slave-1")
+            return all(counts[name] >= MIN_SUCCESS_COUNT for name in reads + others)
+
+        for node in self.intervals:
+            wait_until(lambda: has_successes(node), f"each kind of call succeeds on {node}")
 
     def check_coverage(self, load: Load) -> None:
         for node, intervals in self.intervals.items():
@@ -74,6 +90,7 @@ def run_covered_load(cluster: Cluster, allows_errors: bool) -> Iterator[tuple[Lo
     faults = FaultLog()
     with run_checked_load(cluster, allows_errors, uses_open_files=True) as load:
         yield load, faults
+        faults.wait_for_successes(load)
     faults.check_coverage(load)
 
 

@@ -1,0 +1,36 @@
+"""A process must be able to leave its removed working directory through `..`.
+
+Steps: on one strict mount, change to /parent/work and remove that directory. Wait until the
+masters have reclaimed it, for up to 15 s. Then read ../file, and call chdir("..").
+Expected: both succeed, as on ext4.
+Control: the directory is not removed.
+"""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness import mark_known_bug
+from regressions.support.cluster import create_directory, poll_until, try_call
+from regressions.support.runner import Case, Context, check_behavior, run_case
+from regressions.support.strict_mounts import mount_strict, start_cluster
+
+pytestmark = mark_known_bug("removed_directory_has_no_parent")
+
+
+def check_parent(context: Context) -> str:
+    directory = create_directory(mount_strict(start_cluster(context)) / "parent/work")
+    (directory.parent / "file").write_bytes(b"data")
+    os.chdir(directory)
+    if not context.is_control:
+        directory.rmdir()
+    poll_until(lambda: try_call(os.stat, ".") == "ESTALE", timeout=15)
+    contents = try_call(Path("../file").read_bytes)
+    chdir_error = try_call(os.chdir, "..")
+    return check_behavior((contents, chdir_error) == (b"data", None), f"{contents=} {chdir_error=}")
+
+
+@pytest.mark.parametrize("case", [Case("working_directory", check_parent)], ids=str)
+def test_removed_directory_has_no_parent(case: Case, is_control: bool) -> None:
+    run_case(case, is_control)
