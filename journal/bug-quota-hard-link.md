@@ -8,9 +8,11 @@ Found by an independent tester (a model) of permissions and the client library.
 check, because deleting must always succeed.
 
 **Fix.** From semantics 3 on, a further link, or its rename, fails with `EDQUOT` if the file does not fit into a quota
-that it enters.
+that it enters. A first version also refused a link into a quota that already had one of the file, which an independent
+tester (a model) of the fixes showed with `sync --atomic` (`test_quota_checks_wrong_links.py`).
 
-**Still open.** Several files that each fit can be linked first and unlinked later. Unlinked open files and xattrs are
+**Still open.** Several files that each fit can be linked first and unlinked later, and a directory can be moved in
+with its links. Unlinked open files and xattrs are
 not counted. `EXDEV` for every link across a quota, as on ext4, would close the first, but it breaks `cp -al`, and
 `sync` and `backup receive` of trees with such links. The other two need usage that is stored apart from the totals.
 

@@ -1,6 +1,7 @@
 #include "fs/operations/quotas.h"
 
 #include "fs/operations/ancestry.h"
+#include "fs/operations/link_attribution.h"
 #include "fs/operations/operations.h"
 #include "fs/operations/totals.h"
 #include "fs/schema/path_resolution.h"
@@ -9,6 +10,9 @@ namespace quorumfs::fs {
 namespace {
 
 using DirectoryList = Ancestry::DirectoryList;
+
+// Bounds the work of a link. A quota that has only later links of the file counts as entered.
+constexpr size_t kMaxCheckedLinkCount = 64;
 
 Result<DirectoryList> list_quotas(Transaction& transaction, InodeId directory) {
   if (transaction.get_volume().quota_count == 0) return DirectoryList();
@@ -78,10 +82,16 @@ Status check_link_quotas(Transaction& transaction, const Inode& file, InodeId ol
                          InodeId directory) {
   if (!transaction.has_semantics(3)) return {};
   DirectoryList entered = QFS_TRY(list_quotas(transaction, directory));
-  for (const InodeId origin : {file.get_parent(), old_directory}) {
+  if (entered.empty()) return {};
+  std::vector<InodeId> origins{file.get_parent(), old_directory};
+  for (const Link& link : list_secondary_links(transaction, file, kMaxCheckedLinkCount)) {
+    origins.push_back(link.directory);
+  }
+  for (const InodeId origin : origins) {
     for (const InodeId limited : QFS_TRY(list_quotas(transaction, origin))) {
       entered.erase(std::remove(entered.begin(), entered.end(), limited), entered.end());
     }
+    if (entered.empty()) break;
   }
   return check_change(transaction, entered, get_own_totals(file));
 }
