@@ -1,7 +1,7 @@
 #include "fs/operations/quotas.h"
 
 #include "fs/operations/ancestry.h"
-#include "fs/operations/link_attribution.h"
+#include "fs/operations/directory_entries.h"
 #include "fs/operations/operations.h"
 #include "fs/operations/totals.h"
 #include "fs/schema/path_resolution.h"
