@@ -43,7 +43,7 @@ class FaultLog:
         def has_successes(node: str) -> bool:
             counts = collections.Counter(
                 f"{operation.kind}:{operation.call}"
-                for workload in load.file_workloads
+                for workload in ("mount", *load.file_workloads)
                 for operation in load.recorders[f"{workload}-{node}"].read_operations(0)
                 if operation.has_result
             )
