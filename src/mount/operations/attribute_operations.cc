@@ -87,9 +87,15 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
                    ? get_live_attributes(request, info)
                    : request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
   Result<Attributes> result = co_await query;
+  WorkingDirectories& working_directories = request.mount.working_directories;
+  if (node.is_live() && result.has_error(ErrorCode::stale_inode)) {
+    if (const auto directory = working_directories.find_reclaimed_directory(node.inode))
+      co_return make_attribute_reply(request, *directory);
+  }
   if (!result) co_return co_await convert_attribute_error(request, result.error());
   if (S_ISDIR(result->mode)) {
     QFS_CO_TRY(co_await detect_working_directory(request));
+    if (node.is_live()) working_directories.record_attributes(*result);
     QFS_CO_TRY(co_await update_parent_entry(request, *result));
     if (node.is_live()) co_await request.mount.moves.pass_barrier(request.upcall, node.inode);
   }

@@ -8,6 +8,8 @@ namespace {
 
 constexpr uint64_t kDotOffset = 1;
 constexpr uint64_t kDotDotOffset = 2;
+// Set in the handle of a directory with `small_offsets`. It is the bit below the generation.
+constexpr uint64_t kSmallOffsetsFlag = get_handle_base(1) >> 1;
 
 // Returns true if the directory's page can continue a listing at `offset`. Offset zero always needs
 // a new page, so that rewinddir shows the current entries.
@@ -89,14 +91,20 @@ Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*in
   const uint32_t flags = CacheOwner::keeps_contents(request.node) && !directory->small_offsets
                              ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE
                              : 0;
-  co_return fuse_open_out{request.mount.directories.add_object(std::move(directory)), flags};
+  const uint64_t handle_flags = directory->small_offsets ? kSmallOffsetsFlag : 0;
+  co_return fuse_open_out{request.mount.directories.add_object(std::move(directory), handle_flags),
+                          flags};
 }
 
-// An offset is a hash of a name, so it needs no state.
+// An offset is a hash of a name, so it needs no state. Small offsets are lost.
 void restore_directory(MountState& mount, const Node& node, uint64_t handle) {
   auto directory = std::make_unique<OpenDirectory>(client::ListingView{node.view_txid});
   if (const SavedListing& saved = get_saved_listing(mount, handle); node.is_live()) {
     directory->view.change_time = saved.handle == handle ? saved.change_time : WallTime();
+  }
+  if ((handle & kSmallOffsetsFlag) != 0) {
+    directory->small_offsets.emplace();
+    directory->has_lost_offsets = true;
   }
   mount.directories.restore_object(handle, std::move(directory));
 }
@@ -105,6 +113,12 @@ void restore_directory(MountState& mount, const Node& node, uint64_t handle) {
 Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t offset,
                                          fuse_file_info info) {
   OpenDirectory& directory = request.mount.directories.get_object(info.fh);
+  if (directory.has_lost_offsets && offset != 0) {
+    co_return make_error(ErrorCode::io_error,
+                         "cannot continue a 32-bit listing after a restart: inode={} offset={}",
+                         request.node.inode, offset);
+  }
+  directory.has_lost_offsets = false;
   if (directory.small_offsets) offset = directory.small_offsets->get_stored_offset(offset);
   const bool is_plus = request.get_header().opcode == FUSE_READDIRPLUS;
   if (offset == 0 && request.find_grants() != nullptr) {

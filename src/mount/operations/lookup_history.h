@@ -47,8 +47,19 @@ class LookupHistory {
     last_renames_[directory] = ++rename_count_;
   }
 
-  // Returns the thread's last lookup of another name. Its inode is zero if record_rename has proved
-  // that it belongs to another call.
+  // Returns the `walk_number` for record_walked_entry. Call it before the walk starts.
+  uint64_t start_walk() { return ++rename_count_; }
+
+  // Call it once a walk has reached `directory` as `entry`. A rename that had looked it up under
+  // another name before that walk has ended, because its lock would have prevented the move.
+  void record_walked_entry(InodeId directory, const EntryTable::Entry& entry,
+                           uint64_t walk_number) {
+    if (last_walks_.size() >= kMaxDirectoryCount) last_walks_.clear();
+    last_walks_[directory] = {entry, walk_number};
+  }
+
+  // Returns the thread's last lookup of another name. Its inode is zero if record_rename or
+  // record_walked_entry has proved that it belongs to another call.
   const Lookup& record_lookup(pid_t thread_id, InodeId parent, std::string_view name, InodeId inode,
                               bool has_other_names) {
     Lookups& lookups = get_lookups(thread_id);
@@ -65,10 +76,20 @@ class LookupHistory {
     if (rename != last_renames_.end() && rename->second > lookups.previous.rename_count) {
       lookups.previous.inode = {};
     }
+    const auto walk = last_walks_.find(lookups.previous.inode);
+    if (walk != last_walks_.end() && walk->second.entry == lookups.current.entry &&
+        walk->second.walk_number > lookups.previous.rename_count) {
+      lookups.previous.inode = {};
+    }
     return lookups.previous;
   }
 
  private:
+  struct WalkedEntry {
+    EntryTable::Entry entry;
+    uint64_t walk_number = 0;
+  };
+
   // A thread is forgotten only after this many other threads have made lookups.
   static constexpr size_t kMaxThreadCount = 16384;
   static constexpr size_t kMaxDirectoryCount = 65536;
@@ -76,7 +97,8 @@ class LookupHistory {
   absl::flat_hash_map<pid_t, Lookups> recent_;
   absl::flat_hash_map<pid_t, Lookups> older_;
   absl::flat_hash_map<InodeId, uint64_t> last_renames_;  // Values of `rename_count_`, by directory.
-  uint64_t rename_count_ = 0;
+  absl::flat_hash_map<InodeId, WalkedEntry> last_walks_;
+  uint64_t rename_count_ = 0;  // Includes the walks.
 };
 
 }  // namespace quorumfs::mount

@@ -34,6 +34,7 @@ struct OpenDirectory {
   uint64_t page_offset = 0;                   // `page` holds the entries after this offset.
   bool needs_attributes = true;               // In a READDIRPLUS.
   std::optional<SmallOffsets> small_offsets;  // If a 32-bit program has opened it.
+  bool has_lost_offsets = false;              // Its small offsets are those of a dead daemon.
 };
 
 // Owns the objects behind the kernel's file handles. The kernel releases a handle only after every
@@ -43,10 +44,11 @@ class HandleTable {
  public:
   explicit HandleTable(uint32_t generation) : last_handle_(get_handle_base(generation)) {}
 
-  // Returns a handle other than zero.
-  uint64_t add_object(std::unique_ptr<T> object) {
-    objects_.emplace(++last_handle_, std::move(object));
-    return last_handle_;
+  // Returns a handle other than zero, with the bits of `flags` set.
+  uint64_t add_object(std::unique_ptr<T> object, uint64_t flags = 0) {
+    const uint64_t handle = ++last_handle_ | flags;
+    objects_.emplace(handle, std::move(object));
+    return handle;
   }
 
   // Does nothing if `handle` has an object.
@@ -88,8 +90,8 @@ struct MountState {
   ListingPolicy listings;
   MoveAttempts move_attempts;
   EntryTable assigned_entries;
-  WorkingDirectories working_directories{client, grants, walker, cached_directories,
-                                         assigned_entries};
+  WorkingDirectories working_directories{client,           grants, walker, cached_directories,
+                                         assigned_entries, lookups};
   HandleTable<OpenFile> files{restart_state.get_generation()};
   HandleTable<OpenDirectory> directories{restart_state.get_generation()};
 

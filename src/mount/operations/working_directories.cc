@@ -32,13 +32,14 @@ constexpr size_t kMaxWatchedCount = 16384;  // With their ancestors.
 
 WorkingDirectories::WorkingDirectories(client::Client& client, MetadataGrants* grants,
                                        PathWalker& walker, DirectoryTable& cached_directories,
-                                       EntryTable& assigned_entries)
+                                       EntryTable& assigned_entries, LookupHistory& lookups)
     : runtime_(client.get_runtime()),
       watcher_(client.get_directory_watcher()),
       grants_(grants),
       walker_(walker),
       cached_directories_(cached_directories),
       assigned_entries_(assigned_entries),
+      lookups_(lookups),
       max_move_wait_(client.is_lagging() ? kMaxLaggingMoveWait : kMaxStrictMoveWait),
       max_obstruction_count_(client.is_lagging() ? kMaxLaggingObstructionCount
                                                  : kMaxStrictObstructionCount) {
@@ -77,6 +78,19 @@ Task<Status> WorkingDirectories::add_directory(InodeId directory) {
     request_scan();  // The wait outlasted the retention.
   }
   co_return {};
+}
+
+void WorkingDirectories::record_attributes(const Attributes& directory) {
+  const auto entry = directories_.find(directory.inode);
+  if (entry != directories_.end()) entry->second.last_attributes = directory;
+}
+
+std::optional<Attributes> WorkingDirectories::find_reclaimed_directory(InodeId directory) const {
+  const auto entry = directories_.find(directory);
+  if (entry == directories_.end()) return std::nullopt;
+  std::optional<Attributes> attributes = entry->second.last_attributes;
+  if (attributes) attributes->link_count = 0;
+  return attributes;
 }
 
 bool WorkingDirectories::hold_path(InodeId directory) {
@@ -183,6 +197,7 @@ Node WorkingDirectories::choose_node(const EntryTable::Entry& entry, InodeId dir
 void WorkingDirectories::record_position(InodeId directory) {
   const MonotonicTime now = runtime_.get_time();
   pending_moves_[directory] = {++last_move_number_, now + max_move_wait_, now};
+  if (const auto attributes = find_attributes(directory)) record_attributes(*attributes);
   move_added_.notify_all();
 }
 
@@ -229,6 +244,7 @@ Task<bool> WorkingDirectories::walk_pending_paths() {
       walked_entries_[{position.parent, position.name}] = position.attributes.inode;
     }
   }
+  const uint64_t walk_number = lookups_.start_walk();
   const auto walk = walker_.start_walk(std::move(names));
   while (!walk.is_ready()) {
     const bool has_finished = co_await runtime_.wait_for(walk.get_notifier(), kObstructionInterval);
@@ -242,7 +258,7 @@ Task<bool> WorkingDirectories::walk_pending_paths() {
         outcomes[index] == PathWalker::Outcome::locked)
       continue;
     if (outcomes[index] == PathWalker::Outcome::resolved) {
-      record_resolved_path(paths[index]);
+      record_resolved_path(paths[index], walk_number);
     } else {
       QFS_LOG(debug, "cannot reach a working directory: inode={}",
               paths[index].back().attributes.inode);
@@ -275,12 +291,14 @@ std::vector<std::vector<DirectoryPosition>> WorkingDirectories::list_pending_pat
 }
 
 // The kernel moves an entry only while no rename holds its parents, so that is like an own rename.
-void WorkingDirectories::record_resolved_path(std::span<const DirectoryPosition> path) {
+void WorkingDirectories::record_resolved_path(std::span<const DirectoryPosition> path,
+                                              uint64_t walk_number) {
   Node parent{kRootInode};
   for (const DirectoryPosition& position : path) {
     const EntryTable::Entry entry{position.parent, position.name};
     const Node node = choose_node(entry, position.attributes.inode);
     cached_directories_.confirm_move(node, walker_.get_thread_id());
+    lookups_.record_walked_entry(node.inode, entry, walk_number);
     for (const EntryTable::Entry& old_entry : assigned_entries_.list_other_entries(node, entry)) {
       if (assigned_entries_.find_node(old_entry, node.inode) != node) continue;
       assigned_entries_.record_rename({old_entry.parent}, old_entry.name, parent, entry.name,

@@ -13,6 +13,7 @@
 #include "mount/kernel/path_walker.h"
 #include "mount/metadata/directory_table.h"
 #include "mount/metadata/metadata_grants.h"
+#include "mount/operations/lookup_history.h"
 
 namespace quorumfs::mount {
 
@@ -28,7 +29,8 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   };
 
   WorkingDirectories(client::Client& client, MetadataGrants* grants, PathWalker& walker,
-                     DirectoryTable& cached_directories, EntryTable& assigned_entries);
+                     DirectoryTable& cached_directories, EntryTable& assigned_entries,
+                     LookupHistory& lookups);
   WorkingDirectories(WorkingDirectories&&) = delete;
   ~WorkingDirectories() override;
 
@@ -37,6 +39,11 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
 
   // Returns true if add_directory would not wait, and then has the same effect.
   bool refresh_directory(InodeId directory);
+
+  // The masters reclaim a removed working directory, but the kernel needs its permissions to
+  // resolve "..". The second returns the last attributes that the first got, with no links.
+  void record_attributes(const Attributes& directory);
+  std::optional<Attributes> find_reclaimed_directory(InodeId directory) const;
 
   bool hold_path(InodeId directory) override;
   bool has_pending_move(InodeId parent) const override;
@@ -71,6 +78,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
     MonotonicTime use_time;
     bool is_shown = false;
     bool has_grants = false;  // See hold_path.
+    std::optional<Attributes> last_attributes;
   };
 
   // A position that the kernel may not have.
@@ -88,7 +96,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   Task<> run_walks();
   Task<bool> walk_pending_paths();  // Returns true if a lock has prevented a move.
   std::vector<std::vector<DirectoryPosition>> list_pending_paths();
-  void record_resolved_path(std::span<const DirectoryPosition> path);
+  void record_resolved_path(std::span<const DirectoryPosition> path, uint64_t walk_number);
   bool may_wait_for_caller(InodeId directory, bool is_walk_blocked) const;
   void record_obstruction(bool is_walk_blocked);
   Task<> run_scans();
@@ -101,6 +109,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   PathWalker& walker_;
   DirectoryTable& cached_directories_;
   EntryTable& assigned_entries_;
+  LookupHistory& lookups_;
   const Duration max_move_wait_;
   const size_t max_obstruction_count_;
 

@@ -53,8 +53,13 @@ bool is_leased_without_xattrs(Request& request) {
 // ls and cp ask for the access ACL of every file, and cached attributes show that most have none.
 Task<Result<std::string>> read_access_acl(Request& request) {
   const Node& node = request.node;
-  const Attributes file = QFS_CO_TRY(
-      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid));
+  const Result<Attributes> result =
+      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
+  if (node.is_live() && result.has_error(ErrorCode::stale_inode)) {
+    const auto directory = request.mount.working_directories.find_reclaimed_directory(node.inode);
+    if (directory && !directory->has_access_acl) co_return ErrorCode::no_attribute;
+  }
+  const Attributes file = QFS_CO_TRY(result);
   if (S_ISLNK(file.mode)) co_return ErrorCode::not_supported;
   if (!file.has_access_acl) co_return ErrorCode::no_attribute;
   co_return co_await request.run_unrestricted_query(

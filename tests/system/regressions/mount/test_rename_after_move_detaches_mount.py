@@ -15,13 +15,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, run_command, try_call
 from regressions.support.containers import is_mounted
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug("rename_after_move_detaches_mount")
 
 MOUNT_SCAN_DELAY = 7
 

@@ -14,13 +14,10 @@ import struct
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory
 from regressions.support.containers import restart_daemon
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug("restart_repeats_32_bit_listing")
 
 FILE_COUNT = 300
 MAP_32BIT = 0x40
