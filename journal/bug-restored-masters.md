@@ -11,5 +11,6 @@
 - **Cost:** 16 bytes of memory per takeover, and a small frame per connection at most every 100 ms. A master that has not applied a takeover
   refuses the clients that have seen it, which then use another master.
 - **Open:** A restarted mount daemon and a client of release 0.2.0 have no position. A client's position may be 100 ms older than its last
-  response. A cache knows only the terms since its start, so an emptied one may answer an old client's reads.
+  response. A cache knows only the terms since its start, so a restarted one may answer an old client's reads. A read node whose newest term
+  starts at a txid that the restored masters have not reached takes them for lagging, and keeps serving (`test_abandoned_history_still_served.py`).
 - **Test:** `regressions/core/test_restored_masters_mix_histories.py`, and `RpcHistory`. Its case `restarted_daemon` is expected to fail.

@@ -63,6 +63,18 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
   co_return recovered;
 }
 
+Task<Result<bool>> LogStore::has_all_entries(Disk& disk, Txid txid) {
+  file_ = QFS_CO_TRY(co_await LogFile::open(runtime_, disk));
+  const bool has_superblock = QFS_CO_TRY(co_await read_superblock());
+  if (!has_superblock) co_return false;
+  file_->set_ring_size(superblock_.ring_size);
+  write_sequence_ = superblock_.write_sequence;
+  end_ = superblock_.start;
+  MemoryLog log;
+  const bool is_intact = co_await replay_batches(log, /*checkpoint=*/{});
+  co_return (is_intact && log.get_base().txid == 0 && log.get_last().txid >= txid);
+}
+
 // Replaces the file atomically. Both files end at the same write sequence, so the runtime counter
 // matches whichever a crash leaves.
 Task<Status> LogStore::resize_ring(Disk& disk, uint64_t ring_size, const MemoryLog& log,

@@ -23,6 +23,10 @@ class LogStore {
   Task<Result<RecoveredLog>> recover_log(Disk& disk, uint64_t log_size, bool bootstraps,
                                          LogPosition checkpoint = {});
 
+  // Returns whether the log on `disk` holds every entry from the first to `txid`. Writes nothing.
+  // Call it instead of recover_log, and no other method afterward.
+  Task<Result<bool>> has_all_entries(Disk& disk, Txid txid);
+
   // Replaces the entries after batch.previous, or all entries if the log lacks that position.
   // Requires has_space() and a batch within LogLimits::batch_size.
   Task<> write_batch(const EntryBatch& batch);

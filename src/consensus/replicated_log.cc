@@ -109,6 +109,9 @@ class LogDriver final : public ReplicatedLog {
   }
 
   const Membership& get_membership() const override { return state_.log.get_membership(); }
+  bool contains_position(const LogPosition& position) const override {
+    return state_.log.contains(position);
+  }
   Availability get_availability() const override {
     return replica_.get_availability_tracker().get_availability();
   }

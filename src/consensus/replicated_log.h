@@ -88,6 +88,7 @@ class ReplicatedLog {
   // The newest membership in the log, which may not be committed yet. It has no members while it is
   // unknown: on an empty disk and during a resync.
   virtual const Membership& get_membership() const = 0;
+  virtual bool contains_position(const LogPosition& position) const = 0;
   virtual Availability get_availability() const = 0;
   virtual bool is_sequencer() const = 0;
   virtual SequencerLoad get_sequencer_load() const = 0;

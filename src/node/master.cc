@@ -20,6 +20,7 @@
 #include "node/upgrade_service.h"
 #include "node/volume_marker.h"
 #include "replication/chunks/chunk_compactor.h"
+#include "replication/resync/history_check.h"
 
 namespace quorumfs::node {
 namespace {
@@ -72,6 +73,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<Status> wait_until_readable(const QueryRequest& request);
   Task<Status> load_applied_state();
   Task<> verify_restored_tree();
+  Task<> append_slave_sources(std::vector<NodeDescriptor>& sources);
   Task<Error> handle_read_error(Error error);
   void propose_command(fs::CommandBody body);
   void run_maintenance(const fs::AppliedEntry& entry);
@@ -271,9 +273,7 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
   stop_maintenance();
   renewals_ = {};
   co_await verify_restored_tree();
-  for (const NodeDescriptor& node : options_.nodes) {
-    if (node.role == NodeRole::slave && !has_forked_) sources.push_back(node);
-  }
+  co_await append_slave_sources(sources);
   const bool had_forked = has_forked_;
   QFS_CO_TRY(co_await full_copy_->run_resync(std::move(sources),
                                              std::max(minimum_txid, applied_state_.position.txid),
@@ -285,6 +285,26 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
     co_return co_await handle_read_error(status.error());
   }
   co_return {};
+}
+
+// A slave may hold a history that a restore of the masters has abandoned. A tree that is lost or
+// precedes the log cannot reveal that, so the log must then contain the slave's position.
+Task<> Master::append_slave_sources(std::vector<NodeDescriptor>& sources) {
+  if (!log_) co_await runtime_.yield();  // The first resync starts in the constructor of the log.
+  if (!log_) co_return;
+  const consensus::LogStatus status = log_->get_status();
+  const bool requires_position =
+      status.disk_state != consensus::DiskState::stale &&
+      (applied_state_.position.txid == 0 || (status.has_gap && sources.empty()));
+  for (const NodeDescriptor& node : options_.nodes) {
+    if (node.role != NodeRole::slave || has_forked_) continue;
+    if (requires_position) {
+      RpcChannel channel(runtime_, environment_.network, node, TrafficClass::bulk);
+      const auto position = co_await replication::fetch_applied_position(channel);
+      if (!position || !log_ || !log_->contains_position(*position)) continue;
+    }
+    sources.push_back(node);
+  }
 }
 
 Task<> Master::wait_for_data(Txid txid) {

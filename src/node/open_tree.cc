@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "btree/page_repair.h"
 #include "btree/tree_reader.h"
+#include "consensus/log_store.h"
 #include "fs/queries/query.h"
 
 namespace quorumfs::node {
@@ -22,7 +23,14 @@ Task<bool> has_only_damaged_leaves(btree::Tree& tree) {
       std::ranges::all_of(damage.pages, [](const auto& page) { return page.leaf.has_value(); });
 }
 
+Task<Result<bool>> can_replay_log(const Environment& environment, NodeRole role, Txid txid) {
+  if (role != NodeRole::master) co_return false;
+  consensus::LogStore store(environment.runtime, environment.runtime_counter);
+  co_return co_await store.has_all_entries(environment.log_disk, txid);
+}
+
 Task<Result<std::unique_ptr<btree::Tree>>> open_and_check(const Environment& environment,
+                                                          NodeRole role,
                                                           const btree::TreeOptions& options,
                                                           bool accepts_damaged_leaf) {
   auto tree =
@@ -32,7 +40,10 @@ Task<Result<std::unique_ptr<btree::Tree>>> open_and_check(const Environment& env
       co_await btree::run_read(reader, [&] { return fs::read_applied_state(reader); });
   if (accepts_damaged_leaf && state.has_error(ErrorCode::corruption) &&
       co_await has_only_damaged_leaves(*tree)) {
-    co_return std::move(tree);
+    // The replay needs no other node, unlike the repair of the leaf.
+    const bool can_replay =
+        QFS_CO_TRY(co_await can_replay_log(environment, role, tree->get_txid()));
+    if (!can_replay) co_return std::move(tree);
   }
   QFS_CO_TRY(state);
   co_return std::move(tree);
@@ -44,10 +55,12 @@ Task<Result<std::unique_ptr<btree::Tree>>> open_tree(const Environment& environm
                                                      const NodeOptions& options) {
   const btree::TreeOptions tree_options{.page_size = options.tree_page_size,
                                         .cache_size = options.page_cache_size};
-  auto tree = co_await open_and_check(environment, tree_options, /*accepts_damaged_leaf=*/false);
+  auto tree = co_await open_and_check(environment, options.self.role, tree_options,
+                                      /*accepts_damaged_leaf=*/false);
   for (int count = 1; count < kOpenAttemptCount && tree.has_error(ErrorCode::corruption); ++count) {
     co_await environment.runtime.sleep_for(kRetryInterval);
-    tree = co_await open_and_check(environment, tree_options, count == kOpenAttemptCount - 1);
+    tree = co_await open_and_check(environment, options.self.role, tree_options,
+                                   count == kOpenAttemptCount - 1);
   }
   if (tree && (*tree)->get_statistics().page_size != options.tree_page_size) {
     co_return make_error(ErrorCode::invalid_argument,

@@ -5,6 +5,7 @@
 #include "btree/tree.h"
 #include "consensus/log_entry.h"
 #include "protocol/message_type.h"
+#include "protocol/rpc_channel.h"
 
 namespace quorumfs::replication {
 
@@ -22,5 +23,8 @@ struct GetHistoryIdRequest {
 
 // Requires a tree that has reached `txid`.
 Task<Result<HistoryId>> read_history_id(btree::Tree& tree, Txid txid);
+
+// Returns the position of the last entry that the node behind `channel` has applied.
+Task<Result<consensus::LogPosition>> fetch_applied_position(RpcChannel& channel);
 
 }  // namespace quorumfs::replication

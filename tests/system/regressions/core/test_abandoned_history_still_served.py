@@ -4,7 +4,7 @@ Steps, with three masters and one read node:
 1. Copy the masters' disks, and write /old 200 times through a mount of the read node.
 2. Restore the disks, and write /new, which gets the inode number of /old.
 - slave, cache: the sequencer changed once more before the restore.
-  Expected: `status --wait` fails, or a new client of the read node finds /new.
+  Expected: `status --wait` fails, or the mount fails or shows /new, 8 s later.
 - restarted_cache: the sequencer changes once more after the restore, and then the cache starts.
   Expected: the descriptor of /old does not return the data of /new.
 Control: the masters reboot with their current disks.
@@ -44,6 +44,8 @@ def check_histories(mode: str, context: Context) -> str:
         cluster.save_disk(name)
     cluster.start_processes(*NAMES)
     cluster.wait_until_healthy()
+    for _ in range(10):  # Opens sessions, so that the two mounts get different session IDs.
+        cluster.run_client("quota", "clear", "/")
     old_mount = cluster.mount_with_options("--node", node, "--writable")
     descriptor = os.open(old_mount / "old", os.O_RDWR | os.O_CREAT)
     for _ in range(200):
@@ -51,7 +53,7 @@ def check_histories(mode: str, context: Context) -> str:
     if mode != "restarted_cache":
         restart_masters(cluster)
     cluster.wait_until_replicated()
-    cluster.read_file("/old", "--node", node)
+    os.listdir(old_mount)
 
     cluster.stop_processes(*NAMES, *[node] * (mode == "restarted_cache"))
     for name in NAMES:
@@ -72,10 +74,10 @@ def check_histories(mode: str, context: Context) -> str:
         return check_behavior(result != b"newnewnew", f"the descriptor of /old returns {result!r}")
     time.sleep(8)
     status = cluster.wait_until_healthy(3, check=False).status
-    old_data, new_data = (cluster.read_file(path, "--node", node) for path in ("/old", "/new"))
+    names = try_call(os.listdir, old_mount)
     return check_behavior(
-        status != 0 or isinstance(new_data, bytes),
-        f"/old={old_data[:9]!r} /new={new_data[:90]!r} {cluster.get_status_summary()}",
+        status != 0 or "new" in names or isinstance(names, str),
+        f"names={names} {cluster.get_status_summary()}",
     )
 
 

@@ -12,13 +12,10 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory
 from regressions.support.node_files import flip_bit
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("damaged_leaf_blocks_log_replay")
 
 
 def check_recovery(master_count: int, context: Context) -> str:
@@ -37,7 +34,8 @@ def check_recovery(master_count: int, context: Context) -> str:
         tree_directory = cluster.get_data_directory(name) / "tree"
         if context.is_control:
             for path in tree_directory.glob("manifest.*"):
-                flip_bit(path, 8)
+                if path.stat().st_size:
+                    flip_bit(path, 8)
         else:
             flip_bit_in_marker(tree_directory / "pages", b"master-1")
     cluster.start_processes(*names)

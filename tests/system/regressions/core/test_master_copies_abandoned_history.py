@@ -14,13 +14,10 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory
 from regressions.support.node_files import flip_bit
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("master_copies_abandoned_history")
 
 
 def check_recovery(master_count: int, context: Context) -> str:
