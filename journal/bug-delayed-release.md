@@ -9,4 +9,5 @@
   waits for its RELEASE. For a lock, that handle must have had a FLUSH.
 - **Cost.** During heavy write-back, a correct `ETXTBSY`, or `EAGAIN` for a lock whose holder has closed a duplicate, can take the client's timeout.
 - **Test.** `regressions/mount/test_delayed_release_gives_etxtbsy.py` and `test_delayed_release_keeps_flock.py`.
-- **Open.** `F_GETLK` and other mounts still see the lock until the RELEASE arrives.
+- **Open.** `F_GETLK` and other mounts still see the lock until the RELEASE arrives
+  (`test_delayed_release_shows_lock.py`, which is expected to fail).

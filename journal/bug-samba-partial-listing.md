@@ -12,3 +12,4 @@ Queries in flight and outages are handled [as for renames](bug-samba-rename-over
 **Cost.** 256 KiB of shared memory.
 
 **Tests.** `test_samba_partial_listing.py`, `test_listing_continues_after_a_restart`.
+The case `outage_without_hard` of the first is expected to fail: it removes the share's check for `--hard`.

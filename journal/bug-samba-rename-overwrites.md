@@ -14,3 +14,4 @@ so the example share refuses clients unless the new attribute `quorumfs.hard` ex
 **What remains.** Queries fail if a thread of the dead daemon waits for a kernel lock for 250 ms, since the holder may be one of them. They also fail if daemons cannot start, after three replays, and beyond 2,048 at once.
 
 **Tests.** `test_samba_rename_overwrites.py`, `test_query_in_flight_is_answered_by_the_next_daemon`, `test_share_refuses_a_mount_whose_calls_can_time_out`.
+The case `outage_without_hard` of the first is expected to fail: it removes the share's check for `--hard`.

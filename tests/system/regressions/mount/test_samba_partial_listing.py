@@ -3,6 +3,7 @@
 Four clients list a directory of 1,500 files that nobody changes, 3 times each.
 restart: the daemon of a --hard mount gets SIGKILL meanwhile.
 outage: the master is paused for longer than the mount's timeout.
+outage_without_hard: the same on a mount without --hard, with the share's check of that removed.
 With --control, there is no fault.
 """
 
@@ -13,6 +14,7 @@ from functools import partial
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.connectors import Samba, mount_cluster, start_cluster
 from regressions.support.cluster import (
     create_directory,
@@ -25,13 +27,14 @@ from regressions.support.runner import Case, Context, check_behavior, run_case
 FILE_COUNT = 1500
 
 
-def run_scenario(restarts_daemon: bool, context: Context) -> str:
+def run_scenario(restarts_daemon: bool, context: Context, is_hard: bool = True) -> str:
     cluster = start_cluster(context, 1, timeout=1)
-    root = mount_cluster(cluster, "--hard")
+    root = mount_cluster(cluster, "--hard") if is_hard else mount_cluster(cluster)
     directory = create_directory(root / "frames")
     for index in range(FILE_COUNT):
         (directory / f"frame-{index:040}").touch(exist_ok=False)
-    samba, pids = Samba(context, root), cluster.get_pids(["master-1"])
+    samba = Samba(context, root, extra_lines="" if is_hard else "root preexec =")
+    pids = cluster.get_pids(["master-1"])
     for _ in range(6):
         clients = [
             start_call(samba.run_client, "; ".join(["ls frames/*; pwd"] * 3)) for _ in range(4)
@@ -57,11 +60,13 @@ def run_scenario(restarts_daemon: bool, context: Context) -> str:
     return "all successful listings are complete"
 
 
+@mark_known_bug("samba_without_hard", "outage_without_hard")
 @pytest.mark.parametrize(
     "case",
     [
         Case("restart", partial(run_scenario, True), 120),
         Case("outage", partial(run_scenario, False), 120),
+        Case("outage_without_hard", partial(run_scenario, False, is_hard=False)),
     ],
     ids=str,
 )

@@ -5,6 +5,7 @@ expects NT_STATUS_OBJECT_NAME_COLLISION.
 restart: the daemon of a --hard mount gets SIGKILL, up to 20 times.
 outage: the master is paused for longer than the timeout, up to 20 times. The share refuses a
 mount without --hard: see test_samba.py.
+outage_without_hard: the same up to 6 times, without --hard and without that check.
 With --control, there is no fault.
 """
 
@@ -16,6 +17,7 @@ from functools import partial
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.connectors import USER_ID, Samba, mount_cluster, start_cluster
 from regressions.support.cluster import (
     create_directory,
@@ -28,15 +30,16 @@ from regressions.support.cluster import (
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
 
-def run_scenario(restarts_daemon: bool, context: Context) -> str:
+def run_scenario(restarts_daemon: bool, context: Context, is_hard: bool = True) -> str:
     cluster = start_cluster(context, 1, timeout=1)
-    root = mount_cluster(cluster, "--hard")
+    root = mount_cluster(cluster, "--hard") if is_hard else mount_cluster(cluster)
     directories = [create_directory(root / f"user-{index}") for index in range(16)]
     for directory in directories:
         for name in ("draft", "final"):
             (directory / name).write_text(name)
     run_command("chown", "-R", USER_ID, root)
-    samba, pids = Samba(context, root), cluster.get_pids(["master-1"])
+    samba = Samba(context, root, extra_lines="" if is_hard else "root preexec =")
+    pids = cluster.get_pids(["master-1"])
     for directory in directories:
         commands = subprocess.Popen(["yes", "rename draft final"], stdout=subprocess.PIPE)
         subprocess.Popen(
@@ -46,7 +49,7 @@ def run_scenario(restarts_daemon: bool, context: Context) -> str:
             stderr=subprocess.DEVNULL,
         )
     time.sleep(2)
-    for round_count in range(1, 21):
+    for round_count in range(1, 21 if is_hard else 7):
         if restarts_daemon and not context.is_control:
             # During the restart backoff, only the supervisor runs.
             wait_until(lambda: isinstance(try_call(os.listdir, root), list), "a daemon serves")
@@ -66,11 +69,13 @@ def run_scenario(restarts_daemon: bool, context: Context) -> str:
     return "no file was replaced"
 
 
+@mark_known_bug("samba_without_hard", "outage_without_hard")
 @pytest.mark.parametrize(
     "case",
     [
         Case("restart", partial(run_scenario, True), 200),
         Case("outage", partial(run_scenario, False), 150),
+        Case("outage_without_hard", partial(run_scenario, False, is_hard=False)),
     ],
     ids=str,
 )
