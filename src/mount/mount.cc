@@ -108,7 +108,8 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
       grants->record_attributes({.inode = InodeId{grant.node_id}});
     }
   }
-  PermissionTable permissions(client, kernel, cache, restart_state.get_generation() > 0);
+  PermissionTable permissions(client, kernel, cache, resources.state->permissions,
+                              restart_state.get_generation() > 0);
   MoveBarriers moves(loop, metadata_kernel);
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,
                     options.mount_point);

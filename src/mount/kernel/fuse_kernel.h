@@ -7,16 +7,9 @@
 
 #include "io/event_loop.h"
 #include "mount/kernel/kernel.h"
+#include "mount/kernel/saved_permissions.h"
 
 namespace quorumfs::mount {
-
-struct KernelPermissions {
-  bool operator==(const KernelPermissions&) const = default;
-
-  uint32_t mode = 0;
-  uint32_t uid = 0;
-  uint32_t gid = 0;
-};
 
 // The Kernel behind /dev/fuse. Whatever can wait for a page runs on a thread of its own. The
 // destructor joins those threads, so the kernel's requests must be answered meanwhile. See

@@ -24,7 +24,14 @@ void PermissionTable::record_reply(uint64_t node_id, const Attributes& file, boo
   const KernelPermissions sent = get_kernel_permissions(file);
   // The first reply creates the kernel's inode.
   const Entry first_entry{.last_sent = sent, .is_applied = !cache_.needs_adoption(node_id)};
-  Entry& entry = entries_.try_emplace({file.inode, node_id}, first_entry).first->second;
+  const auto [iterator, is_first_reply] = entries_.try_emplace({file.inode, node_id}, first_entry);
+  // If the daemon dies before it sends the reply, an existing inode keeps its permissions.
+  if (is_first_reply && !is_restarted_ && !is_applied) {
+    saved_.save_node(node_id, sent);
+  } else if (!saved_.contains(node_id, sent)) {
+    saved_.remove_node(node_id);
+  }
+  Entry& entry = iterator->second;
   if (std::exchange(entry.last_sent, sent) != sent) {
     ++entry.change_count;
     entry.is_applied = false;
@@ -46,7 +53,8 @@ void PermissionTable::remove_references(uint64_t node_id, InodeId file, uint64_t
 bool PermissionTable::needs_update(uint64_t node_id, const Attributes& file) {
   if (!S_ISREG(file.mode)) return false;
   const Key key{file.inode, node_id};
-  if (is_restarted_ && !entries_.contains(key) && kernel_.discard_replies(node_id)) {
+  if (is_restarted_ && !entries_.contains(key) &&
+      !saved_.contains(node_id, get_kernel_permissions(file)) && kernel_.discard_replies(node_id)) {
     entries_.emplace(key, Entry{.is_applied = false});
   }
   return find_stale_node(file).has_value();
@@ -114,7 +122,10 @@ Task<Result<bool>> PermissionTable::refresh_node(Key key, Attributes& file, Dura
   Entry* entry = find_entry(key);
   // The kernel has evicted the inode, or an unprivileged daemon cannot reach its mount point.
   if (!applied || entry == nullptr) co_return true;
-  entry->is_applied |= entry->change_count == change_count && entry->last_sent == *applied;
+  if (entry->change_count == change_count && entry->last_sent == *applied) {
+    entry->is_applied = true;
+    saved_.save_node(node_id, *applied);
+  }
   if (*applied == get_kernel_permissions(file)) co_return true;
   const Result<Attributes> current = co_await client_.get_attributes({}, file.inode);
   if (current.has_error(ErrorCode::stale_inode)) co_return true;

@@ -11,8 +11,13 @@ namespace quorumfs::mount {
 // and keeps them whenever it discards a reply. See journal/bug-discarded-permissions.md.
 class PermissionTable {
  public:
-  PermissionTable(client::Client& client, FuseKernel& kernel, CacheOwner& cache, bool is_restarted)
-      : client_(client), kernel_(kernel), cache_(cache), is_restarted_(is_restarted) {}
+  PermissionTable(client::Client& client, FuseKernel& kernel, CacheOwner& cache,
+                  SavedPermissions& saved, bool is_restarted)
+      : client_(client),
+        kernel_(kernel),
+        cache_(cache),
+        saved_(saved),
+        is_restarted_(is_restarted) {}
 
   // Call it for each reply with the attributes of a live file. `is_applied` is for the reply to a
   // chmod or chown, which the kernel cannot discard.
@@ -49,6 +54,7 @@ class PermissionTable {
   client::Client& client_;
   FuseKernel& kernel_;
   CacheOwner& cache_;
+  SavedPermissions& saved_;
   const bool is_restarted_;
   absl::btree_map<Key, Entry> entries_;
   Notifier update_finished_;

@@ -8,6 +8,7 @@
 #include "mount/coherence/node_table.h"
 #include "mount/kernel/fuse_device.h"
 #include "mount/kernel/restart_state.h"
+#include "mount/kernel/saved_permissions.h"
 #include "mount/metadata/saved_grants.h"
 
 namespace quorumfs::mount {
@@ -50,6 +51,7 @@ struct SharedState {
   SavedNodeSlots node_slots;
   SavedGrants metadata_grants;
   SavedListings listings;
+  SavedPermissions permissions;
 
   std::atomic<uint32_t> generation;
   std::atomic<Txid> view_txid;
