@@ -123,7 +123,7 @@ def test_seeking_to_the_end_sees_remote_appends_and_truncations(
             open_descriptor(first / "log") as writer,
             open_descriptor(second / "log", flags) as reader,
         ):
-            for index in range(1, 100):
+            for index in range(1, 200):
                 os.pwrite(writer, b"x", 2 * index)
                 assert os.lseek(reader, 0, os.SEEK_END) == 2 * index + 1
                 os.ftruncate(writer, index)
@@ -340,7 +340,7 @@ def test_sendfile_after_an_append_shows_no_padding(cluster: Cluster, node_name: 
     ):
 
         def append_and_send() -> None:
-            for size in range(1, 150):
+            for size in range(1, 201):
                 while os.fstat(reader).st_size < size:  # Only a lagging mount repeats it.
                     assert node_name == "cache-1"
                 assert read_with_sendfile(reader) == b"x" * size

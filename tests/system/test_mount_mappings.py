@@ -146,7 +146,7 @@ def test_sendfile_of_a_mapped_file_sees_remote_writes(cluster: Cluster, mapping_
             assert read_with_sendfile(reader) == bytes([count]) + b"0" * 9 + b"x" * count
 
 
-@pytest.mark.parametrize("mapping_node, round_count", [("master-2", 40), ("cache-1", 600)])
+@pytest.mark.parametrize("mapping_node, round_count", [("master-2", 300), ("cache-1", 600)])
 def test_stores_undo_no_append_after_a_truncation(
     cluster: Cluster, mapping_node: str, round_count: int
 ) -> None:
