@@ -51,6 +51,6 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 - The daemon cannot see that an anonymous caller is blocked after a SETATTR, a LINK or, on a lagging mount, an `lseek`. A blocked creator may not have
   set the size yet. If a GETATTR, GETXATTR or change
   of a name holds the inode's lock meanwhile, it fails at its deadline.
-- 256 asynchronous WRITEs can wait for a drop that needs a background slot. Such READs fail after 1 s. Neither was observed.
+- Without a fence, [256 asynchronous WRITEs](bug-async-writes-deadlock.md) can wait for a drop that needs a background slot. Such READs fail after 1 s.
 - The event loop reads `/proc/PID/stat`. On 6.12 that takes `exec_update_lock`, under which `execve` closes descriptors and so sends a FLUSH.
   This follows from the source, and was not observed.

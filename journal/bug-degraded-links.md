@@ -1,0 +1,10 @@
+# Slow or half-broken links block calls (slow_commits_block_reads, slow_sequencer_link, dropped_bulk_connections)
+
+- **Found by** an independent tester (a model), area `core`.
+- **Symptom.** With a round trip of 1.1 s, a strict mount cannot read an unchanged file. If the sequencer's links carry 20 Mbit/s, writes through
+  other masters take over 1 s. After a firewall drops idle bulk connections, a large write takes over 8 s or fails.
+- **Cause.** Not confirmed. A lease lasts about 1 s, which is less than that round trip. Every entry passes the sequencer's link. An idle connection
+  is not known to be dead until it is used.
+- **Not fixed.** No attempt is recorded. None of the three loses data or gives a wrong answer.
+- **Test.** In `regressions/core`: `test_slow_commits_block_reads.py`, `test_slow_sequencer_link.py` and `test_dropped_bulk_connections.py`, which are
+  expected to fail.

@@ -1,0 +1,35 @@
+# What the tests exempt
+
+A review of the history up to 0.2.0 found sixteen places where a test had been relaxed, or leaves something out. This is their state in 0.3.0, from
+reading. Only K68 was restored. Most of the others cover a [known issue](../README.md#known-issues), and can become strict only with its fix.
+
+| ID | Where | What is exempt | State |
+| --- | --- | --- | --- |
+| K59 | `dentry_model.cc` | A host with anonymous threads has no delay before a revalidation, since the model lacks aliases | Unchanged. Such callers now need `--weak-coherence`, under which the bug remains |
+| K60 | `OpenFileWorkload::remove_faults` | Long starvation ends before the progress check | Unchanged. A starved caller [still blocks writers](bug-starved-thread-blocks-writers.md), which has an expected failure |
+| K61 | `is_within_promises`, `is_inflation_prevented` | Reads on an unfenced mount during a pause or a lapse, and for 100 ms after it | Unchanged. Such a strict mount is now refused by default, and [the bug](bug-paused-daemon-stale-sendfile.md) has an expected failure |
+| K62 | `open_file_workload.cc`, `path_workload.cc` | `EPERM`, `EINTR` and `SIGBUS` at any time; `ESTALE` on a lagging mount; any error of a path call in a run with faults | Unchanged. The daemon still ends some waits with those errors |
+| K63 | `test_mount_faults.py` | `EIO`, `EROFS`, `EPERM` and `EFAULT` from any client at any time, and any latency | Unchanged. Without faults, the new `test_mount_mixed_load.py` allows no error and no call of over 5 s. Under faults, a starved machine causes the same errors |
+| K64 | `file_checkers.py` | `sendfile`, `splice` and spliced copies count as one read for each page, and may return zeros beside a truncation or an append | Unchanged. [That bug](bug-sendfile-overlaps-change.md) is open, and has an expected failure |
+| K65 | `test_mount_faults.py` | No pause of a daemon together with its supervisor, and no fault of the unfenced mount. No recorded run with `--hard`, `--writeback`, locks or the 32-bit ABI | Unchanged. The first two have the expected failure `test_paused_daemon_stale_sendfile.py`. The others have only directed tests |
+| K66 | `tree_repair_test.cc` | A reply from a fork may arrive 200 µs after a refusal | Unchanged, and sound: that is the simulated network's jitter |
+| K67 | `test_mount_supervisor.py`, `test_mount_lapsed_leases.py` | A dead daemon's handle may fail with `EPERM` instead of `EIO` | Unchanged. A verdict of the fence can only be `EPERM` |
+| K68 | `test_mount_mappings.py`, `test_mount_kernel_cache.py` | Three race tests had lost rounds | Restored: from 40 to 300, and from 100 and 150 to 200 |
+| K69 | `scripts/test kernels` | Only the mount's tests run on Linux 6.1 and 6.12, and CI runs none of them there | The stage gained `regressions/kernels`. The other regression tests run only on the host's kernel |
+| K70 | `scripts/check-planted-bugs` | Recorded tests missed four planted bugs, and the power-loss test passes without the log's flush | Not tried again. No planted bug was added for the fixes of 0.3.0 |
+| K71 | `model`, `tests/fuzz` | No finished Spin run of a forgotten vote with five masters. No fuzzing of consensus beyond decoding, or of pages that contradict each other | Unchanged |
+| K72 | Runs on separate machines | Up to 0.15 s of clock uncertainty, and offsets that were fitted afterwards | Not repeated. The tests on one machine share a clock |
+| K73 | `test_mount_caching.py`, `direct_path_test.cc`, `view_test.cc` and others | Limits of cost were raised | Unchanged. None guards a promise, and the fixed limit of the first depended on the machine's speed |
+| K74 | `tsan_suppressions.txt` | Races in `open_and_splice` and `isolate_descriptors` | Unchanged. Those threads still have their own descriptor table |
+
+## Changes to existing tests in 0.3.0
+
+A model that had written none of these changes reviewed them.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_mount_faults.py` | After the faults, the load continues for up to 60 s for each mount, until each kind of call has succeeded five times | As strict. The calls are drawn at random, and a slow machine drew a rare one only four times |
+| `path_workload.cc` | Writable mounts have no grants | As strict: the product has none there either |
+| `prefetch_test.cc` | A pause after the first four reads | The same limit, but no read races the first lease. That race made the count depend on the seed, in 0.2.0 too |
+| `test_mount_kernel_cache.py` | Without the fence, `umount` is repeated for 5 s | As strict. The daemon holds its mount point until it has started |
+| The two Samba cases `outage` | They mount with `--hard` | Weaker, since no call times out any more. The cases `outage_without_hard` have the original trigger, and are expected to fail |
