@@ -8,4 +8,5 @@
 - **Cost.** The evicted client reconnects, perhaps to another node.
 - **Test.** `test_connections.py::test_one_credential_cannot_take_all_connections`.
 - **Open.** Any credential can still [pin deleted data and fill the snapshot slots](pins.md#known-costs). A share of those needs a count for each
-  credential in the replicated state, which was not attempted.
+  credential in the replicated state, which was not attempted. Without an admin credential a pin lasts a minute, but it can be renewed.
+  `test_reader_pins_deleted_data.py` shows one such pin, and is expected to fail.
