@@ -219,6 +219,23 @@ def read_until_added(events: Iterator[Event], path: str) -> None:
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("path", ["/project/art", "/project/art/levels"])
+def test_watch_resumes_while_an_ancestor_is_a_file(cluster: Cluster, path: str) -> None:
+    root = cluster.mount_node().path
+    (root / path[1:]).mkdir(parents=True)
+    _, cursor = watch_once(cluster, path)
+    shutil.rmtree(root / "project")
+    (root / "project").touch()
+    changes, cursor = watch_once(cluster, path, "--since", cursor)
+    assert ("removed", path) in changes
+    changes, cursor = watch_once(cluster, path, "--since", cursor)
+    assert not changes
+    (root / "project").unlink()
+    (root / path[1:]).mkdir(parents=True)
+    changes, _ = watch_once(cluster, path, "--since", cursor)
+    assert ("added", path) in changes
+
+
 def test_hundreds_of_watchers_share_their_cursors(start_cluster: ClusterFactory) -> None:
     """Unshared, the 17 cursors of each watcher would exceed the limit of snapshots."""
     cluster = start_cluster(masters=3, slaves=0, caches=0)

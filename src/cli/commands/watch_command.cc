@@ -31,6 +31,31 @@ struct WatchOptions {
   bool runs_once = false;
 };
 
+bool is_absent(const Result<Attributes>& file) {
+  return file.has_error(ErrorCode::not_found) || file.has_error(ErrorCode::not_directory);
+}
+
+// Resolves `operand` as far as its ancestor that is not a directory, and appends the other names.
+Task<Result<client::ResolvedPath>> resolve_below_file(client::Client& client, std::string operand) {
+  std::string path = '/' + QFS_CO_TRY(parse_cluster_operand(operand));
+  std::string suffix;
+  Result<client::ResolvedPath> ancestor = ErrorCode::not_directory;
+  while (ancestor.has_error(ErrorCode::not_directory)) {
+    const size_t offset = path.rfind('/');
+    const std::string component = path.substr(offset);
+    if (offset == 0 || component == "/..") co_return ancestor;
+    if (component != "/" && component != "/.") suffix.insert(0, component);
+    path.resize(offset);
+    ancestor =
+        co_await resolve_path(make_path_context(client, {}), path, client::FinalLink::follow);
+  }
+  QFS_CO_TRY(QFS_CO_TRY(ancestor).check_writable());
+  // Otherwise that file is in the target of a symbolic link.
+  if (!ancestor->attributes || S_ISDIR(ancestor->attributes->mode))
+    co_return ErrorCode::not_directory;
+  co_return client::ResolvedPath{.path = ancestor->path + suffix};
+}
+
 // Prints the diffs between successive pins, whose txids are the cursors.
 class Watcher {
  public:
@@ -59,7 +84,9 @@ class Watcher {
  private:
   // A consumer that resumes must also learn that its path was removed.
   Task<Status> resolve_watched_path() {
-    const auto resolved = co_await resolve_changed_operand(client_, options_.path, cursor_, 0);
+    auto resolved = co_await resolve_changed_operand(client_, options_.path, cursor_, 0);
+    if (resolved.has_error(ErrorCode::not_directory) && options_.since_txid)
+      resolved = co_await resolve_below_file(client_, options_.path);
     if (!resolved) co_return add_path_to_error(resolved.error(), options_.path);
     path_ = resolved->path;
     pins_ = std::make_unique<client::PinHolder>(client_, options_.retention,
@@ -74,7 +101,7 @@ class Watcher {
     const query::GetAttributes lookup{client::make_location(path_)};
     const auto base = co_await client_.query({}, lookup, cursor_);
     const auto target = co_await client_.query({}, lookup, view_txid);
-    if (base.has_error(ErrorCode::not_found)) co_return !target.has_error(ErrorCode::not_found);
+    if (is_absent(base)) co_return !is_absent(target);
     if (!base || !target || *base != *target) co_return true;
     if (!S_ISDIR(target->mode)) co_return false;
     const auto totals =
