@@ -1,9 +1,11 @@
 #include "cli/copy/pruner.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include <span>
 
+#include "base/checksum.h"
 #include "base/task_scope.h"
 #include "cli/copy/directory_index.h"
 #include "cli/copy/metadata_copier.h"
@@ -12,6 +14,8 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr size_t kMaxTaskCount = 64;  // For the files of one directory.
+
+using InodeSet = absl::flat_hash_set<InodeId>;
 
 Task<Status> remove_files(CopyContext& context, const DirectoryPair& pair,
                           std::span<const TreeFile>& remainder) {
@@ -29,13 +33,47 @@ Task<Status> remove_files(CopyContext& context, const DirectoryPair& pair,
   co_return {};
 }
 
+// A case-insensitive filesystem keeps the earlier spelling of a name, under which the copy of a
+// source entry looks like an extra one. Returns the inodes of such copies.
+Task<Result<InodeSet>> find_aliased_copies(CopyContext& context, const DirectoryPair& pair) {
+  FileTree& tree = context.destination;
+  InodeSet aliased_inodes;
+  if (tree.is_cluster() || pair.copy.is_in_volume) co_return aliased_inodes;
+  absl::flat_hash_set<Checksum> listed_names;
+  InodeSet listed_inodes;
+  for (ListingCursor cursor; !cursor.is_finished;) {
+    for (const TreeFile& entry : QFS_CO_TRY(co_await tree.read_directory(pair.copy, cursor))) {
+      listed_names.insert(compute_checksum(entry.get_name()));
+      listed_inodes.insert(entry.attributes.inode);
+    }
+  }
+  for (ListingCursor cursor; !cursor.is_finished;) {
+    for (const TreeFile& original :
+         QFS_CO_TRY(co_await context.source.read_directory(pair.source, cursor))) {
+      const std::string name(original.get_name());
+      if (listed_names.contains(compute_checksum(name))) continue;
+      const auto copy = co_await tree.find_child(pair.copy, name);
+      if (copy.has_error(ErrorCode::not_found)) continue;
+      const InodeId inode = QFS_CO_TRY(copy).attributes.inode;
+      if (!listed_inodes.contains(inode)) {  // Some filesystems number each spelling by itself.
+        co_return make_refusal(*copy, "listed under another spelling, which must not be deleted");
+      }
+      aliased_inodes.insert(inode);
+    }
+  }
+  co_return aliased_inodes;
+}
+
 Task<Status> remove_extra_entries(CopyContext& context, const DirectoryPair& pair) {
   DirectoryMatcher matcher(context.destination, pair.copy, {context.source, pair.source});
+  std::optional<InodeSet> aliased_inodes;
   while (!matcher.is_finished()) {
     std::vector<TreeFile> directories;
     std::vector<TreeFile> files;
     for (auto& [entry, original] : QFS_CO_TRY(co_await matcher.read_page())) {
       if (original) continue;
+      if (!aliased_inodes) aliased_inodes = QFS_CO_TRY(co_await find_aliased_copies(context, pair));
+      if (aliased_inodes->contains(entry.attributes.inode)) continue;
       (S_ISDIR(entry.attributes.mode) ? directories : files).push_back(std::move(entry));
     }
     if (files.empty() && directories.empty()) continue;
