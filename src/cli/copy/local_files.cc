@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -142,6 +143,16 @@ Result<FileDescriptor> open_source(const TreeFile& file) {
   return open_descriptor(file.path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
 }
 
+// Needs no permission to read `file`. A filesystem without blocks, such as /proc, may report a size
+// of 0 for a file that has data.
+bool is_known_empty(const TreeFile& file) {
+  if (file.attributes.size != 0) return false;
+  const auto descriptor = open_descriptor(file.path, O_PATH | O_NOFOLLOW);
+  struct statvfs filesystem{};
+  return descriptor && check_unchanged(file, *descriptor) &&
+         fstatvfs(descriptor->get(), &filesystem) == 0 && filesystem.f_blocks > 0;
+}
+
 Result<FileDescriptor> open_same_file(const TreeFile& file, int flags) {
   const ShortPath short_path = QFS_TRY(shorten_path(file.path));
   FileDescriptor descriptor = QFS_TRY(open_descriptor(short_path.text, flags | O_NOFOLLOW));
@@ -260,7 +271,9 @@ Result<std::vector<Xattr>> read_xattrs(const std::string& path) {
 }
 
 Result<Buffer> read_range(const TreeFile& file, ByteRange range) {
-  const FileDescriptor descriptor = QFS_TRY(open_source(file));
+  auto opened = open_source(file);
+  if (opened.has_error(ErrorCode::access_denied) && is_known_empty(file)) return Buffer();
+  const FileDescriptor descriptor = QFS_TRY(std::move(opened));
   const uint64_t size = range.end - range.begin;
   // One more byte reveals a file that is longer than its st_size, as those of /proc are.
   const uint64_t buffer_size = range.end == file.attributes.size ? size + 1 : size;
