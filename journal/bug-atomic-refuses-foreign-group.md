@@ -5,7 +5,9 @@
   Release 0.2.0 changed the group instead.
 - **Cause:** A directory cannot be linked, so it is created again, and only root or a member can give it that group.
 - **Fix:** None. Another group would change who has access, and moving the directory after the exchange would leave its
-  paths missing meanwhile. The error now names the group as a possible cause.
+  paths missing meanwhile. The error now names the group as a possible cause. A third design was considered and not
+  built: publish a copy with the user's group, and then exchange the original directory back in. The members of the real
+  group would lose access in between, or for good after a kill, and changes through both directories would have to be merged.
 - **Cost:** None.
 - **Open:** change the directory's group with `chgrp`, or omit `--atomic`.
 - **Test:** `tests/system/test_sync_concurrent_writes.py`: `test_user_keeps_an_own_directory_of_a_foreign_group`, a

@@ -10,6 +10,4 @@
   exchange is moved, and a staged tree with the marker of `quorumfs rm` is not published.
 - **Cost:** One lookup for each repeated deletion. A deletion within the timestamp granularity of a local filesystem
   before the exchange is not repeated.
-- **Open:** a file of the source that another program, such as `rm -rf` in a mount, removes from the staged tree before
-  the exchange is missing from the published tree (`atomic_publishes_damaged_staged_tree`).
 - **Test:** `tests/system/regressions/tools/test_staging_cleanup_deletes_published_files.py`.

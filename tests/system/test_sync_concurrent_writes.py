@@ -1,6 +1,7 @@
 """`quorumfs sync --atomic` keeps what others write to its destination, and what they own there."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -227,7 +228,6 @@ def test_file_with_the_name_of_an_excluded_source_directory_stays(
 
 
 @pytest.mark.parametrize("name", ["log", "build"])
-@mark_known_bug("atomic_publishes_damaged_staged_tree", "build")
 def test_file_that_is_removed_from_the_staged_tree_stays(cluster: Cluster, name: str) -> None:
     root = cluster.mount_node().path
     deep_file = str(Path(*["d"] * DEPTHS["cluster"], "log"))
@@ -247,6 +247,61 @@ def test_file_that_is_removed_from_the_staged_tree_stays(cluster: Cluster, name:
         if destination.stat().st_ino == publication.old_inode:
             link.with_name(name).unlink()
     assert (destination / name).exists()
+
+
+@pytest.mark.parametrize("options", [[], ["--delete"]], ids=["merge", "delete"])
+def test_staged_tree_that_lacks_a_source_file_is_not_published(
+    publication: Publication, options: list[str]
+) -> None:
+    destination = publication.destination
+    pattern = ".quorumfs-staging-*/build"
+    with publication.pause_when(lambda: any(destination.parent.glob(pattern)), *options) as process:
+        (staged_file,) = destination.parent.glob(pattern)
+        staged_file.unlink()
+    assert (process.returncode, (destination / "build").read_text()) == (1, "old")
+    assert not publication.is_staged()
+
+
+def test_removal_just_before_the_exchange_is_reported(publication: Publication) -> None:
+    destination = publication.destination
+    step_numbers = itertools.count()
+
+    def has_checked_root() -> bool:
+        """The check of the staged tree follows the manifest, and begins at the root."""
+        has_manifest = any(destination.parent.glob(".quorumfs-manifest-*"))
+        is_published = destination.stat().st_ino != publication.old_inode
+        return is_published or (has_manifest and next(step_numbers) == 3)
+
+    with publication.pause_when(has_checked_root) as process:
+        (staged_tree,) = destination.parent.glob(".quorumfs-staging-*")
+        (staged_tree / "build").unlink(missing_ok=True)
+        precedes_exchange = destination.stat().st_ino == publication.old_inode
+    if precedes_exchange:
+        assert process.returncode == 1
+        assert [path.read_text() for path in destination.parent.glob("*/build")] == ["old"]
+    publication.cluster.run_client_command("sync", *publication.list_arguments())
+    assert (destination / "build").read_text() == "new build"
+    assert not publication.is_staged()
+
+
+def test_quota_needs_no_room_for_the_manifest(cluster: Cluster) -> None:
+    root = write_files(cluster.mount_node().path, {"source/build": "new!", "team/t/build": "old"})
+    cluster.run_client_command("quota", "set", "/team", "--size", len("old") + len("new!"))
+    run_sync(cluster, "--atomic", "quorumfs:/source", "quorumfs:/team/t")
+    assert read_files(root / "team") == {"t/build": "new!"}
+
+
+def test_user_copies_an_unreadable_empty_file(cluster: Cluster, scratch_directory: Path) -> None:
+    home, root = scratch_directory / "home", cluster.mount_node().path
+    run_as_user(cluster, home, "du")
+    (write_files(home / "source", {"lock": ""}) / "lock").chmod(0o600)
+    run_as_user(cluster, home, "sync", "source", "quorumfs:/t")
+    assert read_files(root / "t") == {"lock": ""}
+    # Its size is 0 too, but it has data.
+    result = run_as_user(
+        cluster, home, "cp", f"/proc/{os.getpid()}/environ", "quorumfs:/t", check=False
+    )
+    assert (result.returncode, os.listdir(root / "t")) == (1, ["lock"])
 
 
 @mark_known_bug("atomic_refuses_foreign_group")

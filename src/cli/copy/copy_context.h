@@ -3,6 +3,7 @@
 
 #include "cli/copy/exclude_rules.h"
 #include "cli/copy/file_tree.h"
+#include "cli/copy/staged_entries.h"
 
 namespace quorumfs::cli {
 
@@ -62,6 +63,7 @@ struct CopyContext {
   CopyTotals totals;
   Status status;
   bool has_lost_chunks = false;  // So a file in the cluster is read before it is kept or cloned.
+  std::optional<StagedEntries> staged_entries;  // Only for `sync --atomic`.
 };
 
 Error make_refusal(const TreeFile& existing, std::string_view relation);

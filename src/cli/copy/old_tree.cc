@@ -217,6 +217,8 @@ Task<Status> OldTree::keep_extra_entries(Directory directory) {
   bool is_modified = QFS_CO_TRY(co_await grant_owner_access(tree_, copy));
   const auto visit_entry = [&](const Match& match) -> Task<Status> {
     if (match.counterpart) co_return co_await check_replacement(directory, match);
+    if (context_.staged_entries->has_entry(directory.relative_path, match.entry.get_name()))
+      co_return make_missing_entry_error(copy);
     const bool may_hold_excluded =
         is_directory(match.entry) && !context_.policy.excludes.is_empty();
     bool keeps_all = !is_obsolete(directory, match.entry);

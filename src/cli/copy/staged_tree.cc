@@ -38,7 +38,9 @@ StagedTree::StagedTree(CopyContext& context, Placement destination,
           fmt::format(".quorumfs-manifest-{:016x}-", compute_checksum(destination_.name))),
       run_id_(fmt::format("{:016x}", context.client.get_runtime().get_random()())),
       staged_name_(generate_name()),
-      old_tree_(context, deletes) {}
+      old_tree_(context, deletes) {
+  context.staged_entries.emplace();
+}
 
 Task<Status> StagedTree::record_old_tree() {
   if (!existing_) co_return {};
@@ -105,8 +107,11 @@ Task<Status> StagedTree::check_destination() {
 Task<Status> StagedTree::exchange_trees(const TreeFile& staged, const TreeFile& source_root) {
   const TreeFile& parent = destination_.directory;
   QFS_CO_TRY(co_await old_tree_.keep_entries(*existing_, staged, source_root));
-  QFS_CO_TRY(co_await write_manifest(tree_, parent, manifest_prefix_ + run_id_,
-                                     old_tree_.make_manifest()));
+  const Status status =
+      co_await write_manifest(tree_, parent, manifest_prefix_ + run_id_, old_tree_.make_manifest());
+  // Only a later run reads it, and leaves the old tree alone if it is missing or incomplete.
+  if (!status.has_error(ErrorCode::quota_exceeded)) QFS_CO_TRY(status);
+  QFS_CO_TRY(co_await context_.staged_entries->check_tree(tree_, staged));
   QFS_CO_TRY(co_await check_not_in_removal(
       tree_, QFS_CO_TRY(co_await tree_.find_child(parent, staged_name_))));
   QFS_CO_TRY(co_await check_destination());
@@ -127,6 +132,22 @@ Task<Status> StagedTree::exchange_trees(const TreeFile& staged, const TreeFile& 
   if (const auto current = co_await tree_.find_child(parent, "."))
     time = std::min(time, current->attributes.change_time);
   old_tree_.set_exchange_time(time);
+  publication_time_ = time;
+  co_return {};
+}
+
+Task<Status> StagedTree::rename_tree(const TreeFile& staged) {
+  const TreeFile& parent = destination_.directory;
+  QFS_CO_TRY(co_await context_.staged_entries->check_tree(tree_, staged));
+  // A plain rename of a directory replaces only an empty one.
+  QFS_CO_TRY(
+      co_await tree_.move_entry(parent, staged, {parent, destination_.name}, RenameMode::replace));
+  const auto published = co_await tree_.find_child(parent, destination_.name);
+  const auto current = co_await tree_.find_child(parent, ".");
+  if (published && current) {
+    publication_time_ =
+        std::min(published->attributes.change_time, current->attributes.change_time);
+  }
   co_return {};
 }
 
@@ -134,13 +155,8 @@ Task<Status> StagedTree::publish_tree(const TreeFile& source_root) {
   const TreeFile& parent = destination_.directory;
   auto staged = co_await tree_.find_child(parent, staged_name_);
   Status status = staged ? Status() : staged.error();
-  if (status && existing_) {
-    status = co_await exchange_trees(*staged, source_root);
-  } else if (status) {
-    // A plain rename of a directory replaces only an empty one.
-    status = co_await tree_.move_entry(parent, *staged, {parent, destination_.name},
-                                       RenameMode::replace);
-  }
+  if (status)
+    status = co_await (existing_ ? exchange_trees(*staged, source_root) : rename_tree(*staged));
   if (!status) {
     const bool is_superseded =
         status.has_error(ErrorCode::not_found) || status.has_error(ErrorCode::stale_inode);
@@ -148,8 +164,15 @@ Task<Status> StagedTree::publish_tree(const TreeFile& source_root) {
         status.error().code, "cannot publish the staged tree: {}{}", status.error(),
         is_superseded ? "; another sync may have taken it over or replaced the destination" : "");
   }
+  staged->path = join_path(parent.path, destination_.name);
+  // An entry may have been removed between the first check and the rename.
+  status = co_await context_.staged_entries->check_tree(tree_, *staged, publication_time_);
+  if (!status) {
+    co_return make_error(status.error().code,
+                         "the published tree is incomplete, so run the command again: {}",
+                         status.error());
+  }
   published_ = confine_changes(std::move(*staged));
-  published_->path = join_path(parent.path, destination_.name);
   co_return {};
 }
 
@@ -157,7 +180,7 @@ Task<Status> StagedTree::remove_trees() {
   for (const std::string& name : claimed_names_) QFS_CO_TRY(co_await remove_unpublished_tree(name));
   if (published_) co_return co_await remove_replaced_trees();
   const auto staged = co_await tree_.find_child(destination_.directory, staged_name_);
-  if (staged && find_run_id(*staged)) co_return {};  // The exchange ran despite its error.
+  if (staged && find_run_id(*staged)) co_return {};  // The exchange ran despite the error.
   if (staged || staged.has_error(ErrorCode::not_found)) co_await remove_manifest(run_id_);
   co_return co_await remove_unpublished_tree(staged_name_);
 }

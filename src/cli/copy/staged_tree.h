@@ -22,7 +22,8 @@ class StagedTree {
 
   Placement get_placement() const { return {destination_.directory, staged_name_}; }
 
-  // Fails unless the destination still is `existing`.
+  // Fails unless the destination still is `existing`, and the staged tree is complete. If only the
+  // check after the exchange finds a missing entry, the old tree stays for the next run.
   Task<Status> publish_tree(const TreeFile& source_root);
 
   // Removes the claimed trees, and the staged one or, after publish_tree, the replaced ones.
@@ -33,6 +34,7 @@ class StagedTree {
   Task<Result<bool>> claim_tree(TreeFile& earlier);
   Task<Status> check_destination();
   Task<Status> exchange_trees(const TreeFile& staged, const TreeFile& source_root);
+  Task<Status> rename_tree(const TreeFile& staged);
   Task<Status> remove_unpublished_tree(const std::string& name);
   Task<Status> remove_replaced_trees();
   Task<Status> resume_removal(TreeFile earlier);
@@ -48,6 +50,7 @@ class StagedTree {
   std::string staged_name_;
   OldTree old_tree_;
   std::optional<TreeFile> published_;
+  WallTime publication_time_ = WallTime::min();  // Not after the rename.
   std::vector<std::string> claimed_names_;
   std::vector<TreeFile> replaced_trees_;  // What earlier runs have replaced and not removed yet.
   absl::flat_hash_set<std::string> unused_run_ids_;  // Of the manifests of no such tree.

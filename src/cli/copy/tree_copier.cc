@@ -174,6 +174,7 @@ Task<> TreeCopier::run_job(Job job) {
 void TreeCopier::queue_entry(const std::shared_ptr<Directory>& directory, TreeFile source) {
   ++directory->unfinished_count;
   std::string name(source.get_name());
+  if (context_.staged_entries) context_.staged_entries->add_entry(directory->relative_path, name);
   if (is_directory(source)) {
     directory_jobs_.push_back({directory, std::move(source), std::move(name)});
   } else {
