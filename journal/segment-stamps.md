@@ -37,7 +37,7 @@ file's name before it writes new ones, and it never creates a file that it belie
 They have a chunk at offset 0, where the first stamp belongs. Copying them into the new layout would write 70 TB
 on each node, and needs free space. Moving the first block is an update in place of what may be the only copy.
 They keep their layout and get the second stamp only, once they have been read. What remains is a torn copy of
-such a file, taken while a repair or the last open packed segment was writing to it.
+such a file, taken while a repair or the last open packed segment was writing to it ([fixed later](bug-torn-legacy-segment.md)).
 
 Every master has only such files right after the upgrade, so waiting for the proof would stop the cluster for
 a day. The old watermark therefore still lets a master serve, but makes it no copy in `status`, no witness for a

@@ -96,7 +96,14 @@ Task<Status> SegmentFiles::load_segments() {
       }
       QFS_CO_TRY(opened);
       const auto stamp = co_await read_segment_stamp(*opened->file, ids[index], opened->layout);
-      segments_.at(ids[index]).stamp = stamp;
+      Segment& segment = segments_.at(ids[index]);
+      segment.stamp = stamp;
+      // A file that is not final may have received chunks after its last stamp.
+      if (opened->layout == SegmentLayout::bare && stamp &&
+          (stamp->is_provisional || stamp->txid != SegmentStamp::kFinalTxid)) {
+        segment.is_modified = true;
+        segment.stamp->txid = 0;
+      }
     }
     co_return {};
   };
@@ -141,6 +148,8 @@ Task<Status> SegmentFiles::write_stamp(SegmentId id, SegmentStamp stamp, uint64_
   co_await check_stamp(id);
   const auto [file, layout, map] = QFS_CO_TRY(co_await open_file(id, Access::sync));
   if (loss_count_ != loss_count) co_return ErrorCode::retry;
+  stamp.is_provisional =
+      layout == SegmentLayout::bare && segments_.contains(id) && segments_.at(id).is_modified;
   QFS_CO_TRY(co_await write_segment_stamp(*file, id, layout, stamp));
   co_await sync_segment(id);
   if (loss_count_ != loss_count) co_return ErrorCode::retry;
@@ -394,6 +403,7 @@ Task<Status> SegmentFiles::write_to_file(ChunkId begin, BufferChain data) {
   ++segment->started_write_count;
   const absl::Cleanup finish_write = [&] { ++segment->finished_write_count; };
   const OpenFile opened = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
+  if (segments_.contains(begin.segment)) segments_.at(begin.segment).is_modified = true;
   FileRange written{get_data_offset(opened.layout) + begin.offset, get_total_size(data)};
   Status status;
   if (const SegmentMap* map = co_await load_map(begin.segment, opened)) {

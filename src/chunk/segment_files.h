@@ -36,6 +36,7 @@ class SegmentFiles {
     SegmentLayout layout = SegmentLayout::framed;
     std::optional<SegmentStamp> stamp;
     bool is_map_lost = false;  // The last read of a compacted file's map found no valid copy.
+    bool is_modified = false;  // It may have received chunks since directory version 2.
   };
 
   // `layout` is that of new files. With `bare`, no stamp is read or written.

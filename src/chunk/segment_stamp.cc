@@ -12,9 +12,12 @@ namespace {
 static_assert(get_data_offset(SegmentLayout::compacted) == SegmentMap::kUnmovedDataOffset);
 
 struct StampPayload {
+  static constexpr size_t kMinFieldCount = 3;
+
   SegmentId segment{};
   Txid txid = 0;
   VolumeId volume{};
+  bool is_provisional = false;
 };
 
 std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout) {
@@ -38,15 +41,17 @@ Task<std::optional<SegmentStamp>> read_segment_stamp(File& file, SegmentId id,
   for (const uint64_t offset : list_stamp_offsets(id, layout)) {
     const Result<StampPayload> payload = co_await read_payload(file, offset);
     if (!payload || payload->segment != id) co_return std::nullopt;
-    if (!lowest || payload->txid < lowest->txid) lowest = {payload->txid, payload->volume};
+    if (!lowest || payload->txid < lowest->txid) {
+      lowest = {payload->txid, payload->volume, payload->is_provisional};
+    }
   }
   co_return lowest;
 }
 
 Task<Status> write_segment_stamp(File& file, SegmentId id, SegmentLayout layout,
                                  SegmentStamp stamp) {
-  const Buffer record =
-      encode_state_record(encode_to_buffer(StampPayload{id, stamp.txid, stamp.volume}));
+  const Buffer record = encode_state_record(
+      encode_to_buffer(StampPayload{id, stamp.txid, stamp.volume, stamp.is_provisional}));
   Buffer block = Buffer::allocate_aligned(kDiskBlockSize);
   std::fill_n(block.mutable_data(), block.size(), 0);
   record.view().copy(block.mutable_data(), block.size());

@@ -22,6 +22,9 @@ struct SegmentStamp {
 
   Txid txid = 0;
   VolumeId volume{};  // Zero if the volume had no identity yet.
+  // Chunks were added to this bare file, so a torn copy of it may have the stamp and lack them.
+  // Only the process that wrote the stamp may rely on `txid`.
+  bool is_provisional = false;
 };
 
 enum class SegmentLayout : uint8_t {

@@ -256,6 +256,21 @@ TEST_F(ChunkInventoryTest, LegacySegmentsBlockNoStartAndAreProvenOnce) {
   expect_truthful_start(image);
 }
 
+TEST_F(ChunkInventoryTest, CopyOfALegacySegmentThatARepairHasTornIsIncomplete) {
+  write_chunks(6);
+  const Image original = make_legacy_image();
+  for (const ChunkReference& damaged : {chunks.begin()->second, chunks.rbegin()->second}) {
+    const auto remove_chunk = [&](Image image) {
+      image.at(get_legacy_path(damaged)).punch_hole(damaged.id.offset, kDiskBlockSize);
+      return image;
+    };
+    restart_with_image(remove_chunk(original));
+    wait_for_data(node);
+    simulation.run_for(5s);
+    expect_truthful_start(remove_chunk(node.disk.save_image()));
+  }
+}
+
 TEST_F(ChunkInventoryTest, MissingLegacySegmentShowsAtOnce) {
   write_chunks(6);
   Image image = make_legacy_image();

@@ -154,10 +154,10 @@ Task<> ChunkInventory::check_all_stamps() {
 Txid ChunkInventory::get_stamped_txid(SegmentId id) const {
   const auto segment = files_.get_segments().find(id);
   if (segment == files_.get_segments().end() || !segment->second.stamp) return 0;
-  const auto [txid, volume] = *segment->second.stamp;
-  const bool is_foreign =
-      !chunk::is_aligned_segment(id) && volume != kNoVolume && volume != identity_.get_volume();
-  return is_foreign ? 0 : txid;
+  const chunk::SegmentStamp& stamp = *segment->second.stamp;
+  const bool is_foreign = !chunk::is_aligned_segment(id) && stamp.volume != kNoVolume &&
+                          stamp.volume != identity_.get_volume();
+  return is_foreign ? 0 : stamp.txid;
 }
 
 Txid ChunkInventory::compute_stamp_txid(SegmentId id) const {

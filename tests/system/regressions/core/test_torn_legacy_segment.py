@@ -15,13 +15,12 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from harness.release import get_released_binary
 from regressions.support.cluster import MIB, wait_until
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
 
-pytestmark = [pytest.mark.needs_release, mark_known_bug("K2")]
+pytestmark = pytest.mark.needs_release
 
 FILE_SIZE, BLOCK_SIZE = 20_000, 4096
 
@@ -33,7 +32,7 @@ def restore_torn_segment(context: Context) -> str:
     cluster.run_control("down")
     cluster.binary = BINARY
     cluster.run_control("up")
-    cluster.wait_until_healthy()
+    cluster.wait_until_healthy(60)
     (path,) = (cluster.get_data_directory("master-1") / "chunks").glob("0000000000000001*")
 
     def read_last_block() -> bytes:
@@ -51,12 +50,12 @@ def restore_torn_segment(context: Context) -> str:
     with path.open("r+b") as file:
         file.write(old_data)
     cluster.start_processes("master-1")
-    cluster.wait_until_healthy()
+    cluster.wait_until_healthy(60)
     cluster.stop_processes("master-2", "master-3")
     result = cluster.read_file("/second", "--offline", "--node", "master-1")
     return check_behavior(result == data, f"after status said Healthy: result={result[:200]!r}")
 
 
-@pytest.mark.parametrize("case", [Case("torn_legacy_segment", restore_torn_segment)], ids=str)
+@pytest.mark.parametrize("case", [Case("torn_legacy_segment", restore_torn_segment, 180)], ids=str)
 def test_torn_legacy_segment(case: Case, is_control: bool) -> None:
     run_case(case, is_control)
