@@ -21,6 +21,7 @@ import time
 import pytest
 
 from harness import mark_known_bug
+from regressions.support.cluster import wait_until
 from regressions.support.forked_tree import fork_tree
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
@@ -70,11 +71,12 @@ def read_scrubbed_snapshot(context: Context) -> str:
 
 def read_cached_snapshot(context: Context) -> str:
     cluster = OperatedCluster(context).start_nodes("--masters", 3, caches=1)
-    upstream = f"master-{cluster.get_nodes()['cache-1']['metrics']['upstream_node_id']:.0f}"
+    upstream = "master-1"  # The cache prefers it, because it is in the same rack.
     fork_snapshot(context, cluster, upstream)
-    cluster.stop_processes("cache-1")  # A starting cache selects its best candidate at once.
-    cluster.start_processes("cache-1")
-    cluster.wait_until_replicated()
+    wait_until(
+        lambda: cluster.get_nodes()["cache-1"]["metrics"]["upstream_node_id"] == 1,
+        f"the cache follows {upstream}",
+    )
     cluster.read_file(SNAPSHOT_PATH, "--node", "cache-1")
     cluster.stop_processes(upstream)
     shutil.rmtree(cluster.get_data_directory(upstream))
