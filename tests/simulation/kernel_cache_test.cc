@@ -22,7 +22,7 @@ Task<> run_steps(Workload& workload, Actor& actor, int step_count, Duration max_
 }
 
 void check_workload(uint64_t seed, absl::FunctionRef<std::unique_ptr<Workload>()> create_workload,
-                    int step_count, Duration max_pause) {
+                    int step_count, Duration max_pause, bool is_writable = true) {
   Simulation simulation(seed);
   SimulatedCluster cluster(simulation, {.master_count = 3});
   ASSERT_TRUE(cluster.wait_for_convergence());
@@ -33,7 +33,7 @@ void check_workload(uint64_t seed, absl::FunctionRef<std::unique_ptr<Workload>()
   for (const SimulatedNode* node : cluster.get_nodes()) {
     SimulatedMachine& machine = cluster.add_client_machine();
     clients.push_back(cluster.create_client(
-        machine, {.preferred_node = node->get_descriptor().name, .is_writable = true}));
+        machine, {.preferred_node = node->get_descriptor().name, .is_writable = is_writable}));
     workload->prepare_client(
         actors.emplace_back(actors.size(), *clients.back(), machine, violations, true));
   }
@@ -47,6 +47,15 @@ void check_workload(uint64_t seed, absl::FunctionRef<std::unique_ptr<Workload>()
   EXPECT_THAT(violations.get_violations(), testing::IsEmpty());
 }
 
+// Only a read-only lagging mount has grants, and only a writable one changes names.
+void check_path_workload(uint64_t seed, bool has_faults) {
+  const auto create_workload = [&] { return create_path_workload(has_faults); };
+  for (const bool is_writable : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_writable=" << is_writable);
+    check_workload(seed, create_workload, 200, 400ms, is_writable);
+  }
+}
+
 class KernelCacheTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(KernelCacheTest, ContendedCallsAreExactAndSucceed) {
@@ -54,13 +63,11 @@ TEST_P(KernelCacheTest, ContendedCallsAreExactAndSucceed) {
 }
 
 TEST_P(KernelCacheTest, CachedPathsFollowTheViewAndNoCallFails) {
-  const auto create_workload = [] { return create_path_workload(/*has_faults=*/false); };
-  check_workload(GetParam(), create_workload, 200, 400ms);
+  check_path_workload(GetParam(), /*has_faults=*/false);
 }
 
 TEST_P(KernelCacheTest, CachedPathsFollowTheViewWhileDaemonsRestart) {
-  const auto create_workload = [] { return create_path_workload(/*has_faults=*/true); };
-  check_workload(GetParam(), create_workload, 200, 400ms);
+  check_path_workload(GetParam(), /*has_faults=*/true);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KernelCacheTest, testing::ValuesIn(list_seeds(1, 8)));

@@ -211,10 +211,9 @@ class PathWorkload : public Workload {
                       ? change_names(host.mount, *thread, index)
                       : read_names(kernel, *thread, index);
       const Status status = co_await call;
-      host.actor.violations.expect(
-          status || status.has_error(ErrorCode::not_found) || has_faults_ ||
-              (thread->id == mount::kAnonymousThreadId && status.has_error(ErrorCode::stale_inode)),
-          "a path call failed: client={}: {}", host.actor.index, status ? Error() : status.error());
+      host.actor.violations.expect(status || status.has_error(ErrorCode::not_found) || has_faults_,
+                                   "a path call failed: client={}: {}", host.actor.index,
+                                   status ? Error() : status.error());
     }
     kernel.finish_thread(*thread);
     --host.process_count;

@@ -218,7 +218,6 @@ def read_until_added(events: Iterator[Event], path: str) -> None:
     assert any(event["event"] == "added" and event["path"] == path for event in events)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("path", ["/project/art", "/project/art/levels"])
 def test_watch_resumes_while_an_ancestor_is_a_file(cluster: Cluster, path: str) -> None:
     root = cluster.mount_node().path
@@ -236,6 +235,7 @@ def test_watch_resumes_while_an_ancestor_is_a_file(cluster: Cluster, path: str) 
     assert ("added", path) in changes
 
 
+@pytest.mark.slow
 def test_hundreds_of_watchers_share_their_cursors(start_cluster: ClusterFactory) -> None:
     """Unshared, the 17 cursors of each watcher would exceed the limit of snapshots."""
     cluster = start_cluster(masters=3, slaves=0, caches=0)
