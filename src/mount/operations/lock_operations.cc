@@ -22,20 +22,22 @@ Task<> wait_for_closed_files(Request& request) {
   while (mount.unlocking_inodes.contains(request.node.inode)) co_await mount.unlock_finished.wait();
 }
 
-// If it `waits_for_release`, it meets no lock whose RELEASE the kernel is holding back.
-Task<Status> try_set_lock(Request& request, OpenFile& file, FileLock lock, bool waits_for_release) {
+// Runs `attempt`. If its result `is_conflict` with what may be a lock whose RELEASE the kernel is
+// holding back, repeats it after that RELEASE.
+template <typename Attempt, typename Predicate>
+std::invoke_result_t<Attempt> retry_after_release(Request& request, OpenFile& file, Attempt attempt,
+                                                  Predicate is_conflict) {
   MountState& mount = request.mount;
   const auto has_flushed_holder = [&] {
     return mount.flushed_lock_inodes.count(request.node.inode) > (file.may_be_closed ? 1U : 0U);
   };
   const bool may_meet_closed_file =
       has_flushed_holder() || mount.unlocking_inodes.contains(request.node.inode);
-  const Status status = co_await mount.client.set_lock(*file.handle, lock, /*waits=*/false);
-  if (!waits_for_release || !may_meet_closed_file || !status.has_error(ErrorCode::would_block))
-    co_return status;
+  auto result = co_await attempt();
+  if (!may_meet_closed_file || !is_conflict(result)) co_return result;
   co_await mount.background_queue.wait_for_release(has_flushed_holder);
   co_await wait_for_closed_files(request);
-  co_return co_await mount.client.set_lock(*file.handle, lock, /*waits=*/false);
+  co_return co_await attempt();
 }
 
 Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool waits) {
@@ -49,7 +51,10 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
   const bool has_mappings = request.node.is_live();
   if (has_mappings) co_await cache.synchronize_mappings(request.node.inode);
   // A signal must not fail a call that meets no conflict, so the first attempt does not wait.
-  Status status = co_await try_set_lock(request, file, lock, /*waits_for_release=*/!waits);
+  Status status = co_await retry_after_release(
+      request, file,
+      [&] { return request.mount.client.set_lock(*file.handle, lock, /*waits=*/false); },
+      [&](const Status& result) { return !waits && result.has_error(ErrorCode::would_block); });
   if (waits && status.has_error(ErrorCode::would_block)) {
     request.start_lock_wait();
     status = co_await request.mount.client.set_lock(*file.handle, lock, /*waits=*/true);
@@ -72,8 +77,15 @@ Task<Status> set_lock(Request& request, fuse_file_info info, FileLock lock, bool
 Task<Result<fuse_lk_out>> test_range_lock(Request& request, fuse_file_info info,
                                           struct flock range) {
   co_await wait_for_closed_files(request);
-  const FileLock conflict = QFS_CO_TRY(co_await request.mount.client.test_lock(
-      request.get_file_handle(info), to_range_lock(info, range)));
+  OpenFile& file = request.mount.files.get_object(info.fh);
+  const auto test_lock = [&] {
+    return request.mount.client.test_lock(*file.handle, to_range_lock(info, range));
+  };
+  const auto is_conflict = [](const Result<FileLock>& result) {
+    return result && result->type != LockType::unlocked;
+  };
+  const FileLock conflict =
+      QFS_CO_TRY(co_await retry_after_release(request, file, test_lock, is_conflict));
   if (conflict.type == LockType::unlocked) co_return fuse_lk_out{{.type = F_UNLCK}};
   const uint32_t type = conflict.type == LockType::shared ? F_RDLCK : F_WRLCK;
   const uint64_t last_offset = std::min(conflict.end - 1, kMaxFileSize);

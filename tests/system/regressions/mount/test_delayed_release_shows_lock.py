@@ -26,7 +26,7 @@ from regressions.support.locks import has_range_lock, set_read_lock
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import PAGE_SIZE, mount_strict, start_cluster
 
-pytestmark = mark_known_bug("delayed_release_shows_lock")
+pytestmark = mark_known_bug("delayed_release_shows_lock", "other_mount")
 
 DURATION = 15
 FILE_SIZE = 64 << 20
