@@ -9,6 +9,10 @@
   - The daemon cannot correct the call: it gets no request, or one that equals a real `fchmod(0755)`.
   - An invalidation only marks the attributes as expired, which this check ignores.
   - Without `default_permissions`, any user could open root's devices and FIFOs again, which is worse.
+  - The lease of a file that is open for reading is not enough. A `chown` does not recall it, which would be a change to apply, and write-only
+    descriptors, directories and the root have none.
+- **Scope.** [Setting an ACL](bug-checks-through-descriptors.md) has the same cause. The former owner gains nothing: the masters refuse its `fchmod`
+  and its ACL with `EPERM`, as a run with two mounts showed.
 - **What a fix needs.** Another host's `chown` must wait until each kernel that has the inode open has fetched the new owner. That needs a lease on
   the owner of each open file, open directory and mount root, whose recall runs the refresh of `PermissionTable`, extended to directories.
 - **Test.** `regressions/mount/test_fchmod_uses_former_owner.py`, which is expected to fail.
