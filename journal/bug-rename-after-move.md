@@ -11,5 +11,4 @@
 - **Cost.** One more hash table probe for each lookup, and a table of at most 65,536 names.
 - **Test.** `regressions/mount/test_rename_after_move_detaches_mount.py`.
 - **Open.** From reading: a local rename that overlaps the other host's rename can still come before the end of the walk, and then gets the alias.
-  A rename into a moved directory that is not followed can also detach the mounts of the renamed tree, because their new parent is an alias
-  (`test_rename_into_moved_directory_detaches_mount.py`).
+  A rename [into a moved directory](bug-rename-into-moved-directory.md) is a separate bug.

@@ -248,6 +248,10 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
   co_return get_required_access(call) ? PathUse::access : PathUse::unknown;
 }
 
+bool is_resolving_parent(pid_t thread_id) {
+  return read_kernel_stack(thread_id).view().find("_parentat") != std::string_view::npos;
+}
+
 Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   if (call.empty()) co_return std::nullopt;

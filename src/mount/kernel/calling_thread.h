@@ -56,6 +56,10 @@ enum class PathUse : uint8_t {
 // Classifies the system call in which the thread is blocked.
 Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id);
 
+// Returns true if the blocked thread is resolving the parent of a path, which precedes the locks of
+// a rename. Only CAP_SYS_ADMIN can tell.
+bool is_resolving_parent(pid_t thread_id);
+
 // Returns true if the thread is blocked in chdir, fchdir or a mount, or nullopt if /proc does not
 // show that.
 Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id);

@@ -30,6 +30,7 @@ class LookupHistory {
     Lookup previous;
     Lookup current;
     CreatedFile created_file;
+    InodeId moved_parent{};  // The last directory whose entry a rename's path had to move.
   };
 
   // The reference is valid until the next call.

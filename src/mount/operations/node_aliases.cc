@@ -64,6 +64,14 @@ Task<Node> assign_node(Request& request, const char* name, const Attributes& fil
   }
 }
 
+// A rename can move an entry until it takes its locks. That may use up its one repetition, so it is
+// done only if an alias could become the parent of a mount point, and not again after a failure.
+bool can_move_in_rename(MountState& mount, pid_t thread_id) {
+  return mount.working_directories.has_mount_points() &&
+         !mount.cached_directories.has_move(mount.lookups.get_lookups(thread_id).moved_parent) &&
+         is_resolving_parent(thread_id);
+}
+
 // Returns an alias number if another client moved `directory` and the kernel cannot move its entry,
 // which is so in a rename and probably so when it repeats the lookup after ESTALE. Otherwise zero.
 Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeId directory) {
@@ -76,8 +84,10 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
 
   MoveAttempts& attempts = request.mount.move_attempts;
   const bool is_repeated = attempts.may_be_repeating(thread_id);
+  const bool may_be_locked =
+      use == PathUse::rename && !can_move_in_rename(request.mount, thread_id);
   // The kernel repeats a call only once, which an alias as the parent may have used up.
-  if (use == PathUse::rename || is_repeated || request.node.alias_number != 0) {
+  if (may_be_locked || is_repeated || request.node.alias_number != 0) {
     // Replacing the entry of a working directory would make getcwd fail.
     if (use == PathUse::working_directory || use == PathUse::unknown) {
       request.mount.assigned_entries.assign_node(
@@ -86,6 +96,9 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
     if (is_repeated) attempts.record_reply(thread_id, directory, /*discards_alias=*/false);
     move->was_alias_last = true;
     co_return move->alias_number;
+  }
+  if (use == PathUse::rename && !move->was_alias_last) {
+    request.mount.lookups.get_lookups(thread_id).moved_parent = directory;
   }
   move->thread_id = thread_id;
   attempts.record_reply(thread_id, directory, std::exchange(move->was_alias_last, false));

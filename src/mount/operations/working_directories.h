@@ -56,6 +56,9 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   bool is_moving(MoveFilter is_selected) const;
   Task<> wait_for_moves(MoveFilter is_selected);
 
+  // True if the last scan found another mount in this filesystem.
+  bool has_mount_points() const { return !mount_points_.empty(); }
+
   // Call it for each LOOKUP, which may be that of a new mount point.
   void record_lookup();
 
