@@ -1,7 +1,7 @@
 """A master whose log still holds every entry must recover from a damaged first leaf.
 
 Steps, with one or three masters and no slave:
-1. Write less than half of `log_size`, and stop the masters.
+1. Write, and stop the masters before their first checkpoint, which would release the log.
 2. On each, flip one bit in the leaf that holds the membership. Start them.
 Expected: they replay their logs, as in release 0.2.0, and the file is readable.
 Control: the bit is in the manifests, which costs the whole tree.
@@ -21,7 +21,8 @@ from regressions.support.runner import Case, Context, check_behavior, run_case
 def check_recovery(master_count: int, context: Context) -> str:
     names = MASTERS[:master_count]
     cluster = OperatedCluster(context).start_nodes(
-        "--masters", master_count, "--client-timeout", "3s", log_size="64MiB"
+        *("--masters", master_count, "--client-timeout", "3s", "--checkpoint-interval", "1h"),
+        log_size="64MiB",
     )
     source_directory = create_directory(context.directory / "source")
     for index in range(3000):
