@@ -212,13 +212,15 @@ Task<Result<client::FileData>> PageWriter::merge_block(Block& block, bool is_ret
       co_await client_.read_version(*block.file, {}, range.begin, range.end - range.begin));
   Buffer bytes = Buffer::copy_from(flatten_chain(data.bytes).view());
   std::vector<const DirtyPage*> ambiguous_pages;
+  bool has_replaced_store = false;
   for (auto& [offset, page] : block.pages) {
     const DirtyPage::Conflicts conflicts = page.remove_replaced_stores(
         bytes.view().substr(std::min(offset - range.begin, bytes.size())));
     block.has_conflict |= conflicts.has_stored_byte || conflicts.has_other_byte;
-    block.may_have_lost_store |= block.is_overdue && conflicts.has_stored_byte;
+    has_replaced_store |= conflicts.has_stored_byte;
     if (block.follows_confirmation && conflicts.has_other_byte) ambiguous_pages.push_back(&page);
   }
+  block.may_have_lost_store |= block.is_overdue && has_replaced_store;
   const bool has_changed = std::ranges::any_of(block.pages, [&](const auto& entry) {
     return entry.second.version.change_time != data.version.attributes.change_time;
   });
@@ -226,6 +228,13 @@ Task<Result<client::FileData>> PageWriter::merge_block(Block& block, bool is_ret
   if (has_changed && !block.has_all_replacements) {
     QFS_CO_TRY(co_await replacements_.fetch_replacements(client_, block.file->get_inode()));
     block.has_all_replacements = true;
+  }
+  // A revocation removes the Replacements, so the change may have replaced any other store too.
+  if (has_replaced_store &&
+      !co_await client_.confirm_contents_lease(block.file->get_inode(), block.lease)) {
+    co_return make_error(ErrorCode::io_error,
+                         "stored bytes were overwritten without a lease: inode={} offset={}",
+                         block.file->get_inode(), range.begin);
   }
   apply_replacements(block);
   for (const DirtyPage* page : ambiguous_pages) block.may_have_lost_store |= was_replaced(*page);
