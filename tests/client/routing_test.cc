@@ -229,6 +229,13 @@ TEST_F(RoutingTest, ReportsAnUnknownOutcomeIfOneCopyWasNotAnswered) {
   EXPECT_TRUE(run_task(unlink_file()).has_error(ErrorCode::no_quorum));
 }
 
+TEST_F(RoutingTest, ReturnsAStoredVersionMismatchIfOneCopyWasNotAnswered) {
+  start_client();
+  nodes[0].machine->set_paused(true);
+  set_master_refusal(ErrorCode::version_mismatch);
+  EXPECT_TRUE(run_task(unlink_file()).has_error(ErrorCode::version_mismatch));
+}
+
 TEST_F(RoutingTest, DoesNotCountItsOwnPauseTowardTheTimeout) {
   start_client();
   set_master_refusal(ErrorCode::retry);

@@ -29,8 +29,8 @@ enum class FailureKind : uint8_t {
   rejection,  // Permanent on this node, and probably on the others.
 };
 
-FailureKind classify_failure(ErrorCode code, bool is_mutation) {
-  switch (code) {
+FailureKind classify_failure(const Error& error, bool is_mutation) {
+  switch (error.code) {
     case ErrorCode::unreachable:
     case ErrorCode::disconnected:
     case ErrorCode::volume_mismatch:
@@ -43,8 +43,10 @@ FailureKind classify_failure(ErrorCode code, bool is_mutation) {
     case ErrorCode::overloaded:
       return FailureKind::back_off;
     case ErrorCode::unauthorized:
-    case ErrorCode::version_mismatch:
       return FailureKind::rejection;
+    case ErrorCode::version_mismatch:
+      // Only the stored result of an applied mutation has no message. It holds for every copy.
+      return is_mutation && error.message.empty() ? FailureKind::result : FailureKind::rejection;
     default:
       return is_mutation ? FailureKind::result : FailureKind::rejection;
   }
@@ -282,7 +284,7 @@ void RoutedCall::record_success(NodeLink& link) {
 }
 
 void RoutedCall::record_failure(NodeLink& link, Error error) {
-  const FailureKind kind = classify_failure(error.code, is_mutation());
+  const FailureKind kind = classify_failure(error, is_mutation());
   if (kind == FailureKind::result) {
     // An ended session no longer knows the result of another copy.
     if (error.code == ErrorCode::session_expired && route_.may_have_run != nullptr) {
