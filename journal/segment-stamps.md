@@ -86,6 +86,7 @@ the chunk back, synced successfully, and counted it. Every verification now open
 
 Repairing a packed chunk in an unreadable block failed too, since the kernel reads a block before it changes a part of it.
 The node writes the whole block as zeros and forgets the file's stamp, which makes it fetch the neighbors as well.
+It does so only [while the device reads other blocks](bug-read-errors-zero-shared-block.md).
 
 ## Other files that were trusted because they existed
 

@@ -20,6 +20,9 @@ constexpr std::string_view kReplacementSuffix = ".replacement";
 // Nothing is overwritten or replaced because of an error that lasts for less time.
 constexpr Duration kTransientErrorDuration = 3s;
 
+// A write that needs a read fails once the device has returned no block of the file for this long.
+constexpr Duration kDeviceErrorTimeout = 60s;
+
 // Repeats `operation` while it fails with io_error, for kTransientErrorDuration.
 template <typename Operation>
 auto retry_transient_errors(Runtime& runtime, Operation operation) -> decltype(operation()) {
@@ -424,23 +427,54 @@ Task<Status> SegmentFiles::write_to_file(ChunkId begin, BufferChain data) {
   for (const uint64_t boundary : {written.offset, written.offset + written.size}) {
     if (boundary % kDiskBlockSize == 0) continue;
     const uint64_t block_offset = align_down(boundary, kDiskBlockSize);
-    if (!co_await clear_unreadable_block(*segment, *opened.file, block_offset)) continue;
+    if (!co_await clear_unreadable_block(begin.segment, *opened.file, block_offset)) continue;
     record_loss(begin.segment, "one of its blocks is unreadable");
     co_return co_await write_to_file(begin, std::move(data));
   }
   co_return status;
 }
 
-// Returns true if the block was unreadable, and has recovered or now holds zeros.
-Task<bool> SegmentFiles::clear_unreadable_block(ActiveSegment& segment, File& file,
-                                                uint64_t offset) {
+// Returns true if the block was unreadable, and has recovered or now holds zeros. It also holds
+// parts of other chunks, so it is overwritten only if it keeps failing while the device reads other
+// blocks.
+Task<bool> SegmentFiles::clear_unreadable_block(SegmentId id, File& file, uint64_t offset) {
+  const auto segment = acquire_segment(id);
   const auto read_block = [&] { return read_with_retries(file, offset, kDiskBlockSize); };
   if (co_await read_block()) co_return false;
-  if (!segment.has_bad_blocks && co_await retry_transient_errors(runtime_, read_block))
-    co_return true;
-  segment.has_bad_blocks = true;
+  const MonotonicTime deadline = runtime_.get_time() + kDeviceErrorTimeout;
+  std::optional<MonotonicTime> first_probe_time;  // Of the consecutive probes that have succeeded.
+  while (true) {
+    const Status probe = co_await probe_other_blocks(id, offset);
+    const MonotonicTime now = runtime_.get_time();
+    if (probe.has_error(ErrorCode::not_found) || co_await read_block()) co_return true;
+    if (!probe) {
+      if (now >= deadline) co_return false;
+      first_probe_time.reset();
+      segment->has_bad_blocks = false;
+    } else if (!first_probe_time) {
+      first_probe_time = now;
+    } else if (segment->has_bad_blocks || now >= *first_probe_time + kTransientErrorDuration) {
+      break;
+    }
+    if (!segment->has_bad_blocks) co_await runtime_.sleep_for(kTransientErrorDuration / 8);
+  }
+  segment->has_bad_blocks = true;
   const Buffer zeros = Buffer::copy_from(std::string(kDiskBlockSize, '\0'));
   co_return (co_await file.write(offset, {zeros})).has_value();
+}
+
+// Succeeds if the device returns a stamp's block or a neighbor of the block at `offset`. Zeros do
+// not count, because a hole is read without the device.
+Task<Status> SegmentFiles::probe_other_blocks(SegmentId id, uint64_t offset) {
+  const OpenFile opened = QFS_CO_TRY(co_await open_uncached_file(id));
+  std::vector<uint64_t> probe_offsets = list_stamp_offsets(id, opened.layout);
+  if (offset > 0) probe_offsets.push_back(offset - kDiskBlockSize);
+  probe_offsets.push_back(offset + kDiskBlockSize);
+  for (const uint64_t probe_offset : probe_offsets) {
+    const auto block = co_await read_with_retries(*opened.file, probe_offset, kDiskBlockSize);
+    if (block && block->view().find_first_not_of('\0') != std::string_view::npos) co_return {};
+  }
+  co_return ErrorCode::io_error;
 }
 
 }  // namespace quorumfs::chunk

@@ -144,7 +144,8 @@ class SegmentFiles {
   Task<const SegmentMap*> load_map(SegmentId id, const OpenFile& opened);
   Task<Result<Buffer>> read_file(const OpenFile& opened, ChunkId begin, size_t size,
                                  uint64_t alignment);
-  Task<bool> clear_unreadable_block(ActiveSegment& segment, File& file, uint64_t offset);
+  Task<bool> clear_unreadable_block(SegmentId id, File& file, uint64_t offset);
+  Task<Status> probe_other_blocks(SegmentId id, uint64_t offset);
 
   Runtime& runtime_;
   Disk& disk_;

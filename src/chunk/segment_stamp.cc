@@ -20,13 +20,6 @@ struct StampPayload {
   bool is_provisional = false;
 };
 
-std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout) {
-  if (layout == SegmentLayout::compacted) return {0, SegmentMap::kEndOffset};
-  const uint64_t end_offset = get_data_offset(layout) + get_segment_size(id);
-  if (layout == SegmentLayout::bare) return {end_offset};
-  return {0, end_offset};
-}
-
 Task<Result<StampPayload>> read_payload(File& file, uint64_t offset) {
   const Buffer block = QFS_CO_TRY(co_await read_with_retries(file, offset, kDiskBlockSize));
   const Buffer payload = QFS_CO_TRY(decode_state_record(block));
@@ -34,6 +27,13 @@ Task<Result<StampPayload>> read_payload(File& file, uint64_t offset) {
 }
 
 }  // namespace
+
+std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout) {
+  if (layout == SegmentLayout::compacted) return {0, SegmentMap::kEndOffset};
+  const uint64_t end_offset = get_data_offset(layout) + get_segment_size(id);
+  if (layout == SegmentLayout::bare) return {end_offset};
+  return {0, end_offset};
+}
 
 Task<std::optional<SegmentStamp>> read_segment_stamp(File& file, SegmentId id,
                                                      SegmentLayout layout) {

@@ -8,6 +8,7 @@
 
 #include <limits>
 #include <optional>
+#include <vector>
 
 #include "base/task.h"
 #include "chunk/segment.h"
@@ -37,6 +38,8 @@ enum class SegmentLayout : uint8_t {
 constexpr uint64_t get_data_offset(SegmentLayout layout) {
   return layout == SegmentLayout::bare ? 0 : kDiskBlockSize;
 }
+
+std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout);
 
 // Returns nullopt if a copy is absent, damaged, unreadable or of another segment.
 Task<std::optional<SegmentStamp>> read_segment_stamp(File& file, SegmentId id,
