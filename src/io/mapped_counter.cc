@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <map>
@@ -87,6 +88,12 @@ Result<std::unique_ptr<RuntimeCounter>> open_node_counter(const std::filesystem:
   }
   const std::filesystem::path path = directory / (name + ".counter");
   for (const auto& [change_time, legacy_path] : legacy_paths) {
+    // An earlier release creates its file before it refuses the data directory, and stores nothing.
+    const std::string contents = QFS_TRY(read_small_file(legacy_path, sizeof(CounterFile)));
+    if (contents.find_first_not_of('\0') == std::string::npos) {
+      QFS_TRY(check_system_call(unlink(legacy_path.c_str()), "unlink", legacy_path.native()));
+      continue;
+    }
     QFS_TRY(check_system_call(rename(legacy_path.c_str(), path.c_str()), "rename",
                               legacy_path.native()));
   }

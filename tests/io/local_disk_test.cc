@@ -223,5 +223,13 @@ TEST(MappedCounterTest, TakesOverTheLastCounterOfAnEarlierRelease) {
   EXPECT_EQ(open_node_counter(path, "node-2").value()->load(), 3);
 }
 
+TEST(MappedCounterTest, IgnoresAnEmptyCounterOfAnEarlierRelease) {
+  const TemporaryDirectory directory;
+  const auto& path = directory.get_path();
+  open_node_counter(path, "node").value()->store(7);
+  ASSERT_TRUE(open_mapped_counter(path / "node-0000000000000000.counter"));
+  EXPECT_EQ(open_node_counter(path, "node").value()->load(), 7);
+}
+
 }  // namespace
 }  // namespace quorumfs
