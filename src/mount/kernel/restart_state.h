@@ -12,10 +12,10 @@ namespace quorumfs::mount {
 // A daemon numbers its handles upward from here, which tells them from those of its predecessors.
 constexpr uint64_t get_handle_base(uint32_t generation) { return uint64_t{generation} << 48; }
 
-// The directory's change time in each recent listing, at its handle modulo the size. With it, the
+// The directory's change time in each open listing, at its handle modulo the size. With it, the
 // next daemon of a lagging mount can tell whether a continued listing is still of one transaction.
 struct SavedListing {
-  uint64_t handle;
+  uint64_t handle;  // Zero if the slot is free.
   WallTime change_time;
 };
 using SavedListings = std::array<SavedListing, 1 << 14>;

@@ -23,6 +23,19 @@ SavedListing& get_saved_listing(MountState& mount, uint64_t handle) {
   return (*mount.saved_listings)[handle % mount.saved_listings->size()];
 }
 
+// Returns a handle whose SavedListing no open directory uses, of any generation, unless all are
+// used.
+uint64_t add_directory(MountState& mount, std::unique_ptr<OpenDirectory> directory) {
+  for (size_t index = 0; index < mount.saved_listings->size(); ++index) {
+    if (get_saved_listing(mount, mount.directories.get_next_handle()).handle == 0) break;
+    mount.directories.skip_handle();
+  }
+  const uint64_t flags = directory->small_offsets ? kSmallOffsetsFlag : 0;
+  const uint64_t handle = mount.directories.add_object(std::move(directory), flags);
+  get_saved_listing(mount, handle) = {handle, WallTime()};
+  return handle;
+}
+
 // Only a caller that may search the directory gets attributes.
 Task<Result<DirectoryPage>> fetch_page(Request& request, OpenDirectory& directory, uint64_t offset,
                                        bool includes_attributes) {
@@ -91,9 +104,7 @@ Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*in
   const uint32_t flags = CacheOwner::keeps_contents(request.node) && !directory->small_offsets
                              ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE
                              : 0;
-  const uint64_t handle_flags = directory->small_offsets ? kSmallOffsetsFlag : 0;
-  co_return fuse_open_out{request.mount.directories.add_object(std::move(directory), handle_flags),
-                          flags};
+  co_return fuse_open_out{add_directory(request.mount, std::move(directory)), flags};
 }
 
 // An offset is a hash of a name, so it needs no state. Small offsets are lost.
@@ -145,6 +156,8 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
 
 Task<Status> release_directory(Request& request, fuse_file_info info) {
   request.mount.directories.take_object(info.fh);
+  SavedListing& saved = get_saved_listing(request.mount, info.fh);
+  if (saved.handle == info.fh) saved = {};
   co_return {};
 }
 

@@ -51,6 +51,10 @@ class HandleTable {
     return handle;
   }
 
+  // The next result of add_object, without its flags.
+  uint64_t get_next_handle() const { return last_handle_ + 1; }
+  void skip_handle() { ++last_handle_; }
+
   // Does nothing if `handle` has an object.
   void restore_object(uint64_t handle, std::unique_ptr<T> object) {
     objects_.try_emplace(handle, std::move(object));
