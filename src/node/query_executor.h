@@ -30,9 +30,11 @@ QueryResponse compute_answer(btree::RecordSource& source, const QueryRequest& re
 Task<Result<QueryResponse>> read_answer(btree::RecordSource& source, const QueryRequest& request,
                                         fs::PathCache* path_cache = nullptr);
 
-// True if the client will ask for the rest of a listing or a read at the txid of `response`.
+// True if the client will ask for more at the txid of `response`: the rest of a listing or a read,
+// or after GetAttributes any part of the tree.
 inline bool needs_retained_view(const QueryRequest& request, const QueryResponse& response) {
   if (!request.retains_view || !response.answer) return false;
+  if (std::holds_alternative<query::GetAttributes>(request.query)) return true;
   if (const auto* contents = std::get_if<FileContents>(&*response.answer)) {
     return contents->end_offset < contents->attributes.size;
   }

@@ -105,7 +105,7 @@ struct QueryRequest {
   // Zero selects the newest tree. Otherwise a snapshot's txid or a recent one, which the query
   // pins: see replication/pins/pin_service.h. Fails with txid_not_covered.
   Txid view_txid = 0;
-  bool retains_view = false;  // Pins the txid of an incomplete DirectoryPage or FileContents.
+  bool retains_view = false;  // Pins the txid of Attributes, or of an incomplete listing or read.
   // A lease proves that the answer has not changed since `minimum_txid`, so a master that has
   // applied that transaction needs no read barrier.
   bool is_leased = false;

@@ -43,7 +43,8 @@ Task<Result<Txid>> TreePin::pin_in_cluster() {
   co_return txid;
 }
 
-// Any query at a recent txid pins it on the node that answers.
+// The first query pins the root of the newest txid, which the target of a diff needs. A query at a
+// recent txid renews its pin, or pins a rebuilt view on a node that has none.
 Task<Result<Txid>> TreePin::pin_on_node() {
   QueryRequest request{.query = query::GetAttributes{}, .view_txid = txid_, .retains_view = true};
   if (txid_ == 0) request.view_txid = QFS_CO_TRY(co_await client_.send_query(request)).txid;
