@@ -3,6 +3,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "protocol/file_types.h"
 
 namespace quorumfs::mount {
 
@@ -21,6 +22,9 @@ class DirectoryFollower {
   // True while `parent` may have an entry that has yet to be moved. MoveBarriers must see each walk
   // through it.
   virtual bool has_pending_move(InodeId parent) const = 0;
+
+  // Reports the last attributes of a removed `directory`, which a process may have entered unnoticed.
+  virtual void record_removal(const Attributes& directory) = 0;
 
   // Reports that a process may have entered a directory unnoticed.
   virtual void request_scan() = 0;

@@ -127,7 +127,11 @@ bool MetadataGrants::try_apply_change(const Change& change) {
   if (!is_invalidated.has_value()) return false;
   revoke_absent_names(inode, change.ends_inner_entries ? nullptr : &change.attributes);
   if (change.ends_record) {
-    if (is_linked_directory) hold_until_scan(record);
+    if (is_linked_directory) {
+      hold_until_scan(record);
+    } else if (S_ISDIR(record.attributes.mode) && follower_ != nullptr) {
+      follower_->record_removal(record.attributes);
+    }
     remove_record(record);
     return true;
   }

@@ -86,11 +86,20 @@ void WorkingDirectories::record_attributes(const Attributes& directory) {
 }
 
 std::optional<Attributes> WorkingDirectories::find_reclaimed_directory(InodeId directory) const {
-  const auto entry = directories_.find(directory);
-  if (entry == directories_.end()) return std::nullopt;
-  std::optional<Attributes> attributes = entry->second.last_attributes;
+  std::optional<Attributes> attributes;
+  if (const auto entry = removed_directories_.find(directory); entry != removed_directories_.end()) {
+    attributes = entry->second.last_attributes;
+  } else if (directories_.contains(directory)) {
+    attributes = directories_.at(directory).last_attributes;
+  }
   if (attributes) attributes->link_count = 0;
   return attributes;
+}
+
+void WorkingDirectories::record_removal(const Attributes& directory) {
+  if (removed_directories_.size() >= 2 * kMaxRetainedCount) return;
+  removed_directories_[directory.inode] = {directory, runtime_.get_time()};
+  request_scan();
 }
 
 bool WorkingDirectories::hold_path(InodeId directory) {
@@ -335,7 +344,9 @@ void WorkingDirectories::record_obstruction(bool is_walk_blocked) {
 // No request says that a process has left a directory.
 Task<> WorkingDirectories::run_scans() {
   while (true) {
-    while (!is_scan_requested_ && directories_.empty()) co_await scan_requested_.wait();
+    while (!is_scan_requested_ && directories_.empty() && removed_directories_.empty()) {
+ co_await scan_requested_.wait();
+}
     is_scan_requested_ = false;
     co_await scan_processes();
     const MonotonicTime next_time = runtime_.get_time() + kScanInterval;
@@ -366,12 +377,19 @@ Task<> WorkingDirectories::scan_processes() {
   for (const InodeId inode : mount_points_) inode_numbers.push_back(to_underlying(inode));
   for (const uint64_t inode_number : inode_numbers) {
     const InodeId directory{inode_number};
+    if (removed_directories_.contains(directory)) {
+      removed_directories_.at(directory).use_time = start_time;
+      continue;
+    }
     if (!is_live_inode_number(inode_number) || refresh_directory(directory) || !has_room())
       continue;
     if (directories_.try_emplace(directory, runtime_.get_time()).second) {
       new_directories.push_back(directory);
     }
   }
+
+  absl::erase_if(removed_directories_,
+                 [&](const auto& entry) { return entry.second.use_time < start_time; });
 
   const Duration retention =
       directories_.size() > kMaxRetainedCount ? kMinScanInterval : kRetention;

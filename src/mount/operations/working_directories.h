@@ -45,6 +45,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   void record_attributes(const Attributes& directory);
   std::optional<Attributes> find_reclaimed_directory(InodeId directory) const;
 
+  void record_removal(const Attributes& directory) override;
   bool hold_path(InodeId directory) override;
   bool has_pending_move(InodeId parent) const override;
 
@@ -84,6 +85,12 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
     std::optional<Attributes> last_attributes;
   };
 
+  // One that was not followed. It is kept until a later scan finds no process in it.
+  struct RemovedDirectory {
+    Attributes last_attributes;
+    MonotonicTime use_time;
+  };
+
   // A position that the kernel may not have.
   struct PendingMove {
     uint64_t number = 0;     // Rises with each record_position.
@@ -117,6 +124,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   const size_t max_obstruction_count_;
 
   absl::flat_hash_map<InodeId, WorkingDirectory> directories_;
+  absl::flat_hash_map<InodeId, RemovedDirectory> removed_directories_;
   std::multiset<InodeId> loading_directories_;  // Whose positions add_directory waits for.
   absl::btree_map<InodeId, PendingMove> pending_moves_;
   absl::btree_map<EntryTable::Entry, InodeId> walked_entries_;  // Of the walk in progress.
