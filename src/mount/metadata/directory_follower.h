@@ -23,7 +23,8 @@ class DirectoryFollower {
   // through it.
   virtual bool has_pending_move(InodeId parent) const = 0;
 
-  // Reports the last attributes of a removed `directory`, which a process may have entered unnoticed.
+  // Reports the last attributes of a removed `directory`, which a process may have entered
+  // unnoticed.
   virtual void record_removal(const Attributes& directory) = 0;
 
   // Reports that a process may have entered a directory unnoticed.

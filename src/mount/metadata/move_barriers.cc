@@ -22,6 +22,10 @@ Task<> MoveBarriers::pass_barrier(Upcall& upcall, InodeId directory) {
   record_reply(upcall, {directory, ReplyKind::attributes});
 }
 
+Task<> MoveBarriers::wait_for_barriers(InodeId directory) {
+  while (Barrier* barrier = find_barrier(directory)) co_await wait_briefly(*barrier);
+}
+
 void MoveBarriers::record_lookup_reply(Upcall& upcall, InodeId directory) {
   record_reply(upcall, {directory});
 }

@@ -30,6 +30,9 @@ class MoveBarriers {
   // Must be the last wait before the reply to a GETATTR of `directory`.
   Task<> pass_barrier(Upcall& upcall, InodeId directory);
 
+  // Returns once the kernel has applied the moves out of `directory`.
+  Task<> wait_for_barriers(InodeId directory);
+
   // Call one of these for each LOOKUP that returns `directory`. The second is for one that may move
   // its entry out of `parents`, whose attributes must have no timeout. If they `had_timeout` since
   // the rename, any thread of the machine may be in such a walk.

@@ -94,8 +94,8 @@ struct MountState {
   ListingPolicy listings;
   MoveAttempts move_attempts;
   EntryTable assigned_entries;
-  WorkingDirectories working_directories{client,           grants, walker, cached_directories,
-                                         assigned_entries, lookups};
+  WorkingDirectories working_directories{client,           grants,  walker, cached_directories,
+                                         assigned_entries, lookups, moves};
   HandleTable<OpenFile> files{restart_state.get_generation()};
   HandleTable<OpenDirectory> directories{restart_state.get_generation()};
 

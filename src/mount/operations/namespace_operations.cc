@@ -172,6 +172,9 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   DirectoryTable& directories = request.mount.cached_directories;
   directories.record_rename(moved_inodes[0], new_parent, new_name);
   directories.record_rename(moved_inodes[1], request.node, name);
+  WorkingDirectories& followed = request.mount.working_directories;
+  followed.record_rename(moved_inodes[0], parents[0], {new_parent.inode, new_name});
+  followed.record_rename(moved_inodes[1], parents[1], {request.node.inode, name});
   co_return {};
 }
 

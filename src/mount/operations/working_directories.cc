@@ -32,7 +32,8 @@ constexpr size_t kMaxWatchedCount = 16384;  // With their ancestors.
 
 WorkingDirectories::WorkingDirectories(client::Client& client, MetadataGrants* grants,
                                        PathWalker& walker, DirectoryTable& cached_directories,
-                                       EntryTable& assigned_entries, LookupHistory& lookups)
+                                       EntryTable& assigned_entries, LookupHistory& lookups,
+                                       MoveBarriers& move_barriers)
     : runtime_(client.get_runtime()),
       watcher_(client.get_directory_watcher()),
       grants_(grants),
@@ -40,6 +41,7 @@ WorkingDirectories::WorkingDirectories(client::Client& client, MetadataGrants* g
       cached_directories_(cached_directories),
       assigned_entries_(assigned_entries),
       lookups_(lookups),
+      move_barriers_(move_barriers),
       max_move_wait_(client.is_lagging() ? kMaxLaggingMoveWait : kMaxStrictMoveWait),
       max_obstruction_count_(client.is_lagging() ? kMaxLaggingObstructionCount
                                                  : kMaxStrictObstructionCount) {
@@ -87,7 +89,8 @@ void WorkingDirectories::record_attributes(const Attributes& directory) {
 
 std::optional<Attributes> WorkingDirectories::find_reclaimed_directory(InodeId directory) const {
   std::optional<Attributes> attributes;
-  if (const auto entry = removed_directories_.find(directory); entry != removed_directories_.end()) {
+  if (const auto entry = removed_directories_.find(directory);
+      entry != removed_directories_.end()) {
     attributes = entry->second.last_attributes;
   } else if (directories_.contains(directory)) {
     attributes = directories_.at(directory).last_attributes;
@@ -174,6 +177,26 @@ Task<Result<MutationResult>> WorkingDirectories::run_rename(Task<Result<Mutation
   }
   move_finished_.notify_all();
   co_return result;
+}
+
+void WorkingDirectories::record_rename(InodeId directory, InodeId old_parent,
+                                       EntryTable::Entry destination) {
+  if (!watcher_.is_watched(directory)) return;
+  if (has_other_position(directory, destination)) record_position(directory);
+  tasks_.spawn(verify_rename(directory, old_parent, std::move(destination)));
+}
+
+// Until the kernel has applied the reply, a walk of the old name resolves without a move.
+Task<> WorkingDirectories::verify_rename(InodeId directory, InodeId old_parent,
+                                         EntryTable::Entry destination) {
+  co_await move_barriers_.wait_for_barriers(old_parent);
+  if (has_other_position(directory, destination)) record_position(directory);
+}
+
+bool WorkingDirectories::has_other_position(InodeId directory,
+                                            const EntryTable::Entry& entry) const {
+  const DirectoryPosition* position = watcher_.find_position(directory);
+  return position != nullptr && (position->parent != entry.parent || position->name != entry.name);
 }
 
 std::optional<WorkingDirectories::Entry> WorkingDirectories::look_up_entry(
@@ -345,8 +368,8 @@ void WorkingDirectories::record_obstruction(bool is_walk_blocked) {
 Task<> WorkingDirectories::run_scans() {
   while (true) {
     while (!is_scan_requested_ && directories_.empty() && removed_directories_.empty()) {
- co_await scan_requested_.wait();
-}
+      co_await scan_requested_.wait();
+    }
     is_scan_requested_ = false;
     co_await scan_processes();
     const MonotonicTime next_time = runtime_.get_time() + kScanInterval;

@@ -13,6 +13,7 @@
 #include "mount/kernel/path_walker.h"
 #include "mount/metadata/directory_table.h"
 #include "mount/metadata/metadata_grants.h"
+#include "mount/metadata/move_barriers.h"
 #include "mount/operations/lookup_history.h"
 
 namespace quorumfs::mount {
@@ -30,7 +31,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
 
   WorkingDirectories(client::Client& client, MetadataGrants* grants, PathWalker& walker,
                      DirectoryTable& cached_directories, EntryTable& assigned_entries,
-                     LookupHistory& lookups);
+                     LookupHistory& lookups, MoveBarriers& move_barriers);
   WorkingDirectories(WorkingDirectories&&) = delete;
   ~WorkingDirectories() override;
 
@@ -69,6 +70,10 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   // Runs the `mutation` of a rename through this mount, which the kernel applies by itself.
   Task<Result<MutationResult>> run_rename(Task<Result<MutationResult>> mutation);
 
+  // Call it with the reply to such a rename. The kernel then moves `directory` from `old_parent` to
+  // `destination`, even if another client has moved it since.
+  void record_rename(InodeId directory, InodeId old_parent, EntryTable::Entry destination);
+
   // The requests of the walking thread must be answered from the next two, since a lagging client
   // reads nothing meanwhile. Each returns nullopt if the walk is outdated.
   std::optional<Entry> look_up_entry(const Node& parent, const std::string& name);
@@ -103,6 +108,8 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   bool is_scan_urgent() const;
   Node choose_node(const EntryTable::Entry& entry, InodeId directory) const;
   MonotonicTime get_last_deadline(uint64_t last_number) const;
+  bool has_other_position(InodeId directory, const EntryTable::Entry& entry) const;
+  Task<> verify_rename(InodeId directory, InodeId old_parent, EntryTable::Entry destination);
   Task<> run_walks();
   Task<bool> walk_pending_paths();  // Returns true if a lock has prevented a move.
   std::vector<std::vector<DirectoryPosition>> list_pending_paths();
@@ -120,6 +127,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   DirectoryTable& cached_directories_;
   EntryTable& assigned_entries_;
   LookupHistory& lookups_;
+  MoveBarriers& move_barriers_;
   const Duration max_move_wait_;
   const size_t max_obstruction_count_;
 
