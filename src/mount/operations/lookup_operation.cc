@@ -73,9 +73,20 @@ Task<Result<Attributes>> resolve_and_update_permissions(Request& request, const 
 }
 
 EntryTask look_up_file(Request& request, const char* name) {
+  WorkingDirectories& directories = request.mount.working_directories;
+  const pid_t thread_id = request.context.pid;
+  // The view of a read-only lagging mount shows a move only after the walk.
+  const bool may_overlap_walk = request.mount.grants == nullptr && request.node.has_own_id() &&
+                                thread_id != kAnonymousThreadId;
+  const InodeId followed_directory =
+      may_overlap_walk ? directories.start_lookup(thread_id, {request.node.inode, name})
+                       : InodeId{};
   auto result = convert_stale_directory(co_await resolve_and_update_permissions(request, name));
   if (!result && !result.has_error(ErrorCode::not_found)) {
     co_return co_await convert_lookup_error(request, name, result.error());
+  }
+  if (followed_directory != InodeId{} && (!result || result->inode != followed_directory)) {
+    directories.record_invalidation(thread_id, {request.node.inode, name}, followed_directory);
   }
   const bool is_second_name = co_await is_second_rename_name(request, name, result);
   MetadataGrants* grants = request.find_grants();

@@ -155,6 +155,24 @@ void WorkingDirectories::record_lookup() {
   lookup_received_.notify_all();
 }
 
+// After the invalidation, the kernel looks the same name up again. Only a walk that starts later
+// restores the entry for getcwd.
+InodeId WorkingDirectories::start_lookup(pid_t thread_id, const EntryTable::Entry& entry) {
+  if (const auto last = invalidations_.extract(thread_id)) {
+    const auto& [old_entry, directory] = last.mapped();
+    if (has_other_position(directory, old_entry)) record_position(directory);
+    if (old_entry == entry) return {};
+  }
+  const auto shown = shown_entries_.find(entry);
+  return shown != shown_entries_.end() ? shown->second : InodeId{};
+}
+
+void WorkingDirectories::record_invalidation(pid_t thread_id, EntryTable::Entry entry,
+                                             InodeId directory) {
+  if (invalidations_.size() >= kMaxWatchedCount) invalidations_.clear();
+  invalidations_[thread_id] = {std::move(entry), directory};
+}
+
 void WorkingDirectories::request_scan() {
   if (!std::exchange(is_scan_requested_, true) || is_scan_urgent()) {
     scan_requested_.notify_all();
@@ -302,6 +320,11 @@ Task<bool> WorkingDirectories::walk_pending_paths() {
       }
     }
   }
+  absl::erase_if(shown_entries_, [&](const auto& shown) {
+    const auto& [entry, directory] = shown;
+    return watcher_.find_position(directory) == nullptr ||
+           (has_other_position(directory, entry) && !pending_moves_.contains(directory));
+  });
   co_return std::ranges::count(outcomes, PathWalker::Outcome::locked) > 0;
 }
 
@@ -331,6 +354,7 @@ void WorkingDirectories::record_resolved_path(std::span<const DirectoryPosition>
     const Node node = choose_node(entry, position.attributes.inode);
     cached_directories_.confirm_move(node, walker_.get_thread_id());
     lookups_.record_walked_entry(node.inode, entry, walk_number);
+    shown_entries_[entry] = node.inode;
     for (const EntryTable::Entry& old_entry : assigned_entries_.list_other_entries(node, entry)) {
       if (assigned_entries_.find_node(old_entry, node.inode) != node) continue;
       assigned_entries_.record_rename({old_entry.parent}, old_entry.name, parent, entry.name,

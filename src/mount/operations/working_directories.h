@@ -64,6 +64,12 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   // Call it for each LOOKUP, which may be that of a new mount point.
   void record_lookup();
 
+  // A LOOKUP of a followed directory's old name makes the kernel invalidate its entry, even if a
+  // walk has moved that meanwhile. Call the first when a LOOKUP arrives. It returns the directory
+  // whose entry that may revalidate, or zero. Call the second if the answer is not that directory.
+  InodeId start_lookup(pid_t thread_id, const EntryTable::Entry& entry);
+  void record_invalidation(pid_t thread_id, EntryTable::Entry entry, InodeId directory);
+
   // Reports that a process may have entered a directory unnoticed.
   void request_scan() override;
 
@@ -94,6 +100,11 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   struct RemovedDirectory {
     Attributes last_attributes;
     MonotonicTime use_time;
+  };
+
+  struct Invalidation {
+    EntryTable::Entry entry;
+    InodeId directory{};
   };
 
   // A position that the kernel may not have.
@@ -136,6 +147,8 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   std::multiset<InodeId> loading_directories_;  // Whose positions add_directory waits for.
   absl::btree_map<InodeId, PendingMove> pending_moves_;
   absl::btree_map<EntryTable::Entry, InodeId> walked_entries_;  // Of the walk in progress.
+  absl::btree_map<EntryTable::Entry, InodeId> shown_entries_;   // As the walks have left them.
+  absl::flat_hash_map<pid_t, Invalidation> invalidations_;      // Until the thread's next LOOKUP.
   std::vector<InodeId> mount_points_;  // Or the parent, for one that is no directory.
   MonotonicTime last_lookup_time_;
   uint64_t last_move_number_ = 0;

@@ -12,12 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, poll_until, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict
-
-pytestmark = mark_known_bug("lagging_removed_directory")
 
 
 def check_parent(context: Context) -> str:

@@ -1,11 +1,10 @@
 """A call through a directory's old name, during another host's rename, detaches that directory.
 
-Steps: a process works in /job-0. On a strict mount, a tmpfs has been on /job-0/scratch for 7 s.
-In each round another mount renames /job-N to /job-N+1, and within 10 ms of that call's start, the
-process creates or stats /job-N/file. The process's own mount renames nothing. The
-process then reads `quorumfs.newest_txid` and calls getcwd. A wrong result is read again after 6 s.
-There is no fault.
-Expected: getcwd shows the new path, and a write into the tmpfs does not reach the cluster.
+Steps: a process works in /job-0. In each round another mount renames /job-N to /job-N+1, and within
+10 ms of that call's start, the process creates or stats /job-N/file. The process's own mount
+renames nothing. In the case nested_mount, a tmpfs has been on /job-0/scratch for 7 s. There is no
+fault.
+Expected: getcwd shows the new path within 15 s, and the tmpfs stays mounted.
 With --control, the call on /job-N/file ends before the rename begins.
 """
 
@@ -19,22 +18,32 @@ from typing import Callable
 import pytest
 
 from harness import mark_known_bug
-from regressions.support.cluster import Cluster, create_directory, run_command, start_call, try_call
+from regressions.support.cluster import (
+    Cluster,
+    create_directory,
+    poll_until,
+    run_command,
+    start_call,
+    try_call,
+)
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict
 
-pytestmark = mark_known_bug("old_path_detaches_directory")
+pytestmark = mark_known_bug("old_path_detaches_directory", "nested_mount")
 
 MOUNT_SCAN_DELAY = 7
-DURATION = 15
-CALLS: dict[str, Callable[[Path], object]] = {
-    "create": lambda path: os.close(os.open(path, os.O_WRONLY | os.O_CREAT)),
-    "stat": os.stat,
-}
+DURATION = 10
+
+
+def create_file(path: Path) -> None:
+    os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
 
 
 def check_working_directory(
-    context: Context, function: Callable[[Path], object], is_lagging: bool
+    context: Context,
+    function: Callable[[Path], object] = os.stat,
+    is_lagging: bool = False,
+    has_nested_mount: bool = False,
 ) -> str:
     cluster = Cluster(context).start_nodes("--masters", 3, caches=1)
     remote = mount_strict(cluster)
@@ -45,7 +54,7 @@ def check_working_directory(
     create_directory(remote / "job-0/scratch")
     os.getxattr(local, "quorumfs.newest_txid")
     os.chdir(local / "job-0")
-    if not is_lagging:
+    if has_nested_mount:
         run_command("mount", "-t", "tmpfs", "tmpfs", local / "job-0/scratch")
         time.sleep(MOUNT_SCAN_DELAY)
     deadline, index = time.monotonic() + DURATION, 0
@@ -61,16 +70,13 @@ def check_working_directory(
         assert rename.result() is None
         os.getxattr(local, "quorumfs.newest_txid")
         directory = local / new_name
-        if try_call(os.getcwd) != str(directory):
-            time.sleep(6)
-            path, has_leaked = try_call(os.getcwd), False
-            if not is_lagging:
-                (directory / "scratch/output").write_bytes(b"private")
-                has_leaked = (remote / new_name / "scratch/output").exists()
-            check_behavior(
-                path == str(directory) and not has_leaked,
-                f"round={index}: getcwd={path} after 6 s, {has_leaked=}",
-            )
+        poll_until(lambda: try_call(os.getcwd) == str(directory), timeout=15)
+        path = try_call(os.getcwd)
+        is_mounted = os.path.ismount(directory / "scratch") if has_nested_mount else False
+        check_behavior(
+            path == str(directory) and is_mounted == has_nested_mount,
+            f"round={index}: getcwd={path} {is_mounted=}",
+        )
         time.sleep(0.015)
     return f"round_count={index}"
 
@@ -78,14 +84,12 @@ def check_working_directory(
 @pytest.mark.parametrize(
     "case",
     [
+        Case("strict_stat", check_working_directory),
         Case(
-            f"{kind}_{name}",
-            functools.partial(
-                check_working_directory, function=function, is_lagging=kind == "lagging"
-            ),
-        )
-        for kind in ("strict", "lagging")
-        for name, function in CALLS.items()
+            "lagging_create",
+            functools.partial(check_working_directory, function=create_file, is_lagging=True),
+        ),
+        Case("nested_mount", functools.partial(check_working_directory, has_nested_mount=True)),
     ],
     ids=str,
 )

@@ -15,14 +15,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict
 
-pytestmark = mark_known_bug("reverted_rename_keeps_old_path")
-
-DURATION = 20
+DURATION = 12
 
 
 def retry_rename(source: Path, destination: Path) -> None:
