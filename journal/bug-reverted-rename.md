@@ -4,4 +4,9 @@
 - **Symptom.** A host renamed `/queue/job` to `/active/job`, and another renamed it back before that call had returned. In that working directory,
   `getcwd` and `..` kept showing `/active`.
 - **Cause.** The position was the old one again, so no move was pending when the kernel applied the reply to the first rename.
-- **Test.** `regressions/mount/test_reverted_rename_keeps_old_path.py`, which is expected to fail.
+- **Fix.** After an own rename of a followed directory, the daemon walks again if its position is not the destination. It checks that with the reply,
+  and again once the kernel has applied the reply.
+- **Cost.** Such a rename takes one probe of the old parent's lock in the background.
+- **Test.** `regressions/mount/test_reverted_rename_keeps_old_path.py`.
+- **Open.** `getcwd` shows the destination until that walk has ended. From reading, the second check can come too early for a caller outside the
+  daemon's PID namespace.
