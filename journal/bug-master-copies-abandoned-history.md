@@ -9,4 +9,5 @@
 - **Cost:** One request for each slave before such a resync, with a timeout of 2 s. A slave that is ahead of the log is no source.
 - **Open:** A master whose log is empty or stale has nothing to compare. It uses slaves only beside a reachable master, and prefers live
   nodes. So does a master whose tree is intact but precedes both its log and the restore.
+- **Later:** The check also covers [a damaged tree](bug-damaged-history-leaf.md).
 - **Test:** `regressions/core/test_master_copies_abandoned_history.py`.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "btree/page_repair.h"
 #include "fs/apply/execution_queue.h"
 #include "fs/apply/prefetcher.h"
 #include "fs/maintenance/maintenance.h"
@@ -70,6 +71,7 @@ class Master final : public Node, private consensus::StateMachine {
 
   Task<Status> open_full_copy();
   Task<Status> open_log();
+  Task<> record_final_commit();
   Task<Status> wait_until_readable(const QueryRequest& request);
   Task<Status> load_applied_state();
   Task<> verify_restored_tree();
@@ -233,10 +235,21 @@ Task<> Master::shut_down() {
   capacity_.reset();
   mutations_.reset();
   queries_.reset();
-  co_await log_->record_end(runtime_.get_time() + kFinalLogWriteTimeout);
+  co_await record_final_commit();
   stop_maintenance();
   log_.reset();
   co_await full_copy_->wait_for_checkpoint();
+}
+
+// An entry may commit during the write. If only the tree recorded that, and its first leaf were
+// damaged later, no peer could reach the txid that the repair requires.
+Task<> Master::record_final_commit() {
+  const MonotonicTime deadline = runtime_.get_time() + kFinalLogWriteTimeout;
+  while (true) {
+    const Txid commit_txid = log_->get_status().commit_txid;
+    co_await log_->record_end(deadline);
+    if (log_->get_status().commit_txid == commit_txid || runtime_.get_time() >= deadline) co_return;
+  }
 }
 
 Task<Result<consensus::LogPosition>> Master::wait_for_execution() {
@@ -287,15 +300,18 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
   co_return {};
 }
 
-// A slave may hold a history that a restore of the masters has abandoned. A tree that is lost or
-// precedes the log cannot reveal that, so the log must then contain the slave's position.
+// A slave may hold a history that a restore of the masters has abandoned. A tree that is lost,
+// is damaged or precedes the log may not reveal that, so the log must then contain the slave's
+// position. A stale log may lack it, and is consulted only if no master is a source.
 Task<> Master::append_slave_sources(std::vector<NodeDescriptor>& sources) {
   if (!log_) co_await runtime_.yield();  // The first resync starts in the constructor of the log.
   if (!log_) co_return;
   const consensus::LogStatus status = log_->get_status();
+  const bool is_tree_incomplete =
+      applied_state_.position.txid == 0 || btree::count_failed_pages(*tree_) > 0;
   const bool requires_position =
-      status.disk_state != consensus::DiskState::stale &&
-      (applied_state_.position.txid == 0 || (status.has_gap && sources.empty()));
+      sources.empty() ? is_tree_incomplete || status.has_gap
+                      : is_tree_incomplete && status.disk_state != consensus::DiskState::stale;
   for (const NodeDescriptor& node : options_.nodes) {
     if (node.role != NodeRole::slave || has_forked_) continue;
     if (requires_position) {

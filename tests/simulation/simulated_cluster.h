@@ -20,6 +20,9 @@ class SimulatedNode {
   void start_process();
   bool is_running() const { return is_running_; }
 
+  // Runs the handler of SIGTERM. The caller then ends the process.
+  Task<> shut_down() { return node_->shut_down(); }
+
   NodeStatus get_status() const { return node_ == nullptr ? NodeStatus{} : node_->get_status(); }
   const NodeDescriptor& get_descriptor() const { return options_.self; }
   bool is_master() const { return options_.self.role == NodeRole::master; }

@@ -1,0 +1,62 @@
+"""A master with a damaged first leaf must recover from a slave that its log can bring up to date.
+
+Steps, with one master and one slave:
+1. Wait for a checkpoint, which releases the log. Stop the slave, write /file, and stop the master.
+2. Flip one bit in the master's first leaf. Start both nodes.
+Expected: /file is readable, since the slave's tree and the master's log hold every change.
+Control: the operator moves the damaged tree aside.
+"""
+
+import os
+import struct
+from pathlib import Path
+
+import pytest
+
+from harness import mark_known_bug
+from regressions.support.cluster import create_directory, wait_until
+from regressions.support.disks import get_metrics
+from regressions.support.node_files import find_offsets, flip_bit
+from regressions.support.operated_cluster import OperatedCluster
+from regressions.support.runner import Case, Context, check_behavior, run_case
+
+pytestmark = mark_known_bug("first_leaf_ignores_lagging_slave")
+
+PAGE_SIZE = 16384
+
+
+def damage_first_leaf(path: Path) -> None:
+    """Flips one bit in the newest page that holds the membership."""
+    contents = path.read_bytes()
+
+    def get_generation(offset: int) -> int:
+        return int(struct.unpack_from("<Q", contents, offset // PAGE_SIZE * PAGE_SIZE + 16)[0])
+
+    flip_bit(path, max(find_offsets(path, b"master-1"), key=get_generation))
+
+
+def check_recovery(context: Context) -> str:
+    cluster = OperatedCluster(context).start_nodes(
+        "--masters", 1, "--client-timeout", "3s", "--checkpoint-interval", "10s", slaves=1
+    )
+    source_directory = create_directory(context.directory / "source")
+    for index in range(200):
+        os.symlink(os.urandom(900).hex(), source_directory / str(index))
+    cluster.run_client("cp", source_directory, "quorumfs:/links")
+    wait_until(lambda: get_metrics(cluster, "master-1")["checkpoint_txid"], "a checkpoint exists")
+    cluster.wait_until_replicated()
+    cluster.stop_processes("slave-1")
+    cluster.write_file("/file", b"data")
+    cluster.stop_processes("master-1")
+    tree_directory = cluster.get_data_directory("master-1") / "tree"
+    damage_first_leaf(tree_directory / "pages")
+    if context.is_control:
+        tree_directory.rename(context.directory / "damaged-tree")
+    cluster.start_processes("master-1", "slave-1")
+    cluster.wait_until_healthy(10, check=False)
+    return check_behavior(cluster.read_file("/file") == b"data", cluster.get_status_summary())
+
+
+@pytest.mark.parametrize("case", [Case("sole_master", check_recovery)], ids=str)
+def test_first_leaf_ignores_lagging_slave(case: Case, is_control: bool) -> None:
+    run_case(case, is_control)
