@@ -51,7 +51,11 @@ Task<Result<InodeSet>> find_aliased_copies(CopyContext& context, const Directory
     for (const TreeFile& original :
          QFS_CO_TRY(co_await context.source.read_directory(pair.source, cursor))) {
       const std::string name(original.get_name());
-      if (listed_names.contains(compute_checksum(name))) continue;
+      if (listed_names.contains(compute_checksum(name)) ||
+          context.policy.excludes.excludes_entry(pair.relative_path, name,
+                                                 S_ISDIR(original.attributes.mode))) {
+        continue;
+      }
       const auto copy = co_await tree.find_child(pair.copy, name);
       if (copy.has_error(ErrorCode::not_found)) continue;
       const InodeId inode = QFS_CO_TRY(copy).attributes.inode;
