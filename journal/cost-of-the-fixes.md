@@ -1,7 +1,8 @@
 # What the fixes of 0.3.0 cost
 
-**Writable lagging mounts are much slower.** Fourteen mounts, twelve of them of that kind, no longer carry 15,000 ops/s: they saturate at about 11,000.
-Reading small files through one takes 3.5 to 6 times as long. The other medians rose by up to 31%, most by under 10%. Nothing was tuned.
+**Writable lagging mounts are much slower.** Fourteen mounts, twelve of them of that kind, no longer carry 15,000 ops/s: they saturate at 11,000 to 13,000.
+At 6,000 ops/s, the median read takes 1.7 instead of 0.19 ms. Reading small files through one takes 3.4 to 6 times as long.
+The medians of the other jobs rose by up to 31%, most by under 10%. Nothing was tuned. [The second measurement](#second-measurement) has the later commit.
 
 ## Method
 
@@ -35,7 +36,7 @@ scripts/benchmark headline --duration 20 --mounts 14 --caches 2 --workload farm 
 | Cores used by the masters | 5.6, 5.6, 5.6 | 4.3, 4.4, 4.2 |
 
 The loop is open, so the latencies of 0.3.0 are those of a backlog that grows for as long as the run lasts.
-**Its latency below saturation is unknown.** Three further runs at 6,000 and 9,000 ops/s gave no figures, because their results and exit statuses were not kept.
+Three further runs at 6,000 and 9,000 ops/s gave no figures, because their results and exit statuses were not kept.
 
 ## Ordinary programs and sync
 
@@ -68,6 +69,53 @@ In seconds. The tree has 2,000 files, the large file 256 MiB, and `sync` copies 
 | The same, unchanged | 0.07, 0.05, 0.06 | 0.07, 0.07, 0.06 | 1.17 |
 | `sync --base` | 0.58, 0.54, 0.54 | 0.58, 0.78, 0.65 | 1.20 |
 | `rm --recursive` | 0.16, 0.16, 0.17 | 0.18, 0.17, 0.17 | 1.06 |
+
+## Second measurement
+
+`5089051` and `cadb0b3` (0.3.0 with the later fixes) ran in the same way, on a machine of the same kind. Every command exited with status 0.
+The vCPUs waited 0.3, 0.8 and 1.3 s for the host in the runs of 0.2.0, and **13, 44 and 2.2 s** in those of 0.3.0. The p99 and the highest rate of 0.3.0
+follow that order, so its third run is the most comparable one. Both rates ran on one cluster, the lower first.
+
+```sh
+scripts/benchmark headline --duration 20 --mounts 14 --caches 2 --workload farm --files 20000 6000 15000
+scripts/benchmark jobs --trees headers --jobs cp-in tar-in cp-out find rm --files 2000
+```
+
+No operation failed, and each rate had two elections in each run. The last five rows are measured before the first fault.
+
+| | 0.2.0 at 6,000 ops/s | 0.3.0 at 6,000 | 0.2.0 at 15,000 | 0.3.0 at 15,000 |
+| --- | --- | --- | --- | --- |
+| Completed ops/s | 5,991, 5,982, 6,013 | 5,999, 5,978, 6,005 | 14,968, 14,940, 14,942 | **11,926, 10,951, 13,143** |
+| Reads: p50 in ms | 0.19, 0.19, 0.19 | **1.79, 1.68, 1.54** | 0.23, 0.25, 0.26 | 3,080, 4,522, 1,524 |
+| Reads: p99 | 1.4, 1.5, 1.4 | 8.8, 13.8, 7.1 | 1.6, 1.7, 1.9 | 4,850, 7,012, 2,425 |
+| Reads: slowest | 71, 46, 21 | 56, 53, 53 | 38, 32, 54 | 5,732, 7,744, 3,807 |
+| Mutations: p50 | 1.23, 1.28, 1.23 | **2.91, 2.85, 2.62** | 1.58, 1.68, 1.76 | 3,211, 4,588, 1,589 |
+| Mutations: p99 | 4.8, 4.9, 4.0 | 11.5, 19.7, 9.6 | 5.6, 5.3, 6.4 | 5,243, 7,406, 3,080 |
+| Mutations: slowest | 59, 83, 60 | 88, 71, 74 | 63, 43, 59 | 5,955, 7,887, 3,914 |
+| Mutations/s | 1,835, 1,809, 1,839 | 1,843, 1,868, 1,837 | 4,525, 4,532, 4,478 | 3,512, 3,365, 4,051 |
+| Queries/s | 1,164, 1,235, 1,188 | 6,557, 6,654, 6,563 | 559, 575, 541 | 10,700, 10,283, 12,345 |
+| The mounts' replies to the kernel per second | 25,917, 25,458, 25,564 | 87,089, 87,081, 86,537 | 61,485, 62,433, 61,986 | 167,990, 161,643, 195,081 |
+| Cores used by the mounts | 6.1, 6.2, 6.2 | 7.5, 7.6, 7.7 | 6.2, 6.3, 6.3 | 10.2, 9.9, 10.6 |
+| Cores used by the masters | 5.2, 5.2, 5.2 | 5.4, 5.4, 5.4 | 5.6, 5.6, 5.6 | 4.5, 4.6, 4.5 |
+
+At 6,000 ops/s, 0.3.0 has no backlog, but the p99 of its mutations exceeds the benchmark's limit of 10 ms in two of the three runs.
+
+| Job, in seconds | 0.2.0 | 0.3.0 | Ratio of the medians |
+| --- | --- | --- | --- |
+| `cp -r` in | 3.38, 3.79, 3.48 | 4.12, 3.82, 3.54 | 1.10 |
+| `tar x` | 7.30, 7.70, 7.53 | 8.72, 8.45, 7.53 | 1.12 |
+| `rm -rf` | 1.74, 1.84, 1.66 | 1.72, 1.46, 1.69 | 0.97 |
+| `cp -r` out, strict | 1.79, 1.58, 1.74 | 1.80, 1.83, 1.69 | 1.03 |
+| The same again | 1.50, 1.59, 1.62 | 1.59, 1.65, 1.58 | 1.00 |
+| `cp -r` out, read-only lagging | 0.54, 0.60, 0.56 | 0.44, 0.51, 0.54 | 0.91 |
+| The same again | 0.37, 0.41, 0.39 | 0.37, 0.39, 0.40 | 1.00 |
+| **`cp -r` out, writable lagging** | 0.46, 0.51, 0.51 | 1.75, 1.76, 1.72 | 3.44 |
+| **The same again** | 0.37, 0.39, 0.36 | 1.61, 1.57, 1.76 | 4.34 |
+| `find`, strict | 0.267, 0.238, 0.248 | 0.251, 0.192, 0.260 | 1.01 |
+| `find`, read-only lagging | 0.036, 0.040, 0.047 | 0.051, 0.049, 0.047 | 1.23 |
+| **`find`, writable lagging** | 0.048, 0.045, 0.045 | 0.233, 0.250, 0.245 | 5.44 |
+
+`cp -r` in and `tar x` make the same requests in both versions, and their ranges overlap. The large file and `sync` were not repeated.
 
 ## Causes
 
