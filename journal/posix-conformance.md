@@ -37,6 +37,11 @@ lagging mount of a cache took part too.
 | `fsx -N 5000 -S 12 -Z -r 4096 -w 4096 -t 4096 FILE` | No mismatch | Not run |
 | `fsstress -d DIRECTORY -n 3000 -p 4 -s SEED`, seeds 1 and 2 at once through two mounts | Both exit 0, and `quorumfs scrub` is clean | Not run |
 
+They ran a fourth time at `cadb0b3`, after the fixes for 0.3.0, on a strict and on a writable lagging mount. All 8,798 checks of pjdfstest passed
+on each. `fsx -N 10000` found no mismatch with seeds 1 and 2 on the strict mount, or 3 and 4 on the lagging one. Neither did the commands above with
+seeds 11 and 12, on either mount, and `quorumfs scrub` was clean. fsstress and fsx with io_uring were not repeated. At the same commit, all 772 seeds
+of `simulate 900000 772` passed.
+
 ## Linux 6.1 and 6.12
 
 `scripts/test kernels` ran 338 tests on each kernel, in about 50 minutes without hardware virtualization. On 6.12 all passed. On 6.1, 320 passed, 17 need shared mappings
