@@ -5,4 +5,5 @@
 - **Cause:** The average latency changed only when a log write completed.
 - **Fix:** The average is discarded after 10 s without a write.
 - **Cost:** An idle master's slow disk is not reported.
+- **Open:** While writes come a few seconds apart, the average needs about 14 of them to forget a stall of 5 s.
 - **Test:** `regressions/core/test_past_stall_keeps_status_degraded.py`.
