@@ -466,6 +466,8 @@ Task<bool> SegmentFiles::clear_unreadable_block(SegmentId id, File& file, uint64
 // Succeeds if the device returns a stamp's block or a neighbor of the block at `offset`. Zeros do
 // not count, because a hole is read without the device.
 Task<Status> SegmentFiles::probe_other_blocks(SegmentId id, uint64_t offset) {
+  // A cache has no stamps to read, and can fetch an overwritten chunk again.
+  if (layout_ == SegmentLayout::bare) co_return {};
   const OpenFile opened = QFS_CO_TRY(co_await open_uncached_file(id));
   std::vector<uint64_t> probe_offsets = list_stamp_offsets(id, opened.layout);
   if (offset > 0) probe_offsets.push_back(offset - kDiskBlockSize);

@@ -57,6 +57,18 @@ class ChunkStoreTest : public testing::Test {
   std::vector<EncodedChunk> durable_chunks;
 };
 
+TEST_F(ChunkStoreTest, CacheOverwritesTheOnlyBlockOfASegmentIfItIsUnreadable) {
+  store.emplace(machine, disk, "cache", SegmentLayout::bare);
+  ASSERT_TRUE(simulation.run_task(store->open_store()));
+  simulation.run_task(write_chunk(make_next_chunk(kPackedSegment, 1000)));
+  disk.fail_sector(store->get_files().get_path(kPackedSegment), 0);
+  const EncodedChunk second_chunk = make_next_chunk(kPackedSegment, 1000);
+  const MonotonicTime start_time = simulation.get_time();
+  simulation.run_task(write_chunk(second_chunk));
+  EXPECT_LT(simulation.get_time() - start_time, 10s);
+  expect_readable({second_chunk});
+}
+
 TEST_F(ChunkStoreTest, DurableChunksSurviveTornWritesOfTheirNeighbors) {
   for (int round = 0; round < 100; ++round) {
     for (int index = 0; index < 10; ++index) {
