@@ -4,9 +4,9 @@
 - **Symptom.** In two full runs, a case of `test_busy_nodes.py` that takes 3 s did not finish in 60 s. In one of them,
   `test_past_stall_keeps_status_degraded.py` saw log writes of 127 ms, where `status` accepts 100.
 - **Cause.** Inferred from the times of the failures: `scripts/test all` built and linted beside the system tests, and other work shared the machine. The first
-  test needs its node to be the bottleneck, which it is not while its client waits for a core. The second needs 10 s without a log write, and why those went on is unknown; elections
-  among starved masters are a guess.
-- **Fix.** The stages that need only processor time run after the system tests. Neither test changed.
+  test needs its node to be the bottleneck, which it is not while its client waits for a core. For the second, that guess was wrong: it failed again without the compiler, from
+  [a bug of the product](bug-past-stall.md).
+- **Fix.** The stages that need only processor time run after the system tests. The first test is unchanged.
 - **Cost.** A full run takes longer.
 - **Another failure.** With `pytest -v` on a loaded machine, tests that fork failed without any output. The likely cause is that xdist then makes an extra remote call, after which execnet can
   run a worker's tests outside its main thread. A child of such a thread exits with status 1 in Python 3.11. The stages of `all` do not pass `-v`.

@@ -268,11 +268,7 @@ void Replica::finish_write(uint64_t write_sequence) {
   QFS_ASSERT(write_sequence > state_.write_sequence, "write_sequence={} previous_sequence={}",
              write_sequence, state_.write_sequence);
   state_.write_sequence = write_sequence;
-  state_.disk_latency = state_.get_recent_disk_latency();
-  state_.last_write_time = state_.now;
-  if (const auto wait_time = std::exchange(state_.write_wait_time, std::nullopt)) {
-    state_.disk_latency += (state_.now - *wait_time - state_.disk_latency) / 8;
-  }
+  state_.record_finished_write();
 }
 
 void Replica::report_applied(const AppliedState& applied) {

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kSlowWriteDuration = 500ms;
 constexpr Duration kSlowApplyDuration = 1s;
 constexpr Duration kDiskLatencyLifetime = 10s;
+constexpr int64_t kDiskLatencySampleCount = 8;
 
 }  // namespace
 
@@ -81,6 +82,21 @@ uint64_t ReplicaState::get_max_uncommitted_size() const {
 Duration ReplicaState::get_recent_disk_latency() const {
   return write_wait_time.value_or(now) - last_write_time < kDiskLatencyLifetime ? disk_latency
                                                                                 : Duration();
+}
+
+// A faster write weighs more after an idle period, or rare writes would keep a past stall in the
+// average for minutes.
+void ReplicaState::record_finished_write() {
+  disk_latency = get_recent_disk_latency();
+  const MonotonicTime previous_time = std::exchange(last_write_time, now);
+  const auto wait_time = std::exchange(write_wait_time, std::nullopt);
+  if (!wait_time) return;
+  const Duration difference = now - *wait_time - disk_latency;
+  const Duration idle_duration = std::max<Duration>(*wait_time - previous_time, 1ms);
+  const int64_t recent_count = kDiskLatencyLifetime / 2 / idle_duration;
+  disk_latency += difference / (difference < Duration()
+                                    ? std::clamp<int64_t>(recent_count, 1, kDiskLatencySampleCount)
+                                    : kDiskLatencySampleCount);
 }
 
 bool ReplicaState::is_healthy() const {

@@ -102,6 +102,7 @@ struct ReplicaState {
   }
   // Returns disk_latency, or zero once the log has been idle for so long that it is outdated.
   Duration get_recent_disk_latency() const;
+  void record_finished_write();
 
   // An unhealthy master is the sequencer only if no healthy one can be.
   bool is_healthy() const;

@@ -73,6 +73,21 @@ TEST_F(CommitTest, MastersWithStalledDisksKeepServing) {
   EXPECT_THAT(find_sequencer(), testing::AnyOf(followers[1], followers[2], followers[3]));
 }
 
+TEST_F(CommitTest, RareWritesDoNotKeepAPastStallInTheDiskLatency) {
+  TestMaster& stalled = *followers[0];
+  stalled.machine.get_disk().set_stalled(true);
+  commit_command(*sequencer);
+  simulation.run_for(5s);
+  stalled.machine.get_disk().set_stalled(false);
+  simulation.run_for(100ms);
+  EXPECT_GT(get_status(stalled).disk_latency, 100ms);
+  for (int index = 0; index < 3; ++index) {
+    simulation.run_for(4s);
+    commit_command(*sequencer);
+  }
+  EXPECT_LT(get_status(stalled).disk_latency, 100ms);
+}
+
 TEST_F(CommitTest, LongDiskStallBoundsTheBacklog) {
   TestMaster& stalled = *followers[0];
   stalled.machine.get_disk().set_stalled(true);
