@@ -38,7 +38,7 @@ class SavedPermissions {
 
  private:
   // A prime, because the inode numbers of different directories start at aligned values.
-  static constexpr size_t kSlotCount = 262'139;
+  static constexpr size_t kSlotCount = 32'749;
 
   struct Slot {
     std::atomic<uint64_t> node_id;
