@@ -7,8 +7,8 @@
 - **Fix.** `PermissionTable` records what the kernel has of each regular file. If a LOOKUP or GETATTR would differ, it first repeats a refresh until
   `statx` shows the new values in the kernel's inode, or fails after the timeout. Every second refresh holds the inode's lock and buffers no write,
   because a local appender defeated all others.
-- **Cost.** Two short-lived threads at the first use of a cached file after another host's `chmod` or `chown`, or [rarely](bug-restart-refreshes-each-file.md) after a daemon restart. About 50
-  bytes for each file in the kernel's cache.
+- **Cost.** Two short-lived threads at the first use of a cached file after another host's `chmod` or `chown`, or [rarely](bug-restart-refreshes-each-file.md) after a daemon restart. [About 25
+  bytes](bug-permission-table-memory.md) for each file in the kernel's cache.
 - **Test.** In `regressions/mount`: `test_restart_keeps_old_mode.py`, `test_growing_file_keeps_old_mode.py` and `test_pid_namespace_former_owner.py`.
   Also `test_mount_permissions.py::test_remote_chmod_applies_beside_a_local_writer`.
 - **Open.** From reading: there is no refresh for a daemon that has neither `CAP_SYS_ADMIN` nor a path to its mount point, and none in the LOOKUP of a

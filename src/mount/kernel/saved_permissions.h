@@ -2,12 +2,13 @@
 
 #include <array>
 #include <atomic>
+#include <compare>
 #include <cstdint>
 
 namespace quorumfs::mount {
 
 struct KernelPermissions {
-  bool operator==(const KernelPermissions&) const = default;
+  auto operator<=>(const KernelPermissions&) const = default;
 
   uint32_t mode = 0;
   uint32_t uid = 0;

@@ -20,7 +20,7 @@ Result<std::string> look_up_node(Request& request, const char* name) {
   }
   const Node node = mount.nodes.get_node(node_id);
   mount.assigned_entries.add_reference(node);
-  mount.permissions.add_reference(node_id, node.inode);
+  mount.permissions.add_reference(node_id);
   if (mount.grants != nullptr && node.has_own_id()) mount.grants->add_reference({node.inode});
   const fuse_entry_out entry{.nodeid = mount.nodes.acquire_id(node), .attr = {.mode = S_IFREG}};
   return std::string(get_reply_bytes(entry));

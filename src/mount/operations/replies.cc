@@ -87,7 +87,7 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
   Attributes sent = attributes;
   if (is_live_file) {
     request.mount.permissions.record_reply(node_id, attributes);
-    request.mount.permissions.add_reference(node_id, attributes.inode);
+    request.mount.permissions.add_reference(node_id);
     sent.size =
         cache.record_size_reply(request.upcall, node_id, attributes.size, /*returns_entry=*/true);
   }
