@@ -17,7 +17,8 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 install(FILES quorumfs@.service DESTINATION lib/systemd/system)
 install(PROGRAMS quorumfs-generator DESTINATION lib/systemd/system-generators)
 install(FILES alerts.yml DESTINATION share/quorumfs)
-install(DIRECTORY ../docs ../examples TYPE DOC PATTERN client EXCLUDE)
+install(DIRECTORY ../docs ../examples ../journal ../model TYPE DOC PATTERN client EXCLUDE)
+install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md TYPE DOC)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
 foreach(layer base io protocol chunk client)

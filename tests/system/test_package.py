@@ -1,5 +1,6 @@
 """The Debian packages, unpacked outside the checkout."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -34,10 +35,21 @@ def test_packaged_example_configuration_is_accepted(prefix: Path) -> None:
     run_command(prefix / "bin/quorumfs", "init", *options)
 
 
+def list_broken_links(directory: Path) -> list[Path]:
+    links = [
+        page.parent / target
+        for page in [*directory.glob("*.md"), *directory.glob("docs/**/*.md")]
+        for target in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())
+    ]
+    assert links
+    return [link for link in links if not link.exists()]
+
+
 def test_package_has_mount_helper_man_page_and_completion(prefix: Path) -> None:
     assert "CONFIG MOUNTPOINT" in run_command(prefix / "sbin/mount.quorumfs", "--help").stdout
     man_page = run_command("zcat", prefix / "share/man/man1/quorumfs.1.gz").stdout
     assert ".SS quorumfs snapshot create" in man_page
+    assert list_broken_links(prefix / "share/doc/quorumfs") == []
 
     def complete_words(*words: str) -> list[str]:
         script = """source "$0"; COMP_WORDS=("$@") COMP_CWORD=$(($# - 1))
