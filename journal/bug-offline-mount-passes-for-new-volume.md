@@ -5,8 +5,6 @@
   new volume fails with "cannot copy into itself". It changes nothing.
 - **Cause:** A client takes its volume ID only from a serving node, so that mount answers 0 for `quorumfs.volume_id`. The overlap
   check then compares the checksums of the authorities, which are equal.
-- **Fix:** None was tried. The mount would have to report the volume of its node without binding itself to it. Skipping the check
-  for the ID 0 is no fix: it protects the source when both are one volume.
-- **Cost:** None.
-- **Open:** copy to a local disk first.
-- **Test:** `tests/system/test_identity.py`: `test_offline_mount_of_an_old_volume_is_copied_into_a_new_one`, a known bug.
+- **Fix:** An offline client without a volume reports the one in its node's frames. The overlap check thus still applies if both are one volume.
+- **Cost:** None. A daemon that is restarted takes over that ID, and so refuses its node if that has since joined another volume.
+- **Test:** `tests/system/test_identity.py`: `test_offline_mount_of_an_old_volume_is_copied_into_a_new_one`.

@@ -107,7 +107,11 @@ Duration Client::get_timeout() const { return components_->router.get_timeout();
 
 void Client::disable_timeout() { components_->router.disable_timeout(); }
 
-VolumeId Client::get_volume_id() const { return components_->identity.get_volume(); }
+VolumeId Client::get_volume_id() const {
+  const ProcessIdentity& identity = components_->identity;
+  const bool uses_peer = components_->options.is_offline && identity.get_volume() == kNoVolume;
+  return uses_peer ? identity.get_peer_volume() : identity.get_volume();
+}
 
 uint64_t Client::get_cluster_id() const { return components_->options.cluster_id; }
 

@@ -69,7 +69,8 @@ class Client {
   Runtime& get_runtime() const;
   Duration get_timeout() const;
   uint64_t get_cluster_id() const;
-  VolumeId get_volume_id() const;  // kNoVolume until a serving node has answered.
+  // kNoVolume until a serving node, or the node of an offline client, has answered.
+  VolumeId get_volume_id() const;
   bool is_lagging() const;
   bool is_writable() const;
 

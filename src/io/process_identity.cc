@@ -68,8 +68,9 @@ Status ProcessIdentity::check_sender(const PeerIdentity& peer, const SenderStamp
     record_master_volume(peer.name, stamp);
     return check_incarnation(peer, stamp.incarnation);
   }
-  if (stamp.is_volume_confirmed && !is_volume_replaced_ &&
-      (is_from_master || peer.role == CredentialRole::read_node)) {
+  if (!is_from_master && peer.role != CredentialRole::read_node) return {};
+  peer_volume_ = stamp.volume;
+  if (stamp.is_volume_confirmed && !is_volume_replaced_) {
     adopt_volume(stamp.volume);
     confirm_volume();
   }
@@ -124,6 +125,7 @@ std::vector<std::string> ProcessIdentity::list_refusals(MonotonicTime now) const
 
 void ProcessIdentity::reset() {
   stamp_ = {};
+  peer_volume_ = kNoVolume;
   history_ = {};
   is_master_ = false;
   is_volume_replaced_ = false;

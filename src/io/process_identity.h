@@ -24,6 +24,8 @@ class ProcessIdentity {
 
   const SenderStamp& get_stamp() const { return stamp_; }
   VolumeId get_volume() const { return stamp_.volume; }
+  // The volume of the last node whose frame was accepted, confirmed or not. Never set on a master.
+  VolumeId get_peer_volume() const { return peer_volume_; }
   Notifier& get_volume_notifier() { return volume_changed_; }
 
   VolumeHistory& get_history() { return history_; }
@@ -76,6 +78,7 @@ class ProcessIdentity {
   void record_master_volume(const std::string& name, const SenderStamp& stamp);
 
   SenderStamp stamp_;
+  VolumeId peer_volume_ = kNoVolume;
   VolumeHistory history_;
   bool is_master_ = false;
   bool is_volume_replaced_ = false;  // Never on a master.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, mark_known_bug, run_command, wait_until
+from harness import Cluster, ClusterFactory, run_command, wait_until
 from harness.command import BINARY, REPOSITORY_ROOT
 from harness.disk import (
     erase_disk,
@@ -145,13 +145,13 @@ def test_reinstalled_majority_leaves_the_survivors_intact(cluster: Cluster) -> N
         assert (cluster.mount_node(name, "--offline").path / "file").read_bytes() == data
 
 
-@mark_known_bug("offline_mount_passes_for_new_volume")
 def test_offline_mount_of_an_old_volume_is_copied_into_a_new_one(
     start_cluster: ClusterFactory,
 ) -> None:
     cluster = start_cluster(masters=1, slaves=1, caches=0)
     mount = cluster.mount_node("master-1")
     (mount.path / "file").write_text("data")
+    old_volume_id = os.getxattr(mount.path, "quorumfs.volume_id")
     mount.unmount()
     cluster.wait_for_equal_digests()
     cluster.stop_all_nodes()
@@ -162,6 +162,7 @@ def test_offline_mount_of_an_old_volume_is_copied_into_a_new_one(
     cluster.start_node("slave-1")
     old_root = cluster.mount_node("slave-1", "--offline").path
     cluster.run_client_command("cp", "--node", "master-1", f"{old_root}/.", "quorumfs:/")
+    assert os.getxattr(old_root, "quorumfs.volume_id") == old_volume_id
     assert (cluster.mount_node("master-1").path / "file").read_text() == "data"
 
 
