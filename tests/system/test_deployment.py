@@ -9,7 +9,15 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, Cluster, run_command, run_quorumfs, wait_until
+from harness import (
+    BINARY,
+    Cluster,
+    ClusterFactory,
+    mark_known_bug,
+    run_command,
+    run_quorumfs,
+    wait_until,
+)
 from harness.command import CommandResult
 from harness.network import enter_namespace
 
@@ -70,6 +78,85 @@ def test_repeated_init_completes_an_unfinished_one(scratch_directory: Path, faul
         assert list_files() == expected_files
         assert len({path.read_text() for path in output_directory.rglob("ca.pem")}) == 1
     assert call_number > 30
+
+
+@pytest.mark.parametrize("fault", ["error=ENOSPC", "signal=KILL"])
+def test_unfinished_update_leaves_the_marker(scratch_directory: Path, fault: str) -> None:
+    def read_configs() -> dict[Path, str]:
+        return {path: path.read_text() for path in output_directory.rglob("*.toml")}
+
+    output_directory, saved_directory = scratch_directory / "output", scratch_directory / "saved"
+    marker_path, racks = output_directory / "init-unfinished", {"m1": "a", "m2": "b", "m3": "c"}
+    assert run_init(scratch_directory, racks).returncode == 0
+    for token_path in output_directory.glob("nodes/*/bootstrap-token"):
+        token_path.unlink()
+    shutil.copytree(output_directory, saved_directory)
+    old_configs = read_configs()
+    racks["m4"] = "d"
+    assert run_init(scratch_directory, racks).returncode == 0
+    new_configs = read_configs()
+    renames = "?rename,renameat,renameat2"
+    for call_number in itertools.count(1):
+        shutil.rmtree(output_directory)
+        shutil.copytree(saved_directory, output_directory)
+        prefix = ["strace", f"--trace={renames}", f"--inject={renames}:{fault}:when={call_number}"]
+        if run_init(scratch_directory, racks, command_prefix=prefix).returncode == 0:
+            break
+        assert marker_path.exists() or read_configs() == old_configs
+        assert run_init(scratch_directory, racks).returncode == 0
+        assert read_configs() == new_configs
+        assert (output_directory / "nodes/m4/credential/certificate.pem").exists()
+        assert not marker_path.exists()
+        assert not list(output_directory.glob("nodes/*/bootstrap-token"))
+    assert call_number > 10
+
+
+def test_unfinished_update_does_not_replace_the_authority(scratch_directory: Path) -> None:
+    authority, racks = scratch_directory / "output/authority", {"m1": "a", "m2": "b", "m3": "c"}
+    assert run_init(scratch_directory, racks).returncode == 0
+    key = (authority / "key.pem").read_text()
+    assert "another role" in run_init(scratch_directory, racks | {"admin": "d"}).stderr
+    assert (authority.parent / "init-unfinished").exists()
+    (authority / "nodes.toml").unlink()
+    assert "restore that file" in run_init(scratch_directory, racks).stderr
+    assert (authority / "key.pem").read_text() == key
+
+
+@mark_known_bug("mistyped_master_address")
+def test_address_of_a_master_that_never_ran_is_corrected(scratch_directory: Path) -> None:
+    racks = {"m1": "a", "m2": "b", "m3": "c"}
+    assert run_init(scratch_directory, racks).returncode == 0
+    assert run_init(scratch_directory, racks | {"m4": "d"}).returncode == 0
+    config_path, output_directory = scratch_directory / "cluster.toml", scratch_directory / "output"
+    config_path.write_text(config_path.read_text().replace("m4:7400", "m4:7401"))
+    run_quorumfs("init", "--config", config_path, "--output-directory", output_directory)
+    assert "m4:7401" in (output_directory / "nodes/m4/node.toml").read_text()
+
+
+@mark_known_bug("status_omits_new_read_node")
+def test_outdated_client_config_shows_a_stopped_new_slave(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(masters=1, slaves=0, caches=0)
+    old_config_path = shutil.copy(cluster.config_path, cluster.directory / "old-client.toml")
+    cluster.run_cluster_command("add", "slave")
+    cluster.wait_until_serving("slave-1")
+    cluster.stop_node("slave-1")
+    assert "slave-1 is unreachable" in run_quorumfs("status", "--config", old_config_path).stdout
+
+
+@mark_known_bug("expired_certificates_fill_revocations")
+def test_expired_certificate_takes_no_revocation_slot(start_cluster: ClusterFactory) -> None:
+    def run_credential_command(*arguments: str) -> str:
+        return run_quorumfs("credential", *arguments, "--dir", cluster.directory).stdout
+
+    cluster = start_cluster(masters=1, slaves=0, caches=0)
+    max_revocation_count = 16_384
+    earlier_revocations = "".join(f"{number:x}\n" for number in range(1, max_revocation_count))
+    (cluster.directory / "authority/revoked").write_text(earlier_revocations)
+    run_credential_command("issue", "intern", "--role=read-only", "--validity=1s")
+    run_credential_command("issue", "artist", "--role=read-only")
+    wait_until(lambda: "expired" in run_credential_command("list"), "the certificate expires")
+    run_credential_command("revoke", "intern")
+    run_credential_command("revoke", "artist")
 
 
 def test_input_past_a_limit_is_refused(scratch_directory: Path) -> None:

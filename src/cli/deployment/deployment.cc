@@ -16,6 +16,10 @@
 namespace quorumfs::cli {
 namespace {
 
+// The contents of the marker file. Only an unfinished creation may write bootstrap tokens.
+constexpr char kCreationMarkerText[] = "quorumfs init has not finished here. Run it again.\n";
+constexpr char kUpdateMarkerText[] = "quorumfs init has not finished an update. Run it again.\n";
+
 Result<std::vector<NodeDescriptor>> read_registry(const std::filesystem::path& path) {
   if (!has_file(path)) return std::vector<NodeDescriptor>();
   client::ConfigFile file = QFS_TRY(client::ConfigFile::parse_file(path));
@@ -44,51 +48,9 @@ std::vector<PeerIdentity> list_identities(std::span<const NodeDescriptor> nodes)
   return identities;
 }
 
-}  // namespace
-
-Result<std::vector<NodeDescriptor>> Deployment::write_files(const ClusterConfig& cluster) const {
-  const FileDescriptor lock = QFS_TRY(lock_directory(directory_));
-  if (!has_file(get_registry_path())) QFS_TRY(begin_creation());
-  const bool is_new = has_file(get_marker_path());
-  std::vector<NodeDescriptor> nodes = QFS_TRY(assign_node_ids(cluster, is_new));
-  QFS_TRY(issue_missing_credentials(nodes));
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    NodeConfig config = cluster.nodes[index];
-    config.options.self = nodes[index];
-    config.options.nodes = nodes;
-    const std::filesystem::path config_path = get_node_config_path(nodes[index].name);
-    QFS_TRY(write_text_file(config_path, format_node_config(config)));
-    if (is_new && nodes[index].role == NodeRole::master) {
-      QFS_TRY(BootstrapToken(config_path).create_file(nodes));
-    }
-  }
-  QFS_TRY(write_client_configs(format_client_config("credential", cluster.client_timeout, nodes)));
-  QFS_TRY(distribute_revocation_list());
-  if (is_new) {
-    QFS_TRY(
-        check_system_call(unlink(get_marker_path().c_str()), "unlink", get_marker_path().native()));
-    QFS_TRY(sync_directory(directory_));
-  }
-  return nodes;
-}
-
-// No credential is issued before the registry exists, so an unfinished attempt's key is replaced.
-Status Deployment::begin_creation() const {
-  for (const char* name : {"authority", "nodes", "clients"}) {
-    if (!has_file(directory_ / name) || has_file(get_marker_path())) continue;
-    return make_error(ErrorCode::already_exists,
-                      "{} exists but {} does not: restore that file, or use an empty directory",
-                      (directory_ / name).native(), get_registry_path().native());
-  }
-  QFS_TRY(
-      write_text_file(get_marker_path(), "quorumfs init has not finished here. Run it again.\n"));
-  return authority_.create_key();
-}
-
-// The registry keeps removed nodes, so that no ID is reused.
-Result<std::vector<NodeDescriptor>> Deployment::assign_node_ids(const ClusterConfig& cluster,
-                                                                bool is_new) const {
-  std::vector<NodeDescriptor> registry = QFS_TRY(read_registry(get_registry_path()));
+// Adds the new nodes to `registry`. That keeps removed nodes, so that no ID is reused.
+Result<std::vector<NodeDescriptor>> assign_node_ids(const ClusterConfig& cluster, bool is_new,
+                                                    std::vector<NodeDescriptor>& registry) {
   uint32_t last_id = 0;
   for (const NodeDescriptor& node : registry) last_id = std::max(last_id, to_underlying(node.id));
   std::vector<NodeDescriptor> nodes;
@@ -110,8 +72,54 @@ Result<std::vector<NodeDescriptor>> Deployment::assign_node_ids(const ClusterCon
       node.id = known->id;
     }
   }
-  QFS_TRY(write_text_file(get_registry_path(), format_nodes(registry)));
   return nodes;
+}
+
+}  // namespace
+
+Result<std::vector<NodeDescriptor>> Deployment::write_files(const ClusterConfig& cluster) const {
+  const FileDescriptor lock = QFS_TRY(lock_directory(directory_));
+  if (!has_file(get_registry_path())) QFS_TRY(begin_creation());
+  const bool is_new = QFS_TRY(has_unfinished_creation());
+  std::vector<NodeDescriptor> registry = QFS_TRY(read_registry(get_registry_path()));
+  std::vector<NodeDescriptor> nodes = QFS_TRY(assign_node_ids(cluster, is_new, registry));
+  if (!is_new) QFS_TRY(write_text_file(get_marker_path(), kUpdateMarkerText));
+  QFS_TRY(write_text_file(get_registry_path(), format_nodes(registry)));
+  QFS_TRY(issue_missing_credentials(nodes));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    NodeConfig config = cluster.nodes[index];
+    config.options.self = nodes[index];
+    config.options.nodes = nodes;
+    const std::filesystem::path config_path = get_node_config_path(nodes[index].name);
+    QFS_TRY(write_text_file(config_path, format_node_config(config)));
+    if (is_new && nodes[index].role == NodeRole::master) {
+      QFS_TRY(BootstrapToken(config_path).create_file(nodes));
+    }
+  }
+  QFS_TRY(write_client_configs(format_client_config("credential", cluster.client_timeout, nodes)));
+  QFS_TRY(distribute_revocation_list());
+  QFS_TRY(
+      check_system_call(unlink(get_marker_path().c_str()), "unlink", get_marker_path().native()));
+  QFS_TRY(sync_directory(directory_));
+  return nodes;
+}
+
+// No credential is issued before the registry exists, so an unfinished attempt's key is replaced.
+Status Deployment::begin_creation() const {
+  const bool is_repeated = QFS_TRY(has_unfinished_creation());
+  for (const char* name : {"authority", "nodes", "clients"}) {
+    if (!has_file(directory_ / name) || is_repeated) continue;
+    return make_error(ErrorCode::already_exists,
+                      "{} exists but {} does not: restore that file, or use an empty directory",
+                      (directory_ / name).native(), get_registry_path().native());
+  }
+  QFS_TRY(write_text_file(get_marker_path(), kCreationMarkerText));
+  return authority_.create_key();
+}
+
+Result<bool> Deployment::has_unfinished_creation() const {
+  if (!has_file(get_marker_path())) return false;
+  return QFS_TRY(read_text_file(get_marker_path())) == kCreationMarkerText;
 }
 
 Status Deployment::issue_missing_credentials(std::span<const NodeDescriptor> nodes) const {

@@ -12,7 +12,7 @@ inline const PeerIdentity kAdminIdentity{"admin", CredentialRole::admin, true};
 //   authority/      the Authority, its revocation list, and nodes.toml: every node ever configured
 //   nodes/NAME/     node.toml, credential/ and, for the first masters, the BootstrapToken
 //   clients/NAME/   client.toml and credential/
-//   init-unfinished present until the first write_files succeeds
+//   init-unfinished present from the first change by write_files until a call succeeds
 class Deployment {
  public:
   explicit Deployment(std::filesystem::path directory)
@@ -20,7 +20,7 @@ class Deployment {
 
   // Creates or updates the deployment, and returns the nodes of `cluster` with their IDs. An update
   // rewrites the configurations, keeps all IDs and credentials, and creates no bootstrap token.
-  // A call after a failed or killed creation completes that.
+  // A call after a failed or killed one completes that.
   Result<std::vector<NodeDescriptor>> write_files(const ClusterConfig& cluster) const;
 
   Status add_client(const PeerIdentity& identity, Duration validity) const;
@@ -38,8 +38,7 @@ class Deployment {
 
  private:
   Status begin_creation() const;
-  Result<std::vector<NodeDescriptor>> assign_node_ids(const ClusterConfig& cluster,
-                                                      bool is_new) const;
+  Result<bool> has_unfinished_creation() const;
   Status issue_missing_credentials(std::span<const NodeDescriptor> nodes) const;
   Status write_client_configs(const std::string& text) const;
   Status distribute_revocation_list() const;
