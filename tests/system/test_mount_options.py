@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, Cluster, ClusterFactory, run_command, wait_until
+from harness import BINARY, Cluster, ClusterFactory, mark_known_bug, run_command, wait_until
 from harness.command import CommandResult
 from harness.mount import end_mount, find_daemon_pid, find_supervisor_pid, is_mounted
 from mount_support import expect_errno
@@ -211,3 +211,15 @@ def test_privileged_mount_fails_if_it_can_have_no_fence(cluster: Cluster) -> Non
     )
     assert result.returncode != 0 and "fs.fanotify.max_user_groups" in result.stderr
     assert not is_mounted(mount_point)
+
+
+@mark_known_bug("umount_all_ignores_fstab_type", "quorumfs")
+@pytest.mark.parametrize("type_name", ["quorumfs", "fuse.quorumfs"])
+def test_umount_all_selects_by_type(start_cluster: ClusterFactory, type_name: str) -> None:
+    """It unmounts only the copies in a new private mount namespace."""
+    path = start_cluster(masters=1, slaves=0, caches=0).mount_node().path
+    script = 'umount --all --lazy --no-canonicalize --types="$0" && cat /proc/self/mounts'
+    result = run_command(
+        "unshare", "--mount", "--propagation=private", "sh", "-c", script, type_name
+    )
+    assert f" {path} " not in result.stdout
