@@ -233,6 +233,7 @@ class LocalDisk final : public Disk {
   Future<Result<std::shared_ptr<File>>> open_file(std::string path, OpenOptions options) override {
     auto opened_file = loop_.offload_to(get_write_pool(path),
                                         [=, this] { return root_.open_file(path, options); });
+    if (options.create) opened_file = writes_.track_operation(opened_file);
     Future<Result<std::shared_ptr<File>>> future;
     tasks_.spawn(wrap_file(std::move(opened_file), std::move(path), options, future));
     return future;
@@ -240,14 +241,15 @@ class LocalDisk final : public Disk {
 
   Future<Status> remove_file(std::string path) override {
     exclusive_files_.erase(path);
-    return loop_.offload_to(get_write_pool(path), [=, this] { return root_.remove_file(path); });
+    return writes_.track_operation(
+        loop_.offload_to(get_write_pool(path), [=, this] { return root_.remove_file(path); }));
   }
 
   Future<Status> rename_file(std::string source, std::string destination) override {
     exclusive_files_.erase(source);
     exclusive_files_.erase(destination);
-    return loop_.offload_to(get_write_pool(destination),
-                            [=, this] { return root_.rename_file(source, destination); });
+    return writes_.track_operation(loop_.offload_to(
+        get_write_pool(destination), [=, this] { return root_.rename_file(source, destination); }));
   }
 
   Future<Result<std::vector<std::string>>> list_directory(std::string directory) override {
