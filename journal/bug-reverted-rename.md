@@ -7,6 +7,7 @@
 - **Fix.** After an own rename of a followed directory, the daemon walks again if its position is not the destination. It checks that with the reply,
   and again once the kernel has applied the reply.
 - **Cost.** Such a rename takes one probe of the old parent's lock in the background.
-- **Test.** `regressions/mount/test_reverted_rename_keeps_old_path.py`.
+- **Test.** `regressions/mount/test_reverted_rename_keeps_old_path.py`. Without the fix it failed in 1 of 6 runs, and in 8 of 8 once the caller shared
+  its core with a busy loop.
 - **Open.** `getcwd` shows the destination until that walk has ended. From reading, the second check can come too early for a caller outside the
   daemon's PID namespace.

@@ -32,7 +32,7 @@ from regressions.support.strict_mounts import mount_strict
 pytestmark = mark_known_bug("old_path_detaches_directory", "nested_mount")
 
 MOUNT_SCAN_DELAY = 7
-DURATION = 10
+DURATION = 15
 
 
 def create_file(path: Path) -> None:
@@ -85,6 +85,8 @@ def check_working_directory(
     "case",
     [
         Case("strict_stat", check_working_directory),
+        Case("strict_create", functools.partial(check_working_directory, function=create_file)),
+        Case("lagging_stat", functools.partial(check_working_directory, is_lagging=True)),
         Case(
             "lagging_create",
             functools.partial(check_working_directory, function=create_file, is_lagging=True),

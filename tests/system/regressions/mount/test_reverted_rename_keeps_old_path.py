@@ -3,13 +3,14 @@
 Steps: a process on mount A has the working directory /queue/job. In each round, A renames
 /queue/job to /active/job, while mount B retries the opposite rename until it succeeds. After both
 calls have returned, and `quorumfs.newest_txid` was read, the process calls getcwd and reads
-../name. A wrong result is read again after 6 s. There is no fault.
+../name. A wrong result is read again after 6 s. A's rename shares its core with a busy loop.
 Expected: /queue/job, and the contents of /queue/name.
 With --control, B starts only after A's rename has returned.
 """
 
 import functools
 import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -19,12 +20,24 @@ from regressions.support.cluster import Cluster, create_directory, start_call, t
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict
 
-DURATION = 12
+DURATION = 20
+BUSY_CORE = min(os.sched_getaffinity(0))
 
 
 def retry_rename(source: Path, destination: Path) -> None:
     while try_call(os.rename, source, destination) == "ENOENT":
         pass
+
+
+def rename_with_late_reply(source: Path, destination: Path) -> None:
+    """A batch thread does not preempt the busy loop, so the kernel applies its reply late."""
+
+    def rename_on_busy_core() -> None:
+        os.sched_setaffinity(0, [BUSY_CORE])
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.rename(source, destination)
+
+    assert start_call(rename_on_busy_core).result() is None
 
 
 def read_position(root: Path) -> tuple[str, str]:
@@ -41,6 +54,7 @@ def check_reverted_rename(context: Context, is_lagging: bool) -> str:
     for name in ("queue", "active"):
         (create_directory(first / name) / "name").write_text(name)
     os.chdir(create_directory(first / "queue/job"))
+    subprocess.Popen(["taskset", "-c", str(BUSY_CORE), "sh", "-c", "while :; do :; done"])
     expected = ("/queue/job", "queue")
     deadline, round_count = time.monotonic() + DURATION, 0
     while time.monotonic() < deadline:
@@ -49,7 +63,7 @@ def check_reverted_rename(context: Context, is_lagging: bool) -> str:
             os.rename(first / "queue/job", first / "active/job")
         reversal = start_call(retry_rename, second / "active/job", second / "queue/job")
         if not context.is_control:
-            os.rename(first / "queue/job", first / "active/job")
+            rename_with_late_reply(first / "queue/job", first / "active/job")
         reversal.result()
         if read_position(first) != expected:
             time.sleep(6)
