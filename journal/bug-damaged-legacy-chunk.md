@@ -4,5 +4,9 @@
 - **Symptom.** One master of three is down, one chunk is damaged on both others, and one of those restarts. The cluster then refuses writes.
 - **Cause.** A regression from that fix. A master must hold every chunk of a provisional segment before it serves, and no chunk can be declared lost
   while a master is down.
-- **Open.** In such a segment, a damaged chunk looks like a torn disk copy. The fix stays, because the bug that it replaces lost data. No other fix was tried.
-- **Test.** `test_damaged_legacy_chunk_stops_cluster.py`, expected to fail.
+- **Fix.** A torn copy has zeros where it read a chunk before its write. If a chunk under a provisional stamp is unreadable, or has other bytes in each of
+  its blocks, it is damaged instead, and the master serves as it would with a trusted stamp. It still fetches the chunk, and until then counts as no
+  copy for `status`, a peer's proof or a membership change.
+- **Cost.** One more read of each such chunk. A copy that was torn during a repair counts as damaged, since it holds the damaged bytes.
+- **Not covered.** A damaged chunk with a block of zeros. That file can equal a torn copy byte for byte, so the master still waits.
+- **Tests.** `test_damaged_legacy_chunk_stops_cluster.py`, and `ChunkInventoryTest.DamageInAProvisionalSegmentBlocksNoStartButAnUnwrittenBlockDoes`.

@@ -6,6 +6,6 @@
 - **Fix.** A stamp of such a file is marked provisional once the file has been written to. A start disregards it, and any stamp of such a file that is not
   final, and reads the chunks instead. Files that never change are still read only once.
 - **Cost.** Each start reads the segments that were open at the upgrade or have been repaired, of 64 or 256 MiB each, until they are freed or compacted.
-  The stamp has a fourth field, which is omitted while false. The fix also has [a cost in availability](bug-damaged-legacy-chunk.md).
+  The stamp has a fourth field, which is omitted while false. The fix also caused [an outage](bug-damaged-legacy-chunk.md).
 - **Not covered.** A copy that 0.2.0 tore and gave a final stamp, and one that spans a crash between a repair and the file's very first stamp.
 - **Tests.** `test_torn_legacy_segment.py`, and `ChunkInventoryTest.CopyOfALegacySegmentThatARepairHasTornIsIncomplete`.

@@ -105,7 +105,7 @@ Task<Status> SegmentFiles::load_segments() {
       if (opened->layout == SegmentLayout::bare && stamp &&
           (stamp->is_provisional || stamp->txid != SegmentStamp::kFinalTxid)) {
         segment.is_modified = true;
-        segment.stamp->txid = 0;
+        segment.provisional_txid = std::exchange(segment.stamp->txid, 0);
       }
     }
     co_return {};
@@ -166,6 +166,18 @@ Task<Result<Buffer>> SegmentFiles::read_range(ChunkId begin, size_t size, ReadPa
                                                          : open_uncached_file(begin.segment)));
   const uint64_t alignment = is_cached ? get_alignment(begin.segment) : kDiskBlockSize;
   co_return co_await read_file(opened, begin, size, alignment);
+}
+
+Task<bool> SegmentFiles::may_be_unwritten(ChunkId begin, size_t size) {
+  const Result<Buffer> bytes = co_await read_range(begin, size, ReadPath::uncached);
+  if (!bytes) co_return !bytes.has_error(ErrorCode::io_error);
+  for (size_t position = 0; position < size;) {
+    const std::string_view part =
+        bytes->view().substr(position, kDiskBlockSize - (begin.offset + position) % kDiskBlockSize);
+    if (part.find_first_not_of('\0') == std::string_view::npos) co_return true;
+    position += part.size();
+  }
+  co_return false;
 }
 
 // Returns null unless the file is compacted. A lost map counts as empty, which relocates every
@@ -388,7 +400,10 @@ Task<> SegmentFiles::check_stamp(SegmentId id) {
 
 void SegmentFiles::record_loss(SegmentId id, std::string_view cause) {
   QFS_LOG(warning, "a segment file may have lost chunks, because {}: path={}", cause, get_path(id));
-  if (segments_.contains(id)) segments_.at(id).stamp.reset();
+  if (segments_.contains(id)) {
+    segments_.at(id).stamp.reset();
+    segments_.at(id).provisional_txid = 0;
+  }
   close_file(id);
   ++loss_count_;
   if (on_loss_) on_loss_();

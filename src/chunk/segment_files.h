@@ -35,8 +35,9 @@ class SegmentFiles {
   struct Segment {
     SegmentLayout layout = SegmentLayout::framed;
     std::optional<SegmentStamp> stamp;
-    bool is_map_lost = false;  // The last read of a compacted file's map found no valid copy.
-    bool is_modified = false;  // It may have received chunks since directory version 2.
+    bool is_map_lost = false;   // The last read of a compacted file's map found no valid copy.
+    bool is_modified = false;   // It may have received chunks since directory version 2.
+    Txid provisional_txid = 0;  // Of the stamp that load_segments has disregarded.
   };
 
   // `layout` is that of new files. With `bare`, no stamp is read or written.
@@ -62,6 +63,10 @@ class SegmentFiles {
 
   // Fails with not_found if the file is missing or too short. The range need not be aligned.
   Task<Result<Buffer>> read_range(ChunkId begin, size_t size, ReadPath path);
+
+  // Returns false if the range of a bare file is written in every block, or is unreadable. A copy
+  // that read a part of the range before it was written has zeros there.
+  Task<bool> may_be_unwritten(ChunkId begin, size_t size);
 
   // Creates the file if necessary. `begin` and `data` have the segment's alignment. Waits while the
   // disk is full. `may_use_reserve` is for a write that a checkpoint waits for.

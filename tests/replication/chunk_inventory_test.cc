@@ -271,6 +271,36 @@ TEST_F(ChunkInventoryTest, CopyOfALegacySegmentThatARepairHasTornIsIncomplete) {
   }
 }
 
+TEST_F(ChunkInventoryTest, DamageInAProvisionalSegmentBlocksNoStartButAnUnwrittenBlockDoes) {
+  write_chunks(2);
+  restart_with_image(make_legacy_image());
+  wait_for_data(node);
+  const ChunkReference chunk = write_embedded_chunk(20'000);
+  simulation.run_for(5s);
+  const Image image = node.disk.save_image();
+  const std::string path = get_legacy_path(chunk);
+  const uint64_t block_offset = align_up(chunk.id.offset + 1, kDiskBlockSize);
+  simulation.isolate_machines({&node.machine});
+
+  for (const bool is_unreadable : {false, true}) {
+    node.machine.crash_process();
+    node.disk.restore_image(image);
+    if (is_unreadable) {
+      node.disk.fail_sector(path, block_offset);
+    } else {
+      node.disk.flip_bit(path, block_offset);
+    }
+    start_node(node);
+    EXPECT_TRUE(secures_data_within(20s)) << "is_unreadable=" << is_unreadable;
+    EXPECT_FALSE(node.replica->is_data_complete());
+  }
+
+  Image torn_image = image;
+  torn_image.at(path).punch_hole(block_offset, kDiskBlockSize);
+  restart_with_image(torn_image);
+  EXPECT_FALSE(secures_data_within(20s));
+}
+
 TEST_F(ChunkInventoryTest, MissingLegacySegmentShowsAtOnce) {
   write_chunks(6);
   Image image = make_legacy_image();

@@ -66,6 +66,26 @@ Txid ChunkInventory::get_complete_txid() const {
   return std::min(examined_txid_, *awaited_birth_txids_.begin() - 1);
 }
 
+Txid ChunkInventory::get_secured_txid() const {
+  if (damaged_ids_.empty()) return get_complete_txid();
+  Txid txid = examined_txid_;
+  for (const auto& [id, chunk] : unavailable_) {
+    if (!chunk.is_lost() && !damaged_ids_.contains(id)) txid = std::min(txid, chunk.birth_txid - 1);
+  }
+  return txid;
+}
+
+bool ChunkInventory::has_provisional_stamp(const fs::ChunkRecord& record) const {
+  const auto* segment = find_stamped_segment(record.chunk.id.segment);
+  return segment != nullptr && record.birth_txid <= segment->provisional_txid;
+}
+
+void ChunkInventory::record_damaged(ChunkId id, uint64_t reset_count) {
+  if (reset_count == get_reset_count() && damaged_ids_.insert(id).second) {
+    progress_made_.notify_all();
+  }
+}
+
 bool ChunkInventory::is_held(const fs::ChunkRecord& record) const {
   const ChunkId id = record.chunk.id;
   if (unavailable_.contains(id)) return false;
@@ -127,6 +147,7 @@ Duration ChunkInventory::get_unavailable_duration(ChunkId id) const {
 
 void ChunkInventory::forget_unavailable(ChunkId id) {
   has_unsaved_losses_ |= lost_birth_txids_.erase(id) > 0;
+  damaged_ids_.erase(id);
   const auto node = unavailable_.extract(id);
   if (!node) return;
   const UnavailableChunk& chunk = node.mapped();
@@ -151,13 +172,18 @@ Task<> ChunkInventory::check_all_stamps() {
 }
 
 // The ID of an aligned segment is random, but every volume numbers its packed segments alike.
-Txid ChunkInventory::get_stamped_txid(SegmentId id) const {
+const chunk::SegmentFiles::Segment* ChunkInventory::find_stamped_segment(SegmentId id) const {
   const auto segment = files_.get_segments().find(id);
-  if (segment == files_.get_segments().end() || !segment->second.stamp) return 0;
+  if (segment == files_.get_segments().end() || !segment->second.stamp) return nullptr;
   const chunk::SegmentStamp& stamp = *segment->second.stamp;
   const bool is_foreign = !chunk::is_aligned_segment(id) && stamp.volume != kNoVolume &&
                           stamp.volume != identity_.get_volume();
-  return is_foreign ? 0 : stamp.txid;
+  return is_foreign ? nullptr : &segment->second;
+}
+
+Txid ChunkInventory::get_stamped_txid(SegmentId id) const {
+  const auto* segment = find_stamped_segment(id);
+  return segment == nullptr ? 0 : segment->stamp->txid;
 }
 
 Txid ChunkInventory::compute_stamp_txid(SegmentId id) const {
@@ -175,6 +201,7 @@ void ChunkInventory::reset_to_stamps() {
   examined_segments_.clear();
   recent_ids_.clear();
   older_recent_ids_.clear();
+  damaged_ids_.clear();
   on_reset_();
 }
 

@@ -30,6 +30,16 @@ class ChunkInventory {
   // Every chunk that was born at or before the result is held, unproven or lost.
   Txid get_complete_txid() const;
 
+  // The same, but also passes over the chunks of record_damaged.
+  Txid get_secured_txid() const;
+
+  // Returns whether the stamp that the start has disregarded covers `record`.
+  bool has_provisional_stamp(const fs::ChunkRecord& record) const;
+
+  // The chunk has a provisional stamp, and its bytes were written but are damaged. A trusted stamp
+  // would have let the master serve with that damage.
+  void record_damaged(ChunkId id, uint64_t reset_count);
+
   // Returns false if only the disk can tell.
   bool is_held(const fs::ChunkRecord& record) const;
 
@@ -85,6 +95,7 @@ class ChunkInventory {
   Task<> check_all_stamps();
 
  private:
+  const chunk::SegmentFiles::Segment* find_stamped_segment(SegmentId id) const;
   Txid get_stamped_txid(SegmentId id) const;
   Txid compute_stamp_txid(SegmentId id) const;
   void reset_to_stamps();
@@ -110,6 +121,7 @@ class ChunkInventory {
 
   absl::btree_map<ChunkId, UnavailableChunk> unavailable_;
   absl::btree_multiset<Txid> awaited_birth_txids_;  // Of those that are not lost.
+  absl::flat_hash_set<ChunkId> damaged_ids_;
   uint64_t unavailable_bytes_ = 0;
   absl::btree_map<ChunkId, Txid> lost_birth_txids_;  // Includes the verdicts of earlier processes.
   bool has_unsaved_losses_ = false;

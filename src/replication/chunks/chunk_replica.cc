@@ -142,10 +142,10 @@ class FullChunkReplica final : public MasterChunkReplica {
   }
 
   Task<> wait_for_acknowledged_data(Txid txid) override {
-    if (inventory_.get_complete_txid() >= txid) co_return;
+    if (inventory_.get_secured_txid() >= txid) co_return;
     Notifier finished;
     TaskScope tasks;
-    tasks.spawn(notify_after(wait_until_complete(txid), finished));
+    tasks.spawn(notify_after(wait_until_secured(txid), finished));
     tasks.spawn(notify_after(majority_proof_->wait_for_proof(txid), finished));
     co_await finished.wait();
   }
@@ -171,9 +171,8 @@ class FullChunkReplica final : public MasterChunkReplica {
   }
 
  private:
-  Task<> wait_until_complete(Txid txid) {
-    while (inventory_.get_complete_txid() < txid)
-      co_await inventory_.get_progress_notifier().wait();
+  Task<> wait_until_secured(Txid txid) {
+    while (inventory_.get_secured_txid() < txid) co_await inventory_.get_progress_notifier().wait();
   }
 
   Task<ChunkReader::LocalState> get_local_state(ChunkId id) {

@@ -75,6 +75,9 @@ Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan recor
       damaged_indexes.push_back(index);
       inventory_.record_unavailable(record, /*is_denied_by_all=*/false);
       files.close_file(id.segment);  // The name may refer to another file now.
+    } else if (!copies[index] && inventory_.has_provisional_stamp(record)) {
+      const bool may_be_torn = co_await files.may_be_unwritten(id, record.chunk.stored_size);
+      if (!may_be_torn) inventory_.record_damaged(id, reset_count);
     }
     if (copies[index]) {
       job.on_examined(record);

@@ -12,12 +12,11 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from harness.release import get_released_binary
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
 
-pytestmark = [pytest.mark.needs_release, mark_known_bug("damaged_legacy_chunk_stops_cluster")]
+pytestmark = pytest.mark.needs_release
 
 STAMP_DELAY = 5
 WRITE_TIMEOUT = 15
