@@ -43,6 +43,13 @@ Checksum compute_header_checksum(const BatchHeader& header, uint64_t salt) {
                           salt);
 }
 
+// The parity is inverted, so that a batch of one block does not leave a second copy of its header.
+constexpr char kInitialParity = '\xff';
+
+void xor_block(char* __restrict output, const char* __restrict input) {
+  for (size_t index = 0; index < kDiskBlockSize; ++index) output[index] ^= input[index];
+}
+
 }  // namespace
 
 Buffer encode_superblock(const Superblock& superblock) {
@@ -101,6 +108,43 @@ Result<EntryBatch> decode_batch(const BatchHeader& header, const Buffer& blocks)
                       header.cursor.offset, header.payload_size);
   }
   return decode<EntryBatch>(blocks.slice(sizeof header, payload.size()));
+}
+
+Buffer append_parity_block(const Buffer& blocks) {
+  Buffer output = Buffer::allocate_aligned(blocks.size() + kDiskBlockSize);
+  char* parity = output.mutable_data() + blocks.view().copy(output.mutable_data(), blocks.size());
+  std::fill_n(parity, kDiskBlockSize, kInitialParity);
+  for (size_t offset = 0; offset < blocks.size(); offset += kDiskBlockSize) {
+    xor_block(parity, blocks.view().data() + offset);
+  }
+  return output;
+}
+
+// The header may be damaged, so this tries each size. The checksums identify the damaged block.
+std::optional<Buffer> reconstruct_batch(std::string_view bytes, uint64_t salt) {
+  std::string difference(kDiskBlockSize, kInitialParity);
+  xor_block(difference.data(), bytes.data());
+  for (size_t size = kDiskBlockSize; size < bytes.size(); size += kDiskBlockSize) {
+    const auto find_header = [&](std::string_view block) {
+      const auto header = decode_batch_header(block, salt);
+      return header && get_batch_size(header->payload_size) == size ? header : std::nullopt;
+    };
+    xor_block(difference.data(), bytes.data() + size);
+    std::string first_block(bytes.substr(0, kDiskBlockSize));
+    xor_block(first_block.data(), difference.data());
+    if (!find_header(bytes) && !find_header(first_block)) continue;
+
+    Buffer blocks = Buffer::allocate_aligned(size);
+    char* output = blocks.mutable_data();
+    bytes.copy(output, size);
+    for (size_t offset = 0; offset < size; offset += kDiskBlockSize) {
+      xor_block(output + offset, difference.data());
+      const auto header = find_header(blocks.view());
+      if (header && decode_batch(*header, blocks)) return blocks;
+      xor_block(output + offset, difference.data());
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace quorumfs::consensus

@@ -53,6 +53,13 @@ std::optional<BatchHeader> decode_batch_header(std::string_view bytes, uint64_t 
 // `blocks` start with `header`. Fails with `corruption`.
 Result<EntryBatch> decode_batch(const BatchHeader& header, const Buffer& blocks);
 
+// Returns the blocks of a batch followed by their parity block, for direct I/O.
+Buffer append_parity_block(const Buffer& blocks);
+
+// `bytes` are whole blocks that start with a batch and its parity block. Returns the intact blocks
+// of the batch for direct I/O, or nullopt unless at most one of those blocks was damaged.
+std::optional<Buffer> reconstruct_batch(std::string_view bytes, uint64_t salt);
+
 // Returns the size of the blocks of a batch.
 constexpr uint64_t get_batch_size(uint64_t payload_size) {
   return align_up(sizeof(BatchHeader) + payload_size, kDiskBlockSize);

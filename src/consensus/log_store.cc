@@ -49,7 +49,7 @@ Task<Result<RecoveredLog>> LogStore::recover_log(Disk& disk, uint64_t log_size, 
   recovered.log_size = align_down(log_size, kDiskBlockSize);
   recovered.is_bootstrapped = superblock_.is_bootstrapped;
   if (has_superblock) {
-    const bool is_intact = co_await replay_batches(recovered.log, checkpoint);
+    const bool is_intact = co_await replay_batches(recovered.log, checkpoint, /*may_repair=*/true);
     recovered.disk_version = {recovered.hard_state.incarnation, write_sequence_};
     const DiskState disk_state = co_await determine_disk_state(is_intact);
     recovered.hard_state.disk_state = std::max(recovered.hard_state.disk_state, disk_state);
@@ -71,7 +71,7 @@ Task<Result<bool>> LogStore::has_all_entries(Disk& disk, Txid txid) {
   write_sequence_ = superblock_.write_sequence;
   end_ = superblock_.start;
   MemoryLog log;
-  const bool is_intact = co_await replay_batches(log, /*checkpoint=*/{});
+  const bool is_intact = co_await replay_batches(log, /*checkpoint=*/{}, /*may_repair=*/false);
   co_return (is_intact && log.get_base().txid == 0 && log.get_last().txid >= txid);
 }
 
@@ -125,15 +125,19 @@ Task<Result<bool>> LogStore::read_superblock() {
 
 // Reads the chain of intact batches. Returns false if they or the superblock refer to a missing
 // write.
-Task<bool> LogStore::replay_batches(MemoryLog& log, LogPosition checkpoint) {
+Task<bool> LogStore::replay_batches(MemoryLog& log, LogPosition checkpoint, bool may_repair) {
   bool is_superblock_newest = true;
   Buffer blocks;
   while (has_space()) {
-    if (blocks.size() < get_max_batch_size()) {
+    if (blocks.size() <= get_max_batch_size()) {
       blocks = co_await file_->read_ring(end_.offset, get_read_size());
     }
     const auto header = decode_batch_header(blocks.view(), superblock_.salt);
     if (!header || header->cursor != end_ || !replay_batch(*header, blocks, log)) {
+      if (may_repair && co_await repair_last_batch(std::exchange(blocks, {}))) {
+        may_repair = false;
+        continue;
+      }
       if (!co_await skip_damaged_batches(log, checkpoint)) break;
       QFS_LOG(warning, "skipped damaged log entries that the checkpoint holds: end_offset={}",
               end_.offset);
@@ -146,6 +150,24 @@ Task<bool> LogStore::replay_batches(MemoryLog& log, LogPosition checkpoint) {
   }
   log.mark_durable(log.get_last());
   co_return is_superblock_newest&& end_.offset >= superblock_.end_offset;
+}
+
+// `blocks` are those at end_. Rewrites them if they hold the newest write, with one block damaged.
+// After a reboot, such a batch would be dropped as torn, although it may have been acknowledged.
+Task<bool> LogStore::repair_last_batch(Buffer blocks) {
+  const std::optional<Buffer> repaired = reconstruct_batch(
+      blocks.view().substr(0, get_max_batch_size() + kDiskBlockSize), superblock_.salt);
+  if (!repaired) co_return false;
+  const BatchHeader header = *decode_batch_header(repaired->view(), superblock_.salt);
+  // A write beyond the end of a truncated file would wait for the preallocation.
+  const bool is_allocated = file_->get_allocated_size() >=
+                            std::min(superblock_.ring_size, end_.offset + repaired->size());
+  if (header.cursor != end_ || header.write_sequence != write_sequence_ + 1 || !is_allocated) {
+    co_return false;
+  }
+  QFS_LOG(warning, "rewriting the damaged or torn last batch of the log: offset={}", end_.offset);
+  co_await file_->write_ring(end_.offset, *repaired);
+  co_return true;
 }
 
 // Moves end_ past the batch there if the state at `checkpoint` replaces all entries up to the new
@@ -231,7 +253,9 @@ Task<> LogStore::write_batch(const EntryBatch& batch) {
                                      batch, superblock_.salt);
   QFS_ASSERT(has_space() && blocks.size() <= get_max_batch_size(), "size={} used_size={}",
              blocks.size(), get_used_size());
-  co_await file_->write_ring(end_.offset, blocks);
+  const bool has_parity_space = get_used_size() + blocks.size() < superblock_.ring_size;
+  const Buffer written_blocks = has_parity_space ? append_parity_block(blocks) : blocks;
+  co_await file_->write_ring(end_.offset, written_blocks);
   record_batch(*decode_batch_header(blocks.view(), superblock_.salt), batch);
   advance_counter();
 }

@@ -56,7 +56,8 @@ class LogStore {
   };
 
   Task<Result<bool>> read_superblock();
-  Task<bool> replay_batches(MemoryLog& log, LogPosition checkpoint);
+  Task<bool> replay_batches(MemoryLog& log, LogPosition checkpoint, bool may_repair);
+  Task<bool> repair_last_batch(Buffer blocks);
   Task<bool> skip_damaged_batches(MemoryLog& log, LogPosition checkpoint);
   Task<Status> resize_ring(Disk& disk, uint64_t ring_size, const MemoryLog& log,
                            Txid checkpoint_txid);

@@ -145,7 +145,40 @@ TEST_F(LogStoreTest, DamageInTheMiddleIsStaleEvenAfterAReboot) {
 TEST_F(LogStoreTest, DamageToTheLastAcknowledgedBatchIsStale) {
   append_entries(5);
   damage_ring_block(4);
+  damage_ring_block(5);  // Its parity.
   EXPECT_EQ(restart_process(), DiskState::stale);
+}
+
+TEST_F(LogStoreTest, AnyOneBlockOfTheLastBatchIsRepairedAfterAReboot) {
+  // The batches pass the end of the ring several times.
+  uint64_t end_offset = 0;
+  for (size_t round = 0; round < 600; ++round) {
+    release_space();
+    const size_t block_count = 1 + round % 7;
+    append_entries(1, block_count * kDiskBlockSize - 1000);
+    const LogPosition last = log.get_last();
+    const uint64_t block_index = simulation.get_random().draw_index(block_count);
+    const uint64_t offset = LogFile::kSlotCount * kDiskBlockSize +
+                            (end_offset + block_index * kDiskBlockSize) % log_size;
+    end_offset += block_count * kDiskBlockSize;
+    if (round % 3 == 0) {
+      disk.fail_sector(kLogPath, offset);
+    } else {
+      disk.flip_bit(kLogPath, offset + (round % 3 == 1 ? 8 : 80));
+    }
+    // The second start follows a superblock, and so relies on the rewritten block.
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      ASSERT_EQ(reboot_machine(), DiskState::unverified) << "round=" << round;
+      ASSERT_EQ(log.get_last(), last) << "round=" << round;
+    }
+  }
+}
+
+TEST_F(LogStoreTest, RepairedLastBatchMatchesTheRuntimeCounter) {
+  append_entries(5);
+  damage_ring_block(4);
+  EXPECT_EQ(restart_process(), DiskState::verified);
+  EXPECT_EQ(log.get_last().txid, 5);
 }
 
 TEST_F(LogStoreTest, DamageToTheLastBatchBeforeASuperblockIsStale) {
