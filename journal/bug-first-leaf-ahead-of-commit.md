@@ -6,7 +6,7 @@
   commit, so the peer stayed one txid behind and was no source for the repair.
 - **Fix:** A clean stop repeats that write until the commit txid no longer changes. The peer then learns the commit from a heartbeat.
 - **Cost:** Sometimes one more write at a stop, within the same 500 ms.
-- **Open:** The state remains possible if that timeout expires, or after a crash between a checkpoint and the next write of the log. It is then
-  a case of [a source that is behind](bug-first-leaf-ignores-lagging-slave.md).
-- **Test:** `Shutdown.LogProvesTheCommitOfTheFinalCheckpoint`. `regressions/core/test_first_leaf_ahead_of_commit.py` passes, but is marked as a
-  known bug, since a loaded machine can exceed the timeout.
+- **Second fix:** The state remains possible if that timeout expires, or after a crash between a checkpoint and the next write of the log. The master
+  then [rebuilds the leaf](bug-first-leaf-ignores-lagging-slave.md) from the peer's tree and its own log.
+- **Tests:** `Shutdown.LogProvesTheCommitOfTheFinalCheckpoint` and `LeafRebuildFromMaster` in the simulator, and
+  `regressions/core/test_first_leaf_ahead_of_commit.py`.

@@ -112,6 +112,11 @@ class LogDriver final : public ReplicatedLog {
   bool contains_position(const LogPosition& position) const override {
     return state_.log.contains(position);
   }
+  std::shared_ptr<const LogEntry> find_entry(Txid txid) const override {
+    const MemoryLog& log = state_.log;
+    if (txid <= log.get_base().txid || txid > log.get_last().txid) return nullptr;
+    return log.get_entry(txid);
+  }
   Availability get_availability() const override {
     return replica_.get_availability_tracker().get_availability();
   }

@@ -89,6 +89,8 @@ class ReplicatedLog {
   // unknown: on an empty disk and during a resync.
   virtual const Membership& get_membership() const = 0;
   virtual bool contains_position(const LogPosition& position) const = 0;
+  // Returns nullptr unless the entry is in memory. It may not be committed.
+  virtual std::shared_ptr<const LogEntry> find_entry(Txid txid) const = 0;
   virtual Availability get_availability() const = 0;
   virtual bool is_sequencer() const = 0;
   virtual SequencerLoad get_sequencer_load() const = 0;

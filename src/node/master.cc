@@ -10,6 +10,7 @@
 #include "node/digest_monitor.h"
 #include "node/disk_health.h"
 #include "node/full_copy.h"
+#include "node/leaf_rebuilder.h"
 #include "node/membership_service.h"
 #include "node/mutation_service.h"
 #include "node/network_status.h"
@@ -108,6 +109,7 @@ class Master final : public Node, private consensus::StateMachine {
   std::optional<fs::Maintenance> maintenance_;
   std::optional<replication::ChunkCompactor> compactor_;
   std::unique_ptr<consensus::ReplicatedLog> log_;
+  std::optional<LeafRebuilder> leaf_rebuilder_;
   std::optional<QueryService> queries_;
   std::optional<MutationService> mutations_;
   std::optional<CapacityMonitor> capacity_;
@@ -237,12 +239,13 @@ Task<> Master::shut_down() {
   queries_.reset();
   co_await record_final_commit();
   stop_maintenance();
+  leaf_rebuilder_.reset();
   log_.reset();
   co_await full_copy_->wait_for_checkpoint();
 }
 
 // An entry may commit during the write. If only the tree recorded that, and its first leaf were
-// damaged later, no peer could reach the txid that the repair requires.
+// damaged later, no peer could reach its txid, and the repair would need a copy of the tree.
 Task<> Master::record_final_commit() {
   const MonotonicTime deadline = runtime_.get_time() + kFinalLogWriteTimeout;
   while (true) {
@@ -288,15 +291,20 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
   co_await verify_restored_tree();
   co_await append_slave_sources(sources);
   const bool had_forked = has_forked_;
-  QFS_CO_TRY(co_await full_copy_->run_resync(std::move(sources),
-                                             std::max(minimum_txid, applied_state_.position.txid),
-                                             /*may_keep_state=*/!had_forked));
+  if (const Status status = co_await full_copy_->run_resync(
+          std::move(sources), std::max(minimum_txid, applied_state_.position.txid),
+          /*may_keep_state=*/!had_forked);
+      !status) {
+    if (leaf_rebuilder_) leaf_rebuilder_->start_rebuilds();
+    co_return status;
+  }
   if (has_forked_ && !had_forked) co_return make_error(ErrorCode::retry, "a fork was detected");
   has_forked_ = false;
   co_await full_copy_->wait_for_checkpoint();
   if (const Status status = co_await load_applied_state(); !status) {
     co_return co_await handle_read_error(status.error());
   }
+  if (leaf_rebuilder_) leaf_rebuilder_->stop_rebuilds();
   co_return {};
 }
 
@@ -378,7 +386,9 @@ Task<Status> Master::open_full_copy() {
                                              },
                                          .on_checkpoint =
                                              [this](Txid txid) {
-                                               if (log_) log_->report_checkpoint(txid);
+                                               // The repair of the first leaf may need the entries.
+                                               if (log_ && has_applied_state_)
+                                                 log_->report_checkpoint(txid);
                                              }});
   co_return {};
 }
@@ -396,6 +406,7 @@ Task<Status> Master::open_log() {
        options_.log_size,
        {encode_to_buffer(select_version)},
        /*is_state_damaged=*/!has_applied_state_}));
+  leaf_rebuilder_.emplace(environment_, options_, *tree_, *log_);
   was_tree_behind_log_ = log_->get_status().has_gap;
   co_return {};
 }

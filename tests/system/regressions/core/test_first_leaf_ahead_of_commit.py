@@ -4,7 +4,6 @@ Steps, repeated up to ROUND_COUNT times while master-3 is stopped:
 1. Stop master-1 and master-2 with SIGTERM, during a load.
 2. If one tree has a higher txid, flip one bit in its first leaf. Start both.
 Expected: they serve, since the other master has an intact tree and every entry.
-It can still fail if the last write of the log exceeds its timeout, as on a loaded machine.
 Control: the bit is in the manifests, which costs the whole tree.
 """
 
@@ -16,13 +15,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory, poll_until, try_call
 from regressions.support.node_files import find_offsets, flip_bit
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("first_leaf_ignores_lagging_slave")
 
 NAMES = MASTERS[:2]
 PAGE_SIZE = 16384

@@ -13,14 +13,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, wait_until
 from regressions.support.disks import get_metrics
 from regressions.support.node_files import find_offsets, flip_bit
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("first_leaf_ignores_lagging_slave")
 
 PAGE_SIZE = 16384
 
