@@ -1,5 +1,8 @@
 #include "consensus/log_format.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "base/codec.h"
 #include "consensus/log_limits.h"
 
@@ -46,8 +49,8 @@ Checksum compute_header_checksum(const BatchHeader& header, uint64_t salt) {
 // The parity is inverted, so that a batch of one block does not leave a second copy of its header.
 constexpr char kInitialParity = '\xff';
 
-void xor_block(char* __restrict output, const char* __restrict input) {
-  for (size_t index = 0; index < kDiskBlockSize; ++index) output[index] ^= input[index];
+void xor_block(char* __restrict output, std::string_view input) {
+  std::transform(output, output + kDiskBlockSize, input.begin(), output, std::bit_xor<>());
 }
 
 }  // namespace
@@ -115,7 +118,7 @@ Buffer append_parity_block(const Buffer& blocks) {
   char* parity = output.mutable_data() + blocks.view().copy(output.mutable_data(), blocks.size());
   std::fill_n(parity, kDiskBlockSize, kInitialParity);
   for (size_t offset = 0; offset < blocks.size(); offset += kDiskBlockSize) {
-    xor_block(parity, blocks.view().data() + offset);
+    xor_block(parity, blocks.view().substr(offset));
   }
   return output;
 }
@@ -123,25 +126,25 @@ Buffer append_parity_block(const Buffer& blocks) {
 // The header may be damaged, so this tries each size. The checksums identify the damaged block.
 std::optional<Buffer> reconstruct_batch(std::string_view bytes, uint64_t salt) {
   std::string difference(kDiskBlockSize, kInitialParity);
-  xor_block(difference.data(), bytes.data());
+  xor_block(difference.data(), bytes);
   for (size_t size = kDiskBlockSize; size < bytes.size(); size += kDiskBlockSize) {
     const auto find_header = [&](std::string_view block) {
       const auto header = decode_batch_header(block, salt);
       return header && get_batch_size(header->payload_size) == size ? header : std::nullopt;
     };
-    xor_block(difference.data(), bytes.data() + size);
+    xor_block(difference.data(), bytes.substr(size));
     std::string first_block(bytes.substr(0, kDiskBlockSize));
-    xor_block(first_block.data(), difference.data());
+    xor_block(first_block.data(), difference);
     if (!find_header(bytes) && !find_header(first_block)) continue;
 
     Buffer blocks = Buffer::allocate_aligned(size);
     char* output = blocks.mutable_data();
     bytes.copy(output, size);
     for (size_t offset = 0; offset < size; offset += kDiskBlockSize) {
-      xor_block(output + offset, difference.data());
+      xor_block(output + offset, difference);
       const auto header = find_header(blocks.view());
       if (header && decode_batch(*header, blocks)) return blocks;
-      xor_block(output + offset, difference.data());
+      xor_block(output + offset, difference);
     }
   }
   return std::nullopt;
