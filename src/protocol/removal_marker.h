@@ -2,8 +2,8 @@
 
 namespace quorumfs {
 
-// The top directory of an unfinished `quorumfs rm` has this empty xattr. From semantics version 3
-// on, a full volume accepts it too.
+// The top directory of an unfinished removal by `rm` or `sync` has this empty xattr. From semantics
+// version 3 on, a full volume accepts it too.
 constexpr const char* kUnfinishedRemovalXattrName = "user.quorumfs.unfinished_removal";
 
 }  // namespace quorumfs

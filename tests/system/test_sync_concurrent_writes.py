@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from copy_support import run_as_user, run_sync
+from copy_support import expect_failure, run_as_user, run_sync
 from harness import BINARY, Cluster, ClusterFactory, mark_known_bug, run_command
 from permission_support import DEFAULT_ACL, encode_acl
 
@@ -39,6 +39,15 @@ def read_files(root: Path) -> dict[str, str]:
     return {str(path.relative_to(root)): path.read_text() for path in paths}
 
 
+def step_until(process: "subprocess.Popen[bytes]", condition: Callable[[], bool]) -> None:
+    """Runs the stopped `process` in short steps, and leaves it stopped."""
+    while not condition():
+        assert process.poll() is None
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.001)
+        process.send_signal(signal.SIGSTOP)
+
+
 @dataclass
 class Publication:
     cluster: Cluster
@@ -57,11 +66,7 @@ class Publication:
         with subprocess.Popen(command + self.list_arguments(*options)) as process:
             try:
                 process.send_signal(signal.SIGSTOP)
-                while not condition():
-                    assert process.poll() is None
-                    process.send_signal(signal.SIGCONT)
-                    time.sleep(0.001)
-                    process.send_signal(signal.SIGSTOP)
+                step_until(process, condition)
                 yield process
                 process.send_signal(signal.SIGCONT)
                 process.wait(timeout=120)
@@ -146,6 +151,76 @@ def test_kept_file_that_is_renamed_after_the_exchange_loses_its_old_name(
     else:
         assert process.returncode == 0
     assert (log.exists(), log.with_name("rotated").read_text()) == (False, "rotated")
+
+
+def test_append_to_a_kept_file_prevents_its_replacement(
+    cluster: Cluster, scratch_directory: Path
+) -> None:
+    names = [f"{index:04}" for index in range(1000)]  # More than the cleanup has in flight.
+    files = write_files(scratch_directory / "files", {"source/build": "new"})
+    write_files(files / "rotated", dict.fromkeys(names, "new"))
+    write_files(files / "parent/t", dict.fromkeys(names, "old"))
+    # The check of a deep staged tree separates the manifest from the exchange.
+    (files / "source" / Path(*["d"] * DEPTHS["cluster"])).mkdir(parents=True)
+    run_sync(cluster, files, "quorumfs:/")
+    root = cluster.mount_node().path
+    destination = root / "parent/t"
+    publication = Publication(cluster, destination, "quorumfs:/parent/t", destination.stat().st_ino)
+
+    def has_linked_files() -> bool:
+        return any(destination.parent.glob(".quorumfs-manifest-*")) or has_exchanged()
+
+    def has_exchanged() -> bool:
+        return destination.stat().st_ino != publication.old_inode
+
+    def has_replaced_file() -> bool:
+        return has_exchanged() and (destination / first_name).read_text() == "new"
+
+    appended_names = set()
+    with publication.pause_when(has_linked_files) as process:
+        for name in names:
+            (root / "rotated" / name).rename(destination / name)
+        first_name = next(name for name in os.listdir(destination) if name.isdigit())
+        step_until(process, lambda: process.poll() is not None or has_replaced_file())
+        for name in names:
+            with (destination / name).open("ab", buffering=0) as file:
+                file.write(f" {name}".encode())
+                # A rename that was in flight at the pause may have preceded the write.
+                if os.fstat(file.fileno()).st_nlink > 0:
+                    appended_names.add(name)
+    words = " ".join(read_files(destination).values()).split()
+    assert appended_names <= set(words)
+    assert words.count("new") == len(names) + 1
+
+
+def test_excluded_file_prevents_the_replacement_of_its_directory(cluster: Cluster) -> None:
+    files = {"tool/main.c": "old", "tool/objects/main.o": "kept"}
+    root = write_files(cluster.mount_node().path, {"source/tool": "new"})
+    write_files(root / "t", files)
+    arguments = ["--atomic", "--delete", "--exclude=*.o", "quorumfs:/source", "quorumfs:/t"]
+    expect_failure(cluster, "main.o", "sync", *arguments)
+    assert read_files(root / "t") == files
+
+
+@pytest.mark.parametrize("is_mount", [False, True], ids=["cluster", "mount"])
+def test_killed_deletion_blocks_copies_until_it_is_repeated(
+    cluster: Cluster, is_mount: bool
+) -> None:
+    root = write_files(cluster.mount_node().path, {"source/build": "new", "t/12/main.o": "kept"})
+    build = write_files(root / "t/12", {f"{index:03}": "old" for index in range(200)})
+    operand = str(root / "t") if is_mount else "quorumfs:/t"
+    arguments = ["--delete", "--exclude=*.o", "quorumfs:/source", operand]
+    command = [str(BINARY), "sync", f"--config={cluster.config_path}", *arguments]
+    with subprocess.Popen(command) as process:
+        try:
+            step_until(process, lambda: len(os.listdir(build)) <= 200)
+        finally:
+            process.kill()
+    if len(os.listdir(build)) > 2:  # One unlink may be in flight.
+        expect_failure(cluster, "has removed a part", "clone", "/t/12", "/refused")
+    run_sync(cluster, *arguments)
+    cluster.run_client_command("clone", "/t", "/copy")
+    assert read_files(root / "copy") == {"build": "new", "12/main.o": "kept"}
 
 
 @pytest.mark.parametrize("name", ["extra", "both"])

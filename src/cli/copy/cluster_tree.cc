@@ -195,8 +195,14 @@ class ClusterTree final : public FileTree {
     const precondition::NameMapsTo destination{
         locate_file(target.directory, target.name),
         target.existing ? target.existing->attributes.inode : InodeId{}};
+    Preconditions preconditions = require_within_root(directory, {source, destination});
+    if (target.existing && mode == operation::RenameMode::replace) {
+      const Attributes& replaced = target.existing->attributes;
+      preconditions.emplace_back(
+          precondition::InodeUnchanged{replaced.inode, replaced.change_time});
+    }
     return run_mutation(operation::Rename{source.location, destination.location, mode}, {},
-                        require_within_root(directory, {source, destination}));
+                        std::move(preconditions));
   }
 
   Task<Status> remove_entry(const TreeFile& directory, const TreeFile& file) override {

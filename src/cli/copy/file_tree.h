@@ -118,7 +118,8 @@ class FileTree {
   virtual Task<Status> unlink_file(const TreeFile& directory, const std::string& name) = 0;
 
   // Both fail with stale_inode unless the entry `file` of `directory`, and `target`, still name the
-  // same files. The second removes an empty directory, or another file that has not changed.
+  // same files. The first replaces only a `target` that has not changed. The second removes an
+  // empty directory, or another file that has not changed.
   virtual Task<Status> move_entry(const TreeFile& directory, const TreeFile& file,
                                   MoveTarget target, operation::RenameMode mode) = 0;
   virtual Task<Status> remove_entry(const TreeFile& directory, const TreeFile& file) = 0;

@@ -399,6 +399,11 @@ Status unlink_file(const TreeFile& directory, const std::string& name) {
 Status move_entry(const TreeFile& directory, const TreeFile& file, const MoveTarget& target,
                   operation::RenameMode mode) {
   QFS_TRY(check_identity(file));
+  if (target.existing && mode == operation::RenameMode::replace) {
+    const TreeFile current = QFS_TRY(find_child(target.directory, target.name));
+    if (!is_same_version(current.attributes, target.existing->attributes))
+      return make_replacement_error(current);
+  }
   return rename_file(directory, std::string(file.get_name()), target, mode);
 }
 

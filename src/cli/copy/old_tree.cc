@@ -259,9 +259,11 @@ Task<Status> OldTree::check_replacement(const Directory& parent, const Match& ma
     co_return co_await keep_extra_entries(
         {entry, copy, join_path(parent.relative_path, entry.get_name())});
   }
-  if (is_directory(entry) && !(deletes_ && excludes.is_empty())) {
-    co_return make_refusal(entry, deletes_ ? "a directory, which may hold excluded files"
-                                           : "a directory, which only --delete replaces");
+  if (is_directory(entry) && !deletes_)
+    co_return make_refusal(entry, "a directory, which only --delete replaces");
+  if (is_directory(entry) && !excludes.is_empty()) {
+    QFS_CO_TRY(co_await check_nothing_excluded(
+        {entry, {}, join_path(parent.relative_path, entry.get_name())}));
   }
   if (has_same_inode(entry, copy)) {
     shared_entries_.insert(compute_identity(parent.relative_path, entry));
@@ -272,6 +274,22 @@ Task<Status> OldTree::check_replacement(const Directory& parent, const Match& ma
     co_return {};
   }
   co_return make_refusal(entry, "a file that was written during the run, so nothing was published");
+}
+
+// For a directory that a file of the source replaces.
+Task<Status> OldTree::check_nothing_excluded(Directory directory) {
+  QFS_CO_TRY(context_.status);
+  const auto visit_entry = [&](const Match& match) -> Task<Status> {
+    const TreeFile& entry = match.entry;
+    if (context_.policy.excludes.excludes_entry(directory.relative_path, entry.get_name(),
+                                                is_directory(entry))) {
+      co_return make_refusal(entry, "excluded, so no file can replace a directory above it");
+    }
+    if (!is_directory(entry)) co_return {};
+    co_return co_await check_nothing_excluded(
+        {entry, {}, join_path(directory.relative_path, entry.get_name())});
+  };
+  co_return co_await visit_entries(directory, visit_entry);
 }
 
 Task<Result<bool>> OldTree::keep_entry(const Directory& parent, const TreeFile& entry,
@@ -476,10 +494,11 @@ Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& mat
   const bool may_be_renamed =
       is_resumed_ && !is_directory(entry) && entry.attributes.link_count > 1;
   if (entry.attributes.link_count > 1) moved_inodes_.insert(entry.attributes.inode);
-  if (copy ? may_replace(parent, *copy) && !is_directory(entry) : !may_be_renamed) {
-    co_return co_await tree_.move_entry(parent.original, entry,
-                                        {receiver, std::string(entry.get_name()), copy},
-                                        copy ? RenameMode::replace : RenameMode::no_replace);
+  if (copy && may_replace(parent, *copy) && !is_directory(entry))
+    co_return co_await replace_kept_file(parent, match);
+  if (!copy && !may_be_renamed) {
+    co_return co_await tree_.move_entry(
+        parent.original, entry, {receiver, std::string(entry.get_name())}, RenameMode::no_replace);
   }
   constexpr size_t kMaxPrefixSize = 200;
   const std::string name =
@@ -492,6 +511,19 @@ Task<Status> OldTree::move_to_new_tree(const Directory& parent, const Match& mat
            escape_bytes(join_path(receiver.path, name)));
   ++totals_.failure_count;
   co_return {};
+}
+
+// Fails with stale_inode if the counterpart was written after its listing.
+Task<Status> OldTree::replace_kept_file(const Directory& parent, const Match& match) {
+  // The replacement of one link sets the change time of the others.
+  std::optional<Semaphore::Permit> permit;
+  if (match.counterpart->attributes.link_count > 1)
+    permit.emplace(co_await unlink_mutex_.acquire());
+  const std::string name(match.entry.get_name());
+  const TreeFile copy = QFS_CO_TRY(co_await tree_.find_child(*parent.replacement, name));
+  if (!may_replace(parent, copy)) co_return ErrorCode::stale_inode;
+  co_return co_await tree_.move_entry(parent.original, match.entry,
+                                      {*parent.replacement, name, copy}, RenameMode::replace);
 }
 
 Task<Status> OldTree::find_deleted_entries(const Directory& directory) {

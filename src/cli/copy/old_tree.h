@@ -74,6 +74,7 @@ class OldTree {
   Task<Status> keep_extra_entries(Directory directory);
   Task<Result<bool>> is_excluded_in_source(const Directory& parent, const TreeFile& entry);
   Task<Status> check_replacement(const Directory& parent, const Match& match);
+  Task<Status> check_nothing_excluded(Directory directory);
   // Both return whether the staged tree now has `entry`.
   Task<Result<bool>> keep_entry(const Directory& parent, const TreeFile& entry, bool keeps_all);
   Task<Result<bool>> keep_directory(const Directory& parent, const TreeFile& entry, bool keeps_all);
@@ -86,6 +87,7 @@ class OldTree {
   Task<Status> copy_changed_metadata(Directory& directory);
   Task<Status> copy_quota(const Directory& directory);
   Task<Status> move_to_new_tree(const Directory& parent, const Match& match);
+  Task<Status> replace_kept_file(const Directory& parent, const Match& match);
   Task<Status> find_deleted_entries(const Directory& directory);
   // Both return whether they have removed the entry.
   Task<Result<bool>> remove_kept_entry(DeletedEntry deleted);

@@ -160,10 +160,10 @@ Task<Status> check_not_in_removal(FileTree& tree, const TreeFile& directory) {
   const auto marker = co_await find_xattr(tree, directory, kUnfinishedRemovalXattrName);
   if (!marker && affects_all_files(marker.error().code)) co_return marker.error();
   if (!marker || !*marker) co_return {};
-  co_return make_error(
-      ErrorCode::busy,
-      "`quorumfs rm` has removed a part of {}; to copy the rest, remove its xattr {}",
-      escape_bytes(directory.path), kUnfinishedRemovalXattrName);
+  co_return make_error(ErrorCode::busy,
+                       "`quorumfs rm` or `sync --delete` has removed a part of {}; to copy the "
+                       "rest, remove its xattr {}",
+                       escape_bytes(directory.path), kUnfinishedRemovalXattrName);
 }
 
 Task<Status> check_path_not_in_removal(FileTree& tree, TreeFile directory) {

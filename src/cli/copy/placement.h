@@ -46,7 +46,8 @@ Task<Status> check_outside_source(FileTree& cluster, TreeFile directory, const T
 Task<Status> check_nested_mounts(FileTree& cluster, FileTree& local_tree, const TreeFile& source,
                                  const TreeFile& destination);
 
-// Fails if `rm` has begun to remove `directory`, or for the second function any of its ancestors.
+// Fails if `rm` or `sync` has begun to remove `directory`, or for the second function any of its
+// ancestors.
 Task<Status> check_not_in_removal(FileTree& tree, const TreeFile& directory);
 Task<Status> check_path_not_in_removal(FileTree& tree, TreeFile directory);
 

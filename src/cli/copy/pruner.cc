@@ -9,6 +9,7 @@
 #include "base/task_scope.h"
 #include "cli/copy/directory_index.h"
 #include "cli/copy/metadata_copier.h"
+#include "protocol/removal_marker.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -95,22 +96,63 @@ Task<Status> remove_extra_entries(CopyContext& context, const DirectoryPair& pai
   co_return {};
 }
 
+// The top directory of a removal in the cluster. The removal takes many transactions, and a copy
+// must not take one of them for the whole tree.
+struct RemovalMarker {
+  const TreeFile* directory = nullptr;  // Null if the removal needs no marker.
+  bool is_set = false;
+};
+
+// As in `rm`, a directory that refuses the xattr is removed without it.
+Task<Status> set_marker(FileTree& tree, RemovalMarker& marker) {
+  if (marker.directory == nullptr || std::exchange(marker.is_set, true)) co_return {};
+  const Status status = co_await tree.set_xattr(*marker.directory, {kUnfinishedRemovalXattrName});
+  const bool is_outage =
+      status.has_error(ErrorCode::timeout) || status.has_error(ErrorCode::no_quorum);
+  co_return is_outage ? status : Status();
+}
+
+Task<Result<bool>> remove_included_entry(CopyContext& context, const TreeFile& directory,
+                                         const std::string& directory_path, const TreeFile& file,
+                                         RemovalMarker& marker);
+
 // Returns whether no entry is left.
 Task<Result<bool>> remove_included_entries(CopyContext& context, const TreeFile& directory,
-                                           const std::string& path) {
+                                           const std::string& path, RemovalMarker& marker) {
   const bool is_mode_changed =
       QFS_CO_TRY(co_await grant_owner_access(context.destination, directory));
   bool is_empty = true;
   for (ListingCursor cursor; !cursor.is_finished;) {
     for (const TreeFile& entry :
          QFS_CO_TRY(co_await context.destination.read_directory(directory, cursor))) {
-      is_empty &= QFS_CO_TRY(co_await remove_unless_excluded(context, directory, path, entry));
+      is_empty &=
+          QFS_CO_TRY(co_await remove_included_entry(context, directory, path, entry, marker));
     }
   }
   if (is_mode_changed && !is_empty) {
     QFS_CO_TRY(co_await context.destination.set_mode_and_times(directory, directory.attributes));
   }
   co_return is_empty;
+}
+
+Task<Result<bool>> remove_included_entry(CopyContext& context, const TreeFile& directory,
+                                         const std::string& directory_path, const TreeFile& file,
+                                         RemovalMarker& marker) {
+  QFS_CO_TRY(context.status);
+  const ExcludeRules& excludes = context.policy.excludes;
+  const bool is_directory = S_ISDIR(file.attributes.mode);
+  if (excludes.excludes_entry(directory_path, file.get_name(), is_directory)) co_return false;
+  // FileTree::remove_tree refuses a mount point.
+  if (is_directory && !excludes.is_empty() && !file.is_mount_root &&
+      !QFS_CO_TRY(co_await remove_included_entries(
+          context, file, join_path(directory_path, file.get_name()), marker))) {
+    co_return false;
+  }
+  QFS_CO_TRY(co_await set_marker(context.destination, marker));
+  client::RemovalTotals& totals = context.totals.deleted;
+  const uint64_t failure_count = totals.failure_count;
+  QFS_CO_TRY(co_await context.destination.remove_tree(directory, file, totals));
+  co_return totals.failure_count == failure_count;
 }
 
 }  // namespace
@@ -130,20 +172,27 @@ Task<Status> prune_directory(CopyContext& context, const DirectoryPair& pair) {
 
 Task<Result<bool>> remove_unless_excluded(CopyContext& context, const TreeFile& directory,
                                           const std::string& directory_path, const TreeFile& file) {
-  QFS_CO_TRY(context.status);
-  const ExcludeRules& excludes = context.policy.excludes;
-  const bool is_directory = S_ISDIR(file.attributes.mode);
-  if (excludes.excludes_entry(directory_path, file.get_name(), is_directory)) co_return false;
-  // FileTree::remove_tree refuses a mount point.
-  if (is_directory && !excludes.is_empty() && !file.is_mount_root &&
-      !QFS_CO_TRY(co_await remove_included_entries(context, file,
-                                                   join_path(directory_path, file.get_name())))) {
-    co_return false;
+  RemovalMarker marker;
+  if (!S_ISDIR(file.attributes.mode) || !file.is_in_volume || file.is_mount_root ||
+      context.policy.excludes.excludes_entry(directory_path, file.get_name(),
+                                             /*is_directory=*/true)) {
+    co_return co_await remove_included_entry(context, directory, directory_path, file, marker);
   }
-  client::RemovalTotals& totals = context.totals.deleted;
-  const uint64_t failure_count = totals.failure_count;
-  QFS_CO_TRY(co_await context.destination.remove_tree(directory, file, totals));
-  co_return totals.failure_count == failure_count;
+  FileTree& tree = context.destination;
+  // Setting and removing the xattr need write access.
+  const bool is_mode_changed = QFS_CO_TRY(co_await grant_owner_access(tree, file));
+  TreeFile root = file;
+  if (is_mode_changed) root.attributes.mode |= S_IRWXU;
+  marker.directory = &root;
+  const Result<bool> is_removed =
+      co_await remove_included_entry(context, directory, directory_path, root, marker);
+  if (is_removed ? *is_removed : !context.status || affects_all_files(is_removed.error().code))
+    co_return is_removed;
+  // What stays is an ordinary directory again. The xattr may be that of a killed run.
+  if (marker.is_set || file.attributes.has_xattrs)
+    std::ignore = co_await tree.remove_xattr(root, kUnfinishedRemovalXattrName);
+  if (is_mode_changed) std::ignore = co_await tree.set_mode_and_times(root, file.attributes);
+  co_return is_removed;
 }
 
 }  // namespace quorumfs::cli
