@@ -10,6 +10,6 @@
 - **Still open (atomic_replaces_open_file):** A write that follows the rename, through a descriptor of the former inode, is lost, and reads are stale
   until the rename. A local rename and one before `upgrade finalize` have no precondition, so they also lose a write just after the lookup.
   The command cannot see descriptors. Never replacing would turn each save by `rename` into a conflict that leaves the old contents under the name.
-  A full fix needs an exchange that fails if the old tree has changed; it was not tried.
+  Only a replacement after the [last check before the exchange](bug-atomic-truncates-renamed-file.md) gets this far.
 - **Test:** `test_append_to_a_kept_file_prevents_its_replacement` in `tests/system/test_sync_concurrent_writes.py`.
   `tests/system/regressions/tools/test_atomic_overwrites_late_append.py` can hit the open part, and is expected to fail.

@@ -76,8 +76,11 @@ class Publication:
     def is_staged(self) -> bool:
         return len(os.listdir(self.destination.parent)) > 1
 
+    def has_exchanged(self) -> bool:
+        return self.destination.stat().st_ino != self.old_inode
+
     def is_removing_old_tree(self) -> bool:
-        if self.destination.stat().st_ino == self.old_inode:
+        if not self.has_exchanged():
             return False
         # A kill within the removal of a kept link may leave it as another conflict file.
         entries = self.destination.parent.glob(".quorumfs-staging-*/*")
@@ -157,40 +160,77 @@ def test_append_to_a_kept_file_prevents_its_replacement(
     cluster: Cluster, scratch_directory: Path
 ) -> None:
     names = [f"{index:04}" for index in range(1000)]  # More than the cleanup has in flight.
+    deep_path = Path(*["d"] * 40)  # The cleanup reaches it well after the exchange.
     files = write_files(scratch_directory / "files", {"source/build": "new"})
     write_files(files / "rotated", dict.fromkeys(names, "new"))
-    write_files(files / "parent/t", dict.fromkeys(names, "old"))
-    # The check of a deep staged tree separates the manifest from the exchange.
-    (files / "source" / Path(*["d"] * DEPTHS["cluster"])).mkdir(parents=True)
+    write_files(files / "parent/t" / deep_path, dict.fromkeys(names, "old"))
     run_sync(cluster, files, "quorumfs:/")
     root = cluster.mount_node().path
     destination = root / "parent/t"
+    logs = destination / deep_path
     publication = Publication(cluster, destination, "quorumfs:/parent/t", destination.stat().st_ino)
+    appended_names, rotated_count = set(), 0
+    old_logs = os.open(logs, os.O_RDONLY)
+    try:
+        with publication.pause_when(publication.has_exchanged) as process:
+            for name in names:
+                with contextlib.suppress(OSError):  # The old directory may be removed.
+                    os.rename(root / "rotated" / name, name, dst_dir_fd=old_logs)
+                    rotated_count += 1
+            first_log = logs / names[0]
+            step_until(
+                process, lambda: process.poll() is not None or first_log.read_text() == "new"
+            )
+            for name in names:
+                with (logs / name).open("ab", buffering=0) as file:
+                    file.write(f" {name}".encode())
+                    # A rename that was in flight at the pause may have preceded the write.
+                    if os.fstat(file.fileno()).st_nlink > 0:
+                        appended_names.add(name)
+    finally:
+        os.close(old_logs)
+    words = " ".join(read_files(logs).values()).split()
+    assert appended_names <= set(words)
+    assert words.count("new") == rotated_count
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_exchange_restores_no_earlier_state_of_kept_entries(
+    publication: Publication, is_killed: bool
+) -> None:
+    destination = publication.destination
+    names = ["rotated", "saved", "deleted", "moved/file", "replaced/old"]
+    kept = write_files(destination / "kept", dict.fromkeys(names, "old"))
+    archive = write_files(destination.parent.parent / "archive", {"saved": "new", "tree/new": ""})
+    staged_paths = [f".quorumfs-staging-*/kept/{name}" for name in names]
 
     def has_linked_files() -> bool:
-        return any(destination.parent.glob(".quorumfs-manifest-*")) or has_exchanged()
+        is_linked = all(any(destination.parent.glob(path)) for path in staged_paths)
+        return is_linked or publication.has_exchanged()
 
-    def has_exchanged() -> bool:
-        return destination.stat().st_ino != publication.old_inode
-
-    def has_replaced_file() -> bool:
-        return has_exchanged() and (destination / first_name).read_text() == "new"
-
-    appended_names = set()
     with publication.pause_when(has_linked_files) as process:
-        for name in names:
-            (root / "rotated" / name).rename(destination / name)
-        first_name = next(name for name in os.listdir(destination) if name.isdigit())
-        step_until(process, lambda: process.poll() is not None or has_replaced_file())
-        for name in names:
-            with (destination / name).open("ab", buffering=0) as file:
-                file.write(f" {name}".encode())
-                # A rename that was in flight at the pause may have preceded the write.
-                if os.fstat(file.fileno()).st_nlink > 0:
-                    appended_names.add(name)
-    words = " ".join(read_files(destination).values()).split()
-    assert appended_names <= set(words)
-    assert words.count("new") == len(names) + 1
+        if publication.has_exchanged():
+            pytest.skip("the command has passed the exchange in one step")
+        (kept / "rotated").rename(archive / "rotated")
+        (archive / "saved").rename(kept / "saved")
+        (kept / "deleted").unlink()
+        (kept / "moved").rename(kept / "renamed")
+        (kept / "replaced").rename(archive / "replaced")
+        (archive / "tree").rename(kept / "replaced")
+        if any(destination.parent.glob(".quorumfs-manifest-*")):
+            pytest.skip("the last check of the kept entries may have preceded the changes")
+        step_until(process, publication.has_exchanged)
+        expected = {"saved": "new", "renamed/file": "old", "replaced/new": ""}
+        assert read_files(kept) == expected
+        if is_killed:
+            process.kill()
+    if is_killed:
+        publication.cluster.run_client_command("sync", *publication.list_arguments(), check=False)
+    else:
+        assert process.returncode == 0
+    assert read_files(kept) == expected
+    assert read_files(archive) == {"rotated": "old", "replaced/old": "old"}
+    assert not publication.is_staged()
 
 
 def test_excluded_file_prevents_the_replacement_of_its_directory(cluster: Cluster) -> None:

@@ -225,6 +225,7 @@ Task<Status> OldTree::keep_extra_entries(Directory directory) {
     if (!keeps_all) keeps_all = QFS_CO_TRY(co_await is_excluded_in_source(directory, match.entry));
     if (!may_hold_excluded && !keeps_all) co_return {};
     is_modified = true;
+    kept_directories_.try_emplace(directory.relative_path, directory);
     QFS_CO_TRY(co_await keep_entry(directory, match.entry, keeps_all));
     co_return {};
   };
@@ -336,7 +337,107 @@ Task<Result<bool>> OldTree::keep_directory(const Directory& parent, const TreeFi
   kept_entries_[compute_identity(parent.relative_path, copy)] =
       compute_fingerprint(parent.relative_path, copy);
   mark_obsolete(parent, entry);
+  kept_directories_.insert_or_assign(directory.relative_path, directory);
   co_return true;
+}
+
+Task<Result<bool>> OldTree::update_kept_entries(bool keeps_new_entries) {
+  bool is_updated = false;
+  for (const std::string& path : QFS_CO_TRY(co_await find_changed_directories())) {
+    QFS_CO_TRY(context_.status);
+    const auto kept = kept_directories_.find(path);
+    if (kept == kept_directories_.end()) continue;
+    const Result<bool> result = co_await update_kept_directory(kept->second, keeps_new_entries);
+    // A directory that was moved or removed meanwhile needs another call.
+    if (is_outdated(result) || QFS_CO_TRY(result)) is_updated = true;
+  }
+  co_return is_updated;
+}
+
+// Returns the paths of the kept_directories_ whose change time is new, ancestors first.
+Task<Result<std::vector<std::string>>> OldTree::find_changed_directories() {
+  std::vector<std::string> paths;
+  const auto check_directory = [&](Directory& directory) -> Task<Status> {
+    const auto current = co_await tree_.find_child(directory.original, ".");
+    if (is_outdated(current) || current.has_error(ErrorCode::access_denied)) co_return {};
+    const WallTime time = QFS_CO_TRY(current).attributes.change_time;
+    if (std::exchange(directory.original.attributes.change_time, time) != time)
+      paths.push_back(directory.relative_path);
+    co_return {};
+  };
+  for (auto kept = kept_directories_.begin(); kept != kept_directories_.end();) {
+    std::vector<Task<Status>> tasks;
+    for (; kept != kept_directories_.end() && tasks.size() < kMaxTaskCount; ++kept)
+      tasks.push_back(check_directory(kept->second));
+    QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+  }
+  std::ranges::sort(paths);
+  co_return paths;
+}
+
+// Returns whether it has changed the staged directory.
+Task<Result<bool>> OldTree::update_kept_directory(Directory directory, bool keeps_new_entries) {
+  TreeFile& copy = *directory.replacement;
+  copy.attributes = QFS_CO_TRY(co_await tree_.find_child(copy, ".")).attributes;
+  const bool is_mode_changed = QFS_CO_TRY(co_await grant_owner_access(tree_, copy));
+  const Directory reversed{copy, directory.original, directory.relative_path};
+  bool is_updated = false;
+  const auto remove_outdated_entry = [&](const Match& match) -> Task<Status> {
+    const auto& [entry, original] = match;
+    if (!is_kept(directory, entry) || (original && is_copy_of(directory, entry, *original)))
+      co_return {};
+    is_updated = true;
+    co_return co_await remove_staged_entry(reversed, entry);
+  };
+  const auto keep_new_entry = [&](const Match& match) -> Task<Status> {
+    if (match.counterpart || is_obsolete(directory, match.entry) ||
+        context_.staged_entries->has_entry(directory.relative_path, match.entry.get_name())) {
+      co_return {};
+    }
+    QFS_CO_TRY(co_await keep_entry(directory, match.entry, /*keeps_all=*/true));
+    co_return {};
+  };
+  Status status = co_await visit_entries(reversed, remove_outdated_entry);
+  if (status && is_updated && keeps_new_entries) {
+    // The staged tree may now hold an incomplete directory, so no error counts as is_outdated.
+    status = co_await visit_entries(directory, keep_new_entry);
+    if (is_outdated(status))
+      status = make_error(ErrorCode::busy, "a kept directory was moved: {}", status.error());
+  }
+  if (is_mode_changed || is_updated)
+    QFS_CO_TRY(co_await tree_.set_mode_and_times(copy, copy.attributes));
+  QFS_CO_TRY(status);
+  co_return is_updated;
+}
+
+// For a kept entry `copy` of the staged tree.
+bool OldTree::is_copy_of(const Directory& parent, const TreeFile& copy,
+                         const TreeFile& original) const {
+  if (!is_directory(copy)) return has_same_inode(copy, original);
+  const auto kept = kept_directories_.find(join_path(parent.relative_path, copy.get_name()));
+  return kept != kept_directories_.end() && has_same_inode(kept->second.original, original);
+}
+
+// Reverts keep_entry, so that an entry which returns to its name is moved after the exchange. The
+// `original` of `parent` is in the staged tree.
+Task<Status> OldTree::remove_staged_entry(const Directory& parent, const TreeFile& copy) {
+  const std::string name(copy.get_name());
+  if (is_directory(copy)) {
+    const Directory directory{copy, {}, join_path(parent.relative_path, name)};
+    const auto visit_entry = [&](const Match& match) -> Task<Status> {
+      return remove_staged_entry(directory, match.entry);
+    };
+    QFS_CO_TRY(co_await grant_owner_access(tree_, copy));
+    QFS_CO_TRY(co_await visit_entries(directory, visit_entry));
+    QFS_CO_TRY(co_await tree_.remove_entry(parent.original, copy));
+    kept_metadata_.erase(compute_checksum(directory.relative_path));
+    if (const auto kept = kept_directories_.extract(directory.relative_path))
+      obsolete_entries_.erase(compute_fingerprint(parent.relative_path, kept.mapped().original));
+  } else {
+    QFS_CO_TRY(co_await tree_.unlink_file(parent.original, name));
+  }
+  kept_entries_.erase(compute_identity(parent.relative_path, copy));
+  co_return {};
 }
 
 Task<Status> OldTree::remove_tree(const TreeFile& parent, const TreeFile& root,

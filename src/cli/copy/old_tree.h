@@ -6,6 +6,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
+
 #include "base/semaphore.h"
 #include "cli/copy/copy_context.h"
 #include "cli/copy/directory_index.h"
@@ -28,6 +30,11 @@ class OldTree {
   // run `deletes`, all that the source lacks. Fails if the staged tree would replace a new write.
   Task<Status> keep_entries(const TreeFile& root, const TreeFile& staged_root,
                             const TreeFile& source_root);
+
+  // Follows keep_entries, and removes from the staged tree the kept entries that the old tree no
+  // longer has under their names. If `keeps_new_entries`, it then links the new entries of their
+  // directories. Returns whether it has changed the staged tree.
+  Task<Result<bool>> update_kept_entries(bool keeps_new_entries);
 
   // Follows keep_entries.
   Manifest make_manifest() const;
@@ -79,6 +86,11 @@ class OldTree {
   Task<Result<bool>> keep_entry(const Directory& parent, const TreeFile& entry, bool keeps_all);
   Task<Result<bool>> keep_directory(const Directory& parent, const TreeFile& entry, bool keeps_all);
 
+  Task<Result<std::vector<std::string>>> find_changed_directories();
+  Task<Result<bool>> update_kept_directory(Directory directory, bool keeps_new_entries);
+  bool is_copy_of(const Directory& parent, const TreeFile& copy, const TreeFile& original) const;
+  Task<Status> remove_staged_entry(const Directory& parent, const TreeFile& copy);
+
   Task<Result<RemovalResult>> remove_entries(const Directory& directory);
   Task<Result<RemovalResult>> remove_directory(const TreeFile& parent, Directory directory);
   Task<Result<RemovalResult>> remove_entry(const Directory& parent, const Match& match);
@@ -110,6 +122,9 @@ class OldTree {
   absl::flat_hash_map<Checksum, Checksum> kept_entries_;
   absl::flat_hash_map<Checksum, Checksum> kept_metadata_;  // Of directories, by path.
   absl::flat_hash_set<Checksum> extended_paths_;  // Of the directories that have kept entries.
+  // The directories that are kept or have kept entries, by path. The change time of `original`
+  // precedes its last listing.
+  std::map<std::string, Directory> kept_directories_;
   std::vector<DeletedEntry> deleted_entries_;
   absl::flat_hash_set<InodeId> moved_inodes_;    // Into the new tree, after the exchange.
   absl::flat_hash_set<InodeId> deleted_inodes_;  // Kept, and then deleted before the exchange.

@@ -96,17 +96,21 @@ Task<Status> remove_extra_entries(CopyContext& context, const DirectoryPair& pai
   co_return {};
 }
 
-// The top directory of a removal in the cluster. The removal takes many transactions, and a copy
-// must not take one of them for the whole tree.
-struct RemovalMarker {
-  const TreeFile* directory = nullptr;  // Null if the removal needs no marker.
-  bool is_set = false;
+// The state of one call of remove_unless_excluded.
+struct Removal {
+  std::shared_ptr<const precondition::NameMapsTo> destination;  // Its TreeFile::root.
+  // The top directory, if it is in the cluster. Its removal takes many transactions, and a copy
+  // must not take one of them for the whole tree.
+  const TreeFile* marked_directory = nullptr;
+  bool is_marker_set = false;
 };
 
 // As in `rm`, a directory that refuses the xattr is removed without it.
-Task<Status> set_marker(FileTree& tree, RemovalMarker& marker) {
-  if (marker.directory == nullptr || std::exchange(marker.is_set, true)) co_return {};
-  const Status status = co_await tree.set_xattr(*marker.directory, {kUnfinishedRemovalXattrName});
+Task<Status> set_marker(FileTree& tree, Removal& removal) {
+  if (removal.marked_directory == nullptr || std::exchange(removal.is_marker_set, true))
+    co_return {};
+  const Status status =
+      co_await tree.set_xattr(*removal.marked_directory, {kUnfinishedRemovalXattrName});
   const bool is_outage =
       status.has_error(ErrorCode::timeout) || status.has_error(ErrorCode::no_quorum);
   co_return is_outage ? status : Status();
@@ -114,11 +118,20 @@ Task<Status> set_marker(FileTree& tree, RemovalMarker& marker) {
 
 Task<Result<bool>> remove_included_entry(CopyContext& context, const TreeFile& directory,
                                          const std::string& directory_path, const TreeFile& file,
-                                         RemovalMarker& marker);
+                                         Removal& removal);
 
 // Returns whether no entry is left.
-Task<Result<bool>> remove_included_entries(CopyContext& context, const TreeFile& directory,
-                                           const std::string& path, RemovalMarker& marker) {
+Task<Result<bool>> remove_included_entries(CopyContext& context, TreeFile directory,
+                                           const std::string& path, Removal& removal) {
+  // The exclude rules are applied to `path`, so a rename of the directory must end its removal.
+  if (removal.destination) {
+    Location location = removal.destination->location;
+    location.path = join_path(location.path, std::string_view(path).substr(1));
+    if (location.path.size() <= kMaxPathSize) {
+      directory.root = std::make_shared<precondition::NameMapsTo>(std::move(location),
+                                                                  directory.attributes.inode);
+    }
+  }
   const bool is_mode_changed =
       QFS_CO_TRY(co_await grant_owner_access(context.destination, directory));
   bool is_empty = true;
@@ -126,7 +139,7 @@ Task<Result<bool>> remove_included_entries(CopyContext& context, const TreeFile&
     for (const TreeFile& entry :
          QFS_CO_TRY(co_await context.destination.read_directory(directory, cursor))) {
       is_empty &=
-          QFS_CO_TRY(co_await remove_included_entry(context, directory, path, entry, marker));
+          QFS_CO_TRY(co_await remove_included_entry(context, directory, path, entry, removal));
     }
   }
   if (is_mode_changed && !is_empty) {
@@ -137,7 +150,7 @@ Task<Result<bool>> remove_included_entries(CopyContext& context, const TreeFile&
 
 Task<Result<bool>> remove_included_entry(CopyContext& context, const TreeFile& directory,
                                          const std::string& directory_path, const TreeFile& file,
-                                         RemovalMarker& marker) {
+                                         Removal& removal) {
   QFS_CO_TRY(context.status);
   const ExcludeRules& excludes = context.policy.excludes;
   const bool is_directory = S_ISDIR(file.attributes.mode);
@@ -145,10 +158,10 @@ Task<Result<bool>> remove_included_entry(CopyContext& context, const TreeFile& d
   // FileTree::remove_tree refuses a mount point.
   if (is_directory && !excludes.is_empty() && !file.is_mount_root &&
       !QFS_CO_TRY(co_await remove_included_entries(
-          context, file, join_path(directory_path, file.get_name()), marker))) {
+          context, file, join_path(directory_path, file.get_name()), removal))) {
     co_return false;
   }
-  QFS_CO_TRY(co_await set_marker(context.destination, marker));
+  QFS_CO_TRY(co_await set_marker(context.destination, removal));
   client::RemovalTotals& totals = context.totals.deleted;
   const uint64_t failure_count = totals.failure_count;
   QFS_CO_TRY(co_await context.destination.remove_tree(directory, file, totals));
@@ -172,25 +185,30 @@ Task<Status> prune_directory(CopyContext& context, const DirectoryPair& pair) {
 
 Task<Result<bool>> remove_unless_excluded(CopyContext& context, const TreeFile& directory,
                                           const std::string& directory_path, const TreeFile& file) {
-  RemovalMarker marker;
+  Removal removal{.destination = directory.root};
   if (!S_ISDIR(file.attributes.mode) || !file.is_in_volume || file.is_mount_root ||
       context.policy.excludes.excludes_entry(directory_path, file.get_name(),
                                              /*is_directory=*/true)) {
-    co_return co_await remove_included_entry(context, directory, directory_path, file, marker);
+    co_return co_await remove_included_entry(context, directory, directory_path, file, removal);
   }
   FileTree& tree = context.destination;
   // Setting and removing the xattr need write access.
   const bool is_mode_changed = QFS_CO_TRY(co_await grant_owner_access(tree, file));
   TreeFile root = file;
   if (is_mode_changed) root.attributes.mode |= S_IRWXU;
-  marker.directory = &root;
+  removal.marked_directory = &root;
   const Result<bool> is_removed =
-      co_await remove_included_entry(context, directory, directory_path, root, marker);
-  if (is_removed ? *is_removed : !context.status || affects_all_files(is_removed.error().code))
+      co_await remove_included_entry(context, directory, directory_path, root, removal);
+  if (!is_removed.value_or(false) &&
+      (!context.status || (!is_removed && affects_all_files(is_removed.error().code)))) {
     co_return is_removed;
-  // What stays is an ordinary directory again. The xattr may be that of a killed run.
-  if (marker.is_set || file.attributes.has_xattrs)
-    std::ignore = co_await tree.remove_xattr(root, kUnfinishedRemovalXattrName);
+  }
+  // What stays after a refusal or a move is an ordinary directory again. The xattr may be that of a
+  // killed run. After a move, only the cluster's tree still reaches the directory.
+  if ((removal.is_marker_set || file.attributes.has_xattrs) &&
+      !co_await tree.remove_xattr(root, kUnfinishedRemovalXattrName) && !tree.is_cluster()) {
+    std::ignore = co_await context.live_tree.remove_xattr(root, kUnfinishedRemovalXattrName);
+  }
   if (is_mode_changed) std::ignore = co_await tree.set_mode_and_times(root, file.attributes);
   co_return is_removed;
 }

@@ -11,6 +11,15 @@ namespace {
 
 using operation::RenameMode;
 
+// The limits of the calls of OldTree::update_kept_entries, and of those that link new entries.
+// Without new links, a name that is replaced all the time causes no further update.
+constexpr size_t kMaxUpdateCount = 32;
+constexpr size_t kMaxLinkingUpdateCount = 4;
+
+// After an update, the kept entries must stay unchanged for this long. A rename that is in flight
+// at the exchange still changes only the old tree, which is likely amid a series of them.
+constexpr Duration kUpdateInterval = std::chrono::milliseconds(100);
+
 // The exchange gives the staged name to the old tree. The name ends in this text and the run's ID,
 // by which a later run tells that tree from an unpublished one.
 std::string format_replacement_tag(const TreeFile& old_tree) {
@@ -102,16 +111,38 @@ Task<Status> StagedTree::check_destination() {
   co_return has_same_inode(current, *existing_) ? Status() : Status(ErrorCode::stale_inode);
 }
 
+Task<Status> StagedTree::store_manifest() {
+  const Status status = co_await write_manifest(
+      tree_, destination_.directory, manifest_prefix_ + run_id_, old_tree_.make_manifest());
+  // Only a later run reads it, and leaves the old tree alone if it is missing or incomplete.
+  co_return status.has_error(ErrorCode::quota_exceeded) ? Status() : status;
+}
+
+// The exchange would restore a kept name that others have removed or renamed since its link, and a
+// write to that name would then change the renamed file.
+Task<Status> StagedTree::update_kept_entries() {
+  for (size_t update_count = 0; update_count < kMaxUpdateCount; ++update_count) {
+    if (!QFS_CO_TRY(co_await old_tree_.update_kept_entries(update_count < kMaxLinkingUpdateCount)))
+      co_return {};
+    QFS_CO_TRY(co_await check_destination());
+    co_await remove_manifest(run_id_);
+    QFS_CO_TRY(co_await store_manifest());
+    Runtime& runtime = context_.client.get_runtime();
+    co_await runtime.sleep_until(runtime.get_time() + kUpdateInterval);
+  }
+  co_return make_error(ErrorCode::busy,
+                       "another program keeps removing or renaming kept files: update_count={}",
+                       kMaxUpdateCount);
+}
+
 // Neither a local rename nor one before `upgrade finalize` has preconditions, so this checks the
 // destination before the exchange, and reverts an exchange with another tree than `existing_`.
 Task<Status> StagedTree::exchange_trees(const TreeFile& staged, const TreeFile& source_root) {
   const TreeFile& parent = destination_.directory;
   QFS_CO_TRY(co_await old_tree_.keep_entries(*existing_, staged, source_root));
-  const Status status =
-      co_await write_manifest(tree_, parent, manifest_prefix_ + run_id_, old_tree_.make_manifest());
-  // Only a later run reads it, and leaves the old tree alone if it is missing or incomplete.
-  if (!status.has_error(ErrorCode::quota_exceeded)) QFS_CO_TRY(status);
+  QFS_CO_TRY(co_await store_manifest());
   QFS_CO_TRY(co_await context_.staged_entries->check_tree(tree_, staged));
+  QFS_CO_TRY(co_await update_kept_entries());
   QFS_CO_TRY(co_await check_not_in_removal(
       tree_, QFS_CO_TRY(co_await tree_.find_child(parent, staged_name_))));
   QFS_CO_TRY(co_await check_destination());

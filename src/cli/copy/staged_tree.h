@@ -33,6 +33,8 @@ class StagedTree {
   std::string generate_name() const;
   Task<Result<bool>> claim_tree(TreeFile& earlier);
   Task<Status> check_destination();
+  Task<Status> store_manifest();
+  Task<Status> update_kept_entries();
   Task<Status> exchange_trees(const TreeFile& staged, const TreeFile& source_root);
   Task<Status> rename_tree(const TreeFile& staged);
   Task<Status> remove_unpublished_tree(const std::string& name);

@@ -53,7 +53,7 @@ def check_appends(context: Context) -> str:
     while time.monotonic() < deadline:
         round_count += 1
         publish = start_call(lambda: cluster.run_client(*arguments, check=False))
-        appended = []
+        appended: list[tuple[Path, int, int]] = []
         previous = None
         while not publish.done():
             index += 1

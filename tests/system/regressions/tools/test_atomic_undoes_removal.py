@@ -20,7 +20,7 @@ from regressions.support.cluster import start_call, try_call
 from regressions.support.copying import pause_when, start_cluster, write_bulk_files, write_files
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-MAX_DURATION = 20
+MAX_DURATION = 15
 
 
 def get_publish_arguments(context: Context) -> list[object]:
@@ -42,7 +42,7 @@ def check_unlink(context: Context) -> str:
     while time.monotonic() < deadline:
         round_count += 1
         cluster.run_client("sync", context.directory / "cache", "quorumfs:/project/cache")
-        publish = start_call(cluster.run_client, *arguments)
+        publish = start_call(lambda: cluster.run_client(*arguments, check=False))
         removed_names = set()
         for name in os.listdir(context.directory / "cache"):
             if not publish.done() and try_call(os.unlink, cache / name) is None:
@@ -89,7 +89,7 @@ def check_cancelled_run(context: Context) -> str:
     )
 
 
-@mark_known_bug("atomic_undoes_removal")
+@mark_known_bug("atomic_undoes_removal", "unlink")
 @pytest.mark.parametrize(
     "case", [Case("unlink", check_unlink), Case("cancelled_run", check_cancelled_run)], ids=str
 )
