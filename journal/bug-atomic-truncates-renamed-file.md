@@ -4,7 +4,7 @@
 - **Symptom:** After `mv logs/f /archive/f` during `sync --atomic`, a write to `logs/f` truncated `/archive/f`, with exit status 0.
 - **Cause:** The exchange published the hard links of kept files without checking that the old tree still had those names.
 - **Fix:** Just before the exchange, the command looks up each directory with kept entries, and lists those that have changed. It removes outdated links and
-  directories from the staged tree, links the new entries there, and rewrites the manifest. It repeats that after 100 ms until it finds nothing, and
+  directories from the staged tree, links the new entries there, and rewrites the manifest. It repeats that after 30 ms until it finds nothing, and
   fails after 32 updates. A first attempt without the interval failed the tester's script at once: it published between two renames of a series.
 - **Cost:** One lookup and a few hundred bytes for each such directory. No publication beside a program that removes or renames kept files without a pause.
   An entry that is renamed to another directory, or replaced after the fourth update, can be missing between the exchange and its move.

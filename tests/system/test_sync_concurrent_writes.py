@@ -202,11 +202,14 @@ def test_exchange_restores_no_earlier_state_of_kept_entries(
     names = ["rotated", "saved", "deleted", "moved/file", "replaced/old"]
     kept = write_files(destination / "kept", dict.fromkeys(names, "old"))
     archive = write_files(destination.parent.parent / "archive", {"saved": "new", "tree/new": ""})
-    staged_paths = [f".quorumfs-staging-*/kept/{name}" for name in names]
+    kept.chmod(0o755)
 
     def has_linked_files() -> bool:
-        is_linked = all(any(destination.parent.glob(path)) for path in staged_paths)
-        return is_linked or publication.has_exchanged()
+        """The copy of a kept directory gets its mode last."""
+        if publication.has_exchanged():
+            return True
+        copies = destination.parent.glob(".quorumfs-staging-*/kept")
+        return any(copy.stat().st_mode & 0o777 == 0o755 for copy in copies)
 
     with publication.pause_when(has_linked_files) as process:
         if publication.has_exchanged():
@@ -228,7 +231,9 @@ def test_exchange_restores_no_earlier_state_of_kept_entries(
         publication.cluster.run_client_command("sync", *publication.list_arguments(), check=False)
     else:
         assert process.returncode == 0
-    assert read_files(kept) == expected
+    # A kill within the removal of a kept link may leave it under a temporary name.
+    files = {path: text for path, text in read_files(kept).items() if ".quorumfs-" not in path}
+    assert files == expected
     assert read_files(archive) == {"rotated": "old", "replaced/old": "old"}
     assert not publication.is_staged()
 

@@ -18,7 +18,7 @@ constexpr size_t kMaxLinkingUpdateCount = 4;
 
 // After an update, the kept entries must stay unchanged for this long. A rename that is in flight
 // at the exchange still changes only the old tree, which is likely amid a series of them.
-constexpr Duration kUpdateInterval = std::chrono::milliseconds(100);
+constexpr Duration kUpdateInterval = std::chrono::milliseconds(30);
 
 // The exchange gives the staged name to the old tree. The name ends in this text and the run's ID,
 // by which a later run tells that tree from an unpublished one.
