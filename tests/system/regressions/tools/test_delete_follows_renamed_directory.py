@@ -29,7 +29,7 @@ def get_mirror_arguments(context: Context) -> list[object]:
 
 def check_rename(context: Context) -> str:
     cluster = start_cluster(context)
-    mount, file_count = cluster.mount_node(), 1500
+    mount, file_count = cluster.mount_node(), 5000
     write_bulk_files(context.directory / "old", file_count)
     cluster.run_client("sync", context.directory / "old", "quorumfs:/project/old")
     mirror = cluster.start_client(*get_mirror_arguments(context))
