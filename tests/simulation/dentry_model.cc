@@ -241,6 +241,7 @@ Task<Result<DentryModel::DentryPointer>> DentryModel::look_up_locked(Thread& thr
   const uint64_t sampled_version = attribute_version_;
   const Result<EntryReply> reply =
       co_await wait_for_reply(daemon_.look_up_name(thread, parent->attributes.inode, name));
+  if (thread.entry_reply_delay > Duration()) co_await runtime_.sleep_for(thread.entry_reply_delay);
   unhash_dentry(pending);
   parent->lookup_finished.notify_all();
   const InodeId inode = QFS_CO_TRY(reply).attributes.inode;

@@ -33,6 +33,7 @@ class DentryModel final : public mount::MetadataKernel {
     mount::DirectoryCall call = mount::DirectoryCall::unknown;
     bool revalidates = false;
     bool has_resolved_paths = false;
+    Duration entry_reply_delay{};   // Added before it applies the reply to a fresh LOOKUP.
     Attributes checked_attributes;  // By its last permission check.
     // Are told what each call relies on. A child of zero is an absent name.
     std::function<void(InodeId parent, const std::string& name, InodeId child)> on_entry;

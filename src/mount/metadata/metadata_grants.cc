@@ -274,9 +274,13 @@ void MetadataGrants::record_other_version(Record& record, const Attributes& othe
 bool MetadataGrants::invalidate_attributes(Record& record) {
   if (!record.has_granted_attributes && !record.permissions.is_applied()) return false;
   if (!kernel_.invalidate_attributes(record.attributes.inode)) return false;
+  record_invalidation(record);
+  return true;
+}
+
+void MetadataGrants::record_invalidation(Record& record) {
   record.version.record_invalidation(callers_);
   record.permissions.record_invalidation(callers_);
-  return true;
 }
 
 bool MetadataGrants::has_same_permissions(const Attributes& file, const Attributes& other) {

@@ -149,6 +149,7 @@ class MetadataGrants {
   SavedEntry& save_entry(InodeId parent, std::string_view name, InodeId inode);
   void record_applied_reply(const CallerTable::Reply& reply);
   bool invalidate_attributes(Record& record);
+  void record_invalidation(Record& record);
   void record_other_version(Record& record, const Attributes& other, bool is_invalidated);
   static bool has_same_permissions(const Attributes& file, const Attributes& other);
 

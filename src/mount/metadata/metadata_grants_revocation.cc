@@ -143,9 +143,10 @@ bool MetadataGrants::try_apply_change(const Change& change) {
   return true;
 }
 
-// An invalidation discards late replies only while the kernel has the inode, which one of them may
-// be about to create. A caller that is blocked may be waiting for the view, before or after that.
-// It holds the directory's lock until then, so a barrier takes over.
+// An invalidation discards late replies only until the kernel evicts the inode, which one of them
+// may then create. A caller that is blocked may be waiting for the view, before or after that. It
+// holds the directory's lock until then, so a barrier takes over. A record without a parent has
+// granted attributes to no such caller.
 std::optional<bool> MetadataGrants::try_end_attributes(Record& record) {
   const InodeId inode = record.attributes.inode;
   const ReplyProgress progress =
@@ -155,7 +156,7 @@ std::optional<bool> MetadataGrants::try_end_attributes(Record& record) {
           : ReplyProgress::applied;
   if (progress == ReplyProgress::pending) return std::nullopt;
   const bool is_invalidated = invalidate_attributes(record);
-  if (!is_invalidated && progress == ReplyProgress::resumed) {
+  if (progress == ReplyProgress::resumed && record.parent != InodeId{}) {
     late_inodes_.insert(inode);
     barriers_.revoke_entry(save_entry(record.parent, ".", inode));
   }
@@ -238,7 +239,8 @@ bool MetadataGrants::prepare_move(InodeId directory, std::span<const InodeId> pa
 
 // The directory's lock proves that each fresh LOOKUP and READDIRPLUS was applied.
 void MetadataGrants::record_expiry(const SavedEntry& entry) {
-  if (late_inodes_.erase(entry.inode) > 0) kernel_.invalidate_attributes(entry.inode);
+  if (late_inodes_.erase(entry.inode) == 0 || !kernel_.invalidate_attributes(entry.inode)) return;
+  if (Record* record = find_record(entry.inode)) record_invalidation(*record);
 }
 
 // A fresh lookup can still create a directory's inode with a timeout, but that has no entries yet.
