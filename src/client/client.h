@@ -104,7 +104,9 @@ class Client {
   Task<Result<Txid>> require_newest_txid();
 
   // A lagging client leases an open file between these calls, unless the request fails or the lease
-  // is revoked. Other sessions' changes of the file then wait for its view.
+  // is revoked. Other sessions' changes of the file then wait for its view. A strict client needs
+  // the call only while a directory's lease covers the file, since that records no Replacements.
+  bool needs_mapping_lease(InodeId file) const;
   Task<> acquire_mapping_lease(InodeId file);
   void release_mapping_lease(InodeId file);
 

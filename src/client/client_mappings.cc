@@ -9,6 +9,12 @@ constexpr size_t kMaxRenewalCount = 4;  // A renewal that takes longer than the 
 
 }  // namespace
 
+bool Client::needs_mapping_lease(InodeId file) const {
+  if (is_lagging()) return get_contents_lease(file).epoch == 0;
+  Session* session = components_->session.get();
+  return session != nullptr && !session->has_ended() && session->get_file_leases().is_covered(file);
+}
+
 Task<> Client::acquire_mapping_lease(InodeId file) {
   const std::shared_ptr<Session> session = components_->get_session();
   if (!components_->leases || !session->is_confirmed()) co_return;

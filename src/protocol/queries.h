@@ -270,6 +270,7 @@ struct ListRevocations {
 struct ListReplacements {
   using Answer = std::vector<Replacement>;
   InodeId file{};
+  bool is_revoked = false;  // Selects those that the holders of revoked leases may have missed.
 };
 
 }  // namespace query

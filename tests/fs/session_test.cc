@@ -29,9 +29,10 @@ class SessionTest : public VolumeTest {
     return *read_records([&](auto& source) { return read_lease_recalls(source, client.session); });
   }
 
-  std::vector<Replacement> list_replacements() {
-    return std::get<std::vector<Replacement>>(*read_records(
-        [&](auto& source) { return run_query(source, {}, query::ListReplacements{file}); }));
+  std::vector<Replacement> list_replacements(bool is_revoked = false) {
+    return std::get<std::vector<Replacement>>(*read_records([&](auto& source) {
+      return run_query(source, {}, query::ListReplacements{file, is_revoked});
+    }));
   }
 
   TestClient client = open_client();
@@ -202,6 +203,28 @@ TEST_F(SessionTest, ChangeOfLeasedContentsRunsAndThenNeedsAConfirmation) {
 
   apply_commands({ExpireLeases{client.session, 0}});
   EXPECT_OUTCOME(success, run_mutation(operation::CheckConfirmations{file, second.txid}));
+  EXPECT_OUTCOME(success, run_mutation(client, operation::CloseSession()));
+  finish_follow_ups();
+  EXPECT_EQ(count_records(KeySpace::lease), 0U);
+}
+
+TEST_F(SessionTest, ReplacementsOutlastARevokedLeaseForSomeRenewals) {
+  using testing::Field;
+  ASSERT_TRUE(run_mutation(client, operation::AcquireLease{{file}, LeaseScope::contents}));
+  const Txid first_txid = run_mutation(append, "x")->txid;
+  apply_commands({ExpireLeases{client.session, 0}});
+  finish_follow_ups();
+  const Txid second_txid = run_mutation(append, "y")->txid;
+  EXPECT_THAT(list_replacements(), IsEmpty());
+
+  for (uint64_t count = 0; count < kRevokedLeaseRenewalCount; ++count) {
+    EXPECT_THAT(
+        list_replacements(/*is_revoked=*/true),
+        ElementsAre(Field(&Replacement::txid, first_txid), Field(&Replacement::txid, second_txid)));
+    ASSERT_TRUE(run_mutation(client, RenewSession()));
+    finish_follow_ups();
+  }
+  ASSERT_TRUE(run_mutation(append, "z"));
   EXPECT_EQ(count_records(KeySpace::lease), 0U);
 }
 

@@ -196,6 +196,19 @@ TEST_P(LateCallerTest, StoreUndoesNoLaterWriteOfTheServedValue) {
   EXPECT_EQ(read_stored_text(file), "XZd");
 }
 
+TEST_P(LateCallerTest, StoreUndoesNoWriteOfTheServedValueDuringAPause) {
+  start_mount();
+  const Descriptor file = open_cached_file("file");
+  ASSERT_TRUE(run_task(mount->store_byte(file, 0, 'X')));
+  ASSERT_TRUE(run_task(mount->store_byte(file, 1, 'Y')));
+  reader_machine.set_paused(true);
+  mutate(operation::Write{.location = {InodeId{file.node_id}}, .offset = 1}, "l");
+  reader_machine.set_paused(false);
+  simulation.run_for(2s);
+  EXPECT_FALSE(run_task(mount->sync_mapping(file)));
+  EXPECT_EQ(read_stored_text(file), "Xld");
+}
+
 TEST_P(LateCallerTest, StoreOfTheStaleValueDuringATruncationIsKeptOrFails) {
   start_mount();
   const Descriptor file = open_cached_file("file");

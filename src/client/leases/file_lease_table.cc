@@ -43,6 +43,10 @@ bool FileLeaseTable::is_current(InodeId file) const {
 }
 
 Task<> FileLeaseTable::acquire_mapping_lease(InodeId file) {
+  if (!router_.is_lagging()) {
+    if (is_covered(file)) std::ignore = co_await acquire_lease(file, {}, 0);
+    co_return;
+  }
   get_lease(file).is_mapped = true;
   if (is_held(file)) co_return;
   get_lease(file).min_view_txid = UINT64_MAX;

@@ -46,8 +46,12 @@ class FileLeaseTable {
   // True if the lease is held, and the ExternalCache shows each change from before its grant.
   bool is_current(InodeId file) const;
 
+  // True if it is held only through the lease of a directory.
+  bool is_covered(InodeId file) const { return is_held(file) && leases_.at(file).is_covered; }
+
   // The only lease of a lagging client, which confirms a change by moving its view. It lasts until
-  // release_file, and is not restored after a revocation.
+  // release_file, and is not restored after a revocation. For a strict client, it replaces the
+  // coverage of the file by a grant.
   Task<> acquire_mapping_lease(InodeId file);
 
   // True if no writer can have been acknowledged for a change that the ExternalCache lacks.

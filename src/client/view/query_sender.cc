@@ -41,8 +41,8 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
   co_return response;
 }
 
-Task<Result<ReplacementList>> QuerySender::list_replacements(InodeId file) {
-  QueryRequest request{.query = query::ListReplacements{file}};
+Task<Result<ReplacementList>> QuerySender::list_replacements(query::ListReplacements query) {
+  QueryRequest request{.query = query};
   if (get_session_id_) request.claim.session = get_session_id_();
   auto response = co_await route_call<QueryResponse>(
       router_, {.is_balanced = true},

@@ -27,8 +27,8 @@ class QuerySender {
 
   void record_ended_session(SessionId session) { ended_sessions_.push_back(session); }
 
-  // Asks a master for the Replacements of `file` that no session of this client has made.
-  Task<Result<ReplacementList>> list_replacements(InodeId file);
+  // Asks a master for the Replacements of a file that no session of this client has made.
+  Task<Result<ReplacementList>> list_replacements(query::ListReplacements query);
 
  private:
   Router& router_;

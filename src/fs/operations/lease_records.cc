@@ -67,6 +67,12 @@ void erase_lease_records(Transaction& transaction, const Lease& lease) {
   count_lease(transaction, lease, -1, is_recalled);
 }
 
+void remove_void_lease(Transaction& transaction, const Lease& lease) {
+  if (lease.scope == LeaseScope::contents)
+    add_revoked_holder(transaction, lease.inode, lease.session);
+  remove_lease(transaction, lease);
+}
+
 }  // namespace
 
 Lease read_lease(Transaction& transaction, InodeId inode, SessionId session) {
@@ -104,7 +110,7 @@ bool has_other_holders(Transaction& transaction, SessionId author, InodeId inode
   if (leases.size() == kMaxRecalledLeaseCount) return true;
   for (const Lease& lease : leases) {
     if (!find_holder(transaction, lease)) {
-      remove_lease(transaction, lease);
+      remove_void_lease(transaction, lease);
     } else if (lease.session != author) {
       return true;
     }
@@ -118,7 +124,7 @@ bool recall_other_holders(Transaction& transaction, SessionId author, InodeId in
   bool is_blocked = leases.size() == kMaxRecalledLeaseCount;
   for (const Lease& lease : leases) {
     std::optional<Session> holder = find_holder(transaction, lease);
-    if (!holder) remove_lease(transaction, lease);
+    if (!holder) remove_void_lease(transaction, lease);
     if (!holder || lease.session == author) continue;
     is_blocked = true;
     if (transaction.has_record(lease.get_recall_key())) continue;
@@ -141,7 +147,7 @@ bool remove_void_leases(Transaction& transaction, SessionId session) {
     leases.push_back({key.read_integer<InodeId>(), *scope, session, epoch});
     return leases.size() < kMaxRemovedLeaseCount;
   });
-  for (const Lease& lease : leases) remove_lease(transaction, lease);
+  for (const Lease& lease : leases) remove_void_lease(transaction, lease);
   return leases.size() < kMaxRemovedLeaseCount;
 }
 

@@ -3,6 +3,7 @@
 #include "fs/operations/lease_records.h"
 #include "fs/operations/locks.h"
 #include "fs/operations/orphans.h"
+#include "fs/operations/replacements.h"
 #include "fs/operations/result_table.h"
 
 namespace quorumfs::fs {
@@ -46,6 +47,7 @@ void expire_session(Transaction& transaction, const ExpireSession& expiry) {
 
 bool continue_cleaning_session(Transaction& transaction, SessionId session) {
   if (!remove_void_leases(transaction, session)) return false;
+  if (!remove_revoked_holders(transaction, session)) return false;
   if (transaction.find_session(session)) return true;
   return remove_session_locks(transaction, session) && close_inodes(transaction, session) &&
          remove_session_results(transaction, session);
@@ -86,6 +88,9 @@ OperationResult run_operation(const OperationContext& context,
     if (session.recall_count != 0) ++session.overdue_renewal_count;
   }
   transaction.put_session(context.session, session);
+  if (has_expired_revoked_holder(transaction, context.session)) {
+    transaction.put_key(Key(KeySpace::job, JobKind::clean_session, context.session));
+  }
   return MutationResult{.lease_epoch = session.get_reported_lease_epoch()};
 }
 

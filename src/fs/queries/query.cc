@@ -145,7 +145,8 @@ class QueryRunner {
     if (caller_.is_squashed) {
       QFS_TRY(check_descriptor(QFS_TRY(reader_.get_inode(query.file)), R_OK | W_OK));
     }
-    return read_replacements(reader_, query.file);
+    return query.is_revoked ? read_revoked_replacements(reader_, query.file)
+                            : read_replacements(reader_, query.file);
   }
 
   Result<FileLock> operator()(const query::TestLock& query) {

@@ -61,13 +61,16 @@ enum class SessionPart : uint8_t {
   recall,           // lease epoch, inode -> scope
   locked_inode,     // inode
   open_inode,       // inode
+  revoked_lease,    // renewal number, inode
 };
 
 // The records of an inode under KeySpace::lease that are no lease. They have the scope zero.
 enum class LeaseStatePart : uint8_t {
-  summary,       // -> LeaseSummary
-  suspensions,   // -> Suspension list
-  replacements,  // part -> blob of a Replacement list
+  summary,               // -> LeaseSummary
+  suspensions,           // -> Suspension list
+  replacements,          // part -> blob of a Replacement list
+  revoked_replacements,  // The same, while the file has a `revoked_holder`.
+  revoked_holder,        // session, renewal number
 };
 
 enum class PinPart : uint8_t {

@@ -87,7 +87,7 @@ Task<ByteRange> CachedInode::find_changed_pages(bool is_shown) {
 
 Task<> CachedInode::wait_for_mapping_lease() {
   if (!lease_wait_deadline_) {
-    if (context_.client.get_contents_lease(version_.attributes.inode).epoch != 0) co_return;
+    if (!context_.client.needs_mapping_lease(version_.attributes.inode)) co_return;
     lease_wait_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
     context_.tasks.spawn(acquire_mapping_lease(shared_from_this()));
   }

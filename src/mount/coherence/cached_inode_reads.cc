@@ -72,7 +72,7 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
     return reply.is_blocked() && is_conflicting(reply) && reply.cleared_offset < range.end;
   };
 
-  if (is_mappable() && context_.client.is_lagging()) co_await wait_for_mapping_lease();
+  if (is_mappable()) co_await wait_for_mapping_lease();
   const MonotonicTime start_time = context_.runtime.get_time();
   MonotonicTime deadline = context_.get_call_deadline();
   std::optional<MonotonicTime> reduction_deadline;

@@ -1,5 +1,7 @@
 #include "mount/coherence/page_writer.h"
 
+#include "client/view/view.h"
+
 namespace quorumfs::mount {
 namespace {
 
@@ -179,18 +181,18 @@ bool PageWriter::was_replaced(const DirtyPage& page) const {
   });
 }
 
-void PageWriter::apply_replacements(Block& block) const {
-  const ByteRange range = block.get_range();
-  for (const Replacement& change : replacements_.get_entries()) {
-    if (change.end <= range.begin || change.begin >= range.end) continue;
-    auto page = block.pages.upper_bound(change.begin);
-    if (page != block.pages.begin()) --page;
-    for (; page != block.pages.end() && page->first < change.end; ++page) {
-      if (!page->second.apply_replacement(change)) continue;
-      block.has_conflict = true;
-      block.may_have_lost_store |= block.is_overdue || !change.is_exact;
-    }
+void PageWriter::Block::apply_replacement(const Replacement& change) {
+  auto page = pages.upper_bound(change.begin);
+  if (page != pages.begin()) --page;
+  for (; page != pages.end() && page->first < change.end; ++page) {
+    if (!page->second.apply_replacement(change)) continue;
+    has_conflict = true;
+    may_have_lost_store |= is_overdue || !change.is_exact;
   }
+}
+
+void PageWriter::apply_replacements(Block& block) const {
+  for (const Replacement& change : replacements_.get_entries()) block.apply_replacement(change);
 }
 
 // Without the lease, a store may have followed the change that conflicts with it.
@@ -229,12 +231,19 @@ Task<Result<client::FileData>> PageWriter::merge_block(Block& block, bool is_ret
     QFS_CO_TRY(co_await replacements_.fetch_replacements(client_, block.file->get_inode()));
     block.has_all_replacements = true;
   }
-  // A revocation removes the Replacements, so the change may have replaced any other store too.
-  if (has_replaced_store &&
+  if ((has_changed || has_replaced_store) &&
       !co_await client_.confirm_contents_lease(block.file->get_inode(), block.lease)) {
-    co_return make_error(ErrorCode::io_error,
-                         "stored bytes were overwritten without a lease: inode={} offset={}",
-                         block.file->get_inode(), range.begin);
+    // The end of the session removes all Replacements, so the change may have replaced any other
+    // store too.
+    if (has_replaced_store) {
+      co_return make_error(ErrorCode::io_error,
+                           "stored bytes were overwritten without a lease: inode={} offset={}",
+                           block.file->get_inode(), range.begin);
+    }
+    const client::ReplacementList list =
+        QFS_CO_TRY(co_await client_.get_view().get_sender().list_replacements(
+            {.file = block.file->get_inode(), .is_revoked = true}));
+    for (const Replacement& change : list.replacements) block.apply_replacement(change);
   }
   apply_replacements(block);
   for (const DirtyPage* page : ambiguous_pages) block.may_have_lost_store |= was_replaced(*page);

@@ -77,6 +77,7 @@ class PageWriter {
     ByteRange get_range() const { return {pages.begin()->first, pages.rbegin()->second.get_end()}; }
     std::vector<ByteRange> list_runs() const;
     void apply_changes(uint64_t bytes_offset, std::span<char> bytes) const;
+    void apply_replacement(const Replacement& change);
 
     client::FileHandle* file = nullptr;
     std::map<uint64_t, DirtyPage> pages;  // By offset.

@@ -12,7 +12,7 @@ constexpr Duration kExpiryDelay = 1s;
 
 Task<Result<Txid>> ReplacementLog::fetch_replacements(client::Client& client, InodeId file) {
   const client::ReplacementList list =
-      QFS_CO_TRY(co_await client.get_view().get_sender().list_replacements(file));
+      QFS_CO_TRY(co_await client.get_view().get_sender().list_replacements({file}));
   for (const Replacement& replacement : list.replacements) {
     if (replacement.txid > fetched_txid_) entries_.push_back({replacement});
   }
