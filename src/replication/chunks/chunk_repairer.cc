@@ -1,6 +1,7 @@
 #include "replication/chunks/chunk_repairer.h"
 
 #include "base/log.h"
+#include "base/text.h"
 #include "chunk/chunk_codec.h"
 
 namespace quorumfs::replication {
@@ -15,6 +16,10 @@ constexpr uint64_t kRetryCountPerLostRetry = 10;
 constexpr size_t kScrubPageSize = 2048;
 constexpr int kScrubRetryCount = 2;
 constexpr size_t kMaxProblemCount = 100;
+
+// A scrub stops repairing once this many consecutive checks, one per kRetryInterval, have found the
+// disk full.
+constexpr int kFullDiskCheckCount = 10;
 
 void add_problem(ScrubProgress& progress, std::string problem) {
   if (progress.problems.size() < kMaxProblemCount) progress.problems.push_back(std::move(problem));
@@ -113,24 +118,58 @@ Task<> ChunkRepairer::wait_until_examined(Txid txid) {
   while (inventory_.get_examined_txid() < txid) co_await inventory_.get_progress_notifier().wait();
 }
 
+Task<> ChunkRepairer::wait_until_disk_full() {
+  for (int full_count = 0; full_count < kFullDiskCheckCount;) {
+    co_await runtime_.sleep_for(kRetryInterval);
+    const bool is_full = co_await is_disk_full_();
+    full_count = is_full ? full_count + 1 : 0;
+  }
+}
+
+// Cancels `wait` and returns false if the disk stays full before it has finished.
+Task<bool> ChunkRepairer::wait_unless_disk_full(Task<> wait) {
+  bool has_finished = false;
+  Notifier ended;
+  const auto run_task = [&](Task<> task, bool is_wait) -> Task<> {
+    co_await task;
+    has_finished |= is_wait;
+    ended.notify_all();
+  };
+  TaskScope tasks;
+  tasks.spawn(run_task(std::move(wait), /*is_wait=*/true));
+  tasks.spawn(run_task(wait_until_disk_full(), /*is_wait=*/false));
+  co_await ended.wait();
+  co_return has_finished;
+}
+
 Task<Status> ChunkRepairer::scrub_table(ScrubProgress& progress) {
   const Txid txid = table_.observe_txid();
-  co_await wait_until_examined(txid);
+  bool has_space = co_await wait_unless_disk_full(wait_until_examined(txid));
   // Backfill refills a file that has lost its stamp.
   const uint64_t reset_count = inventory_.get_reset_count();
   const uint64_t fetched_count = restorer_.get_fetched_count();
   co_await inventory_.check_all_stamps();
-  co_await wait_until_examined(txid);
+  if (has_space) has_space = co_await wait_unless_disk_full(wait_until_examined(txid));
   if (inventory_.get_reset_count() != reset_count) {
     progress.repaired_count += restorer_.get_fetched_count() - fetched_count;
   }
+  if (!has_space) co_return co_await verify_table({}, txid, progress);
 
-  for (ChunkId first;;) {
-    Records records = QFS_CO_TRY(co_await table_.list_chunks(first, kScrubPageSize));
+  const auto wait_for_outcome = [](PageRepair& page) -> Task<> {
+    while (!page.outcome) co_await page.finished.wait();
+  };
+  for (ChunkId next;;) {
+    const auto page = std::make_shared<PageRepair>();
+    Records& records = page->records;
+    records = QFS_CO_TRY(co_await table_.list_chunks(next, kScrubPageSize));
     if (records.empty()) co_return {};
-    first = chunk::get_next_id(records.back().chunk);
+    const ChunkId first = std::exchange(next, chunk::get_next_id(records.back().chunk));
     std::erase_if(records, [&](const auto& record) { return record.birth_txid > txid; });
-    const auto outcome = co_await restore_with_retries(records);
+    // The repair outlives a scrub that stops waiting for it, so no write or sync is cancelled.
+    tasks_.spawn(repair_page(page));
+    has_space = co_await wait_unless_disk_full(wait_for_outcome(*page));
+    if (!has_space) co_return co_await verify_table(first, txid, progress);
+    const ChunkRestorer::Outcome& outcome = *page->outcome;
     progress.chunk_count += records.size();
     progress.chunk_bytes += sum_stored_sizes(records);
     progress.repaired_count += outcome.fetched_count;
@@ -141,6 +180,38 @@ Task<Status> ChunkRepairer::scrub_table(ScrubProgress& progress) {
       add_problem(progress, "no good copy of chunk: " + chunk::format_chunk_id(id));
     }
   }
+}
+
+// Scrubs the chunks from `first` on that were born up to `txid`, without repairing any.
+Task<Status> ChunkRepairer::verify_table(ChunkId first, Txid txid, ScrubProgress& progress) {
+  uint64_t missing_count = 0;
+  uint64_t missing_size = 0;
+  while (true) {
+    Records records = QFS_CO_TRY(co_await table_.list_chunks(first, kScrubPageSize));
+    if (records.empty()) break;
+    first = chunk::get_next_id(records.back().chunk);
+    std::erase_if(records, [&](const auto& record) { return record.birth_txid > txid; });
+    const Records missing = co_await restorer_.verify_chunks(records);
+    progress.chunk_count += records.size() - missing.size();
+    progress.chunk_bytes += sum_stored_sizes(records) - sum_stored_sizes(missing);
+    std::vector<ChunkId> ids;
+    for (const fs::ChunkRecord& record : missing) ids.push_back(record.chunk.id);
+    // Omits those that were freed meanwhile.
+    const Records listed = QFS_CO_TRY(co_await table_.find_chunks(ids));
+    missing_count += listed.size();
+    missing_size += sum_stored_sizes(listed);
+  }
+  if (missing_count > 0) {
+    add_problem(progress,
+                fmt::format("the disk is too full to fetch {} missing or damaged chunks ({})",
+                            missing_count, format_size(missing_size)));
+  }
+  co_return {};
+}
+
+Task<> ChunkRepairer::repair_page(std::shared_ptr<PageRepair> page) {
+  page->outcome = co_await restore_with_retries(page->records);
+  page->finished.notify_all();
 }
 
 // A source that has just restarted or is briefly busy does not make a chunk lost.

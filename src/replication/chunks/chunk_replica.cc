@@ -57,7 +57,8 @@ class FullChunkReplica final : public MasterChunkReplica {
              .write_chunks = std::bind_front(&ChunkReclaimer::write_chunks, &reclaimer_)}),
         backfiller_(environment.runtime, {table_, store_, inventory_, restorer_, copy_counter_},
                     options_.is_live),
-        repairer_(environment.runtime, table_, inventory_, restorer_) {}
+        repairer_(environment.runtime, table_, inventory_, restorer_,
+                  std::bind_front(&FullChunkReplica::is_disk_full, this)) {}
 
   Task<Status> open_replica() {
     QFS_CO_TRY(co_await store_.open_store());
@@ -125,6 +126,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   Task<> sync_embedded_chunks() override { return store_.sync_buffered_chunks(); }
   void report_checkpoint(Txid txid) override { reclaimer_.report_checkpoint(txid); }
   void set_reserved_sizes(chunk::ReservedSizes sizes) override {
+    reserved_size_ = sizes.for_missing_chunks;
     store_.get_files().set_reserved_sizes(sizes);
     admission_.set_reserved_sizes(sizes);
     remote_reclaimer_.set_disk_exhausted(sizes.is_exhausted);
@@ -173,6 +175,14 @@ class FullChunkReplica final : public MasterChunkReplica {
  private:
   Task<> wait_until_secured(Txid txid) {
     while (inventory_.get_secured_txid() < txid) co_await inventory_.get_progress_notifier().wait();
+  }
+
+  Task<bool> is_disk_full() {
+    const uint64_t size = restorer_.get_pending_write_size() + store_.get_buffer().get_size();
+    if (size == 0) co_return false;
+    chunk::SpaceBudget budget(environment_.disk);
+    const Status status = co_await budget.admit_write(size, reserved_size_);
+    co_return status.has_error(ErrorCode::no_space);
   }
 
   Task<ChunkReader::LocalState> get_local_state(ChunkId id) {
@@ -259,6 +269,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   const ChunkEnvironment environment_;
   const ChunkOptions options_;
   uint64_t write_count_ = 0;
+  uint64_t reserved_size_ = 0;  // What a write of a missing chunk must leave available.
   ChunkTableReader table_;
   chunk::ChunkStore store_;
   ChunkReader reader_;

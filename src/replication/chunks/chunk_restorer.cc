@@ -1,5 +1,7 @@
 #include "replication/chunks/chunk_restorer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "chunk/chunk_codec.h"
 
@@ -29,8 +31,18 @@ Task<ChunkRestorer::Outcome> ChunkRestorer::restore_chunks(RecordSpan records, P
                                                            OnExamined on_examined) {
   if (!on_examined) on_examined = [](const fs::ChunkRecord&) {};
   Job job{records, priority, std::move(on_examined)};
+  co_return co_await run_job(job);
+}
+
+Task<ChunkRestorer::Records> ChunkRestorer::verify_chunks(RecordSpan records) {
+  Job job{records, Priority::background, [](const fs::ChunkRecord&) {}, /*is_read_only=*/true};
+  Outcome outcome = co_await run_job(job);
+  co_return std::move(outcome.unavailable);
+}
+
+Task<ChunkRestorer::Outcome> ChunkRestorer::run_job(Job& job) {
   TaskScope workers;
-  for (size_t index = 0; index < std::min(kConcurrentBatchCount, records.size()); ++index) {
+  for (size_t index = 0; index < std::min(kConcurrentBatchCount, job.remaining.size()); ++index) {
     workers.spawn(restore_batches(job));
   }
   co_await workers.join_all();
@@ -43,7 +55,11 @@ Task<> ChunkRestorer::restore_batches(Job& job) {
     const uint64_t request_count = callbacks_.get_client_request_count();
     const Records missing =
         co_await find_missing_chunks(take_batch(job.remaining, kMaxFetchSize), job);
-    if (!missing.empty()) co_await fetch_in_order(missing, job);
+    if (job.is_read_only) {
+      std::ranges::copy(missing, std::back_inserter(job.outcome.unavailable));
+    } else if (!missing.empty()) {
+      co_await fetch_in_order(missing, job);
+    }
     if (job.priority == Priority::background &&
         callbacks_.get_client_request_count() > request_count) {
       co_await runtime_.sleep_for(
@@ -66,7 +82,7 @@ Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan recor
     const fs::ChunkRecord& record = records[index];
     const ChunkId id = record.chunk.id;
     const bool was_held = were_held[index] && inventory_.is_held(record);
-    if (copies[index] && !was_held) {
+    if (copies[index] && !was_held && !job.is_read_only) {
       // A readable copy need not be durable: its writer may have crashed before the sync.
       if (std::exchange(synced_segment, id.segment) != id.segment)
         co_await files.sync_segment(id.segment);
@@ -134,6 +150,9 @@ Task<Result<ChunkRestorer::Records>> ChunkRestorer::write_copies(const Records& 
     if (!copies[index].empty()) fetched.push_back({records[index].chunk, copies[index]});
   }
   const uint64_t reset_count = inventory_.get_reset_count();
+  const uint64_t write_size = sum_stored_sizes(records) + records.size() * kDiskBlockSize;
+  pending_write_size_ += write_size;
+  const absl::Cleanup finish_write = [&] { pending_write_size_ -= write_size; };
   QFS_CO_TRY(co_await callbacks_.write_chunks(std::move(fetched)));
   Records remaining;
   for (size_t index = 0; index < records.size(); ++index) {

@@ -38,7 +38,14 @@ class ChunkRestorer {
   // `records` are sorted by ID.
   Task<Outcome> restore_chunks(RecordSpan records, Priority priority, OnExamined on_examined = {});
 
+  // Reads the chunks but fetches none, so it needs no disk space. Returns those without a good
+  // local copy. It leaves the unexamined chunks to backfill.
+  Task<std::vector<fs::ChunkRecord>> verify_chunks(RecordSpan records);
+
   uint64_t get_fetched_count() const { return fetched_count_; }
+
+  // An upper bound of the disk space that the writes in progress need.
+  uint64_t get_pending_write_size() const { return pending_write_size_; }
 
  private:
   using Records = std::vector<fs::ChunkRecord>;
@@ -47,10 +54,12 @@ class ChunkRestorer {
     RecordSpan remaining;
     Priority priority = Priority::foreground;
     OnExamined on_examined;
+    bool is_read_only = false;
     Outcome outcome;
     Semaphore fetch_order{1};  // Keeps the progress in the order of the records.
   };
 
+  Task<Outcome> run_job(Job& job);
   Task<> restore_batches(Job& job);
   Task<Records> find_missing_chunks(RecordSpan records, Job& job);
   Task<> fetch_in_order(const Records& records, Job& job);
@@ -63,6 +72,7 @@ class ChunkRestorer {
   ChunkFetcher& fetcher_;
   const Callbacks callbacks_;
   uint64_t fetched_count_ = 0;
+  uint64_t pending_write_size_ = 0;
 };
 
 }  // namespace quorumfs::replication
