@@ -9,4 +9,5 @@
   let it serve after the loss of a copy that a majority depended on. A safe fix needs a durable record of what the master has refused or secured,
   which a restored older chunk directory invalidates. That is a change of format, and was not attempted.
 - **Avoiding it.** Restart such a master only while the others run. Otherwise start the missing master, or enlarge the disk.
+  `node trust-disk` also ends the outage, and is safe only if that disk has lost nothing.
 - **Test.** `regressions/core/test_restart_of_full_master_stops_reads.py`, which is expected to fail.

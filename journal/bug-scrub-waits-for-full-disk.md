@@ -5,5 +5,5 @@
 - **Cause.** The scrub waited without a limit for backfill, and for its own repairs. Both wait for disk space.
 - **Fix.** Each of those waits ends once the pending writes have not fitted for 5 s. The scrub then reads the remaining chunks without fetching any,
   and fails with the count and size of those that are missing or damaged. A repair that has begun continues when there is space.
-- **Cost.** A scrub no longer outwaits a disk that is full for more than 5 s. Run it again afterwards.
+- **Cost.** A scrub fails on a disk that is full for more than 5 s, even if space returns later. Run it again then.
 - **Test.** `regressions/core/test_scrub_waits_for_full_disk.py`.

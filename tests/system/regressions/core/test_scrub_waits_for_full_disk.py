@@ -16,8 +16,8 @@ import re
 
 import pytest
 
-from regressions.support.cluster import MIB, Cluster, create_directory, poll_until
-from regressions.support.disks import move_to_tmpfs
+from regressions.support.cluster import MIB, Cluster, create_directory, poll_until, wait_until
+from regressions.support.disks import get_metrics, move_to_tmpfs
 from regressions.support.node_files import find_offsets, flip_bit, get_data_directory
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
@@ -71,11 +71,15 @@ def check_damaged_chunk(context: Context) -> str:
     scrub_slave(cluster, chunk_count=8)
     directory = get_data_directory(cluster, SLAVE)
     filler_path = directory / "filler"
-    # Leaves less than the reserve, but enough for a checkpoint.
     filler_path.write_bytes(b"")
     if not context.is_control:
+        # Leaves less than the reserve, but enough for a checkpoint.
         space = os.statvfs(directory)
         filler_path.write_bytes(bytes(space.f_bavail * space.f_frsize - MIB))
+        wait_until(
+            lambda: get_metrics(cluster, SLAVE).get("disk_available_bytes", 2 * MIB) < 2 * MIB,
+            "the slave has measured its disk",
+        )
     for path in (directory / "chunks").glob("*.segment"):
         for offset in find_offsets(path, MARKER):
             flip_bit(path, offset)
