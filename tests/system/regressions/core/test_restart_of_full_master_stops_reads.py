@@ -39,7 +39,7 @@ def check_restart(context: Context) -> str:
     cluster.run_client("cp", source_directory, "quorumfs:/files")
     time.sleep(2)
     send_signal(cluster.get_pids(["master-1"]), signal.SIGKILL)
-    read_arguments = ["cp", "quorumfs:/files/0", context.directory / "copy"]
+    read_arguments = ["cp", "quorumfs:/files/0", str(context.directory / "copy")]
     cluster.run_client(*read_arguments)
     if not context.is_control:
         cluster.run_control("stop", "master-3")
