@@ -110,6 +110,13 @@ class Client {
   Task<> acquire_mapping_lease(InodeId file);
   void release_mapping_lease(InodeId file);
 
+  // A release takes effect after a delay, during which this call cancels it.
+  void retain_mapping_lease(InodeId file);
+
+  // False until the view has passed the last revocation, so that a stalled view does not delay the
+  // writers again.
+  bool can_restore_mapping_leases() const;
+
   // The second returns true if `lease`, an earlier result of the first, has never been revoked.
   ContentsLease get_contents_lease(InodeId file) const;
   Task<bool> confirm_contents_lease(InodeId file, ContentsLease lease);

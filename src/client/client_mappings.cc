@@ -26,6 +26,16 @@ void Client::release_mapping_lease(InodeId file) {
   if (components_->session) components_->session->get_file_leases().release_file(file);
 }
 
+void Client::retain_mapping_lease(InodeId file) {
+  if (components_->session) components_->session->get_file_leases().retain_mapping_lease(file);
+}
+
+bool Client::can_restore_mapping_leases() const {
+  const Session* session = components_->session.get();
+  return session != nullptr && session->is_confirmed() &&
+         components_->view.has_reached(session->get_lease_epoch_txid());
+}
+
 ContentsLease Client::get_contents_lease(InodeId file) const {
   Session* session = components_->session.get();
   if (session == nullptr || session->has_ended() || !session->get_file_leases().is_current(file)) {

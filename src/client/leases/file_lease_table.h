@@ -50,9 +50,14 @@ class FileLeaseTable {
   bool is_covered(InodeId file) const { return is_held(file) && leases_.at(file).is_covered; }
 
   // The only lease of a lagging client, which confirms a change by moving its view. It lasts until
-  // release_file, and is not restored after a revocation. For a strict client, it replaces the
-  // coverage of the file by a grant.
+  // release_file or a revocation. For a strict client, it replaces the coverage of the file by a
+  // grant.
   Task<> acquire_mapping_lease(InodeId file);
+
+  // Cancels the delayed release of a lease that is held or requested, after release_file.
+  void retain_mapping_lease(InodeId file) {
+    if (leases_.contains(file)) leases_.at(file).is_mapped = true;
+  }
 
   // True if no writer can have been acknowledged for a change that the ExternalCache lacks.
   bool is_cache_valid() const;
@@ -102,7 +107,7 @@ class FileLeaseTable {
     Txid recall_txid = 0;
     Txid confirmed_txid = 0;
     uint32_t request_count = 0;  // Of the requests for it that are in flight.
-    bool is_mapped = false;      // Since acquire_mapping_lease.
+    bool is_mapped = false;      // Since acquire_mapping_lease or retain_mapping_lease.
     Txid min_view_txid = 0;      // From which a lagging view shows each change before the grant.
     bool is_confirming = false;
     bool is_releasing = false;

@@ -96,6 +96,9 @@ void Session::record_renewal(const MutationResult& result, MonotonicTime send_ti
   renewal_time_ = send_time;
   renewal_txids_ = {renewal_txids_[1], result.txid};
   open_set_.record_heartbeat(result.txid, runtime_.get_time());
+  if (std::exchange(lease_epoch_, result.lease_epoch) != result.lease_epoch) {
+    lease_epoch_txid_ = result.txid;
+  }
   if (leases_) leases_->extend_term(result.lease_epoch, send_time);
   file_leases_.update_deadline();
   state_changed_.notify_all();

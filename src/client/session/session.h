@@ -59,6 +59,9 @@ class Session final : public FileLeaseTable::Sender {
   // Returns the txid of the last heartbeat but one, or zero.
   Txid get_recent_txid() const { return renewal_txids_[0]; }
 
+  // Returns the txid of the first renewal in the current lease epoch.
+  Txid get_lease_epoch_txid() const { return lease_epoch_txid_; }
+
   FileLeaseTable& get_file_leases() { return file_leases_; }
 
   // Returns null if the client uses no leases.
@@ -105,6 +108,8 @@ class Session final : public FileLeaseTable::Sender {
 
   MonotonicTime renewal_time_;  // When the last successful heartbeat was first sent.
   std::array<Txid, 2> renewal_txids_{};
+  std::optional<uint64_t> lease_epoch_;  // Of the last renewal.
+  Txid lease_epoch_txid_ = 0;
   MonotonicTime lease_use_end_time_;
   uint64_t started_heartbeat_count_ = 0;
   uint64_t finished_heartbeat_count_ = 0;

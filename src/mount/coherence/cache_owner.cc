@@ -58,6 +58,7 @@ CacheOwner::CacheOwner(client::Client& client, Kernel& kernel, Fence& fence,
   });
   if (!fence.is_available()) tasks_.spawn(suspend_during_lapses());
   tasks_.spawn(evict_served_pages());
+  if (client.is_lagging() && client.is_writable()) tasks_.spawn(restore_mapping_leases());
   client.set_external_cache(this);
 }
 

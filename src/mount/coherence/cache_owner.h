@@ -237,6 +237,7 @@ class CacheOwner final : public client::ExternalCache {
   Task<bool> is_shown_at(const CachedInode& inode, Txid txid);
   bool has_page_writes(InodeId file) const;
   Task<> evict_served_pages();
+  Task<> restore_mapping_leases();
 
   // cache_owner_fence.cc
   Task<> answer_blocked_call(std::unique_ptr<BlockedCall> call);

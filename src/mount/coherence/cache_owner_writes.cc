@@ -12,6 +12,7 @@ namespace {
 
 // In Linux 6.12, a page can be dropped while a copy of it is still on its way to the daemon.
 constexpr Duration kEvictionDelay = 100ms;
+constexpr Duration kLeaseCheckInterval = 250ms;
 constexpr Duration kBlockedDropTimeout = 8s;
 
 client::FileVersion get_result_version(const MutationResult& result) {
@@ -409,6 +410,16 @@ Task<> CacheOwner::evict_served_pages() {
     co_await context_.runtime.sleep_for(kEvictionDelay);
     for (const ServedPages::Span& span : spans) context_.served_pages.remove_span(span);
     context_.state_changed.notify_all();
+  }
+}
+
+// A cached page causes no READ, which would request a lease that was revoked or never granted.
+Task<> CacheOwner::restore_mapping_leases() {
+  while (true) {
+    while (context_.served_pages.get_memory_size() == 0) co_await context_.pages_served.wait();
+    co_await context_.runtime.sleep_for(kLeaseCheckInterval);
+    if (!context_.client.can_restore_mapping_leases()) continue;
+    for (const auto& [file, node_id] : node_ids_) find_inode(node_id)->restore_mapping_lease();
   }
 }
 

@@ -235,6 +235,9 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool start_partial_invalidation(const client::FileVersion& version);
   Task<> finish_invalidation(Txid txid, bool is_partial);
 
+  // Requests the lease if pages of a writable mapping are cached without it.
+  void restore_mapping_lease();
+
   ReplacementLog& get_replacements() { return replacements_; }
 
   // A change may return before the update in progress has dropped the pages.
@@ -303,6 +306,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<> compare_served_pages();
   Task<ByteRange> find_changed_pages(bool is_shown);
   Task<Status> fetch_replacements();
+  bool request_mapping_lease();
   Task<> wait_for_mapping_lease();
   Task<> acquire_mapping_lease(std::shared_ptr<CachedInode> self);
 
@@ -358,6 +362,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   ByteRange preallocated_range_;
   std::unique_ptr<Caller> page_reader_;  // Of the last READ that ServedPages has recorded.
   std::optional<MonotonicTime> lease_wait_deadline_;  // While a lagging mount requests the lease.
+  MonotonicTime lease_retry_time_;
   bool has_unrecorded_pages_ = false;  // The kernel may have pages that ServedPages lacks.
   bool may_have_unleased_pages_ = true;
   bool has_uncompared_pages_ = false;  // They may be older than `shown_version_`.

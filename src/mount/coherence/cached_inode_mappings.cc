@@ -7,6 +7,7 @@ namespace {
 
 // A lagging mount must serve pages without a quorum too.
 constexpr Duration kMaxLeaseWait = 2s;
+constexpr Duration kLeaseRetryInterval = 2s;  // The cluster may keep refusing the lease.
 constexpr Duration kComparisonTimeout = 2s;
 constexpr size_t kMaxComparedRangeCount = 128;
 
@@ -85,12 +86,26 @@ Task<ByteRange> CachedInode::find_changed_pages(bool is_shown) {
   co_return changed_range;
 }
 
-Task<> CachedInode::wait_for_mapping_lease() {
-  if (!lease_wait_deadline_) {
-    if (!context_.client.needs_mapping_lease(version_.attributes.inode)) co_return;
-    lease_wait_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
-    context_.tasks.spawn(acquire_mapping_lease(shared_from_this()));
+// Returns true if it has started a request.
+bool CachedInode::request_mapping_lease() {
+  const InodeId file = version_.attributes.inode;
+  context_.client.retain_mapping_lease(file);
+  if (lease_wait_deadline_ || !context_.client.needs_mapping_lease(file)) return false;
+  lease_wait_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
+  context_.tasks.spawn(acquire_mapping_lease(shared_from_this()));
+  return true;
+}
+
+void CachedInode::restore_mapping_lease() {
+  const MonotonicTime now = context_.runtime.get_time();
+  if (is_mappable() && now >= lease_retry_time_ && context_.served_pages.has_pages(node_id_) &&
+      request_mapping_lease()) {
+    lease_retry_time_ = now + kLeaseRetryInterval;
   }
+}
+
+Task<> CachedInode::wait_for_mapping_lease() {
+  request_mapping_lease();
   while (lease_wait_deadline_ && context_.runtime.get_time() < *lease_wait_deadline_) {
     co_await context_.runtime.wait_until(state_changed_, *lease_wait_deadline_);
   }
