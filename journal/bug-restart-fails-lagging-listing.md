@@ -6,5 +6,6 @@ Found by an independent tester (a model) of recorded histories.
 - **Cause:** the saved change times are indexed by handle, and each daemon counts its handles from 1. A new handle overwrote the slot of an old one.
 - **Fix:** a directory keeps its slot until it is closed, and `opendir` skips the handles whose slots are in use.
 - **Cost:** with over 16,384 open directories, each `opendir` scans all slots and then shares one.
-- **Not a bug:** if the directory has changed, `ESTALE` is right, because the rest of the old state ended with the daemon. The documents now say so.
-- **Tests:** `test_restart_fails_lagging_listing.py`.
+- **Open:** if the directory has changed, the listing still fails, because the rest of the old state ended with the daemon. A fix would keep each open
+  listing in shared memory. It was not built.
+- **Tests:** `test_restart_fails_lagging_listing.py`, whose case `changed` is expected to fail.

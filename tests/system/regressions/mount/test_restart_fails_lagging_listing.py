@@ -1,10 +1,10 @@
-"""A restart of a lagging mount's daemon must not fail the listing of an unchanged directory.
+"""A restart of a lagging mount's daemon must not fail a listing of 900 entries.
 
 Steps: read the first entry of a directory through a lagging mount, and kill the daemon. Then
 - changed: another mount creates one file in the directory;
 - unchanged: nothing changes, but the mount lists another directory.
 Read the remaining entries.
-Expected: each of the 900 entries once. docs/mount.md allows ESTALE only after a change.
+Expected: each of the 900 entries once.
 With --control, the daemon is not killed.
 """
 
@@ -15,9 +15,12 @@ import time
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support.cluster import Cluster, create_directory, find_serving_daemon, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict
+
+pytestmark = mark_known_bug("restart_fails_lagging_listing", "changed")
 
 NAMES = [f"{index:040}" for index in range(900)]
 
@@ -40,8 +43,7 @@ def check_listing(context: Context, is_changed: bool) -> str:
         os.listdir(reader)
     os.getxattr(reader, "quorumfs.newest_txid")
     error = try_call(names.extend, (entry.name for entry in entries if entry.name != "new"))
-    is_expected = (is_changed and error == "ESTALE") if error else sorted(names) == NAMES
-    return check_behavior(is_expected, f"{error=} count={len(names)}")
+    return check_behavior(not error and sorted(names) == NAMES, f"{error=} count={len(names)}")
 
 
 @pytest.mark.parametrize(
