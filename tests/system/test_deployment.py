@@ -86,7 +86,7 @@ def test_unfinished_update_leaves_the_marker(scratch_directory: Path, fault: str
         return {path: path.read_text() for path in output_directory.rglob("*.toml")}
 
     output_directory, saved_directory = scratch_directory / "output", scratch_directory / "saved"
-    marker_path, racks = output_directory / "init-unfinished", {"m1": "a", "m2": "b", "m3": "c"}
+    marker_path, racks = output_directory / "update-unfinished", {"m1": "a", "m2": "b", "m3": "c"}
     assert run_init(scratch_directory, racks).returncode == 0
     for token_path in output_directory.glob("nodes/*/bootstrap-token"):
         token_path.unlink()
@@ -116,7 +116,7 @@ def test_unfinished_update_does_not_replace_the_authority(scratch_directory: Pat
     assert run_init(scratch_directory, racks).returncode == 0
     key = (authority / "key.pem").read_text()
     assert "another role" in run_init(scratch_directory, racks | {"admin": "d"}).stderr
-    assert (authority.parent / "init-unfinished").exists()
+    assert (authority.parent / "update-unfinished").exists()
     (authority / "nodes.toml").unlink()
     assert "restore that file" in run_init(scratch_directory, racks).stderr
     assert (authority / "key.pem").read_text() == key

@@ -16,9 +16,7 @@
 namespace quorumfs::cli {
 namespace {
 
-// The contents of the marker file. Only an unfinished creation may write bootstrap tokens.
-constexpr char kCreationMarkerText[] = "quorumfs init has not finished here. Run it again.\n";
-constexpr char kUpdateMarkerText[] = "quorumfs init has not finished an update. Run it again.\n";
+constexpr char kMarkerText[] = "quorumfs init has not finished here. Run it again.\n";
 
 Result<std::vector<NodeDescriptor>> read_registry(const std::filesystem::path& path) {
   if (!has_file(path)) return std::vector<NodeDescriptor>();
@@ -80,10 +78,10 @@ Result<std::vector<NodeDescriptor>> assign_node_ids(const ClusterConfig& cluster
 Result<std::vector<NodeDescriptor>> Deployment::write_files(const ClusterConfig& cluster) const {
   const FileDescriptor lock = QFS_TRY(lock_directory(directory_));
   if (!has_file(get_registry_path())) QFS_TRY(begin_creation());
-  const bool is_new = QFS_TRY(has_unfinished_creation());
+  const bool is_new = has_file(get_creation_marker_path());
   std::vector<NodeDescriptor> registry = QFS_TRY(read_registry(get_registry_path()));
   std::vector<NodeDescriptor> nodes = QFS_TRY(assign_node_ids(cluster, is_new, registry));
-  if (!is_new) QFS_TRY(write_text_file(get_marker_path(), kUpdateMarkerText));
+  if (!is_new) QFS_TRY(write_text_file(get_update_marker_path(), kMarkerText));
   QFS_TRY(write_text_file(get_registry_path(), format_nodes(registry)));
   QFS_TRY(issue_missing_credentials(nodes));
   for (size_t index = 0; index < nodes.size(); ++index) {
@@ -98,28 +96,24 @@ Result<std::vector<NodeDescriptor>> Deployment::write_files(const ClusterConfig&
   }
   QFS_TRY(write_client_configs(format_client_config("credential", cluster.client_timeout, nodes)));
   QFS_TRY(distribute_revocation_list());
-  QFS_TRY(
-      check_system_call(unlink(get_marker_path().c_str()), "unlink", get_marker_path().native()));
+  for (const std::filesystem::path& path : {get_update_marker_path(), get_creation_marker_path()}) {
+    if (has_file(path)) QFS_TRY(check_system_call(unlink(path.c_str()), "unlink", path.native()));
+  }
   QFS_TRY(sync_directory(directory_));
   return nodes;
 }
 
 // No credential is issued before the registry exists, so an unfinished attempt's key is replaced.
 Status Deployment::begin_creation() const {
-  const bool is_repeated = QFS_TRY(has_unfinished_creation());
+  const bool is_repeated = has_file(get_creation_marker_path());
   for (const char* name : {"authority", "nodes", "clients"}) {
     if (!has_file(directory_ / name) || is_repeated) continue;
     return make_error(ErrorCode::already_exists,
                       "{} exists but {} does not: restore that file, or use an empty directory",
                       (directory_ / name).native(), get_registry_path().native());
   }
-  QFS_TRY(write_text_file(get_marker_path(), kCreationMarkerText));
+  QFS_TRY(write_text_file(get_creation_marker_path(), kMarkerText));
   return authority_.create_key();
-}
-
-Result<bool> Deployment::has_unfinished_creation() const {
-  if (!has_file(get_marker_path())) return false;
-  return QFS_TRY(read_text_file(get_marker_path())) == kCreationMarkerText;
 }
 
 Status Deployment::issue_missing_credentials(std::span<const NodeDescriptor> nodes) const {

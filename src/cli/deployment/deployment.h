@@ -12,7 +12,8 @@ inline const PeerIdentity kAdminIdentity{"admin", CredentialRole::admin, true};
 //   authority/      the Authority, its revocation list, and nodes.toml: every node ever configured
 //   nodes/NAME/     node.toml, credential/ and, for the first masters, the BootstrapToken
 //   clients/NAME/   client.toml and credential/
-//   init-unfinished present from the first change by write_files until a call succeeds
+//   init-unfinished present until the first write_files succeeds, and permits bootstrap tokens
+//   update-unfinished  present from the first change by a later call until a call succeeds
 class Deployment {
  public:
   explicit Deployment(std::filesystem::path directory)
@@ -38,13 +39,13 @@ class Deployment {
 
  private:
   Status begin_creation() const;
-  Result<bool> has_unfinished_creation() const;
   Status issue_missing_credentials(std::span<const NodeDescriptor> nodes) const;
   Status write_client_configs(const std::string& text) const;
   Status distribute_revocation_list() const;
   Result<std::vector<CertificateInfo>> require_certificates(const std::string& name) const;
 
-  std::filesystem::path get_marker_path() const { return directory_ / "init-unfinished"; }
+  std::filesystem::path get_creation_marker_path() const { return directory_ / "init-unfinished"; }
+  std::filesystem::path get_update_marker_path() const { return directory_ / "update-unfinished"; }
   std::filesystem::path get_registry_path() const {
     return authority_.get_directory() / "nodes.toml";
   }
