@@ -290,14 +290,21 @@ TEST_F(ChunkInventoryTest, DamageInAProvisionalSegmentBlocksNoStartButAnUnwritte
     } else {
       node.disk.flip_bit(path, block_offset);
     }
-    start_node(node);
-    EXPECT_TRUE(secures_data_within(20s)) << "is_unreadable=" << is_unreadable;
-    EXPECT_FALSE(node.replica->is_data_complete());
+    for (int start_count = 0; start_count < 3; ++start_count) {
+      start_node(node);
+      EXPECT_TRUE(secures_data_within(20s))
+          << "is_unreadable=" << is_unreadable << " start_count=" << start_count;
+      simulation.run_for(10s);
+      EXPECT_FALSE(node.replica->is_data_complete());
+      node.machine.crash_process();
+    }
   }
 
   Image torn_image = image;
   torn_image.at(path).punch_hole(block_offset, kDiskBlockSize);
   restart_with_image(torn_image);
+  EXPECT_FALSE(secures_data_within(20s));
+  restart_with_image(node.disk.save_image());
   EXPECT_FALSE(secures_data_within(20s));
 }
 

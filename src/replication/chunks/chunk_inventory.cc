@@ -190,6 +190,8 @@ Txid ChunkInventory::compute_stamp_txid(SegmentId id) const {
   Txid txid = get_examined_txid(id);
   for (auto chunk = unavailable_.lower_bound({id});
        chunk != unavailable_.end() && chunk->first.segment == id; ++chunk) {
+    // Such a chunk's stamp stays provisional, and must cover it for the next record_damaged.
+    if (damaged_ids_.contains(chunk->first)) continue;
     txid = std::min(txid, chunk->second.birth_txid - 1);
   }
   return txid;
