@@ -8,7 +8,7 @@
   verify the result. A master also keeps its log while it cannot read its position: each failed resync used to release it.
 - **Rejected:** Copying the older tree in place lowers the txid of a running node, which the chunk inventory, the reclaimer and the log all exclude.
   Discarding the tree at start brings back [the loss of the last copy](bug-damaged-page-discards-tree.md).
-- **Cost:** None without damage. A rebuild starts 2 s after a failed resync, and copies the whole tree. It needs free space of twice the tree, and an
+- **Cost:** None without damage. A rebuild starts [2 s after the failed read](bug-serving-master-skips-rebuild.md), and copies the whole tree. It needs free space of twice the tree, and an
   eighth of `page_cache_size` in further memory.
 - **Not covered:** A damaged inner page, a source that is missing from the configuration, and one that is behind the start of the log.
 - **Tests:** `LeafRebuildFromSlave` in the simulator, and `regressions/core/test_first_leaf_ignores_lagging_slave.py`.

@@ -78,6 +78,11 @@ Task<Status> FullCopy::run_resync(std::vector<NodeDescriptor> sources, Txid mini
   co_return {};
 }
 
+Task<bool> FullCopy::is_page_repair_postponed() {
+  const auto outcome = co_await page_repairer_.repair_pages();
+  co_return outcome == replication::PageRepairer::Outcome::postponed && !is_resyncing_;
+}
+
 void FullCopy::report_apply_failure() {
   const ApplyFailure failure{parts_.tree.get_txid(), btree::count_page_failures(parts_.tree)};
   // A failure that repeats although every page was readable comes from the records themselves.

@@ -54,6 +54,9 @@ class FullCopy {
   // it.
   Task<> verify_opened_tree();
 
+  // Attempts the repair of the damaged pages. Returns true if neither that nor a resync can help.
+  Task<bool> is_page_repair_postponed();
+
   // Verifies and repairs all pages and chunks, and checks the invariants of the filesystem.
   Task<Status> run_scrub(ScrubProgress& progress);
 

@@ -10,38 +10,53 @@ namespace {
 
 constexpr const char* kDirectory = "tree.tmp";
 constexpr Duration kCallTimeout = 2s;
-// Also the time in which a source may catch up by itself. It doubles after each failed copy.
-constexpr Duration kMinInterval = 2s;
-constexpr Duration kMaxInterval = 10min;
+constexpr Duration kPollInterval = 1s;
+// The delay after a rebuild that has left damaged pages. It doubles each time.
+constexpr Duration kMinRetryDelay = 2s;
+constexpr Duration kMaxRetryDelay = 10min;
 
 }  // namespace
 
-void LeafRebuilder::start_rebuilds() {
-  if (btree::count_failed_pages(tree_) > 0 && !std::exchange(is_running_, true)) {
-    tasks_.spawn(run_rebuilds());
-  }
+LeafRebuilder::LeafRebuilder(const Environment& environment, const NodeOptions& options,
+                             btree::Tree& tree, FullCopy& full_copy,
+                             const consensus::ReplicatedLog& log)
+    : environment_(environment), options_(options), tree_(tree), full_copy_(full_copy), log_(log) {
+  tasks_.spawn(run_rebuilds());
 }
 
-void LeafRebuilder::stop_rebuilds() {
+void LeafRebuilder::cancel_rebuild() {
   tasks_.cancel_all();
-  is_running_ = false;
+  has_resync_failed_ = false;
+  tasks_.spawn(run_rebuilds());
 }
 
 Task<> LeafRebuilder::run_rebuilds() {
-  for (Duration interval = kMinInterval; btree::count_failed_pages(tree_) > 0;) {
-    co_await environment_.runtime.sleep_for(interval);
-    std::vector<NodeDescriptor> sources = co_await list_lagging_sources();
-    if (sources.empty()) continue;
-    if (const Status status = co_await rebuild_leaves(std::move(sources)); !status) {
-      QFS_LOG(warning, "cannot rebuild the damaged tree pages: {}", status.error());
+  Notifier& page_failed = btree::get_page_failure_notifier(tree_);
+  const auto is_damaged = [this] { return btree::count_failed_pages(tree_) > 0; };
+  while (true) {
+    while (!is_damaged()) co_await page_failed.wait();
+    has_resync_failed_ = false;
+    std::map<NodeId, Txid> source_txids;
+    for (Duration retry_delay = kMinRetryDelay; is_damaged();) {
+      co_await environment_.runtime.sleep_for(kPollInterval);
+      if (!is_damaged()) break;
+      std::vector<NodeDescriptor> sources = co_await list_stalled_sources(source_txids);
+      if (sources.empty()) continue;
+      if (!has_resync_failed_ && !co_await full_copy_.is_page_repair_postponed()) continue;
+      if (const Status status = co_await rebuild_leaves(std::move(sources)); !status) {
+        QFS_LOG(warning, "cannot rebuild the damaged tree pages: {}", status.error());
+      }
+      if (!is_damaged()) break;
+      co_await environment_.runtime.sleep_for(retry_delay);
+      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
     }
-    interval = std::min(2 * interval, kMaxInterval);
   }
-  is_running_ = false;
 }
 
-// Returns the nodes that are behind the tree, by entries that the log holds.
-Task<std::vector<NodeDescriptor>> LeafRebuilder::list_lagging_sources() {
+// Returns the nodes that are behind the tree, by entries that the log holds, and are still at their
+// txid in `previous_txids`. Updates that map.
+Task<std::vector<NodeDescriptor>> LeafRebuilder::list_stalled_sources(
+    std::map<NodeId, Txid>& previous_txids) {
   std::vector<NodeDescriptor> sources;
   for (const NodeDescriptor& node : options_.nodes) {
     if (node.id == options_.self.id || node.role == NodeRole::cache) continue;
@@ -49,10 +64,9 @@ Task<std::vector<NodeDescriptor>> LeafRebuilder::list_lagging_sources() {
     RpcChannel channel(environment_.runtime, environment_.network, node, TrafficClass::bulk);
     const auto position =
         co_await channel.call(replication::GetFeedPositionRequest(), kCallTimeout);
-    if (position && position->txid > 0 && position->txid < tree_.get_txid() &&
-        log_.find_entry(position->txid + 1)) {
-      sources.push_back(node);
-    }
+    const Txid txid = position && position->txid < tree_.get_txid() ? position->txid : 0;
+    const bool is_stalled = std::exchange(previous_txids[node.id], txid) == txid;
+    if (txid > 0 && is_stalled && log_.find_entry(txid + 1)) sources.push_back(node);
   }
   co_return sources;
 }
@@ -62,12 +76,12 @@ Task<Status> LeafRebuilder::rebuild_leaves(std::vector<NodeDescriptor> sources) 
   if (std::ranges::none_of(damage.pages, [](const auto& page) { return page.leaf.has_value(); })) {
     co_return {};
   }
-  QFS_LOG(info, "rebuilding damaged tree pages from an older tree and the log: txid={}",
-          tree_.get_txid());
+  const Txid txid = tree_.get_txid();
+  QFS_LOG(info, "rebuilding damaged tree pages from an older tree and the log: txid={}", txid);
   const std::unique_ptr<btree::Tree> copy = QFS_CO_TRY(co_await create_temporary_tree());
   replication::Resync resync(environment_.runtime, environment_.network, *copy, [] {});
   QFS_CO_TRY(co_await resync.run(std::move(sources), /*minimum_txid=*/1));
-  QFS_CO_TRY(co_await replay_entries(*copy));
+  QFS_CO_TRY(co_await replay_entries(*copy, txid));
   Status status;
   for (const btree::DamagedPage& page : damage.pages) {
     if (!page.leaf) continue;
@@ -111,10 +125,10 @@ Task<Status> LeafRebuilder::remove_temporary_files() {
   co_return {};
 }
 
-Task<Status> LeafRebuilder::replay_entries(btree::Tree& copy) {
+Task<Status> LeafRebuilder::replay_entries(btree::Tree& copy, Txid end_txid) {
   fs::Applier applier(environment_.runtime, copy);
   consensus::LogPosition position = QFS_CO_TRY(co_await applier.load_applied_state()).position;
-  while (position.txid < tree_.get_txid()) {
+  while (position.txid < end_txid) {
     const auto entry = log_.find_entry(position.txid + 1);
     if (!entry || !log_.contains_position(position)) {
       co_return make_error(ErrorCode::unavailable,

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include "base/task_scope.h"
 #include "btree/page_repair.h"
 #include "consensus/replicated_log.h"
+#include "node/full_copy.h"
 #include "node/node.h"
 
 namespace quorumfs::node {
@@ -16,27 +19,26 @@ class LeafRebuilder {
  public:
   // All arguments outlive it.
   LeafRebuilder(const Environment& environment, const NodeOptions& options, btree::Tree& tree,
-                const consensus::ReplicatedLog& log)
-      : environment_(environment), options_(options), tree_(tree), log_(log) {}
+                FullCopy& full_copy, const consensus::ReplicatedLog& log);
 
-  // Keeps trying in the background while the tree has damaged pages. Repeated calls have no effect.
-  void start_rebuilds();
-  void stop_rebuilds();
+  void record_failed_resync() { has_resync_failed_ = true; }
+  void cancel_rebuild();  // Another one starts if pages stay damaged.
 
  private:
   Task<> run_rebuilds();
-  Task<std::vector<NodeDescriptor>> list_lagging_sources();
+  Task<std::vector<NodeDescriptor>> list_stalled_sources(std::map<NodeId, Txid>& previous_txids);
   Task<Status> rebuild_leaves(std::vector<NodeDescriptor> sources);
   Task<Result<std::unique_ptr<btree::Tree>>> create_temporary_tree();
   Task<Status> remove_temporary_files();
-  Task<Status> replay_entries(btree::Tree& copy);
+  Task<Status> replay_entries(btree::Tree& copy, Txid end_txid);
 
   const Environment& environment_;
   const NodeOptions& options_;
   btree::Tree& tree_;
+  FullCopy& full_copy_;
   const consensus::ReplicatedLog& log_;
-  bool is_running_ = false;
-  TaskScope flushes_;  // Not canceled by stop_rebuilds, which a restored leaf causes.
+  bool has_resync_failed_ = false;
+  TaskScope flushes_;  // Not canceled by cancel_rebuild, which a restored leaf causes.
   TaskScope tasks_;
 };
 

@@ -84,6 +84,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<Status> run_scrub(ScrubProgress& progress);
   Task<Status> scrub_log(ScrubProgress& progress);
   Task<> checkpoint_when_log_fills();
+  void release_log(Txid checkpoint_txid);
   bool is_live() const;
 
   const Environment environment_;
@@ -295,7 +296,7 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
           std::move(sources), std::max(minimum_txid, applied_state_.position.txid),
           /*may_keep_state=*/!had_forked);
       !status) {
-    if (leaf_rebuilder_) leaf_rebuilder_->start_rebuilds();
+    if (leaf_rebuilder_) leaf_rebuilder_->record_failed_resync();
     co_return status;
   }
   if (has_forked_ && !had_forked) co_return make_error(ErrorCode::retry, "a fork was detected");
@@ -304,7 +305,7 @@ Task<Status> Master::resync_state(std::vector<NodeDescriptor> sources, Txid mini
   if (const Status status = co_await load_applied_state(); !status) {
     co_return co_await handle_read_error(status.error());
   }
-  if (leaf_rebuilder_) leaf_rebuilder_->stop_rebuilds();
+  if (leaf_rebuilder_) leaf_rebuilder_->cancel_rebuild();
   co_return {};
 }
 
@@ -386,9 +387,9 @@ Task<Status> Master::open_full_copy() {
                                              },
                                          .on_checkpoint =
                                              [this](Txid txid) {
-                                               // The repair of the first leaf may need the entries.
-                                               if (log_ && has_applied_state_)
-                                                 log_->report_checkpoint(txid);
+                                               // The rebuild of a leaf may need the entries.
+                                               if (btree::count_failed_pages(*tree_) == 0)
+                                                 release_log(txid);
                                              }});
   co_return {};
 }
@@ -406,7 +407,7 @@ Task<Status> Master::open_log() {
        options_.log_size,
        {encode_to_buffer(select_version)},
        /*is_state_damaged=*/!has_applied_state_}));
-  leaf_rebuilder_.emplace(environment_, options_, *tree_, *log_);
+  leaf_rebuilder_.emplace(environment_, options_, *tree_, *full_copy_, *log_);
   was_tree_behind_log_ = log_->get_status().has_gap;
   co_return {};
 }
@@ -475,7 +476,14 @@ Task<> Master::checkpoint_when_log_fills() {
   while (true) {
     co_await log_->wait_until_checkpoint_needed();
     co_await full_copy_->wait_for_checkpoint();
+    // With damaged pages, the checkpoint has released nothing. A full log would stop all writes.
+    release_log(tree_->get_checkpoint_txid());
   }
+}
+
+void Master::release_log(Txid checkpoint_txid) {
+  // The repair of the first leaf may need the entries.
+  if (log_ && has_applied_state_) log_->report_checkpoint(checkpoint_txid);
 }
 
 bool Master::is_live() const {

@@ -8,28 +8,14 @@ Control: the operator moves the damaged tree aside.
 """
 
 import os
-import struct
-from pathlib import Path
 
 import pytest
 
 from regressions.support.cluster import create_directory, wait_until
 from regressions.support.disks import get_metrics
-from regressions.support.node_files import find_offsets, flip_bit
+from regressions.support.node_files import damage_newest_page
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-PAGE_SIZE = 16384
-
-
-def damage_first_leaf(path: Path) -> None:
-    """Flips one bit in the newest page that holds the membership."""
-    contents = path.read_bytes()
-
-    def get_generation(offset: int) -> int:
-        return int(struct.unpack_from("<Q", contents, offset // PAGE_SIZE * PAGE_SIZE + 16)[0])
-
-    flip_bit(path, max(find_offsets(path, b"master-1"), key=get_generation))
 
 
 def check_recovery(context: Context) -> str:
@@ -46,7 +32,7 @@ def check_recovery(context: Context) -> str:
     cluster.write_file("/file", b"data")
     cluster.stop_processes("master-1")
     tree_directory = cluster.get_data_directory("master-1") / "tree"
-    damage_first_leaf(tree_directory / "pages")
+    damage_newest_page(tree_directory / "pages", b"master-1")  # The leaf of the membership.
     if context.is_control:
         tree_directory.rename(context.directory / "damaged-tree")
     cluster.start_processes("master-1", "slave-1")

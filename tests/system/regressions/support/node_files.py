@@ -2,9 +2,12 @@
 
 import contextlib
 import os
+import struct
 from pathlib import Path
 
 from regressions.support.cluster import Cluster
+
+TREE_PAGE_SIZE = 16384
 
 
 def get_data_directory(cluster: Cluster, node: str) -> Path:
@@ -24,6 +27,16 @@ def find_offsets(path: Path, marker: bytes) -> list[int]:
     while (offset := contents.find(marker, offsets[-1] + 1 if offsets else 0)) >= 0:
         offsets.append(offset)
     return offsets
+
+
+def damage_newest_page(path: Path, marker: bytes) -> None:
+    """Flips one bit in the page of the highest generation that holds `marker`."""
+    contents = path.read_bytes()
+
+    def get_generation(offset: int) -> int:
+        return int(struct.unpack_from("<Q", contents, offset - offset % TREE_PAGE_SIZE + 16)[0])
+
+    flip_bit(path, max(find_offsets(path, marker), key=get_generation))
 
 
 def repeat_contents(path: Path, size: int) -> None:
