@@ -53,6 +53,8 @@ class CacheOwner final : public client::ExternalCache {
   bool has_old_lock(uint64_t node_id) const;
   void fail_write_back(uint64_t node_id, ByteRange range);
 
+  bool is_open(uint64_t node_id) const { return open_nodes_.contains(node_id); }
+
   // Registers a handle with `access_mask`, in the instant in which the client has opened it. After
   // add_opened_handle, finish_open must follow. A created handle's reply must follow at once.
   Status add_opened_handle(const Upcall& upcall, const client::FileHandle& file,

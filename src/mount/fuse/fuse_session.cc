@@ -115,7 +115,8 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
     cache.record_lock_request(node_id);
   }
   // After EINTR, a program would repeat the open and find its own file.
-  const OperationKind kind = follows_create(*request) ? OperationKind::handle_update : kKind;
+  request->checks_created_file = follows_create(*request);
+  const OperationKind kind = request->checks_created_file ? OperationKind::handle_update : kKind;
   auto operation = kOperation(*request, retain_argument(arguments)...);
   session.runner_.start_request(std::move(request), kind, std::move(operation));
 }

@@ -82,7 +82,13 @@ Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, Operat
   co_await wait_for_outcome(*request);
 }
 
-void RequestRunner::send_error(Request& request, const Error& error) {
+void RequestRunner::send_error(Request& request, Error error) {
+  // After ESTALE, the kernel would repeat the open, and create the file again.
+  if (error.code == ErrorCode::stale_inode && request.checks_created_file &&
+      request.mount.cache.is_open(request.upcall.node_id)) {
+    error = make_error(ErrorCode::session_expired,
+                       "the create ran, but the file was removed and its session has expired");
+  }
   // The errno alone does not tell the user what happened.
   if (is_cluster_failure(error)) {
     QFS_LOG(warning, "request failed: inode={} pid={}: {}", request.node.inode, request.context.pid,

@@ -67,7 +67,7 @@ class RequestRunner {
   static bool is_cluster_failure(const Error& error);
 
   Task<> supervise_request(std::unique_ptr<Request> request, OperationKind kind, Task<> task);
-  void send_error(Request& request, const Error& error);
+  void send_error(Request& request, Error error);
   void send_reply(Request& request, int error_number, BufferChain body = {});
 
   ReplyWriter replies_;

@@ -84,6 +84,7 @@ struct Request {
   Upcall upcall;                // It starts with the kernel's ID of `node`.
   bool is_interrupted = false;
   bool waits_for_lock = false;
+  bool checks_created_file = false;  // See follows_create.
   Notifier state_changed;
   ActiveRequest activity;
 };
