@@ -2,7 +2,7 @@
 
 **Writable lagging mounts are much slower.** Fourteen mounts, twelve of them of that kind, no longer carry 15,000 ops/s: they saturate at 11,000 to 13,000.
 At 6,000 ops/s, the median read takes 1.7 instead of 0.19 ms. Reading small files through one takes 3.4 to 6 times as long.
-The medians of the other jobs rose by up to 31%, most by under 10%. Nothing was tuned. [The second measurement](#second-measurement) has the later commit.
+The medians of the other jobs rose by up to 31%, most by under 10%. Nothing was tuned. The [second](#second-measurement) and [third](#third-measurement) measurements have later commits.
 
 ## Method
 
@@ -117,6 +117,68 @@ At 6,000 ops/s, 0.3.0 has no backlog, but the p99 of its mutations exceeds the b
 
 `cp -r` in and `tar x` make the same requests in both versions, and their ranges overlap. The large file and `sync` were not repeated.
 
+## Third measurement
+
+`61b0ba3` and `c96b32e`, both 0.3.0, ran in the same way. Among other fixes, the later one adds [the log's parity block](bug-damaged-last-batch.md)
+and [the removal marker of `sync --delete`](bug-fetch-during-sync-deletion.md). **`sync --delete` takes about 1 ms more for each top directory
+that it deletes.** The ranges of all other figures overlap. Every command exited with status 0, and no operation failed.
+The vCPUs waited 1, **68** and 4 s for the host in the runs of `61b0ba3`, and **46**, 9 and 13 s in those of `c96b32e`, which can hide a small cost.
+
+The commands are those of the second measurement, and:
+
+```sh
+scripts/benchmark headline --duration 20 --mounts 0 --caches 2 --files 100000 100000
+scripts/benchmark sync --files 20000
+```
+
+| Load, with two elections each | Figure, latencies in ms | `61b0ba3` | `c96b32e` |
+| --- | --- | --- | --- |
+| 14 mounts, 6,000 ops/s | Completed ops/s | 5,984, 5,997, 6,003 | 5,990, 5,970, 5,969 |
+| | Reads: p50 | 1.39, 2.56, 1.55 | 2.18, 1.73, 1.76 |
+| | Reads: p99 | 5.9, 49.7, 6.8 | 18.2, 58.9, 8.3 |
+| | Mutations: p50 | 2.37, 3.87, 2.66 | 3.36, 2.85, 2.88 |
+| | Mutations: p99 | 8.3, 95.2, 9.5 | **24.1, 115.7, 12.4** |
+| | Slowest operation | 64, 362, 58 | 100, **644**, 102 |
+| 14 mounts, 15,000 ops/s | Completed ops/s | 13,434, 10,980, 12,421 | 10,961, 12,659, 11,620 |
+| | Reads: p99 | 2,015, 6,947, 3,736 | 6,947, 3,310, 5,505 |
+| | Mutations: p99 | 2,687, 7,406, 4,325 | 7,275, 3,899, 5,833 |
+| | Slowest operation | 2,898, 8,112, 5,000 | 8,336, 4,423, 6,355 |
+| The client library, 100,000 ops/s | Completed ops/s | 100,010, 99,996, 99,887 | 99,943, 99,873, 100,022 |
+| | Reads: p50 | 0.77, 0.80, 0.75 | 0.78, 0.71, 0.77 |
+| | Reads: p99 | 7.7, 5.1, 4.6 | 5.1, 3.8, 7.7 |
+| | Mutations: p50 | 1.49, 1.70, 1.54 | 1.58, 1.41, 1.58 |
+| | Mutations: p99 | 8.0, 5.8, 5.4 | 5.8, 4.8, 7.9 |
+| | Slowest operation | 152, 80, 85 | 82, 92, 128 |
+
+At 6,000 ops/s, `c96b32e` missed the benchmark's limit of 10 ms in all three runs, and `61b0ba3` in one. The median latencies follow the order of
+the waits for the host. The tail of the second run of `c96b32e` does not: 23 calls took over 500 ms, and no cause is known.
+
+| Job, in seconds | `61b0ba3` | `c96b32e` | Ratio of the medians |
+| --- | --- | --- | --- |
+| `cp -r` in | 3.57, 4.42, 3.85 | 3.92, 3.56, 3.63 | 0.94 |
+| `tar x` | 7.76, 9.16, 7.90 | 8.19, 7.94, 7.88 | 1.00 |
+| `rm -rf` | 1.70, 1.67, 1.72 | 1.99, 1.63, 1.72 | 1.01 |
+| `cp -r` out, strict | 1.83, 1.78, 1.66 | 1.86, 1.76, 1.78 | 1.00 |
+| The same again | 1.52, 1.61, 1.55 | 1.55, 1.47, 1.59 | 1.00 |
+| `cp -r` out, read-only lagging | 0.53, 0.54, 0.51 | 0.54, 0.49, 0.54 | 1.02 |
+| The same again | 0.38, 0.39, 0.37 | 0.42, 0.36, 0.46 | 1.08 |
+| `cp -r` out, writable lagging | 1.59, 1.88, 1.73 | 1.83, 1.68, 1.75 | 1.01 |
+| The same again | 1.65, 1.73, 1.72 | 1.67, 1.42, 1.47 | 0.85 |
+| `find`, strict | 0.265, 0.242, 0.232 | 0.235, 0.246, 0.296 | 1.02 |
+| `find`, read-only lagging | 0.046, 0.045, 0.046 | 0.052, 0.042, 0.039 | 0.91 |
+| `find`, writable lagging | 0.242, 0.238, 0.212 | 0.232, 0.231, 0.203 | 0.97 |
+| `sync` in | 0.49, 0.65, 0.61 | 0.60, 0.57, 0.53 | 0.93 |
+| The same, unchanged | 0.09, 0.09, 0.08 | 0.09, 0.09, 0.09 | 1.00 |
+| `sync` out | 0.24, 0.25, 0.20 | 0.23, 0.19, 0.20 | 0.83 |
+| The same, unchanged | 0.06, 0.07, 0.07 | 0.07, 0.06, 0.06 | 0.86 |
+| `sync --base` | 0.57, 0.62, 0.63 | 0.69, 0.54, 0.52 | 0.87 |
+| `rm --recursive` | 0.17, 0.17, 0.16 | 0.17, 0.17, 0.17 | 1.00 |
+| **`sync --delete`, 200 directories of 100 files** | 0.19, 0.21, 0.18 | 0.43, 0.40, 0.40 | 2.11 |
+| **`sync --delete`, 2,000 directories of one file** | 1.16, 1.14, 1.09 | 3.64, 3.28, 3.30 | 2.89 |
+
+No script in `benchmarks` has the last two rows. They time `quorumfs sync --delete EMPTY_DIRECTORY quorumfs:/TREE` on five masters,
+where the directories are direct children of `TREE` and each file has 1,000 bytes.
+
 ## Causes
 
 These follow from the request counts and the entries of the bugs. No fix was measured alone.
@@ -133,4 +195,4 @@ These follow from the request counts and the entries of the bugs. No fix was mea
 
 ## Not measured again
 
-The client library, private directories, rates above 15,000 ops/s, streaming writes, reads from a warm cache, the other filesystems, and [sizing](../docs/sizing.md).
+The client library's highest rates, private directories, mounts above 15,000 ops/s, streaming writes, reads from a warm cache, the other filesystems, and [sizing](../docs/sizing.md).
