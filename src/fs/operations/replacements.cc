@@ -115,8 +115,11 @@ void add_replacement(Transaction& transaction, SessionId author, InodeId file, u
     append_replacement(transaction, make_replacements_key(file), change, is_confirmed);
   }
   if (has_revoked_holder(transaction, file)) {
-    append_replacement(transaction, make_revoked_replacements_key(file), change,
-                       [](const Replacement&) { return false; });
+    // A page that precedes `earlier` precedes `change` too, and so loses the same stores.
+    const auto is_covered = [&](const Replacement& earlier) {
+      return begin <= earlier.begin && earlier.end <= end;
+    };
+    append_replacement(transaction, make_revoked_replacements_key(file), change, is_covered);
   }
 }
 
