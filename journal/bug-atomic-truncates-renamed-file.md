@@ -7,7 +7,7 @@
   directories from the staged tree, links the new entries there, and rewrites the manifest. It repeats that after 30 ms until it finds nothing, and
   fails after 32 updates. A first attempt without the interval failed the tester's script at once: it published between two renames of a series.
 - **Cost:** One lookup and a few hundred bytes for each such directory. No publication beside a program that removes or renames kept files without a pause.
-  An entry that is renamed to another directory, or replaced after the fourth update, can be missing between the exchange and its move.
+  An entry that is renamed to another directory, or [replaced after the fourth update](bug-atomic-hides-saved-file.md), can be missing between the exchange and its move.
 - **Still open:** A rename that commits in the old tree after the last check: one in flight, or one through a directory that was opened earlier. A precondition
   on the exchange would not stop those that commit after it. Clones instead of links would lose the writes through open descriptors.
 - **Test:** `test_exchange_restores_no_earlier_state_of_kept_entries` in `tests/system/test_sync_concurrent_writes.py`.

@@ -238,6 +238,58 @@ def test_exchange_restores_no_earlier_state_of_kept_entries(
     assert not publication.is_staged()
 
 
+@pytest.mark.parametrize("kept_path", ["server/log", "server/shared/logs/log"])
+def test_exchange_restores_no_kept_entries_of_a_moved_source_directory(
+    publication: Publication, kept_path: str
+) -> None:
+    destination = publication.destination
+    root = destination.parent.parent
+    write_files(root / "source", {"server/shared/build": "new build"})
+    write_files(destination, {kept_path: "old"})
+
+    def has_linked_file() -> bool:
+        return publication.has_exchanged() or (destination / kept_path).stat().st_nlink > 1
+
+    with publication.pause_when(has_linked_file) as process:
+        (destination / "server").rename(root / "server")
+        if publication.has_exchanged() or any(destination.parent.glob(".quorumfs-manifest-*")):
+            pytest.skip("the last check of the kept entries may have preceded the move")
+    # A move during the walk of a local directory fails the command, which then publishes nothing.
+    expected = {"shared/build": "new build"} if process.returncode == 0 else {}
+    assert read_files(destination / "server") == expected
+    assert (root / kept_path).read_text() == "old"
+
+
+def test_exchange_publishes_a_name_that_is_replaced_after_each_link(
+    publication: Publication,
+) -> None:
+    destination = publication.destination
+    root = destination.parent.parent
+    saved = write_files(destination, {"kept/saved": "old"}) / "kept/saved"
+
+    def save_until_exchange() -> bool:
+        is_linked = saved.exists() and saved.stat().st_nlink > 1
+        if publication.has_exchanged():
+            return True
+        if is_linked:
+            (write_files(root, {"temporary": "new"}) / "temporary").rename(saved)
+        return False
+
+    with publication.pause_when(save_until_exchange):
+        assert saved.exists()
+
+
+@pytest.mark.parametrize("is_atomic", [False, True], ids=["removed_parent", "atomic"])
+def test_deletion_clears_the_marker_of_a_killed_run(cluster: Cluster, is_atomic: bool) -> None:
+    files = {"source/build": "new", "t/a/b/main.o": "kept", "t/a/b/remainder": "old"}
+    root = write_files(cluster.mount_node().path, files)
+    os.setxattr(root / "t/a/b", "user.quorumfs.unfinished_removal", b"")
+    options = ["--atomic"] if is_atomic else []
+    run_sync(cluster, *options, "--delete", "--exclude=*.o", "quorumfs:/source", "quorumfs:/t")
+    cluster.run_client_command("clone", "/t", "/copy")
+    assert read_files(root / "copy") == {"build": "new", "a/b/main.o": "kept"}
+
+
 def test_excluded_file_prevents_the_replacement_of_its_directory(cluster: Cluster) -> None:
     files = {"tool/main.c": "old", "tool/objects/main.o": "kept"}
     root = write_files(cluster.mount_node().path, {"source/tool": "new"})

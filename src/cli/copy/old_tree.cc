@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/copy/metadata_copier.h"
 #include "client/path_access.h"
+#include "protocol/removal_marker.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -18,6 +19,8 @@ constexpr size_t kMaxTaskCount = 256;
 
 // A directory that others keep filling is emptied this often, and then reported as not empty.
 constexpr size_t kMaxPassCount = 64;
+
+constexpr size_t kMaxLinkAttemptCount = 8;  // For a name that others keep replacing.
 
 bool is_directory(const TreeFile& file) { return S_ISDIR(file.attributes.mode); }
 
@@ -230,6 +233,11 @@ Task<Status> OldTree::keep_extra_entries(Directory directory) {
     co_return {};
   };
   QFS_CO_TRY(co_await visit_entries(directory, visit_entry));
+  // The move of an ancestor of kept entries shows in the change time of its parent.
+  const std::string prefix = directory.relative_path + '/';
+  const auto descendant = kept_directories_.lower_bound(prefix);
+  if (descendant != kept_directories_.end() && descendant->first.starts_with(prefix))
+    kept_directories_.try_emplace(directory.relative_path, directory);
   if (is_modified) QFS_CO_TRY(co_await tree_.set_mode_and_times(copy, copy.attributes));
   co_return {};
 }
@@ -300,17 +308,30 @@ Task<Result<bool>> OldTree::keep_entry(const Directory& parent, const TreeFile& 
   extended_paths_.insert(compute_checksum(parent.relative_path));
   if (is_directory(entry)) co_return co_await keep_directory(parent, entry, keeps_all);
   if (!keeps_all) co_return false;
-  const Checksum fingerprint = compute_fingerprint(parent.relative_path, entry);
-  obsolete_entries_.erase(fingerprint);
-  const Status status =
-      co_await tree_.link_file(entry, *parent.replacement, std::string(entry.get_name()));
-  if (status) {
-    kept_entries_[compute_identity(parent.relative_path, entry)] = fingerprint;
-    co_return true;
+  co_return co_await keep_file(parent, entry);
+}
+
+// If `file` was replaced after its listing, this keeps the file that has its name now.
+Task<Result<bool>> OldTree::keep_file(const Directory& parent, TreeFile file) {
+  const std::string name(file.get_name());
+  for (size_t attempt_count = 0; attempt_count < kMaxLinkAttemptCount; ++attempt_count) {
+    const Checksum fingerprint = compute_fingerprint(parent.relative_path, file);
+    obsolete_entries_.erase(fingerprint);
+    const Status status = co_await tree_.link_file(file, *parent.replacement, name);
+    if (status) {
+      kept_entries_[compute_identity(parent.relative_path, file)] = fingerprint;
+      co_return true;
+    }
+    if (!is_outdated(status)) {
+      co_return make_error(status.error().code, "cannot keep {} by a hard link: {}",
+                           escape_bytes(file.path), status.error());
+    }
+    auto current = co_await tree_.find_child(parent.original, name);
+    if (is_outdated(current)) break;
+    file = QFS_CO_TRY(std::move(current));
+    if (is_directory(file)) break;
   }
-  if (is_outdated(status)) co_return false;
-  co_return make_error(status.error().code, "cannot keep {} by a hard link: {}",
-                       escape_bytes(entry.path), status.error());
+  co_return false;
 }
 
 Task<Result<bool>> OldTree::keep_directory(const Directory& parent, const TreeFile& entry,
@@ -333,6 +354,10 @@ Task<Result<bool>> OldTree::keep_directory(const Directory& parent, const TreeFi
   std::vector<Xattr> xattrs = QFS_CO_TRY(co_await tree_.read_xattrs(entry));
   kept_metadata_[compute_checksum(directory.relative_path)] =
       compute_metadata_checksum(entry.attributes, xattrs);
+  if (!keeps_all) {  // This run completes the deletion that a killed one may have begun.
+    std::erase_if(xattrs,
+                  [](const Xattr& xattr) { return xattr.name == kUnfinishedRemovalXattrName; });
+  }
   QFS_CO_TRY(co_await copy_all_metadata(tree_, entry, copy, std::move(xattrs)));
   kept_entries_[compute_identity(parent.relative_path, copy)] =
       compute_fingerprint(parent.relative_path, copy);
@@ -384,10 +409,19 @@ Task<Result<bool>> OldTree::update_kept_directory(Directory directory, bool keep
   bool is_updated = false;
   const auto remove_outdated_entry = [&](const Match& match) -> Task<Status> {
     const auto& [entry, original] = match;
-    if (!is_kept(directory, entry) || (original && is_copy_of(directory, entry, *original)))
+    if (!involves_kept_entries(directory, entry) ||
+        (original && is_copy_of(directory, entry, *original))) {
       co_return {};
+    }
+    if (!keeps_new_entries && original && !is_directory(*original) && !is_directory(entry)) {
+      // The name stays until the cleanup replaces it, unless a write to it would change a file that
+      // has another name.
+      const TreeFile current =
+          QFS_CO_TRY(co_await tree_.find_child(copy, std::string(entry.get_name())));
+      if (current.attributes.link_count == 1) co_return {};
+    }
     is_updated = true;
-    co_return co_await remove_staged_entry(reversed, entry);
+    co_return co_await remove_kept_subtree(reversed, entry);
   };
   const auto keep_new_entry = [&](const Match& match) -> Task<Status> {
     if (match.counterpart || is_obsolete(directory, match.entry) ||
@@ -410,7 +444,30 @@ Task<Result<bool>> OldTree::update_kept_directory(Directory directory, bool keep
   co_return is_updated;
 }
 
-// For a kept entry `copy` of the staged tree.
+// True if the entry `copy` of the staged tree is kept, or is a directory above kept entries.
+bool OldTree::involves_kept_entries(const Directory& parent, const TreeFile& copy) const {
+  return is_kept(parent, copy) ||
+         (is_directory(copy) &&
+          kept_directories_.contains(join_path(parent.relative_path, copy.get_name())));
+}
+
+// Removes the kept entries at and below `copy`, and leaves those of the source. The `original` of
+// `parent` is in the staged tree.
+Task<Status> OldTree::remove_kept_subtree(const Directory& parent, const TreeFile& copy) {
+  if (is_kept(parent, copy)) co_return co_await remove_staged_entry(parent, copy);
+  if (!involves_kept_entries(parent, copy)) co_return {};
+  const Directory directory{copy, {}, join_path(parent.relative_path, copy.get_name())};
+  const auto visit_entry = [&](const Match& match) -> Task<Status> {
+    return remove_kept_subtree(directory, match.entry);
+  };
+  QFS_CO_TRY(co_await grant_owner_access(tree_, copy));
+  QFS_CO_TRY(co_await visit_entries(directory, visit_entry));
+  kept_directories_.erase(directory.relative_path);
+  QFS_CO_TRY(co_await tree_.set_mode_and_times(copy, copy.attributes));
+  co_return {};
+}
+
+// For an entry `copy` of the staged tree that involves_kept_entries.
 bool OldTree::is_copy_of(const Directory& parent, const TreeFile& copy,
                          const TreeFile& original) const {
   if (!is_directory(copy)) return has_same_inode(copy, original);

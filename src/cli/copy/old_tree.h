@@ -33,7 +33,8 @@ class OldTree {
 
   // Follows keep_entries, and removes from the staged tree the kept entries that the old tree no
   // longer has under their names. If `keeps_new_entries`, it then links the new entries of their
-  // directories. Returns whether it has changed the staged tree.
+  // directories. Otherwise it leaves the last link of a replaced file. Returns whether it has
+  // changed the staged tree.
   Task<Result<bool>> update_kept_entries(bool keeps_new_entries);
 
   // Follows keep_entries.
@@ -82,12 +83,15 @@ class OldTree {
   Task<Result<bool>> is_excluded_in_source(const Directory& parent, const TreeFile& entry);
   Task<Status> check_replacement(const Directory& parent, const Match& match);
   Task<Status> check_nothing_excluded(Directory directory);
-  // Both return whether the staged tree now has `entry`.
+  // These return whether the staged tree now has `entry`.
   Task<Result<bool>> keep_entry(const Directory& parent, const TreeFile& entry, bool keeps_all);
+  Task<Result<bool>> keep_file(const Directory& parent, TreeFile file);
   Task<Result<bool>> keep_directory(const Directory& parent, const TreeFile& entry, bool keeps_all);
 
   Task<Result<std::vector<std::string>>> find_changed_directories();
   Task<Result<bool>> update_kept_directory(Directory directory, bool keeps_new_entries);
+  bool involves_kept_entries(const Directory& parent, const TreeFile& copy) const;
+  Task<Status> remove_kept_subtree(const Directory& parent, const TreeFile& copy);
   bool is_copy_of(const Directory& parent, const TreeFile& copy, const TreeFile& original) const;
   Task<Status> remove_staged_entry(const Directory& parent, const TreeFile& copy);
 
@@ -122,7 +126,7 @@ class OldTree {
   absl::flat_hash_map<Checksum, Checksum> kept_entries_;
   absl::flat_hash_map<Checksum, Checksum> kept_metadata_;  // Of directories, by path.
   absl::flat_hash_set<Checksum> extended_paths_;  // Of the directories that have kept entries.
-  // The directories that are kept or have kept entries, by path. The change time of `original`
+  // The directories that are kept or lie above kept entries, by path. The change time of `original`
   // precedes its last listing.
   std::map<std::string, Directory> kept_directories_;
   std::vector<DeletedEntry> deleted_entries_;

@@ -142,6 +142,11 @@ Task<Result<bool>> remove_included_entries(CopyContext& context, TreeFile direct
           QFS_CO_TRY(co_await remove_included_entry(context, directory, path, entry, removal));
     }
   }
+  // An ancestor is the top directory now, but this one may have been that of a killed run.
+  if (!is_empty && directory.attributes.has_xattrs && removal.marked_directory != nullptr &&
+      !has_same_inode(directory, *removal.marked_directory)) {
+    std::ignore = co_await context.destination.remove_xattr(directory, kUnfinishedRemovalXattrName);
+  }
   if (is_mode_changed && !is_empty) {
     QFS_CO_TRY(co_await context.destination.set_mode_and_times(directory, directory.attributes));
   }
