@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
 
 #include "base/log.h"
 
@@ -185,8 +186,11 @@ Task<Result<MutationResult>> WorkingDirectories::run_rename(Task<Result<Mutation
   absl::Cleanup handle_unknown_outcome = [this] { watcher_.request_reload(); };
   const Result<MutationResult> result = co_await mutation;
   if (!result.has_error(ErrorCode::timeout)) std::move(handle_unknown_outcome).Cancel();
-  const InodeId files[] = {QFS_CO_TRY(client::get_result_attributes(result)).inode,
-                           result->replaced_inode};
+  const Attributes source = QFS_CO_TRY(client::get_result_attributes(result));
+  if (S_ISDIR(source.mode) && source.inode == result->replaced_inode) {
+    co_return ErrorCode::stale_inode;
+  }
+  const InodeId files[] = {source.inode, result->replaced_inode};
   if (!watcher_.is_watched(files[0]) && !watcher_.is_watched(files[1])) co_return result;
 
   std::ignore = co_await watcher_.reload_positions();  // The rename has run.

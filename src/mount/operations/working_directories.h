@@ -74,6 +74,8 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   void request_scan() override;
 
   // Runs the `mutation` of a rename through this mount, which the kernel applies by itself.
+  // A rename of a directory onto itself changes nothing, and arrives only if the kernel's two
+  // lookups differed. Success would mark the second inode as deleted, so it gets stale_inode.
   Task<Result<MutationResult>> run_rename(Task<Result<MutationResult>> mutation);
 
   // Call it with the reply to such a rename. The kernel then moves `directory` from `old_parent` to
