@@ -5,7 +5,8 @@
   the file again, and succeeded. Version 0.2.0 passes.
 - **Cause.** A regression from [the kernel's permission checks](bug-kernel-permission-checks.md). After the CREATE, the same call sends a GETATTR. That failed
   with `ESTALE`, for which the kernel repeats the whole call.
-- **Fix.** The requests that [follow a create](bug-interrupted-create.md) fail with `EIO` instead, while the file is open.
-- **Cost.** Once an anonymous caller has created a file, its `fstat` of any open file that an expired session has lost gives `EIO` instead of `ESTALE`.
+- **Fix.** The requests that [follow a create](bug-interrupted-create.md) fail with `EIO` instead, while the created file is open.
+  An independent tester (a model) found that a first version, for any open file, failed anonymous callers' `stat` of a replaced path.
+- **Cost.** An anonymous caller gets `EIO` instead of `ESTALE` for a file that an expired session has lost, if that has been open since this mount created it.
 - **Open.** From reading: a daemon that starts between the two requests does not know of the create.
-- **Test.** `regressions/mount/test_create_runs_twice.py`.
+- **Test.** In `regressions/mount`: `test_create_runs_twice.py`, which failed in 2 of 3 runs without the fix, and `test_replaced_path_fails_with_eio.py`.

@@ -143,6 +143,7 @@ Status CacheOwner::add_created_handle(Upcall& upcall, const client::FileHandle& 
                                       uint32_t access_mask, uint64_t handle) {
   upcall.has_waited_for_view = true;  // In the client's create.
   CachedInode& inode = *QFS_TRY(add_handle(upcall.node_id, file, access_mask));
+  open_nodes_.at(upcall.node_id).has_created_handle = true;
   const uint64_t size = file.get_version().attributes.size;
   inode.add_handle(access_mask);
   inode.expect_size(size);

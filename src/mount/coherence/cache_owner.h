@@ -53,7 +53,10 @@ class CacheOwner final : public client::ExternalCache {
   bool has_old_lock(uint64_t node_id) const;
   void fail_write_back(uint64_t node_id, ByteRange range);
 
-  bool is_open(uint64_t node_id) const { return open_nodes_.contains(node_id); }
+  // True from add_created_handle until the node's last handle is closed.
+  bool is_open_since_create(uint64_t node_id) const {
+    return open_nodes_.contains(node_id) && open_nodes_.at(node_id).has_created_handle;
+  }
 
   // Registers a handle with `access_mask`, in the instant in which the client has opened it. After
   // add_opened_handle, finish_open must follow. A created handle's reply must follow at once.
@@ -203,6 +206,7 @@ class CacheOwner final : public client::ExternalCache {
   struct OpenNode {
     std::shared_ptr<CachedInode> inode;
     std::vector<size_t> grant_indexes;  // One for each handle that can read.
+    bool has_created_handle = false;
   };
 
   struct OldNode {

@@ -85,7 +85,7 @@ Task<> RequestRunner::supervise_request(std::unique_ptr<Request> request, Operat
 void RequestRunner::send_error(Request& request, Error error) {
   // After ESTALE, the kernel would repeat the open, and create the file again.
   if (error.code == ErrorCode::stale_inode && request.checks_created_file &&
-      request.mount.cache.is_open(request.upcall.node_id)) {
+      request.mount.cache.is_open_since_create(request.upcall.node_id)) {
     error = make_error(ErrorCode::session_expired,
                        "the create ran, but the file was removed and its session has expired");
   }
