@@ -17,6 +17,7 @@ constexpr uint64_t get_handle_base(uint32_t generation) { return uint64_t{genera
 struct SavedListing {
   uint64_t handle;  // Zero if the slot is free.
   WallTime change_time;
+  uint64_t end_offset;  // No entry follows it. Zero until the last page has been fetched.
 };
 using SavedListings = std::array<SavedListing, 1 << 14>;
 

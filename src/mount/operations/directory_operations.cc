@@ -32,7 +32,7 @@ uint64_t add_directory(MountState& mount, std::unique_ptr<OpenDirectory> directo
   }
   const uint64_t flags = directory->small_offsets ? kSmallOffsetsFlag : 0;
   const uint64_t handle = mount.directories.add_object(std::move(directory), flags);
-  get_saved_listing(mount, handle) = {handle, WallTime()};
+  get_saved_listing(mount, handle) = {.handle = handle};
   return handle;
 }
 
@@ -110,8 +110,14 @@ Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*in
 // An offset is a hash of a name, so it needs no state. Small offsets are lost.
 void restore_directory(MountState& mount, const Node& node, uint64_t handle) {
   auto directory = std::make_unique<OpenDirectory>(client::ListingView{node.view_txid});
-  if (const SavedListing& saved = get_saved_listing(mount, handle); node.is_live()) {
+  const SavedListing& saved = get_saved_listing(mount, handle);
+  if (node.is_live()) {
     directory->view.change_time = saved.handle == handle ? saved.change_time : WallTime();
+  }
+  // A caller that has all entries needs only the end, whether or not the directory has changed.
+  if (saved.handle == handle && saved.end_offset != 0) {
+    directory->page = DirectoryPage{.is_last = true};
+    directory->page_offset = saved.end_offset;
   }
   if ((handle & kSmallOffsetsFlag) != 0) {
     directory->small_offsets.emplace();
@@ -141,10 +147,11 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
         co_await fetch_page(request, directory, offset, is_plus && directory.needs_attributes)));
     page.entries.insert(page.entries.begin(), {{".", kDotOffset, page.directory, S_IFDIR},
                                                {"..", kDotDotOffset, page.parent, S_IFDIR}});
+    const uint64_t end_offset = page.is_last ? std::max(offset, page.entries.back().offset) : 0;
     directory.page = std::move(page);
     directory.page_offset = offset;
-    get_saved_listing(request.mount, info.fh) = {info.fh,
-                                                 directory.view.change_time.value_or(WallTime())};
+    get_saved_listing(request.mount, info.fh) = {
+        info.fh, directory.view.change_time.value_or(WallTime()), end_offset};
   }
   const std::vector<DirectoryEntry>& entries = directory.page->entries;
   std::string output;
