@@ -8,5 +8,6 @@
 - **Fix.** The requests that [follow a create](bug-interrupted-create.md) fail with `EIO` instead, while the created file is open.
   An independent tester (a model) found that a first version, for any open file, failed anonymous callers' `stat` of a replaced path.
 - **Cost.** An anonymous caller gets `EIO` instead of `ESTALE` for a file that an expired session has lost, if that has been open since this mount created it.
+  So its `stat` of a replaced path can fail too: `test_created_path_fails_with_eio.py`, by another such tester, is expected to fail.
 - **Open.** From reading: a daemon that starts between the two requests does not know of the create.
 - **Test.** In `regressions/mount`: `test_create_runs_twice.py`, which failed in 2 of 3 runs without the fix, and `test_replaced_path_fails_with_eio.py`.

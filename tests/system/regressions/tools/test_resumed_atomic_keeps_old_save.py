@@ -1,4 +1,4 @@
-"""A killed and repeated `sync --atomic` leaves an earlier version of a file that is saved by rename.
+"""A killed and repeated `sync --atomic` leaves an earlier version of a file saved by rename.
 
 Steps: /project/state is excluded. A program saves state/counter every 10 ms by a write to a
 temporary name and a rename, until the exchange. The publish then gets SIGKILL, and is repeated.
