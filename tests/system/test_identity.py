@@ -1,6 +1,7 @@
 """Replaced, cloned, reinstalled and foreign nodes, which all hold a valid certificate."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,9 @@ from harness.network import (
     run_ip_commands,
     run_twin,
 )
+
+# Idle masters report the versions of their disks to each other every 250 ms.
+DISK_VERSION_DELAY = 1.5
 
 
 def wait_for_status_text(cluster: Cluster, text: str) -> str:
@@ -231,11 +235,13 @@ def test_service_requires_the_mounts_of_its_directories(
 
 def test_peers_expose_an_old_disk_after_their_own_restart(cluster: Cluster) -> None:
     mount = cluster.mount_node("master-2").path
+    time.sleep(DISK_VERSION_DELAY)  # A master that started late has then saved that it is current.
     cluster.kill_nodes("master-1")
     save_disk(cluster, "master-1")
     cluster.recover_nodes("master-1")
     (mount / "file").write_bytes(os.urandom(200_000))
     cluster.wait_for_equal_digests()
+    time.sleep(DISK_VERSION_DELAY)
     cluster.kill_nodes("master-1")
     for name in MASTERS[1:]:
         cluster.stop_node(name)
