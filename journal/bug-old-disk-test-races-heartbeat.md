@@ -4,5 +4,5 @@
 - **Cause.** The test checks that masters remember a peer's disk version across their own restarts. They learn it from heartbeats, every 250 ms when idle.
   In the one failure whose logs were kept, the master ran for under 400 ms. From reading, it had not yet reported a newer version. Its restored disk counted as
   unverified and obtained a new incarnation, so nothing was lost.
-- **Fix.** The test waits for several heartbeats before each kill. Its assertion is unchanged, and so is the product.
-- **Cost.** The test takes 3 s longer.
+- **Fix.** The test waits for several heartbeats before it kills that master. Its assertion is unchanged, and so is the product.
+- **Cost.** The test takes 1.5 s longer.

@@ -235,7 +235,6 @@ def test_service_requires_the_mounts_of_its_directories(
 
 def test_peers_expose_an_old_disk_after_their_own_restart(cluster: Cluster) -> None:
     mount = cluster.mount_node("master-2").path
-    time.sleep(DISK_VERSION_DELAY)  # A master that started late has then saved that it is current.
     cluster.kill_nodes("master-1")
     save_disk(cluster, "master-1")
     cluster.recover_nodes("master-1")
