@@ -1,6 +1,6 @@
 """`cp` and `sync` must not give a file the contents of a deleted file that had its inode number.
 
-Needs a temporary directory whose filesystem reuses inode numbers, as ext4 and XFS do.
+The source has an ext4 filesystem of its own, so that no other process takes the freed inode number.
 
 Steps: source files have a second link in a store outside the source. After the command has
 copied `old`, that file is deleted, and `new` is created in a directory that the command has not
@@ -18,6 +18,7 @@ from regressions.support.cluster import (
     create_directory,
     create_directory_chain,
     pause_processes,
+    run_command,
     wait_until,
 )
 from regressions.support.runner import Case, Context, check_behavior, run_case
@@ -25,6 +26,14 @@ from regressions.support.small_cluster import start_cluster
 
 DEPTH = 1500  # Each level takes one commit, so the command lists the last one late.
 MAX_CREATE_COUNT = 20_000
+
+
+def mount_source_disk(context: Context) -> Path:
+    image_path = context.directory / "source.img"
+    mount_point = create_directory(context.directory / "disk")
+    run_command("mkfs.ext4", "-q", "-N", 2 * MAX_CREATE_COUNT, image_path, "256M")
+    run_command("mount", "-o", "loop", image_path, mount_point)
+    return mount_point
 
 
 def create_store_file(store: Path, inode_number: int | None) -> Path:
@@ -40,7 +49,8 @@ def create_store_file(store: Path, inode_number: int | None) -> Path:
 def copy_changing_tree(context: Context, command: str) -> str:
     cluster = start_cluster(context)
     destination = cluster.mount_node() / "copy"
-    source, store = (create_directory(context.directory / name) for name in ("source", "store"))
+    disk = mount_source_disk(context)
+    source, store = (create_directory(disk / name) for name in ("source", "store"))
     create_directory_chain(source, "d", DEPTH)
     new_path = Path(*["d"] * DEPTH, "new")
     (store / "old").write_text("old")
