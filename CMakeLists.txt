@@ -8,6 +8,7 @@ project(quorumfs VERSION 0.3.0 LANGUAGES CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_header.cmake)
 
 add_subdirectory(src)
 add_subdirectory(packaging)

@@ -24,6 +24,7 @@ add_layer(mount quorumfs_client PkgConfig::fuse3)
 add_layer(cli quorumfs_node quorumfs_mount CLI11::CLI11 nlohmann_json::nlohmann_json
           PkgConfig::httplib)
 target_compile_definitions(quorumfs_base PUBLIC QUORUMFS_VERSION="${PROJECT_VERSION}")
+add_dependencies(quorumfs_base precompiled_header)
 
 foreach(extension html js)
   file(READ cli/http/status_page.${extension} status_page_${extension})
