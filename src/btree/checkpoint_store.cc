@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kMagic = 0x0a45455254534651;  // "QFSTREE\n"
 // Covers every file of the data directory. Opening an older directory raises its version before
 // anything else is written, so that the build that wrote it refuses it from then on.
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 constexpr uint32_t kMinFormatVersion = 2;
 constexpr OpenOptions kOpenOptions{.create = true, .direct = true, .is_exclusive = true};
 constexpr std::array<uint64_t, 2> kSuperblockOffsets = {0, kFirstPageOffset / 2};

@@ -15,7 +15,7 @@ struct VersionRange {
   uint32_t maximum = 0;
 };
 
-constexpr VersionRange kWireVersions{.minimum = 2, .maximum = 3};
+constexpr VersionRange kWireVersions{.minimum = 2, .maximum = 4};
 
 struct FrameHeader {
   MessageType type{};    // Zero in a response, and the request's in a partial one.

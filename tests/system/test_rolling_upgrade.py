@@ -11,7 +11,7 @@ from harness.load import run_checked_load
 from harness.release import use_release
 from mount_support import mount_two_masters, open_descriptor
 
-PREVIOUS_VERSION = "0.2.0"
+PREVIOUS_VERSION = "0.3.0"
 
 pytestmark = [pytest.mark.needs_release, pytest.mark.needs_root, pytest.mark.slow]
 
@@ -43,7 +43,7 @@ def test_upgrade_rolls_under_load(
 
 def test_new_mount_writes_pages_back_to_old_masters(start_cluster: ClusterFactory) -> None:
     """Those masters cannot decode the query for replaced ranges."""
-    with use_release(PREVIOUS_VERSION):
+    with use_release("0.2.0"):
         cluster = start_cluster()
     first, second = mount_two_masters(cluster)
     (first / "file").write_bytes(b"abc")

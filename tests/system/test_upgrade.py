@@ -200,7 +200,7 @@ def test_released_backup_streams_restore(
 
 
 @pytest.mark.needs_release
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_release_refuses_an_upgraded_directory_untouched(
     golden_cluster: Cluster, version: str
 ) -> None:

@@ -7,7 +7,7 @@
 namespace quorumfs::fs {
 
 // The newest rules that this build can apply. The first entry of a new volume selects them.
-constexpr uint32_t kMaxSemanticsVersion = 3;
+constexpr uint32_t kMaxSemanticsVersion = 4;
 
 // Fails with version_mismatch if `version` exceeds kMaxSemanticsVersion.
 Status check_semantics_version(uint32_t version);
