@@ -119,8 +119,8 @@ At 6,000 ops/s, 0.3.0 has no backlog, but the p99 of its mutations exceeds the b
 
 ## Third measurement
 
-`61b0ba3` and `c96b32e`, both 0.3.0, ran in the same way. Among other fixes, the later one adds [the log's parity block](bug-damaged-last-batch.md)
-and [the removal marker of `sync --delete`](bug-fetch-during-sync-deletion.md). **`sync --delete` takes about 1 ms more for each top directory
+`61b0ba3` and `c96b32e`, both 0.3.0, ran in the same way. Among other fixes, the later one adds [the log's parity block](bugs/damaged-last-batch.md)
+and [the removal marker of `sync --delete`](bugs/fetch-during-sync-deletion.md). **`sync --delete` takes about 1 ms more for each top directory
 that it deletes.** The ranges of all other figures overlap. Every command exited with status 0, and no operation failed.
 The vCPUs waited 1, **68** and 4 s for the host in the runs of `61b0ba3`, and **46**, 9 and 13 s in those of `c96b32e`, which can hide a small cost.
 
@@ -183,14 +183,14 @@ where the directories are direct children of `TREE` and each file has 1,000 byte
 
 These follow from the request counts and the entries of the bugs. No fix was measured alone.
 
-- [Resolving the paths of changes at the masters](bug-stale-path-change.md) explains the large differences. The kernel caches no names or attributes
+- [Resolving the paths of changes at the masters](bugs/stale-path-change.md) explains the large differences. The kernel caches no names or attributes
   of a writable lagging mount, so its requests for each file rose from 5.3 to 28.7 in `cp -r` and from 0.31 to 4 in `find`, the counts of a strict mount.
   Under the mixed load, an operation takes about 14 replies instead of 4, and there are 3.5 queries for each mutation instead of 0.4.
-- [The kernel's permission checks](bug-kernel-permission-checks.md) do not show here: a strict mount has the same requests for each file in both versions
+- [The kernel's permission checks](bugs/kernel-permission-checks.md) do not show here: a strict mount has the same requests for each file in both versions
   (17.9 for `cp -r` in, 21.8 for `tar x`, 28.7 for `cp -r` out, 5.6 for `rm -rf`). Other users, Linux 7.3 and parallel creates in one directory of a strict
   mount, where that entry expects a cost, were not measured alone or at all.
-- `sync` is 9 to 20% slower when it copies. It now [checks its source for changes](bug-undetected-source-change.md) and
-  [makes a fetch durable](bug-fetch-not-durable.md), but runs of under a second cannot attribute that difference.
+- `sync` is 9 to 20% slower when it copies. It now [checks its source for changes](bugs/undetected-source-change.md) and
+  [makes a fetch durable](bugs/fetch-not-durable.md), but runs of under a second cannot attribute that difference.
 - The first read of the large file through a read-only lagging mount is 31% slower, with the same requests and overlapping ranges. No cause is known.
 
 ## Not measured again

@@ -43,4 +43,4 @@ the store therefore selects by signature.
 
 ## Known costs
 
-Clients have [only the file](bug-clients-accept-revoked-node.md), so a stolen node key can still answer a client that lacks it.
+Clients have [only the file](bugs/clients-accept-revoked-node.md), so a stolen node key can still answer a client that lacks it.

@@ -1,6 +1,6 @@
 # Creates outside the directory's lock
 
-This design [was removed](bug-kernel-permission-checks.md). The masters still accept reserved inode numbers from older mounts.
+This design [was removed](bugs/kernel-permission-checks.md). The masters still accept reserved inode numbers from older mounts.
 
 **Problem.** The kernel holds a directory's lock across a CREATE, and the reply waits for a commit. So the threads of one mount
 create one file per commit in a shared directory: 230 per second on a network with a round trip of 2 ms, however many they are.

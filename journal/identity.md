@@ -70,7 +70,7 @@ uses only sources that agree on it. That costs one small record per takeover, an
 Asking after the target was chosen delayed the request to pin it, and one source then served only 1.1 MiB of a resync under load, where the
 test requires 5 MiB from each. The question now comes first.
 
-Clients and caches [compare the same positions](bug-restored-masters.md) on each connection.
+Clients and caches [compare the same positions](bugs/restored-masters.md) on each connection.
 
 ## The runtime counter and disk versions
 

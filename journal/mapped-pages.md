@@ -40,7 +40,7 @@ New random data equals the old in one byte of 256, so 1 MiB has about 4,000 runs
 write with a mask would make apply read file data or store extents of one byte. So the daemon reads the gaps, and writes the whole span on the condition
 that the file has not changed since. After four conflicts, or before `upgrade finalize`, it writes each run by itself, which is always right.
 The blocks of one file are committed one after another, since they would fail each other's condition.
-Stores that a later change has replaced are [omitted](bug-store-undoes-remote-change.md), which [needs a lease](bug-store-on-stale-page.md).
+Stores that a later change has replaced are [omitted](bugs/store-undoes-remote-change.md), which [needs a lease](bugs/store-on-stale-page.md).
 
 ## Locks
 

@@ -1,6 +1,6 @@
 # Permissions without default_permissions
 
-The kernel [now checks permissions on every mount](bug-kernel-permission-checks.md), and the check of special files below is gone.
+The kernel [now checks permissions on every mount](bugs/kernel-permission-checks.md), and the check of special files below is gone.
 
 **Problem.** `default_permissions` nearly doubles the upcalls of a path walk (17 against 9 at depth
 8), and each added GETATTR needs a server. Without it the servers check permissions, which leaves two

@@ -52,7 +52,7 @@ the reply to a lookup, but before that lookup replaces the inode. The notificati
 Until the file is opened again, a GETATTR therefore fails with `ESTALE` unless its thread has looked the file up. That also fails an `fstat` of a new `O_PATH` descriptor in another thread. Callers outside the
 daemon's PID namespace count as one thread, so the race remains for them. Holding replaced inodes at the fence for ever would cost an event for the first read of each file, and was not built.
 
-Since [inodes are no longer replaced](bug-restart-breaks-file-mounts.md), this race and its rule are gone.
+Since [inodes are no longer replaced](bugs/restart-breaks-file-mounts.md), this race and its rule are gone.
 
 ## What a restarted daemon inherits
 

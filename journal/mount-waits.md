@@ -20,11 +20,11 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 
 | Wait | Waiters and their locks | It needs | Why it ends |
 | --- | --- | --- | --- |
-| `wait_for_callers`, `prepare_attribute_reply` | GETATTR, SETATTR, LINK, WRITE, FSYNC (inode, directory); OPEN, READ | A caller's progress | A lock holder is the proof, and a [blocked](bug-blocked-caller-holds.md) or [busy](bug-busy-caller-holds.md) caller loses its hold. The call's deadline |
+| `wait_for_callers`, `prepare_attribute_reply` | GETATTR, SETATTR, LINK, WRITE, FSYNC (inode, directory); OPEN, READ | A caller's progress | A lock holder is the proof, and a [blocked](bugs/blocked-caller-holds.md) or [busy](bugs/busy-caller-holds.md) caller loses its hold. The call's deadline |
 | The same in `update_kernel` and `update_or_fence` | Invalidations, eviction, SETLK, calls at the fence; own changes, for an alias | The same | The same, without a deadline |
-| `wait_for_fetches` | WRITE, FALLOCATE (inode) | The progress of a `stat` | The same. An [unobservable](bug-unobservable-callers.md) caller has no hold. No deadline |
+| `wait_for_fetches` | WRITE, FALLOCATE (inode) | The progress of a `stat` | The same. An [unobservable](bugs/unobservable-callers.md) caller has no hold. No deadline |
 | `wait_for_view` | Any request of a lagging mount (any) | The invalidations | They need no inode's lock. Page READs get the held version. The call's deadline |
-| `finish_round`, `drop_pages` | The above, and page READs (pages) | Page locks, write-back | The drop goes around READs, [readahead fails](bug-background-limit.md), write-back is answered early, and a truncation raises the fence or times out |
+| `finish_round`, `drop_pages` | The above, and page READs (pages) | Page locks, write-back | The drop goes around READs, [readahead fails](bugs/background-limit.md), write-back is answered early, and a truncation raises the fence or times out |
 | `wait_briefly_for_callers` | Page READ | A caller that may need its page | It fails after 1 s |
 | Room in `served_pages` | Page READ | A drop | See `finish_round` |
 | The end of a suspension | Page READ; `lseek` (inode) | The cluster | No lock is involved. Only `lseek` has a deadline |
@@ -39,11 +39,11 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 | `read_system_call` | Any | That its caller sleeps | 1 s |
 | `append_mutex`, `truncation_mutex_` | WRITE, SETATTR (inode) | The cluster | The client's timeout |
 | `flush_writes`, `wait_for_commits`, `wait_before_reply`, `wait_for_closed_files` | Any | The cluster | The client's timeout |
-| `is_in_dynamic_linker` | OPEN | `mmap_lock` | [Its own pool](bug-open-during-mmap.md) |
-| `EntryBarriers::pass_barrier` | GETATTR (perhaps the directory) | The directory's lock | Only a change holds it during a GETATTR, and a [writable mount has no barriers](bug-directory-setxattr.md) |
+| `is_in_dynamic_linker` | OPEN | `mmap_lock` | [Its own pool](bugs/open-during-mmap.md) |
+| `EntryBarriers::pass_barrier` | GETATTR (perhaps the directory) | The directory's lock | Only a change holds it during a GETATTR, and a [writable mount has no barriers](bugs/directory-setxattr.md) |
 | `MoveBarriers`, `try_close_directory`, `finish_changes` | LOOKUP, GETATTR, RENAME (directories); the view | That a caller has run | Blocking and system time count. No deadline |
 | `WorkingDirectories` | GETATTR, RENAME; the view | A walk, which needs directory locks | An obstructed walk is given up |
-| The event loop | | `/dev/fuse` | Its notifications [lock no page of an open file](bug-readahead-deadlock.md), and [neither do its replies](bug-async-read-deadlock.md) |
+| The event loop | | `/dev/fuse` | Its notifications [lock no page of an open file](bugs/readahead-deadlock.md), and [neither do its replies](bugs/async-read-deadlock.md) |
 
 ## What remains
 
@@ -51,6 +51,6 @@ A wait for a caller ends with proof or with a local error, and never by assuming
 - The daemon cannot see that an anonymous caller is blocked after a SETATTR, a LINK or, on a lagging mount, an `lseek`. A blocked creator may not have
   set the size yet. If a GETATTR, GETXATTR or change
   of a name holds the inode's lock meanwhile, it fails at its deadline.
-- Without a fence, [256 asynchronous WRITEs](bug-async-writes-deadlock.md) can wait for a drop that needs a background slot. Such READs fail after 1 s.
+- Without a fence, [256 asynchronous WRITEs](bugs/async-writes-deadlock.md) can wait for a drop that needs a background slot. Such READs fail after 1 s.
 - The event loop reads `/proc/PID/stat`. On 6.12 that takes `exec_update_lock`, under which `execve` closes descriptors and so sends a FLUSH.
   This follows from the source, and was not observed.

@@ -40,7 +40,7 @@ lagging mount of a cache took part too.
 They ran a fourth time at `cadb0b3`, after the fixes for 0.3.0, on a strict and on a writable lagging mount. All 8,798 checks of pjdfstest passed
 on each. `fsx -N 10000` found no mismatch with seeds 1 and 2 on the strict mount, or 3 and 4 on the lagging one. Neither did the commands above with
 seeds 11 and 12, on either mount, and `quorumfs scrub` was clean. fsstress and fsx with io_uring were not repeated. At the same commit, all 772 seeds
-of `simulate 900000 772` passed. Later seeds found [one bug](bug-bad-sector-stops-cache.md).
+of `simulate 900000 772` passed. Later seeds found [one bug](bugs/bad-sector-stops-cache.md).
 
 ## Linux 6.1 and 6.12
 

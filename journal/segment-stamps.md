@@ -37,7 +37,7 @@ file's name before it writes new ones, and it never creates a file that it belie
 They have a chunk at offset 0, where the first stamp belongs. Copying them into the new layout would write 70 TB
 on each node, and needs free space. Moving the first block is an update in place of what may be the only copy.
 They keep their layout and get the second stamp only, once they have been read. What remains is a torn copy of
-such a file, taken while a repair or the last open packed segment was writing to it ([fixed later](bug-torn-legacy-segment.md)).
+such a file, taken while a repair or the last open packed segment was writing to it ([fixed later](bugs/torn-legacy-segment.md)).
 
 Every master has only such files right after the upgrade, so waiting for the proof would stop the cluster for
 a day. The old watermark therefore still lets a master serve, but makes it no copy in `status`, no witness for a
@@ -86,7 +86,7 @@ the chunk back, synced successfully, and counted it. Every verification now open
 
 Repairing a packed chunk in an unreadable block failed too, since the kernel reads a block before it changes a part of it.
 The node writes the whole block as zeros and forgets the file's stamp, which makes it fetch the neighbors as well.
-It does so only [while the device reads other blocks](bug-read-errors-zero-shared-block.md).
+It does so only [while the device reads other blocks](bugs/read-errors-zero-shared-block.md).
 
 ## Other files that were trusted because they existed
 

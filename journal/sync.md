@@ -42,7 +42,7 @@ No two runs share a directory that can be published, and a run whose tree was re
 that the later of two concurrent runs always wins, and that resuming clones each finished file.
 
 The first version published only what it had copied, so `sync --atomic out quorumfs:/builds`, with the build's number forgotten, would have deleted every build
-without `--delete`. Now a second pass [links](bug-atomic-changes-kept-files.md) the entries that a sync in place would have left. Staging a clone of the old tree and syncing into it is simpler, but a local disk has no
+without `--delete`. Now a second pass [links](bugs/atomic-changes-kept-files.md) the entries that a sync in place would have left. Staging a clone of the old tree and syncing into it is simpler, but a local disk has no
 clones, and correcting the mode of a hard link would change the old tree early.
 
 ## Skipping subtrees
@@ -50,7 +50,7 @@ clones, and correcting the mode of a hard link would change the old tree early.
 A txid stored with the local copy says nothing about local changes, and an xattr or a file there would make the copy differ.
 So the cache stores a fact about the cluster: this directory had entries with this digest at this txid. A repeated fetch
 lists the local directory, as it must anyway. If the digest is equal, and the totals show no change below an ancestor since
-that txid, it needs no listing from the cluster. Only a [restore of all masters](bug-fetch-cache-keeps-abandoned-history.md) can make such a fact wrong, so the cache is a lossy table of fixed
+that txid, it needs no listing from the cluster. Only a [restore of all masters](bugs/fetch-cache-keeps-abandoned-history.md) can make such a fact wrong, so the cache is a lossy table of fixed
 size without locks or cleaning.
 
 **Wrong guess.** The first version asked for the totals only after the digests had matched. One locally deleted directory
@@ -60,7 +60,7 @@ then left all its siblings unproven: 210 queries for 200 directories, where the 
 
 Sources are listed in pages, and no page is read while 4 MiB of files are queued. A destination directory of up to 16,384
 entries is indexed in memory, and a larger one is asked name by name. Only the tables of hard links and of directories, and the
-[record of a replaced tree](bug-atomic-late-writes.md), grow with the tree.
+[record of a replaced tree](bugs/atomic-late-writes.md), grow with the tree.
 
 ## Measurements
 

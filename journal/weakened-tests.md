@@ -6,11 +6,11 @@ reading. K68 was restored, and K62 narrowed. Most of the others cover a [known i
 | ID | Where | What is exempt | State |
 | --- | --- | --- | --- |
 | K59 | `dentry_model.cc` | A host with anonymous threads has no delay before a revalidation, since the model lacks aliases | Unchanged. Such callers now need `--weak-coherence`, under which the bug remains |
-| K60 | `OpenFileWorkload::remove_faults` | Long starvation ends before the progress check | Unchanged. A starved caller [still blocks writers](bug-starved-thread-blocks-writers.md), which has an expected failure |
-| K61 | `is_within_promises`, `is_inflation_prevented` | Reads on an unfenced mount during a pause or a lapse, and for 100 ms after it | Unchanged. Such a strict mount is now refused by default, and [the bug](bug-paused-daemon-stale-sendfile.md) has an expected failure |
+| K60 | `OpenFileWorkload::remove_faults` | Long starvation ends before the progress check | Unchanged. A starved caller [still blocks writers](bugs/starved-thread-blocks-writers.md), which has an expected failure |
+| K61 | `is_within_promises`, `is_inflation_prevented` | Reads on an unfenced mount during a pause or a lapse, and for 100 ms after it | Unchanged. Such a strict mount is now refused by default, and [the bug](bugs/paused-daemon-stale-sendfile.md) has an expected failure |
 | K62 | `open_file_workload.cc`, `path_workload.cc` | `EPERM`, `EINTR` and `SIGBUS` at any time; `ESTALE` on a lagging mount; any error of a path call in a run with faults | Those remain, since the daemon still ends some waits with such errors. Without faults, an anonymous caller's `ESTALE` is no longer accepted |
 | K63 | `test_mount_faults.py` | `EIO`, `EROFS`, `EPERM` and `EFAULT` from any client at any time, and any latency | Unchanged. Without faults, the new `test_mount_mixed_load.py` allows no error and no call of over 5 s. Under faults, a starved machine causes the same errors |
-| K64 | `file_checkers.py` | `sendfile`, `splice` and spliced copies count as one read for each page, and may return zeros beside a truncation or an append | Unchanged. [That bug](bug-sendfile-overlaps-change.md) is open, and has an expected failure |
+| K64 | `file_checkers.py` | `sendfile`, `splice` and spliced copies count as one read for each page, and may return zeros beside a truncation or an append | Unchanged. [That bug](bugs/sendfile-overlaps-change.md) is open, and has an expected failure |
 | K65 | `test_mount_faults.py` | No pause of a daemon together with its supervisor, and no fault of the unfenced mount. No recorded run with `--hard`, `--writeback`, locks or the 32-bit ABI | Unchanged. The first two have the expected failure `test_paused_daemon_stale_sendfile.py`. The others have only directed tests |
 | K66 | `tree_repair_test.cc` | A reply from a fork may arrive 200 µs after a refusal | Unchanged, and sound: that is the simulated network's jitter |
 | K67 | `test_mount_supervisor.py`, `test_mount_lapsed_leases.py` | A dead daemon's handle may fail with `EPERM` instead of `EIO` | Unchanged. A verdict of the fence can only be `EPERM` |
@@ -29,7 +29,7 @@ A model that had written none of these changes reviewed them.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `test_mount_faults.py` | After the faults, the load continues for up to 60 s for each mount, until each kind of call has succeeded five times | As strict. The calls are drawn at random, and a slow machine drew a rare one only four times |
-| `path_workload.cc` | Writable mounts have no grants | Right, since the product has none there either. But it left `KernelCacheTest` without any grants, so that test now also runs read-only mounts. They showed [a race](bug-late-listing-keeps-attributes.md) |
+| `path_workload.cc` | Writable mounts have no grants | Right, since the product has none there either. But it left `KernelCacheTest` without any grants, so that test now also runs read-only mounts. They showed [a race](bugs/late-listing-keeps-attributes.md) |
 | `prefetch_test.cc` | A pause after the first four reads | The same limit, but no read races the first lease. That race made the count depend on the seed, in 0.2.0 too |
 | `test_mount_kernel_cache.py` | Without the fence, `umount` is repeated for 5 s | As strict. The daemon holds its mount point until it has started |
 | The two Samba cases `outage` | They mount with `--hard` | Weaker, since no call times out any more. The cases `outage_without_hard` have the original trigger, and are expected to fail |

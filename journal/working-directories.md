@@ -44,7 +44,7 @@ With `default_permissions` the kernel also asks for ACLs, and would cache "none"
 
 `__d_unalias` only tries the rename mutex and the old parent's lock. An own call holds them while it waits for the cluster, perhaps for
 the very mount that waits for this one. So a strict mount confirms after 200 obstructed attempts, 2 ms apart, and keeps trying in the
-background. A lagging mount does so after 15, because there the obstruction is usually a call that waits for the view. A read-only one [requires such a call](bug-slow-move-passed.md).
+background. A lagging mount does so after 15, because there the obstruction is usually a call that waits for the view. A read-only one [requires such a call](bugs/slow-move-passed.md).
 
 ## Which directories
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-PATTERNS = ("*.md", "docs/**/*.md", "journal/*.md", "model/*.md", "tests/**/*.md")
+PATTERNS = ("*.md", "docs/**/*.md", "journal/**/*.md", "model/*.md", "tests/**/*.md")
 
 
 def read_prose(path: Path) -> str:

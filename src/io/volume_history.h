@@ -31,7 +31,7 @@ enum class HistoryMatch : uint8_t {
 
 // The committed transactions that this process has seen. Masters that are all restored from backups
 // keep their volume ID, and assign txids, inode numbers and session IDs a second time. Only the
-// term starts tell the two histories apart. See journal/bug-restored-masters.md.
+// term starts tell the two histories apart. See journal/bugs/restored-masters.md.
 class VolumeHistory {
  public:
   HistoryPosition get_position() const;

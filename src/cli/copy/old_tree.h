@@ -1,6 +1,6 @@
 // The tree that `sync --atomic` replaces. Others may write to it until its last directory is gone,
 // so it loses only the entries that are as the run found them. See
-// journal/bug-atomic-late-writes.md.
+// journal/bugs/atomic-late-writes.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

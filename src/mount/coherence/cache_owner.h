@@ -39,7 +39,7 @@ class CacheOwner final : public client::ExternalCache {
 
   // A file that a dead daemon's handles can read has no pages and an inflated size. Before a reply
   // may change that, adopt_node opens it for as long as those handles exist, as root or else as
-  // `caller`. See journal/bug-restart-breaks-file-mounts.md.
+  // `caller`. See journal/bugs/restart-breaks-file-mounts.md.
   bool needs_adoption(uint64_t node_id) const;
   Task<Status> adopt_node(const Upcall& upcall, InodeId file, Caller caller);
 

@@ -9,7 +9,7 @@
 namespace quorumfs::mount {
 
 // The kernel queues a RELEASE behind all write-back requests for which it has no background slot,
-// and lets later calls pass. See journal/bug-delayed-release.md.
+// and lets later calls pass. See journal/bugs/delayed-release.md.
 class BackgroundQueue {
  public:
   explicit BackgroundQueue(client::Client& client) : client_(client) {}

@@ -9,7 +9,7 @@
 namespace quorumfs::mount {
 
 // The mode and owner that the kernel has of each live regular file. It checks permissions by them,
-// and keeps them whenever it discards a reply. See journal/bug-discarded-permissions.md.
+// and keeps them whenever it discards a reply. See journal/bugs/discarded-permissions.md.
 class PermissionTable {
  public:
   PermissionTable(client::Client& client, FuseKernel& kernel, CacheOwner& cache,

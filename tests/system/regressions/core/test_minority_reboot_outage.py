@@ -6,7 +6,7 @@ Steps:
    start them.
 3. Copy a file into the cluster, repeatedly for 40 s.
 
-Expected: a copy succeeds, since four of five masters run. journal/bug-minority-reboot-outage.md
+Expected: a copy succeeds, since four of five masters run. journal/bugs/minority-reboot-outage.md
 shows why they must wait instead. The control keeps the runtime directories.
 """
 
