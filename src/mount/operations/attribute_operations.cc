@@ -47,6 +47,7 @@ Task<Result<Attributes>> get_live_attributes(Request& request, fuse_file_info in
   if (result.has_error(ErrorCode::stale_inode))
     co_return mount.special_files.get_reclaimed_file(request.node.inode);
   const Attributes file = QFS_CO_TRY(result);
+  co_await mount.link_removals.wait_for_removals(request.upcall.node_id, file);
   if (info.fh != 0 || !mount.permissions.needs_update(request.upcall.node_id, file)) co_return file;
   QFS_CO_TRY(co_await mount.permissions.update_kernel(file));
   co_return co_await query_attributes();

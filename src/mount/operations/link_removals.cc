@@ -1,5 +1,7 @@
 #include "mount/operations/link_removals.h"
 
+#include <sys/stat.h>
+
 namespace quorumfs::mount {
 namespace {
 
@@ -16,9 +18,26 @@ void LinkRemovals::add_removal(Upcall& upcall, uint64_t node_id) {
   removals_.push_back({node_id, {upcall.thread_id, upcall.is_reply_written}});
 }
 
+void LinkRemovals::cancel_removal(const Upcall& upcall) {
+  removals_.remove_if(
+      [&](const Removal& removal) { return removal.reply.is_written == upcall.is_reply_written; });
+}
+
 void LinkRemovals::record_request(pid_t thread_id) {
   if (thread_id == kAnonymousThreadId) return;
   removals_.remove_if([&](const Removal& removal) { return removal.reply.thread_id == thread_id; });
+}
+
+Task<> LinkRemovals::wait_for_removals(uint64_t node_id, const Attributes& file) {
+  if (S_ISREG(file.mode)) co_return;
+  const MonotonicTime now = runtime_.get_time();
+  MonotonicTime end_time = now;
+  for (Removal& removal : removals_) {
+    if (removal.node_id == node_id && !has_finished(removal)) {
+      end_time = std::max(end_time, removal.end_time.value_or(now));
+    }
+  }
+  if (end_time > now) co_await runtime_.sleep_for(end_time - now);
 }
 
 void LinkRemovals::prepare_reply(uint64_t node_id) {

@@ -63,6 +63,8 @@ Task<Result<Attributes>> resolve_and_update_permissions(Request& request, const 
   PermissionTable& permissions = request.mount.permissions;
   for (InodeId updated_inode{};;) {
     Result<Attributes> file = co_await resolve_name(request, name);
+    if (file)
+      co_await request.mount.link_removals.wait_for_removals(to_underlying(file->inode), *file);
     if (!file || !request.node.is_live() || file->inode == updated_inode ||
         !permissions.needs_update(to_underlying(file->inode), *file)) {
       co_return file;

@@ -33,12 +33,14 @@ InodeId prepare_removal(Request& request, const Location& location) {
       lookup.entry == entry
           ? mount.assigned_entries.find_node(entry, lookup.inode).value_or(Node{lookup.inode})
           : mount.assigned_entries.find_node(entry);
-  if (node && node->has_own_id() && (lookup.entry != entry || lookup.has_other_names)) {
+  if (!node) return {};
+  if (node->alias_number != 0 || mount.cached_directories.has_directory(node->inode)) {
+    return node->inode;
+  }
+  if (node->has_own_id() && (lookup.entry != entry || lookup.has_other_names)) {
     mount.link_removals.add_removal(request.upcall, to_underlying(node->inode));
   }
-  const bool may_be_directory =
-      node && (node->alias_number != 0 || mount.cached_directories.has_directory(node->inode));
-  return may_be_directory ? node->inode : InodeId{};
+  return {};
 }
 
 // Runs a `change` that removes or replaces `location`. After its success the kernel treats the
@@ -55,7 +57,9 @@ Task<Result<MutationResult>> run_removal(Request& request, Operation change, Loc
     if (!file && !file.has_error(ErrorCode::not_found)) co_return file.error();
     if (file && S_ISDIR(file->mode) && file->link_count > 0) co_return result;
   }
-  co_return convert_stale_directory(co_await request.run_mutation(std::move(change)));
+  auto result = co_await request.run_mutation(std::move(change));
+  if (!result) request.mount.link_removals.cancel_removal(request.upcall);
+  co_return convert_stale_directory(std::move(result));
 }
 
 Task<Status> remove_entry(Request& request, std::string_view name, Operation change) {
