@@ -108,6 +108,7 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
                                                              MutateRequest request,
                                                              Responder responder) {
   const MonotonicTime start_time = runtime_.get_time();
+  metrics_.record_arrival(request.operation);
   LargeChunk large_chunk;
   if (request.encoded_chunk.size() > kMaxEmbeddedChunkSize) {
     large_chunk = chunks_.receive_chunk(peer, std::move(request.encoded_chunk));

@@ -84,6 +84,7 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
                                                          QueryRequest request) {
   const MonotonicTime start_time = runtime_.get_time();
+  metrics_.record_arrival(request.query);
   const uint64_t fork_count = fork_count_;
   Result<QueryResponse> response = co_await answer_request(peer, request);
   if (fork_count_ != fork_count) {

@@ -58,6 +58,7 @@ void RequestMetrics::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back(plural_name_ + "_total", served_count_);
   metrics.emplace_back(name_ + "_errors_total", error_count_);
   metrics.emplace_back(name_ + "_seconds_total", to_seconds(total_latency_));
+  arrival_counts_.append_metrics(plural_name_, metrics);
   if (const auto latency = compute_recent_p99()) {
     metrics.emplace_back(name_ + "_p99_seconds", to_seconds(*latency));
   }

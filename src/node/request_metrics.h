@@ -4,6 +4,7 @@
 
 #include "io/runtime.h"
 #include "protocol/admin_messages.h"
+#include "protocol/request_counts.h"
 
 namespace quorumfs::node {
 
@@ -15,6 +16,12 @@ class RequestMetrics {
   // `name` is "mutation" or "query", and `plural_name` its plural.
   RequestMetrics(Runtime& runtime, std::string_view name, std::string_view plural_name)
       : runtime_(runtime), name_(name), plural_name_(plural_name) {}
+
+  // Counts a received query or operation by its type, whatever its outcome will be.
+  template <typename Variant>
+  void record_arrival(const Variant& request) {
+    arrival_counts_.count_alternative(request);
+  }
 
   template <typename T>
   void record_request(MonotonicTime start_time, const Result<T>& result) {
@@ -38,6 +45,7 @@ class RequestMetrics {
   Runtime& runtime_;
   const std::string name_;
   const std::string plural_name_;
+  RequestCounts arrival_counts_;
   uint64_t served_count_ = 0;
   uint64_t error_count_ = 0;
   Duration total_latency_{};

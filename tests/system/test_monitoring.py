@@ -30,6 +30,15 @@ def test_masters_export_every_metric_that_the_alerts_use(cluster: Cluster) -> No
     assert len(exported_names) == len(set(exported_names))
 
 
+def test_nodes_count_requests_by_kind(cluster: Cluster) -> None:
+    assert sum_metrics(cluster, "mutations_create_snapshot_total") == 0
+    cluster.run_client_command("snapshot", "create", "first")
+    cluster.run_client_command("snapshot", "list")
+    assert sum_metrics(cluster, "mutations_create_snapshot_total") > 0
+    assert sum_metrics(cluster, "queries_list_snapshots_total") > 0
+    assert sum_metrics(cluster, "mutations_delete_snapshot_total") == 0
+
+
 def test_health_endpoint_fails_without_a_quorum(cluster: Cluster) -> None:
     assert fetch_path(cluster, "master-1", "/health") == (200, "serving\n")
     cluster.kill_nodes("master-3", "master-4", "master-5")
