@@ -1,6 +1,7 @@
 """`quorumfs bench`."""
 
 import json
+import os
 from pathlib import Path
 
 from harness import Cluster, run_quorumfs
@@ -57,3 +58,15 @@ def test_wrong_data_fails_the_run(scratch_directory: Path) -> None:
 def test_workload_without_mutations(cluster: Cluster) -> None:
     result = cluster.run_client_command("bench", "stream-read", "--file-size=2MiB", "--json")
     assert json.loads(result.stdout)["operations"] == 8
+
+
+def test_edits_overwrite_files_of_the_tree_with_their_contents(scratch_directory: Path) -> None:
+    arguments = ["bench", *SMALL_STUDIO, "--mounts", str(scratch_directory), "--rate=200"]
+    run_quorumfs(*arguments, "--populate-only")
+    contents = {path: path.read_bytes() for path in scratch_directory.rglob("*.dat")}
+    for path in contents:
+        os.utime(path, (0, 0))
+    report = json.loads(run_quorumfs(*arguments, "--edit-percent=100", "--seed=1").stdout)
+    assert list(report["latency_by_operation"]) == ["edit"]
+    assert len({path.parent for path in contents if path.stat().st_mtime > 0}) > 10
+    assert contents == {path: path.read_bytes() for path in contents}

@@ -31,9 +31,11 @@ AssetReader::AssetReader(const ActorContext& context, const StudioDataset& datas
       dataset_(dataset),
       size_divisor_(options.size_divisor),
       mutation_fraction_(options.mutation_percent / 100),
+      edit_fraction_(options.edit_percent / 100),
       random_(context.seed) {}
 
 Task<Outcome> AssetReader::run_operation() {
+  if (edit_fraction_ > 0 && random_.draw_bool(edit_fraction_)) return edit_file();
   if (random_.draw_bool(mutation_fraction_)) return run_mutation();
   const uint64_t choice = random_.draw_index(kReadWeight);
   if (choice < kStatWeight) return stat_file();
@@ -98,6 +100,16 @@ Task<Outcome> AssetReader::read_file() {
   co_return make_outcome(OperationType::read, file.location,
                          co_await files_.verify_file(file.location, file.content),
                          file.content.size);
+}
+
+// Writes the same contents again, so that the answers of all readers stay known.
+Task<Outcome> AssetReader::edit_file() {
+  const uint64_t file = random_.draw_index(dataset_.get_file_count());
+  const Location location = dataset_.get_file_location(file);
+  const FileContent content = dataset_.get_file_content(file);
+  co_return make_outcome(OperationType::edit, location,
+                         co_await files_.write_file(location, OpenMode::write, content),
+                         content.size);
 }
 
 }  // namespace quorumfs::cli::bench

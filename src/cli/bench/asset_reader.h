@@ -42,11 +42,13 @@ class AssetReader : public Actor {
   Task<Outcome> stat_absent_file();
   Task<Outcome> list_directory();
   Task<Outcome> read_file();
+  Task<Outcome> edit_file();
 
   FileAccess& files_;
   const StudioDataset& dataset_;
   const uint64_t size_divisor_;
   const double mutation_fraction_;
+  const double edit_fraction_;
   Random random_;
   Location removed_location_;
 };

@@ -31,6 +31,7 @@ struct BenchOptions {
   uint64_t file_count = 0;
   uint64_t size_divisor = 1;
   double mutation_percent = 30;
+  double edit_percent = 0;
   size_t directory_count = 8;
   double common_percent = 2;
   uint64_t file_size = 0;

@@ -37,6 +37,7 @@ Json describe_options(const BenchOptions& options) {
           {"files", options.file_count},
           {"size_divisor", options.size_divisor},
           {"mutation_percent", options.mutation_percent},
+          {"edit_percent", options.edit_percent},
           {"file_size", options.file_size},
           {"block_size", options.block_size},
           {"fsync", options.syncs_writes},

@@ -20,6 +20,8 @@ class StudioDataset final : public Dataset {
   Location get_part_directory(uint64_t part) const override;
   std::vector<std::pair<std::string, FileContent>> list_part_files(uint64_t part) const override;
 
+  uint64_t get_file_count() const { return file_count_; }
+
   // Draws a file with Zipf-distributed popularity. The popular ones are scattered over the tree.
   uint64_t draw_file(Random& random) const;
 

@@ -22,12 +22,13 @@ enum class OperationType : uint8_t {
   unlink,
   mkdir,
   rmdir,
-  publish
+  publish,
+  edit
 };
 
-constexpr std::array<std::string_view, 12> kOperationNames{
-    "stat",    "failed_lookup", "list",   "read",  "create", "write",
-    "setattr", "rename",        "unlink", "mkdir", "rmdir",  "publish"};
+constexpr std::array<std::string_view, 13> kOperationNames{
+    "stat",   "failed_lookup", "list",  "read",  "create",  "write", "setattr",
+    "rename", "unlink",        "mkdir", "rmdir", "publish", "edit"};
 
 constexpr bool is_mutation(OperationType type) { return type >= OperationType::create; }
 

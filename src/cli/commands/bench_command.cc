@@ -199,6 +199,11 @@ void add_file_options(CLI::App& parser, BenchOptions& options) {
       ->check(CLI::Range(0.0, 100.0))
       ->capture_default_str();
   parser
+      .add_option("--edit-percent", options.edit_percent,
+                  "studio, farm: the share of all operations that overwrite a file of the tree")
+      ->check(CLI::Range(0.0, 100.0))
+      ->capture_default_str();
+  parser
       .add_option("--directories", options.directory_count,
                   "farm: output directories of each client")
       ->check(CLI::Range(1, 1000))
