@@ -137,6 +137,8 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [What bends at scale](scale.md)
 - [Runs at scale](scale-runs.md)
+- [Why 1,800 mounts collapsed in 0.3.0](fleet-collapse.md)
+- [The main job at full size: 0.4.0](fleet-runs.md)
 - [The peak on separate machines](peak-on-separate-machines.md)
 - [Publishing and fetching on separate machines](publishing-on-separate-machines.md)
 

@@ -10,6 +10,9 @@ target_link_libraries(change_generator quorumfs_client)
 add_executable(lease_holders lease_holders.cc)
 target_link_libraries(lease_holders quorumfs_client quorumfs_test_support)
 
+add_executable(link_emulator link_emulator.cc)
+target_link_libraries(link_emulator quorumfs_base Threads::Threads)
+
 add_library(rename_calls MODULE rename_calls.cc)
 target_link_libraries(rename_calls PkgConfig::uring)
 set_target_properties(rename_calls PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
