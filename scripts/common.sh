@@ -8,6 +8,11 @@ print_heading() {
   printf '\n==> %s\n' "$*"
 }
 
+# Prints how many processes a stage that needs only processor time runs at once.
+get_job_count() {
+  echo "${QUORUMFS_JOB_COUNT:-$(nproc)}"
+}
+
 # install_packages GROUP...: installs the missing Debian packages of scripts/packages/GROUP.txt.
 install_packages() (
   sudo_command=()
@@ -39,7 +44,7 @@ configure_build() {
 
 # build_targets BUILD_DIRECTORY [TARGET...]
 build_targets() {
-  ninja -j "$(nproc)" -C "$@"
+  ninja -j "$(get_job_count)" -C "$@"
 }
 
 # build_preset PRESET [TARGET...]: see CMakePresets.json.
