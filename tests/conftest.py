@@ -9,3 +9,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
         "--rounds", type=int, default=1, help="how often the recorded tests repeat their faults"
     )
     parser.addoption("--control", action="store_true", help="omit the triggers of the regressions")
+    parser.addoption("--queue", action="store_true", help="run isolated tests side by side")
+    parser.addoption(
+        "--record-costs", action="store_true", help="with --queue, update scheduler/costs.tsv"
+    )

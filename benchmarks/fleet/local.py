@@ -11,7 +11,7 @@ from pathlib import Path
 from fleet.layout import COORDINATOR_PORT, Layout, assign_roles, create_layout
 from harness.command import run_command
 from harness.disk import LoopDisk
-from harness.mount import enter_private_mount_namespace
+from harness.isolation import enter_private_mount_namespace
 from harness.network import enter_namespace, open_current_namespace
 
 LOOPBACK_ADDRESS = "127.0.0.1"

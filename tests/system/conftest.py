@@ -3,30 +3,41 @@
 import contextlib
 import itertools
 import os
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, run_command
-from harness.command import SCRATCH_ROOT
+from harness import Cluster, ClusterFactory, WrongBehavior
 from harness.disk import LoopDisk, move_to_loop_disks
 from harness.host_cluster import SHARED_DIRECTORY, HostCluster
-from harness.mount import enter_private_mount_namespace
+from harness.isolation import create_scratch_directory, enter_private_mount_namespace
 from harness.network import RoutedCluster, enter_namespace
+from scheduler.plugin import QueuePlugin
 
 # Smaller than the defaults, so that many clusters fit on one machine.
 CLUSTER_OPTIONS: dict[str, str | int] = {"log_size": "16MiB", "page_cache_size": "64MiB"}
 
 
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+def pytest_configure(config: pytest.Config) -> None:
+    if config.getoption("--queue"):
+        if config.getoption("numprocesses"):
+            raise pytest.UsageError("--queue uses all allowed cores, and excludes --numprocesses")
+        config.pluginmanager.register(QueuePlugin())
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    is_control_run = config.getoption("--control")
     for item in items:
         for marker in item.iter_markers("known_bug"):
             bug_id, *case_names = marker.args
             if not case_names or any(item.name.endswith(f"[{name}]") for name in case_names):
-                # Not strict, because a race does not show in every run.
-                item.add_marker(pytest.mark.xfail(reason=f"known bug {bug_id}", strict=False))
+                is_strict = marker.kwargs["is_deterministic"] and not is_control_run
+                item.add_marker(
+                    pytest.mark.xfail(
+                        reason=f"known bug {bug_id}", raises=WrongBehavior, strict=is_strict
+                    )
+                )
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
@@ -46,10 +57,8 @@ def isolate_worker() -> None:
 
 @pytest.fixture
 def scratch_directory() -> Iterator[Path]:
-    path = Path(tempfile.mkdtemp(prefix="quorumfs-test-", dir=SCRATCH_ROOT)).resolve()
-    path.chmod(0o755)  # Some tests use a mount as another user.
-    yield path
-    run_command("rm", "-rf", "--one-file-system", path)
+    with create_scratch_directory() as path:
+        yield path
 
 
 @pytest.fixture

@@ -13,7 +13,14 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, mark_known_bug, run_quorumfs, wait_until
+from harness import (
+    Cluster,
+    ClusterFactory,
+    mark_known_bug,
+    report_wrong_behavior,
+    run_quorumfs,
+    wait_until,
+)
 from harness.command import CommandResult
 from mount_support import expect_errno
 
@@ -144,7 +151,8 @@ def test_returning_node_refuses_offline_reads_of_a_revoked_credential(
         lambda: copy_offline(cluster.config_path, scratch_directory).returncode == 0,
         "the slave serves offline reads",
     )
-    assert copy_offline(config_path, scratch_directory).returncode != 0
+    with report_wrong_behavior():
+        assert copy_offline(config_path, scratch_directory).returncode != 0
 
 
 @pytest.mark.slow

@@ -14,6 +14,7 @@ from harness import (
     Cluster,
     ClusterFactory,
     mark_known_bug,
+    report_wrong_behavior,
     run_command,
     run_quorumfs,
     wait_until,
@@ -129,8 +130,9 @@ def test_address_of_a_master_that_never_ran_is_corrected(scratch_directory: Path
     assert run_init(scratch_directory, racks | {"m4": "d"}).returncode == 0
     config_path, output_directory = scratch_directory / "cluster.toml", scratch_directory / "output"
     config_path.write_text(config_path.read_text().replace("m4:7400", "m4:7401"))
-    run_quorumfs("init", "--config", config_path, "--output-directory", output_directory)
-    assert "m4:7401" in (output_directory / "nodes/m4/node.toml").read_text()
+    with report_wrong_behavior():
+        run_quorumfs("init", "--config", config_path, "--output-directory", output_directory)
+        assert "m4:7401" in (output_directory / "nodes/m4/node.toml").read_text()
 
 
 @mark_known_bug("status_omits_new_read_node")
@@ -140,7 +142,9 @@ def test_outdated_client_config_shows_a_stopped_new_slave(start_cluster: Cluster
     cluster.run_cluster_command("add", "slave")
     cluster.wait_until_serving("slave-1")
     cluster.stop_node("slave-1")
-    assert "slave-1 is unreachable" in run_quorumfs("status", "--config", old_config_path).stdout
+    status = run_quorumfs("status", "--config", old_config_path).stdout
+    with report_wrong_behavior():
+        assert "slave-1 is unreachable" in status
 
 
 @mark_known_bug("expired_certificates_fill_revocations")
@@ -156,7 +160,8 @@ def test_expired_certificate_takes_no_revocation_slot(start_cluster: ClusterFact
     run_credential_command("issue", "artist", "--role=read-only")
     wait_until(lambda: "expired" in run_credential_command("list"), "the certificate expires")
     run_credential_command("revoke", "intern")
-    run_credential_command("revoke", "artist")
+    with report_wrong_behavior():
+        run_credential_command("revoke", "artist")
 
 
 def test_input_past_a_limit_is_refused(scratch_directory: Path) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, mark_known_bug, wait_until
+from harness import Cluster, ClusterFactory, mark_known_bug, report_wrong_behavior, wait_until
 from harness.release import use_release
 
 MAX_FILE_SIZE = 2**63 - 1
@@ -50,4 +50,5 @@ def test_upgrade_repairs_a_wrapped_total(start_cluster: ClusterFactory) -> None:
     cluster.start_all_nodes()
     cluster.run_client_command("upgrade", "finalize")
     report = json.loads(cluster.run_client_command("du", "--json", "/").stdout)
-    assert int(report["directories"][0]["byte_count"]) == 3 * MAX_FILE_SIZE
+    with report_wrong_behavior():
+        assert int(report["directories"][0]["byte_count"]) == 3 * MAX_FILE_SIZE

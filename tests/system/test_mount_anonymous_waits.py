@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import Cluster, mark_known_bug
+from harness import Cluster, mark_known_bug, report_wrong_behavior
 from mount_support import mount_in_pid_namespace, open_descriptor
 
 pytestmark = pytest.mark.needs_root
@@ -37,4 +37,5 @@ def test_setxattr_succeeds_beside_an_anonymous_seek(cluster: Cluster, kind: str)
             lambda: os.lseek(reader, 0, os.SEEK_END),
             lambda: os.write(writer, b"line"),
         ]
-        list(pool.map(repeat_call, calls))
+        with report_wrong_behavior(OSError):
+            list(pool.map(repeat_call, calls))

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, mark_known_bug
+from harness import Cluster, mark_known_bug, report_wrong_behavior
 from kernel_cache_support import mount_kind, read_with_sendfile
 from mount_support import open_descriptor, run_in_processes, switch_user
 
@@ -90,4 +90,5 @@ def test_mixed_calls_neither_stall_nor_fail(cluster: Cluster, kind: str) -> None
         else mount_kind(cluster, kind)
     )
     roots = [remote] + [local] * LOCAL_PROCESS_COUNT
-    run_in_processes(*(functools.partial(run_load, root, i) for i, root in enumerate(roots)))
+    with report_wrong_behavior():
+        run_in_processes(*(functools.partial(run_load, root, i) for i, root in enumerate(roots)))

@@ -11,7 +11,15 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, Cluster, ClusterFactory, mark_known_bug, run_command, wait_until
+from harness import (
+    BINARY,
+    Cluster,
+    ClusterFactory,
+    mark_known_bug,
+    report_wrong_behavior,
+    run_command,
+    wait_until,
+)
 from harness.command import CommandResult
 from harness.mount import end_mount, find_daemon_pid, find_supervisor_pid, is_mounted
 from mount_support import expect_errno
@@ -222,4 +230,5 @@ def test_umount_all_selects_by_type(start_cluster: ClusterFactory, type_name: st
     result = run_command(
         "unshare", "--mount", "--propagation=private", "sh", "-c", script, type_name
     )
-    assert f" {path} " not in result.stdout
+    with report_wrong_behavior():
+        assert f" {path} " not in result.stdout

@@ -10,7 +10,7 @@ from permission_support import ACCESS_ACL, encode_acl
 
 import pytest
 
-from harness import Cluster, mark_known_bug
+from harness import Cluster, mark_known_bug, report_wrong_behavior
 from mount_support import (
     expect_errno,
     mount_two_masters,
@@ -145,4 +145,5 @@ def test_new_owner_sets_an_acl_through_an_older_descriptor(cluster: Cluster) -> 
     with open_descriptor(local / "file") as descriptor:
         os.chown(remote / "file", USER, USER)
         with switch_user(USER):
-            os.setxattr(descriptor, ACCESS_ACL, encode_acl("u::6,g::4,o::0"))
+            with report_wrong_behavior(PermissionError):
+                os.setxattr(descriptor, ACCESS_ACL, encode_acl("u::6,g::4,o::0"))

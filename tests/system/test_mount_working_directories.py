@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, mark_known_bug, wait_until
+from harness import Cluster, mark_known_bug, report_wrong_behavior, wait_until
 from harness.mount import DENY_FSOPEN
 from mount_support import (
     mount_two_masters,
@@ -228,7 +228,8 @@ def test_move_ignores_starved_threads_with_unreadable_stacks(cluster: Cluster) -
         wait_for_directory("new/work")
         with run_starved_process():
             (remote / "new").rename(remote / "archive/new")
-            wait_for_directory("archive/new/work", timeout=2)
+            with report_wrong_behavior(TimeoutError):
+                wait_for_directory("archive/new/work", timeout=2)
 
 
 @pytest.mark.needs_root

@@ -8,7 +8,7 @@ import struct
 
 import pytest
 
-from harness import Cluster, mark_known_bug
+from harness import Cluster, mark_known_bug, report_wrong_behavior
 from kernel_cache_support import (
     SYS_IO_DESTROY,
     SYS_IO_GETEVENTS,
@@ -45,7 +45,8 @@ def test_io_submit_with_rwf_append_overwrites_nothing(cluster: Cluster) -> None:
     with open(first / "file", "wb") as file:
         (second / "file").write_bytes(b"a")
         submit_write(file.fileno(), b"b", os.RWF_APPEND)
-    assert (second / "file").read_bytes() == b"ab"
+    with report_wrong_behavior():
+        assert (second / "file").read_bytes() == b"ab"
 
 
 @mark_known_bug("1.27")
@@ -54,7 +55,8 @@ def test_io_submit_with_rwf_noappend_writes_at_its_offset(cluster: Cluster) -> N
     path.write_bytes(b"a")
     with open(path, "ab") as file:
         submit_write(file.fileno(), b"b", RWF_NOAPPEND)
-    assert path.read_bytes() == b"b"
+    with report_wrong_behavior():
+        assert path.read_bytes() == b"b"
 
 
 @pytest.mark.parametrize("is_flushed", [True, False])
@@ -91,4 +93,5 @@ def test_read_into_a_mapping_survives_lock_requests(cluster: Cluster) -> None:
                 is_equal = os.pread(copy, len(data), 0) == data
                 assert is_equal
 
-        run_during_calls(copy_and_verify, lambda: fcntl.flock(copy, fcntl.LOCK_SH))
+        with report_wrong_behavior():
+            run_during_calls(copy_and_verify, lambda: fcntl.flock(copy, fcntl.LOCK_SH))

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import ClusterFactory, mark_known_bug
+from harness import ClusterFactory, mark_known_bug, report_wrong_behavior
 
 pytestmark = [pytest.mark.needs_root, mark_known_bug("4.5")]
 
@@ -26,7 +26,7 @@ def limited(start_cluster: ClusterFactory) -> Path:
 
 @contextlib.contextmanager
 def expect_exceeded_quota() -> Iterator[None]:
-    with pytest.raises(OSError) as caught:
+    with report_wrong_behavior(pytest.fail.Exception), pytest.raises(OSError) as caught:
         yield
     assert caught.value.errno == errno.EDQUOT
 
@@ -40,7 +40,8 @@ def test_links_to_files_that_each_fit(limited: Path) -> None:
             os.link(source, limited / source.name)
         for source in sources:
             source.unlink()
-    assert int(os.getxattr(limited, "quorumfs.byte_count")) <= MIB
+    with report_wrong_behavior():
+        assert int(os.getxattr(limited, "quorumfs.byte_count")) <= MIB
 
 
 def test_unlinked_open_file(limited: Path) -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY_ROOT, Cluster, run_command
+from harness import BINARY, Cluster, run_command
 from mount_support import mount_in_pid_namespace, run_during_calls
 
 ROUND_COUNT = 500
@@ -23,7 +23,7 @@ ROUND_COUNT = 500
 def rename_path(method: str, source: Path, destination: Path) -> None:
     if method == "libc":
         return os.rename(source, destination)
-    library = ctypes.CDLL(str(REPOSITORY_ROOT / "build/bin/librename_calls.so"))
+    library = ctypes.CDLL(str(BINARY.with_name("librename_calls.so")))
     status = getattr(library, f"rename_with_{method}")(bytes(source), bytes(destination))
     if status != 0:
         raise OSError(-status, os.strerror(-status))

@@ -13,7 +13,14 @@ from pathlib import Path
 import pytest
 
 from copy_support import expect_failure, run_as_user, run_sync
-from harness import BINARY, Cluster, ClusterFactory, mark_known_bug, run_command
+from harness import (
+    BINARY,
+    Cluster,
+    ClusterFactory,
+    mark_known_bug,
+    report_wrong_behavior,
+    run_command,
+)
 from permission_support import DEFAULT_ACL, encode_acl
 
 pytestmark = pytest.mark.needs_root
@@ -487,7 +494,8 @@ def test_user_keeps_an_own_directory_of_a_foreign_group(
     result = run_as_user(
         cluster, home, "sync", "--atomic", "quorumfs:/2", "quorumfs:/t", check=False
     )
-    assert (result.returncode, (root / "t/extra").stat().st_gid) == (0, 4242)
+    with report_wrong_behavior():
+        assert (result.returncode, (root / "t/extra").stat().st_gid) == (0, 4242)
 
 
 def test_local_file_of_another_user_keeps_its_owner(

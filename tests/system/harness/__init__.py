@@ -2,7 +2,7 @@
 
 from harness.cluster import Cluster, ClusterFactory, NodeStatus
 from harness.command import BINARY, REPOSITORY_ROOT, run_command, run_quorumfs
-from harness.known_bug import mark_known_bug
+from harness.known_bug import WrongBehavior, mark_known_bug, report_wrong_behavior
 from harness.mount import Mount, pause_daemon
 from harness.polling import wait_until
 
@@ -13,8 +13,10 @@ __all__ = [
     "ClusterFactory",
     "Mount",
     "NodeStatus",
+    "WrongBehavior",
     "mark_known_bug",
     "pause_daemon",
+    "report_wrong_behavior",
     "run_command",
     "run_quorumfs",
     "wait_until",

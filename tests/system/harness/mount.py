@@ -1,7 +1,6 @@
 """A FUSE mount, its daemon and its supervisor."""
 
 import contextlib
-import ctypes
 import os
 import signal
 import subprocess
@@ -13,19 +12,9 @@ from harness.command import BINARY, run_command
 from harness.polling import wait_until
 from harness.process import has_exited, list_processes, read_process_counter
 
-CLONE_NEWNS = 0x20000
 # A command prefix under which a mount gets no fence.
 DENY_FSOPEN = (sys.executable, str(Path(__file__).parents[1] / "deny_fsopen.py"))
 DAEMON_NAMES = ("quorumfs", "mount.quorumfs", BINARY.name[:15])
-
-
-def enter_private_mount_namespace() -> None:
-    """Leaves this thread and its new children with only the QuorumFS mounts that they create."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
-        raise OSError(ctypes.get_errno(), "cannot create a mount namespace")
-    run_command("mount", "--make-rprivate", "/")
-    # An inherited copy would also keep its daemon running after the original is unmounted.
-    run_command("umount", "--all", "--lazy", "--no-canonicalize", "--types=fuse.quorumfs")
 
 
 def is_mounted(path: Path) -> bool:

@@ -16,9 +16,8 @@ from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.command import BINARY, run_command, run_quorumfs
+from harness.isolation import CLONE_NEWNET, LIBC
 
-CLONE_NEWNET = 0x40000000
-LIBC = ctypes.CDLL(None, use_errno=True)
 MASTERS = [f"master-{number}" for number in range(1, 6)]
 NODES = [*MASTERS, "slave-1", "cache-1"]
 
@@ -52,6 +51,42 @@ def enter_namespace(descriptor: int | None) -> Iterator[None]:
         os.close(original)
 
 
+def create_host(subnet: str, interface: str) -> int:
+    """Returns the namespace of a new host at `subnet`.2. The current namespace is its router."""
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    with enter_namespace(None):
+        namespace = open_current_namespace()
+    run_ip_commands(
+        f"link add {interface} type veth peer name eth0 netns {get_namespace_path(namespace)}",
+        f"address add {subnet}.1/24 dev {interface}",
+        f"link set {interface} up",
+    )
+    with enter_namespace(namespace):
+        run_ip_commands(
+            f"address add {subnet}.2/24 dev eth0",
+            "link set lo up",
+            "link set eth0 up",
+            f"route add default via {subnet}.1",
+        )
+    return namespace
+
+
+def get_namespace_path(descriptor: int) -> str:
+    return f"/proc/{os.getpid()}/fd/{descriptor}"
+
+
+def set_dropped_links(links: Iterable[tuple[str, str]]) -> None:
+    """Atomically replaces the set of (source, destination) addresses whose packets are lost."""
+    commands = [
+        "add table ip faults",
+        "add chain ip faults forward { type filter hook forward priority 0; }",
+        "flush chain ip faults forward",
+    ]
+    for source, destination in links:
+        commands.append(f"add rule ip faults forward ip saddr {source} ip daddr {destination} drop")
+    run_command("nft", "; ".join(commands))
+
+
 class RoutedCluster(Cluster):
     """Five masters, a slave and a cache. Use it inside `enter_namespace(None)`, the router."""
 
@@ -61,9 +96,8 @@ class RoutedCluster(Cluster):
 
     def deploy_nodes(self, **settings: str | int) -> None:
         """Creates the hosts, runs `init` with `settings` and waits until all nodes serve."""
-        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        for host in SUBNETS:
-            self._create_host(host)
+        for host, subnet in SUBNETS.items():
+            self.namespaces[host] = create_host(subnet, self._get_interface(host))
         lines = [f'{key} = "{value}"' for key, value in settings.items()]
         lines += ['data_directory = "data"', 'runtime_directory = "runtime/counter"']
         for index, name in enumerate(NODES):
@@ -89,16 +123,8 @@ class RoutedCluster(Cluster):
         return enter_namespace(self.namespaces[get_client_host(node)])
 
     def drop_packets(self, links: Iterable[tuple[str, str]]) -> None:
-        """Atomically replaces the set of (source, destination) hosts whose packets are lost."""
-        commands = [
-            "add table ip faults",
-            "add chain ip faults links { type filter hook forward priority 0; }",
-            "flush chain ip faults links",
-        ]
-        for source, destination in links:
-            match = f"ip saddr {SUBNETS[source]}.2 ip daddr {SUBNETS[destination]}.2"
-            commands.append(f"add rule ip faults links {match} drop")
-        run_command("nft", "; ".join(commands))
+        """Drops the packets of each (source host, destination host) in `links`, and no others."""
+        set_dropped_links((f"{SUBNETS[a]}.2", f"{SUBNETS[b]}.2") for a, b in links)
 
     def isolate_nodes(self, *names: str, includes_clients: bool = False) -> None:
         """Partitions `names`, optionally with the clients that prefer them, from all others."""
@@ -131,24 +157,6 @@ class RoutedCluster(Cluster):
 
     def _get_interface(self, host: str) -> str:
         return f"veth{list(SUBNETS).index(host)}"
-
-    def _create_host(self, host: str) -> None:
-        subnet, interface = SUBNETS[host], self._get_interface(host)
-        with enter_namespace(None):
-            self.namespaces[host] = open_current_namespace()
-        namespace_path = f"/proc/{os.getpid()}/fd/{self.namespaces[host]}"
-        run_ip_commands(
-            f"link add {interface} type veth peer name eth0 netns {namespace_path}",
-            f"address add {subnet}.1/24 dev {interface}",
-            f"link set {interface} up",
-        )
-        with enter_namespace(self.namespaces[host]):
-            run_ip_commands(
-                f"address add {subnet}.2/24 dev eth0",
-                "link set lo up",
-                "link set eth0 up",
-                f"route add default via {subnet}.1",
-            )
 
 
 @contextlib.contextmanager

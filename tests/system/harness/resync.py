@@ -6,10 +6,10 @@ import os
 import time
 
 from harness.cluster import Cluster
-from harness.command import REPOSITORY_ROOT, run_command
+from harness.command import BINARY, run_command
 from harness.polling import wait_until
 
-GENERATOR = REPOSITORY_ROOT / "build/bin/change_generator"
+GENERATOR = BINARY.with_name("change_generator")
 PROCESS_COUNT = 8
 ABSENT_MASTER = "master-5"
 DISTRIBUTIONS = ("clustered", "spread")

@@ -21,7 +21,10 @@ from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict
 
 DURATION = 20
-BUSY_CORE = min(os.sched_getaffinity(0))
+
+
+def get_busy_core() -> int:
+    return min(os.sched_getaffinity(0))
 
 
 def retry_rename(source: Path, destination: Path) -> None:
@@ -33,7 +36,7 @@ def rename_with_late_reply(source: Path, destination: Path) -> None:
     """A batch thread does not preempt the busy loop, so the kernel applies its reply late."""
 
     def rename_on_busy_core() -> None:
-        os.sched_setaffinity(0, [BUSY_CORE])
+        os.sched_setaffinity(0, [get_busy_core()])
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         os.rename(source, destination)
 
@@ -54,7 +57,7 @@ def check_reverted_rename(context: Context, is_lagging: bool) -> str:
     for name in ("queue", "active"):
         (create_directory(first / name) / "name").write_text(name)
     os.chdir(create_directory(first / "queue/job"))
-    subprocess.Popen(["taskset", "-c", str(BUSY_CORE), "sh", "-c", "while :; do :; done"])
+    subprocess.Popen(["taskset", "-c", str(get_busy_core()), "sh", "-c", "while :; do :; done"])
     expected = ("/queue/job", "queue")
     deadline, round_count = time.monotonic() + DURATION, 0
     while time.monotonic() < deadline:

@@ -16,6 +16,7 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, Callable, Iterator, Sequence, TypeVar
 
+from harness import polling
 from regressions.support.runner import BINARY, Context, list_descendants, send_signal
 
 MASTERS = [f"master-{index}" for index in range(1, 6)]
@@ -65,18 +66,12 @@ def run_command(
 
 
 def poll_until(condition: Callable[[], object], timeout: float) -> bool:
-    """Returns whether `condition` became true within `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.05)
-    return True
+    return bool(polling.poll_until(condition, timeout))
 
 
 def wait_until(condition: Callable[[], object], description: str, timeout: float = 30) -> None:
-    if not poll_until(condition, timeout):
-        raise TimeoutError(f"timeout={timeout} s waiting until {description}")
+    """Its default timeout is short enough to expire before that of a case."""
+    polling.wait_until(condition, description, timeout)
 
 
 def try_call(function: Callable[..., Any], *arguments: Any) -> Any:

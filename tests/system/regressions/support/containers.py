@@ -6,6 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from harness.isolation import CLONE_NEWNS
 from regressions.support.cluster import (
     Cluster,
     create_directory,
@@ -14,7 +15,7 @@ from regressions.support.cluster import (
     try_call,
     wait_until,
 )
-from regressions.support.runner import BINARY, CLONE_NEWNS, LIBC, Context, list_mounts
+from regressions.support.runner import BINARY, LIBC, Context, list_mounts
 
 CLONE_NEWUSER = 0x10000000
 

@@ -11,8 +11,9 @@ import subprocess
 from pathlib import Path
 from typing import Any, Sequence
 
+from harness.network import create_host, get_namespace_path, set_dropped_links
 from regressions.support.cluster import MASTERS, CommandResult, run_command, wait_until
-from regressions.support.runner import BINARY, CLONE_NEWNET, LIBC, Context, list_descendants
+from regressions.support.runner import BINARY, Context, list_descendants
 
 
 class RoutedCluster:
@@ -26,9 +27,6 @@ class RoutedCluster:
         masters: Sequence[str] = MASTERS,
         **settings: str,
     ) -> None:
-        Path("/proc/sys/net/ipv4/ip_forward").write_text(
-            "1"
-        )  # Applies only to the case's namespace.
         self.context, self.directory = context, context.directory
         self.settings, self.names = {"log_size": "16MiB", **settings}, [*masters, *read_nodes]
         self.namespaces: dict[str, Any] = {}
@@ -64,27 +62,7 @@ class RoutedCluster:
     def create_host(self, name: str) -> None:
         subnet = f"10.0.{len(self.addresses)}"
         self.addresses[name] = f"{subnet}.2"
-        original = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
-        if LIBC.unshare(CLONE_NEWNET) != 0:
-            raise RuntimeError(f"cannot create the network namespace of host={name}")
-        descriptor = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
-        LIBC.setns(original, 0)
-        os.close(original)
-        path = self.namespaces[name] = f"/proc/{os.getpid()}/fd/{descriptor}"
-        subprocess.run(
-            ["ip", "-batch", "-"],
-            check=True,
-            text=True,
-            input=f"link add {name} type veth peer name eth0 netns {path}\n"
-            f"address add {subnet}.1/24 dev {name}\nlink set {name} up\n",
-        )
-        subprocess.run(
-            ["nsenter", f"--net={path}", "ip", "-batch", "-"],
-            check=True,
-            text=True,
-            input=f"address add {subnet}.2/24 dev eth0\nlink set lo up\nlink set eth0 up\n"
-            f"route add default via {subnet}.1\n",
-        )
+        self.namespaces[name] = get_namespace_path(create_host(subnet, name))
 
     def start_process(self, host: str, *arguments: Any) -> None:
         with open(self.directory / f"{host}.log", "ab") as log:
@@ -121,17 +99,7 @@ class RoutedCluster:
 
     def drop_packets(self, pairs: Sequence[tuple[str, str]] = ()) -> None:
         """Drops the packets of each (source host, destination host) in `pairs`, and no others."""
-        commands = [
-            "add table ip faults",
-            "add chain ip faults forward { type filter hook forward priority 0; }",
-            "flush chain ip faults forward",
-        ]
-        commands += [
-            f"add rule ip faults forward ip saddr {self.addresses[source]} "
-            f"ip daddr {self.addresses[destination]} drop"
-            for source, destination in pairs
-        ]
-        subprocess.run(["nft", "-f", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+        set_dropped_links((self.addresses[a], self.addresses[b]) for a, b in pairs)
 
     def list_crossing_pairs(
         self, hosts: Sequence[str], other_hosts: Sequence[str] = ()

@@ -6,13 +6,11 @@ private mount and network namespaces. Its supervisor is a subreaper, which ends 
 """
 
 import contextlib
-import ctypes
 import dataclasses
 import faulthandler
 import os
 import select
 import signal
-import subprocess
 import sys
 import tempfile
 import time
@@ -23,19 +21,22 @@ from typing import Callable, NoReturn
 import pytest
 
 from harness import command
-from harness.command import SCRATCH_ROOT
+from harness.isolation import LIBC as LIBC
+from harness.isolation import (
+    PR_SET_CHILD_SUBREAPER,
+    PR_SET_PDEATHSIG,
+    abort_mounts,
+    create_scratch_directory,
+    enter_private_namespaces,
+    start_process,
+)
+from harness.isolation import list_mounts as list_mounts  # noqa: F401
+from harness.known_bug import WrongBehavior as WrongBehavior
+from harness.known_bug import check_behavior as check_behavior
 
 BINARY = command.BINARY.resolve()
-LIBC = ctypes.CDLL(None, use_errno=True)
-CLONE_NEWNS, CLONE_NEWNET, MNT_FORCE, MNT_DETACH = 0x20000, 0x40000000, 1, 2
-PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 TERMINATION_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 CLEANUP_TIMEOUT = 15
-
-
-class WrongBehavior(Exception):
-    """The behavior under test is wrong. Any other exception is reported as an error of the
-    setup."""
 
 
 @dataclasses.dataclass
@@ -55,12 +56,6 @@ class Case:
         return self.name
 
 
-def check_behavior(is_correct: object, observation: str) -> str:
-    if not is_correct:
-        raise WrongBehavior(observation)
-    return observation
-
-
 def list_descendants(ancestor_pid: int) -> list[int]:
     children: dict[int, list[int]] = {}
     for name in filter(str.isdigit, os.listdir("/proc")):
@@ -71,11 +66,6 @@ def list_descendants(ancestor_pid: int) -> list[int]:
     for pid in pids:
         pids += children.pop(pid, [])
     return pids[1:]
-
-
-def list_mounts() -> list[list[str]]:
-    """Returns [source, mount point, type, options, ...] for each mount, newest first."""
-    return [line.split() for line in reversed(Path("/proc/self/mounts").read_text().splitlines())]
 
 
 def send_signal(pids: list[int], signal_number: int) -> None:
@@ -92,33 +82,11 @@ def reap_children() -> list[int]:
     return pids
 
 
-def enter_private_namespaces(directory: Path) -> None:
-    if LIBC.unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
-        raise OSError(ctypes.get_errno(), "cannot create mount and network namespaces")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    # This namespace's copies of other FUSE mounts would keep their daemons running after their
-    # umount.
-    for _, mount_point, filesystem_type, *_ in list_mounts():
-        if filesystem_type.startswith("fuse.") and Path(mount_point) not in [
-            *directory.parents,
-            *BINARY.parents,
-        ]:
-            LIBC.umount2(mount_point.encode(), MNT_DETACH)
-    # `cluster up` creates runtime directories in /dev/shm, and `cluster down` keeps them.
-    if Path("/dev/shm") not in [*directory.parents, *BINARY.parents]:
-        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
-
-
 def end_descendants(directory: Path) -> None:
-    """Kills all descendants. MNT_FORCE aborts the FUSE requests in which SIGKILL cannot end
-    them."""
     deadline = time.monotonic() + CLEANUP_TIMEOUT
     while time.monotonic() < deadline:
         send_signal(pids := list_descendants(os.getpid()), signal.SIGKILL)
-        for _, mount_point, *_ in list_mounts():
-            if directory in Path(mount_point).parents:
-                LIBC.umount2(mount_point.encode(), MNT_FORCE | MNT_DETACH)
+        abort_mounts(directory)
         if not pids:
             return
         time.sleep(0.05)
@@ -149,24 +117,22 @@ def supervise_case(case: Case, is_control: bool) -> str:
     os.setsid()
     LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
     LIBC.prctl(PR_SET_CHILD_SUBREAPER, 1)
-    directory = Path(tempfile.mkdtemp(prefix="qfs-", dir=SCRATCH_ROOT)).resolve()
-    try:
-        directory.chmod(0o755)
-        enter_private_namespaces(directory)
-        context, (reader, writer) = Context(directory, is_control, os.getpid()), os.pipe()
-        if (case_pid := os.fork()) == 0:
-            execute_case(case, context, writer)
-        deadline = time.monotonic() + case.timeout
-        while time.monotonic() < deadline and not received_signals:
-            has_exited = case_pid in reap_children()
-            if select.select([reader], [], [], 0.02)[0]:
-                return os.read(reader, 4096).decode()
-            if has_exited:
-                return "ERROR the case's process ended without a result"
-        return f"ERROR no result within timeout={case.timeout:.0f} s"
-    finally:
-        end_descendants(directory)
-        subprocess.run(["rm", "-rf", "--one-file-system", directory], timeout=300)
+    with create_scratch_directory() as directory:
+        try:
+            enter_private_namespaces(directory)
+            context, (reader, writer) = Context(directory, is_control, os.getpid()), os.pipe()
+            if (case_pid := os.fork()) == 0:
+                execute_case(case, context, writer)
+            deadline = time.monotonic() + case.timeout
+            while time.monotonic() < deadline and not received_signals:
+                has_exited = case_pid in reap_children()
+                if select.select([reader], [], [], 0.02)[0]:
+                    return os.read(reader, 4096).decode()
+                if has_exited:
+                    return "ERROR the case's process ended without a result"
+            return f"ERROR no result within timeout={case.timeout:.0f} s"
+        finally:
+            end_descendants(directory)
 
 
 def run_case(case: Case, is_control: bool) -> None:
@@ -174,16 +140,13 @@ def run_case(case: Case, is_control: bool) -> None:
     if os.geteuid() != 0:
         pytest.skip("mount and network namespaces need root")
     with tempfile.TemporaryFile() as result_file:
-        sys.stdout.flush()
-        if (supervisor_pid := os.fork()) == 0:
-            try:
-                os.write(result_file.fileno(), supervise_case(case, is_control).encode())
-            except BaseException:
-                traceback.print_exc()
-            finally:
-                os._exit(0)
-        os.waitpid(supervisor_pid, 0)
+
+        def write_result() -> bool:
+            return os.write(result_file.fileno(), supervise_case(case, is_control).encode()) > 0
+
+        os.waitpid(start_process(write_result), 0)
         result = os.pread(result_file.fileno(), 4096, 0).decode() or "ERROR the supervisor failed"
     print(result)
+    check_behavior(not result.startswith("FAIL"), result)
     if not result.startswith("PASS"):
         pytest.fail(result)
