@@ -7,6 +7,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 PAGE = ROOT / "docs/known-issues.md"
+TESTS = ROOT / "tests/system"
 COLUMN_COUNT = 5
 
 Reference = tuple[str, Path]  # The ID of an issue, and the file of one of its tests.
@@ -19,12 +20,12 @@ def list_rows() -> list[list[str]]:
 
 def list_documented_tests(rows: list[list[str]]) -> Iterator[Reference]:
     for row in rows:
-        for link in re.findall(r"\]\(([^)]+)\)", row[-1]):
-            yield row[0].strip("`"), (PAGE.parent / link).resolve()
+        for name in re.findall(r"`([^`]+)`", row[-1]):
+            yield row[0].strip("`"), TESTS / name
 
 
 def list_marked_tests() -> Iterator[Reference]:
-    for path in ROOT.glob("tests/system/**/test_*.py"):
+    for path in TESTS.glob("**/test_*.py"):
         source = path.read_text()
         issue_ids = re.findall(r'mark_known_bug\(\s*"([^"]+)"', source)
         if "mark_known_bug(bug_id" in source:  # The IDs are the keys of a table of cases.
@@ -41,9 +42,9 @@ def list_problems() -> Iterator[str]:
             yield f"{row[0]} has several rows"
     documented, marked = set(list_documented_tests(rows)), set(list_marked_tests())
     for issue_id, path in sorted(marked - documented):
-        yield f"no row `{issue_id}` links to {path.relative_to(ROOT)}, which has that mark"
+        yield f"no row `{issue_id}` names {path.relative_to(ROOT)}, which has that mark"
     for issue_id, path in sorted(documented - marked):
-        yield f"`{issue_id}` links to {path.relative_to(ROOT)}, which lacks that mark"
+        yield f"`{issue_id}` names {path.relative_to(ROOT)}, which lacks that mark"
 
 
 def main() -> None:
