@@ -531,6 +531,27 @@ TEST_P(LateCallerTest, CallsAtTheEndOfAFileThatWasDeletedWithTheSessionFail) {
   EXPECT_TRUE(is_denied ? is_at_end.has_error(ErrorCode::not_permitted) : !is_at_end.value());
 }
 
+TEST_P(LateCallerTest, AsynchronousWritesThatAReductionOvertakesRaiseTheSize) {
+  start_mount();
+  for (const bool is_own_truncation : {false, true}) {
+    const InodeId inode = create_file({.path = fmt::format("{}", is_own_truncation)}, "oldold");
+    const Descriptor file = run_task(mount->open_file(inode)).value();
+    const auto first = start_call(mount->write_asynchronously(file, 0, "new", 1s));
+    const auto second = start_call(mount->write_asynchronously(file, 3, "new", 1s));
+    if (is_own_truncation) {
+      ASSERT_TRUE(run_task(mount->set_attributes(file, 0, nullptr)));
+    } else {
+      mutate(operation::SetAttributes{.location = {inode}, .size = 0});
+    }
+    ASSERT_EQ(mount->get_kernel().get_inode(file.node_id).size, 0);
+
+    ASSERT_TRUE(wait_for_result(first));
+    ASSERT_TRUE(wait_for_result(second));
+    EXPECT_FALSE(run_task(mount->is_copy_at_end(file, 5)).value()) << is_own_truncation;
+    EXPECT_EQ(splice_text(file), "newnew") << is_own_truncation;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Mounts, LateCallerTest, testing::Combine(testing::Bool(), testing::Bool()),
                          [](const auto& info) {
                            return fmt::format("{}_{}",

@@ -298,6 +298,21 @@ Task<Result<uint64_t>> MountModel::write_file(Descriptor file, std::optional<uin
   co_return end;
 }
 
+Task<Status> MountModel::write_asynchronously(Descriptor file, uint64_t offset, std::string data,
+                                              Duration delay) {
+  KernelModel::Inode& inode = kernel_.get_inode(file.node_id);
+  QFS_ASSERT(offset + data.size() <= inode.size);
+  const Thread thread(kernel_);
+  co_await daemon_.sleep_for(delay);
+  const Status status =
+      co_await send_request<void>(file.node_id, thread.get_id(), [&](Upcall& upcall) {
+        return cache_.write_file(upcall, files_.at(file.handle), offset, Buffer::copy_from(data),
+                                 false, false);
+      });
+  kernel_.extend_size(inode, 0);
+  co_return status;
+}
+
 Task<Status> MountModel::set_attributes(Descriptor file, std::optional<uint64_t> size,
                                         ReplyObserver on_reply) {
   KernelModel::Inode& inode = kernel_.get_inode(file.node_id);

@@ -47,6 +47,11 @@ class MountModel {
   Task<Result<uint64_t>> write_file(Descriptor file, std::optional<uint64_t> offset,
                                     std::string data, ReplyObserver on_reply);
 
+  // A write by io_uring or AIO that ends within the kernel's size. It holds no lock, and the kernel
+  // leaves its size as it is. The request reaches the daemon after `delay`.
+  Task<Status> write_asynchronously(Descriptor file, uint64_t offset, std::string data,
+                                    Duration delay);
+
   // ftruncate, or fchmod if `size` is nullopt.
   Task<Status> set_attributes(Descriptor file, std::optional<uint64_t> size,
                               ReplyObserver on_reply);
@@ -72,6 +77,7 @@ class MountModel {
     uint32_t get_generation() const override { return 0; }
     void record_view(Txid /*txid*/) override {}
     Txid get_view_txid() const override { return 0; }
+    InodeId record_lookup(pid_t, InodeId, std::string_view, InodeId) override { return {}; }
     Result<size_t> add_grant(uint64_t node_id) override { return node_id; }
     void remove_grant(size_t /*index*/) override {}
     void record_lock(size_t /*index*/) override {}

@@ -7,6 +7,7 @@ import ctypes
 import multiprocessing
 import os
 import random
+import signal
 import socket
 import threading
 import time
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, Cluster, run_command
+from harness import BINARY, Cluster, pause_daemon, run_command, wait_until
 from mount_support import mount_in_pid_namespace, run_during_calls
 
 ROUND_COUNT = 500
@@ -93,3 +94,53 @@ def test_rename_onto_a_hard_link_keeps_both_names_and_their_socket(
         rename_path(method, root / "first", root / "second")
         assert sorted(os.listdir(root)) == ["first", "second"]
         client.connect(str(root / "second"))
+
+
+@pytest.mark.needs_root
+def test_rename_whose_lookups_span_a_daemon_restart_has_an_effect(cluster: Cluster) -> None:
+    remote, mount = cluster.mount_node().path, cluster.mount_node(None, "--hard")
+    (remote / "source").touch()
+    (remote / "directory").mkdir()
+    masters = [cluster.get_pid(name) for name in cluster.get_node_names("master")]
+    wait_channel = Path(f"/proc/{threading.get_native_id()}/wchan")
+
+    def restart_daemon_after_remote_rename() -> None:
+        try:
+            wait_until(lambda: is_waiting_for_reply(wait_channel), "the second lookup waits")
+            with contextlib.suppress(ProcessLookupError), pause_daemon(mount):
+                signal_processes(masters, signal.SIGCONT)
+                (remote / "source").rename(remote / "directory/file")
+                mount.kill_daemon()
+        finally:
+            signal_processes(masters, signal.SIGCONT)
+
+    for _ in range(10):  # Leases then answer each request but the lookup of the destination.
+        (mount.path / "source").stat()
+        (mount.path / "directory").stat()
+        time.sleep(0.01)
+    signal_processes(masters, signal.SIGSTOP)
+    wait_until(lambda: all(map(has_stopped, masters)), "the masters have stopped")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        restart = executor.submit(restart_daemon_after_remote_rename)
+        with pytest.raises(FileNotFoundError):
+            (mount.path / "source").rename(mount.path / "directory/file")
+        restart.result()
+    assert os.listdir(mount.path / "directory") == ["file"]
+
+
+def signal_processes(pids: list[int], signal_number: int) -> None:
+    for pid in pids:
+        os.kill(pid, signal_number)
+
+
+def has_stopped(pid: int) -> bool:
+    return all(") T " in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+
+
+def is_waiting_for_reply(wait_channel: Path) -> bool:
+    """Returns true if the thread waits for a FUSE reply in each of several samples."""
+    for _ in range(10):
+        if not wait_channel.read_text().startswith(("request_wait", "fuse_", "__fuse")):
+            return False
+        time.sleep(0.01)
+    return True

@@ -235,6 +235,9 @@ class CacheOwner final : public client::ExternalCache {
   Task<Status> finish_buffered_write(MutationResult result);
   Task<Status> run_write(Upcall& upcall, OpenFile& file, uint64_t offset, Buffer data, bool appends,
                          bool may_buffer);
+  // Precedes finish_write, and raises the kernel's size to `end_offset` in place of the caller.
+  Task<Status> raise_before_caller(Upcall& upcall, const MutationResult& result,
+                                   ByteRange changed_range, uint64_t end_offset);
   Task<Status> refuse_inflated_offset(const Upcall& upcall, InodeId file);
   Task<Result<MutationResult>> commit_attributes(uint64_t node_id, InodeId file, bool truncates,
                                                  Task<Result<MutationResult>> mutation);

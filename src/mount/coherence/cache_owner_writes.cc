@@ -106,6 +106,7 @@ Task<Status> CacheOwner::run_write(Upcall& upcall, OpenFile& file, uint64_t offs
   context_.replies.record_request(upcall.thread_id);
   inode->record_lock_holder(/*is_exclusive=*/appends);
   inode->record_write_end(offset + data.size());
+  const CachedInode::ReductionCounts reduction_counts = inode->get_reduction_counts();
   if (inode->take_inflated_offset(offset, appends)) {
     QFS_CO_TRY(co_await refuse_inflated_offset(upcall, file.handle->get_inode()));
   }
@@ -129,9 +130,12 @@ Task<Status> CacheOwner::run_write(Upcall& upcall, OpenFile& file, uint64_t offs
                                .is_open = true};
   const MutationResult result =
       QFS_CO_TRY(co_await context_.client.mutate_file(*file.handle, write, std::move(data)));
-  co_return co_await finish_write(
-      upcall, result, result.offset == offset ? ByteRange{offset, end_offset} : kWholeFile,
-      end_offset);
+  const ByteRange changed_range =
+      result.offset == offset ? ByteRange{offset, end_offset} : kWholeFile;
+  if (inode->may_miss_extension(reduction_counts)) {
+    QFS_CO_TRY(co_await raise_before_caller(upcall, result, changed_range, end_offset));
+  }
+  co_return co_await finish_write(upcall, result, changed_range, end_offset);
 }
 
 Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& result,
@@ -161,16 +165,22 @@ Task<Status> CacheOwner::finish_write(Upcall& upcall, const MutationResult& resu
   co_return {};
 }
 
+Task<Status> CacheOwner::raise_before_caller(Upcall& upcall, const MutationResult& result,
+                                             ByteRange changed_range, uint64_t end_offset) {
+  const auto inode = find_inode(upcall.node_id);
+  upcall.own_txid = result.txid;
+  co_await inode->wait_for_fetches(end_offset);
+  if (!inode->is_readable() || !inode->may_have_smaller_size(end_offset)) co_return {};
+  co_await update_inodes(record_change(upcall.node_id, result, changed_range, true));
+  co_return co_await wait_for_view(upcall);
+}
+
 // It raises the size before the caller does: see CachedInode::prepare_attribute_reply.
 Task<Status> CacheOwner::finish_allocation(Upcall& upcall, const MutationResult& result,
                                            ByteRange punched_range, uint64_t end_offset) {
   const auto inode = find_inode(upcall.node_id);
   if (!punched_range.is_empty()) inode->set_preallocated_range({});
-  if (inode->is_readable() && inode->may_have_smaller_size(end_offset)) {
-    co_await inode->wait_for_fetches(end_offset);
-    co_await update_inodes(record_change(upcall.node_id, result, punched_range, true));
-    QFS_CO_TRY(co_await wait_for_view(upcall));
-  }
+  QFS_CO_TRY(co_await raise_before_caller(upcall, result, punched_range, end_offset));
   co_return co_await finish_write(upcall, result, punched_range, end_offset,
                                   /*clears_pages=*/!punched_range.is_empty());
 }

@@ -130,6 +130,17 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Records an own write, after whose reply the kernel raises its size to `end_offset`.
   void expect_size(uint64_t end_offset);
 
+  // The kernel does not raise its size after an asynchronous write that began within that size,
+  // even if the size has been reduced since. Such a write looks like any other, and was in progress
+  // at the reduction or is the first to arrive after it. Sample the counts when a write arrives,
+  // and pass them once it has committed. A result of true means that an update must raise the size.
+  struct ReductionCounts {
+    uint64_t total = 0;   // Of the replies that may have reduced the size of a writable file.
+    uint64_t passed = 0;  // Of those, the ones that preceded the arrival of a committed write.
+  };
+  ReductionCounts get_reduction_counts() const { return reduction_counts_; }
+  bool may_miss_extension(ReductionCounts sample);
+
   // The second is for the arrival of each WRITE from a caller's buffer.
   bool may_be_append(uint64_t offset) const {
     return offset >= min_append_offset_ || min_rollback_size_.has_value();
@@ -338,6 +349,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   uint64_t max_size_ = 0;
   // Unlike `min_size_`, no update raises it, since a write may have taken its offset before.
   uint64_t min_append_offset_ = 0;
+  ReductionCounts reduction_counts_;
   // Of the sizes that were sent since a refresh began.
   uint64_t min_size_in_refresh_ = 0;
   uint64_t max_size_in_refresh_ = 0;

@@ -23,6 +23,10 @@ constexpr size_t kMaxReplyCount = 32;
 void CachedInode::record_late_reply(LateReply reply, bool truncates) {
   if (reply.kind == Kind::attributes && !is_raising())
     reply.cleared_offset = std::min(min_size_, reply.size);
+  if (reply.kind != Kind::write && reply.kind != Kind::create && reply.size < max_size_ &&
+      is_writable()) {
+    ++reduction_counts_.total;
+  }
   if (truncates) {
     reply.reduces_size = reply.kind == Kind::attributes && max_size_ > reply.size;
     // The kernel drops the pages itself, and discards the replies to earlier requests.

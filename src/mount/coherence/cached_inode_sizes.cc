@@ -36,6 +36,11 @@ void CachedInode::expect_size(uint64_t end_offset) {
   min_size_ = std::max(min_size_, end_offset);
 }
 
+bool CachedInode::may_miss_extension(ReductionCounts sample) {
+  reduction_counts_.passed = std::max(reduction_counts_.passed, sample.total);
+  return sample.passed < reduction_counts_.total;
+}
+
 // A write with RWF_APPEND looks like one at a chosen offset. It holds the inode's lock, so only the
 // first write after the reduction can have begun before it.
 bool CachedInode::take_inflated_offset(uint64_t offset, bool appends) {

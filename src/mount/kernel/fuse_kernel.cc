@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -19,6 +20,7 @@
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/own_filesystem.h"
 #include "mount/kernel/proc_files.h"
+#include "mount/kernel/thread_probe.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -183,11 +185,13 @@ void FuseKernel::start_page_drop(uint64_t node_id, ByteRange range, Callback on_
 }
 
 Task<> FuseKernel::raise_size(uint64_t node_id, uint64_t size) {
-  std::ignore = co_await run_until_blocked([node_id, size](int device, auto start_watching) {
-    start_watching();
-    raise_kernel_size(device, node_id, size);
-    return size;
-  });
+  std::ignore = co_await run_until_blocked(
+      [node_id, size](int device, auto start_watching) {
+        start_watching();
+        raise_kernel_size(device, node_id, size);
+        return size;
+      },
+      SYS_writev);
 }
 
 // The open that follows drops the empty page.
@@ -215,13 +219,15 @@ Task<> FuseKernel::visit_nodes(std::vector<uint64_t> node_ids,
   const auto run_jobs = [&]() -> Task<Status> {
     while (*next_index < ids->size()) {
       const auto is_replaced = std::make_shared<std::atomic<bool>>(false);
-      std::ignore = co_await run_until_blocked([=](int device, auto start_watching) {
-        start_watching();
-        for (size_t index = 0; !*is_replaced && (index = (*next_index)++) < ids->size();) {
-          action(device, (*ids)[index]);
-        }
-        return uint64_t{0};
-      });
+      std::ignore = co_await run_until_blocked(
+          [=](int device, auto start_watching) {
+            start_watching();
+            for (size_t index = 0; !*is_replaced && (index = (*next_index)++) < ids->size();) {
+              action(device, (*ids)[index]);
+            }
+            return uint64_t{0};
+          },
+          SYS_writev);
       *is_replaced = true;
     }
     co_return {};
@@ -371,9 +377,9 @@ void FuseKernel::start_job(absl::AnyInvocable<void(int device)> job, Callback on
   });
 }
 
-Task<Result<uint64_t>> FuseKernel::run_until_blocked(Job job) {
+Task<Result<uint64_t>> FuseKernel::run_until_blocked(Job job, std::optional<uint64_t> call_number) {
   struct Progress {
-    FileDescriptor stat_file;
+    std::optional<ThreadProbe> probe;
     std::atomic<bool> has_started = false;
   };
   const auto progress = std::make_shared<Progress>();
@@ -381,16 +387,14 @@ Task<Result<uint64_t>> FuseKernel::run_until_blocked(Job job) {
       loop_.offload_to(threads_, [device = device_, progress, job = std::move(job)]() mutable {
         Result<uint64_t> result = ErrorCode::io_error;
         std::thread([&] {
-          progress->stat_file =
-              FileDescriptor(open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
+          progress->probe.emplace();
           result = job(isolate_descriptors(device), [&] { progress->has_started = true; });
         }).join();
         return result;
       });
   for (size_t blocked_count = 0; !outcome.is_ready();) {
-    const auto thread =
-        progress->has_started ? read_thread_state(progress->stat_file) : std::nullopt;
-    blocked_count = thread && thread->activity == ThreadActivity::blocked ? blocked_count + 1 : 0;
+    const bool is_blocked = progress->has_started && progress->probe->is_blocked(call_number);
+    blocked_count = is_blocked ? blocked_count + 1 : 0;
     if (blocked_count == kMinBlockedCheckCount) co_return ErrorCode::would_block;
     co_await loop_.wait_for(outcome.get_notifier(), kCheckInterval);
   }

@@ -65,8 +65,9 @@ class FuseKernel final : public Kernel {
                      std::function<void(int device, uint64_t node_id)> action);
   void start_job(absl::AnyInvocable<void(int device)> job, Callback on_finished);
 
-  // Fails with would_block once `job` waits for a page. It then continues in the background.
-  Task<Result<uint64_t>> run_until_blocked(Job job);
+  // Fails with would_block once `job` waits for a page. It then continues in the background. A
+  // job that is taken to have had its effect by then passes the `call_number` that has the effect.
+  Task<Result<uint64_t>> run_until_blocked(Job job, std::optional<uint64_t> call_number = {});
 
   EventLoop& loop_;
   const int device_;

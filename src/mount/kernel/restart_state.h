@@ -1,6 +1,9 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -33,6 +36,11 @@ class RestartState {
   // Call the first before a reply shows `txid`. The second returns the highest so far.
   virtual void record_view(Txid txid) = 0;
   virtual Txid get_view_txid() const = 0;
+
+  // Call it before the reply to each LOOKUP, with a zero `inode` if it fails. Returns the result of
+  // the thread's last lookup of another name if a predecessor has answered that, or else zero.
+  virtual InodeId record_lookup(pid_t thread_id, InodeId parent, std::string_view name,
+                                InodeId inode) = 0;
 
   // Call it for each handle that lets the kernel answer for `node_id` by itself, before the reply.
   // Returns the index for the other methods, or fails with no_space.

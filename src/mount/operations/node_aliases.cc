@@ -120,12 +120,18 @@ Task<bool> is_second_rename_name(Request& request, std::string_view name,
   const LookupHistory::Lookup& previous =
       history.record_lookup(thread_id, request.node.inode, name, inode,
                             file && !S_ISDIR(file->mode) && file->link_count > 1);
-  if (inode == InodeId{} || inode != previous.inode || !request.node.is_live()) co_return false;
+  // A dead daemon may have answered the first lookup. Its name is not kept.
+  const bool spans_restart = inode == request.mount.restart_state.record_lookup(
+                                          thread_id, request.node.inode, name, inode);
+  if (inode == InodeId{} || (inode != previous.inode && !spans_restart) ||
+      !request.node.is_live()) {
+    co_return false;
+  }
 
   const std::vector<EntryTable::Entry> first_names{previous.entry};
   const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);
   const bool needs_alias = (use == PathUse::rename || use == PathUse::unknown) &&
-                           !co_await are_hard_links(request, first_names, *file);
+                           (spans_restart || !co_await are_hard_links(request, first_names, *file));
   LookupHistory::Lookups& lookups = history.get_lookups(thread_id);
   (needs_alias ? lookups.current : lookups.previous).inode = {};
   co_return needs_alias;

@@ -1,6 +1,7 @@
 #include "mount/supervisor/shared_state.h"
 
 #include "base/assert.h"
+#include "base/checksum.h"
 
 namespace quorumfs::mount {
 
@@ -12,6 +13,13 @@ SharedRestartState::SharedRestartState(SharedState& state) : state_(state) {
 
 void SharedRestartState::record_view(Txid txid) {
   if (txid > state_.view_txid) state_.view_txid = txid;
+}
+
+InodeId SharedRestartState::record_lookup(pid_t thread_id, InodeId parent, std::string_view name,
+                                          InodeId inode) {
+  const SavedLookups::Lookup previous = state_.lookups.record_lookup(
+      thread_id, {compute_checksum(name, to_underlying(parent)), inode, get_generation()});
+  return previous.generation != get_generation() ? previous.inode : InodeId{};
 }
 
 Result<size_t> SharedRestartState::add_grant(uint64_t node_id) {

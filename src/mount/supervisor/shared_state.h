@@ -8,6 +8,7 @@
 #include "mount/coherence/node_table.h"
 #include "mount/kernel/fuse_device.h"
 #include "mount/kernel/restart_state.h"
+#include "mount/kernel/saved_lookups.h"
 #include "mount/kernel/saved_permissions.h"
 #include "mount/metadata/saved_grants.h"
 
@@ -51,6 +52,7 @@ struct SharedState {
   SavedNodeSlots node_slots;
   SavedGrants metadata_grants;
   SavedListings listings;
+  SavedLookups lookups;
   SavedPermissions permissions;
 
   std::atomic<uint32_t> generation;
@@ -68,6 +70,8 @@ class SharedRestartState final : public RestartState {
   uint32_t get_generation() const override { return state_.generation; }
   void record_view(Txid txid) override;
   Txid get_view_txid() const override { return state_.view_txid; }
+  InodeId record_lookup(pid_t thread_id, InodeId parent, std::string_view name,
+                        InodeId inode) override;
   Result<size_t> add_grant(uint64_t node_id) override;
   void remove_grant(size_t index) override;
   void record_lock(size_t index) override { state_.grant_lock_flags.at(index) = true; }
