@@ -82,9 +82,10 @@ def test_tentative_results_of_an_isolated_sequencer_are_not_used(
 ) -> None:
     """The client still reaches the sequencer, which executes entries that no other master gets."""
     cluster = routed_cluster
-    sequencer, *followers = cluster.rank_masters()
-    path = cluster.mount_node(followers[0]).path / "file"
-    cluster.limit_inbound_rate(followers[0], "4mbit")  # Makes the direct path the faster one.
+    masters = cluster.rank_masters()
+    slow_master = masters[-1]  # It is the last to take over.
+    path = cluster.mount_node(slow_master).path / "file"
+    cluster.limit_inbound_rate(slow_master, "4mbit")  # Makes the direct path the faster one.
     blocks: list[bytes] = []
     is_stopping = threading.Event()
 
@@ -94,20 +95,23 @@ def test_tentative_results_of_an_isolated_sequencer_are_not_used(
                 blocks.append(os.urandom(4096))
                 file.write(blocks[-1])
 
-    def count_tentative_results() -> float:
-        return cluster.get_statuses()[sequencer].metrics["tentative_results_total"]
+    def find_sequencer_with_tentative_results() -> str | None:
+        node = cluster.get_statuses()[cluster.wait_for_sequencer()]
+        return node.name if node.metrics.get("tentative_results_total", 0) > 50 else None
 
     with concurrent.futures.ThreadPoolExecutor() as executor:
         writer = executor.submit(append_blocks)
         try:
-            wait_until(lambda: count_tentative_results() > 50, "the mount takes the direct path")
-            cluster.drop_packets((sequencer, follower) for follower in followers)
+            sequencer = wait_until(
+                find_sequencer_with_tentative_results, "the mount takes the direct path"
+            )
+            cluster.drop_packets((sequencer, name) for name in masters if name != sequencer)
             block_count = len(blocks)
             wait_until(lambda: len(blocks) > block_count + 50, "the appends continue")
         finally:
             is_stopping.set()
     writer.result()
-    cluster.remove_rate_limit(followers[0])
+    cluster.remove_rate_limit(slow_master)
     cluster.heal_network()
     cluster.wait_for_equal_digests()
     assert cluster.mount_node(sequencer).path.joinpath("file").read_bytes() == b"".join(blocks)

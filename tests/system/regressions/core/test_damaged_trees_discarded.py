@@ -23,6 +23,8 @@ import time
 import pytest
 
 from regressions.support.cluster import MASTERS, Cluster, create_directory
+from regressions.support.node_files import list_in_copy_order, select_distant_markers
+from regressions.support.operated_cluster import flip_bit_in_marker
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.nodes import (
     get_node_directory,
@@ -38,18 +40,6 @@ def make_target(index: int) -> str:
     return f"target-of-{index:05d}-" + "x" * 100
 
 
-def flip_bit(cluster: Cluster, name: str, link_index: int) -> None:
-    """Flips one bit in each version of the page that holds the target of link `link_index`."""
-    marker = make_target(link_index).encode()
-    with open(get_node_directory(cluster, name) / "data/tree/pages", "r+b") as file:
-        contents = file.read()
-        offset = contents.index(marker)
-        while offset >= 0:
-            os.pwrite(file.fileno(), bytes([contents[offset] ^ 1]), offset)
-            offset = contents.find(marker, offset + 1)
-        os.fsync(file.fileno())
-
-
 def check_damaged_trees(master_count: int, lost_count: int, context: Context) -> str:
     cluster = Cluster(context).start_nodes("--masters", master_count, "--checkpoint-interval", "1s")
     masters, running_masters = MASTERS[:master_count], MASTERS[: master_count - lost_count]
@@ -61,11 +51,14 @@ def check_damaged_trees(master_count: int, lost_count: int, context: Context) ->
     time.sleep(4)
 
     stop_nodes(cluster, *masters)
+    paths = [get_node_directory(cluster, name) / "data/tree/pages" for name in masters]
+    all_markers = [expected_targets[name].encode() for name in list_in_copy_order(source_directory)]
+    markers = select_distant_markers(paths, all_markers, master_count)
     for index, name in enumerate(masters):
         if name not in running_masters:
             shutil.rmtree(get_node_directory(cluster, name) / "data")
         elif index > 0 or not context.is_control:
-            flip_bit(cluster, name, 300 + 550 * index)
+            flip_bit_in_marker(paths[index], markers[index])
     start_nodes(cluster, *running_masters)
     time.sleep(1)
     command = ["cp", "quorumfs:/links", context.directory / "first"] if lost_count else ["scrub"]

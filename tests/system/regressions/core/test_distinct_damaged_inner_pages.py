@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 
 from regressions.support.cluster import MASTERS, create_directory, try_call
-from regressions.support.node_files import find_offsets, flip_bit
+from regressions.support.node_files import find_offsets, flip_bit, list_in_copy_order
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
@@ -61,14 +61,17 @@ def check_recovery(context: Context) -> str:
     cluster.run_client("cp", filler_directory, "quorumfs:/filler")
     cluster.wait_until_replicated()
     cluster.stop_processes(*NAMES)
-    for name, file_index in (("master-1", 1000), ("master-2", 3000)):
+    # Files at the ends of adjacent directories could be below the same inner page.
+    file_names = [list_in_copy_order(context.directory / f"source-{each}")[1000] for each in (0, 1)]
+    for name, file_name in zip(NAMES, file_names):
         path = cluster.get_data_directory(name) / "tree/pages"
-        damage_parent_page(path, make_contents(file_index))
+        damage_parent_page(path, make_contents(int(file_name)))
     shutil.rmtree(cluster.get_data_directory("master-3"))
     cluster.start_processes("master-1", "master-2")
     assert cluster.poll_until_writable(20)
     mount_point = cluster.mount_node("master-2")
-    result = None if context.is_control else try_call(os.chmod, mount_point / "0/1000", 0o600)
+    damaged_file = mount_point / "0" / file_names[0]
+    result = None if context.is_control else try_call(os.chmod, damaged_file, 0o600)
     cluster.start_processes("master-3")
     cluster.wait_until_healthy(12, check=False)
     is_writable = cluster.poll_until_writable(3)

@@ -13,6 +13,7 @@ import os
 import pytest
 
 from regressions.support.cluster import MASTERS, create_directory, try_call
+from regressions.support.node_files import list_in_copy_order
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
 
@@ -27,7 +28,8 @@ def check_recovery(context: Context) -> str:
     cluster.run_client("cp", source_directory, "quorumfs:/links")
     cluster.wait_until_replicated()
     cluster.stop_processes("slave-1", *MASTERS[:3])
-    for marker in [] if context.is_control else TARGETS[500::1000]:
+    markers = [TARGETS[int(name)] for name in list_in_copy_order(source_directory)[750::750]]
+    for marker in [] if context.is_control else markers:
         flip_bit_in_marker(cluster.get_data_directory("slave-1") / "tree/pages", marker.encode())
     cluster.start_processes("slave-1")
 

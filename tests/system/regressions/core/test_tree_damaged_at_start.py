@@ -16,6 +16,7 @@ import pytest
 
 from harness import mark_known_bug
 from regressions.support.cluster import MASTERS, create_directory
+from regressions.support.node_files import list_in_copy_order
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
 
@@ -42,7 +43,8 @@ def check_damage(damages_manifest: bool, context: Context) -> str:
             path.write_bytes(bytes(8) + path.read_bytes()[8:])
     elif not context.is_control:
         flip_bit_in_marker(tree_directories[0] / "pages", b"master-3")
-    flip_bit_in_marker(tree_directories[1] / "pages", targets[1500][:64].encode())
+    middle_target = targets[int(list_in_copy_order(source_directory)[1500])]
+    flip_bit_in_marker(tree_directories[1] / "pages", middle_target[:64].encode())
     shutil.rmtree(cluster.get_data_directory("master-3"))
     cluster.start_processes(*NAMES)
     cluster.wait_until_healthy(15, check=False)

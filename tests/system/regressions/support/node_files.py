@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import struct
 from pathlib import Path
 
@@ -27,6 +28,29 @@ def find_offsets(path: Path, marker: bytes) -> list[int]:
     while (offset := contents.find(marker, offsets[-1] + 1 if offsets else 0)) >= 0:
         offsets.append(offset)
     return offsets
+
+
+def list_in_copy_order(directory: Path) -> list[str]:
+    """Returns the names in the order in which `quorumfs cp` reads them. Their records have about
+    that order in the tree, so the middle name is far from the first and the last leaf."""
+    return os.listdir(directory)
+
+
+def select_distant_markers(paths: list[Path], markers: list[bytes], count: int) -> list[bytes]:
+    """Returns `count` of `markers` whose pages, in all the files `paths`, share no other marker."""
+    pattern = re.compile(b"|".join(map(re.escape, markers)))
+    neighbors: dict[bytes, set[bytes]] = {marker: set() for marker in markers}
+    for contents in map(Path.read_bytes, paths):
+        for offset in range(0, len(contents), TREE_PAGE_SIZE):
+            page_markers = pattern.findall(contents, offset, offset + TREE_PAGE_SIZE)
+            for marker in page_markers:
+                neighbors[marker].update(page_markers)
+    selected: list[bytes] = []
+    for marker in markers:
+        if all(neighbors[marker].isdisjoint(neighbors[other]) for other in selected):
+            selected.append(marker)
+    assert len(selected) >= count, f"too few distant markers: count={len(selected)}"
+    return selected[(len(selected) - count) // 2 :][:count]
 
 
 def damage_newest_page(path: Path, marker: bytes) -> None:
