@@ -65,6 +65,7 @@ class Machine:
     ) -> None:
         self.layout = layout
         self.host = host
+        self.interface = counters.find_interface(host.address)
         self.is_client = host.role == "client"
         self.client_count = len(layout.list_hosts("client"))
         self.state_directory = state_directory / host.name
@@ -197,7 +198,8 @@ class Machine:
     def _read_sample(self) -> counters.Sample:
         pids = [self.node.pid] if self.node else [mount.daemon.pid for mount in self.mounts]
         sample = {"time": round(self.coordinator.get_time(), 3)}
-        sample |= counters.read_machine_counters() | counters.read_process_counters(pids)
+        sample |= counters.read_machine_counters(self.interface, self.state_directory)
+        sample |= counters.read_process_counters(pids)
         return sample | counters.read_node_metrics(self.host) if self.node else sample
 
     @contextlib.contextmanager

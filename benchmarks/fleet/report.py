@@ -82,7 +82,7 @@ def make_command_row(phase: Phase, hardware: Hardware | None) -> Row:
         format_number(hardware.compute_limit(phase.commands) if hardware else math.nan),
         format_number(100 * cpu_seconds / sum(seconds)),
         str(len(phase.list_errors())),
-        str(phase.count_events("takeovers_total")),
+        str(phase.count_takeovers()),
         describe_last_machines(phase),
     ]
 
@@ -101,7 +101,7 @@ def make_load_row(phase: Phase) -> Row:
         format_latencies("latency_by_operation", "edit"),
         format_spread(find_slowest_ms(load, -math.inf, math.inf) for load in phase.loads),
         str(sum(load["errors"] for load in phase.loads)),
-        str(phase.count_events("takeovers_total")),
+        str(phase.count_takeovers()),
     ]
 
 

@@ -66,9 +66,10 @@ class Phase:
     def sum_rates(self, outcomes: list[Outcome], name: str) -> float:
         return sum(self.compute_rate(outcome, name) for outcome in outcomes)
 
-    def count_events(self, name: str) -> int:
-        """Returns the increase of a metric over the whole phase, on all nodes."""
-        return sum(
+    def count_takeovers(self) -> int:
+        """Covers the whole phase. Every master counts each takeover that it learns of."""
+        name = "takeovers_total"
+        return max(
             round(interpolate_counter(each, name, math.inf) - interpolate_counter(each, name, 0))
             for each in self.outcomes
         )
