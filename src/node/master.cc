@@ -221,6 +221,7 @@ NodeStatus Master::get_status() {
   status.metrics.emplace_back("unreachable_masters", log.unreachable_voter_count);
   append_disk_metrics(environment_, status.metrics);
   append_network_status(environment_.network, status);
+  server_.append_metrics(status.metrics);
   full_copy_->append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
   mutations_->append_metrics(status.metrics);

@@ -56,6 +56,7 @@ NodeStatus ReadNode::get_status() {
   }
   append_disk_metrics(environment_, status.metrics);
   append_network_status(environment_.network, status);
+  server_.append_metrics(status.metrics);
   append_refusals(environment_, status);
   upstream_.append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);

@@ -158,9 +158,10 @@ void RpcServer::finish_call(ServerConnection& connection, uint64_t call_id, size
   connection.transport->send_frame(std::move(response));
 }
 
-void RpcServer::add_route(MessageType type, RoleSet roles, Dispatcher dispatch) {
+void RpcServer::add_route(MessageType type, const std::type_info& cpp_type, RoleSet roles,
+                          Dispatcher dispatch) {
   const bool is_new =
-      routes_.emplace(type, std::make_unique<Route>(roles, std::move(dispatch))).second;
+      routes_.emplace(type, std::make_unique<Route>(cpp_type, roles, std::move(dispatch))).second;
   QFS_ASSERT(is_new, "duplicate handler: message_type={}", type);
 }
 
@@ -258,6 +259,7 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
             connection.peer.name, header.type));
     return {};
   }
+  message_counts_.count_type(route->second->cpp_type);
   return route->second->dispatch(connection, header.call_id, decoder);
 }
 

@@ -11,6 +11,7 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "protocol/admin_messages.h"
+#include "protocol/request_counts.h"
 #include "protocol/rpc_frame.h"
 
 namespace quorumfs {
@@ -73,7 +74,7 @@ class RpcServer {
   template <typename Request, typename Handler>
   void add_request_handler(RoleSet roles, Handler handler) {
     add_route(
-        Request::kType, roles,
+        Request::kType, typeid(Request), roles,
         [this, handler = std::move(handler)](ServerConnection& connection, uint64_t call_id,
                                              Decoder& decoder) -> Status {
           const size_t size = decoder.get_remaining_size();
@@ -114,7 +115,7 @@ class RpcServer {
   // as the frame is read.
   template <typename Message, typename Handler>
   void add_message_handler(RoleSet roles, Handler handler) {
-    add_route(Message::kType, roles,
+    add_route(Message::kType, typeid(Message), roles,
               [handler = std::move(handler)](ServerConnection& connection, uint64_t,
                                              Decoder& decoder) -> Status {
                 auto message = decoder.read_value<Message>();
@@ -129,12 +130,18 @@ class RpcServer {
   // A request that has no handler yet fails with `unavailable`.
   Status listen(const std::string& address);
 
+  // Appends messages_KIND_total for each kind of message that has reached its handler.
+  void append_metrics(std::vector<Metric>& metrics) const {
+    message_counts_.append_metrics("messages", metrics);
+  }
+
   // Closes all connections and cancels all handlers. Call it before destroying what they use.
   void stop();
 
  private:
   using Dispatcher = std::function<Status(ServerConnection&, uint64_t call_id, Decoder&)>;
   struct Route {
+    const std::type_info& cpp_type;
     RoleSet roles;
     Dispatcher dispatch;
   };
@@ -151,7 +158,8 @@ class RpcServer {
   static void send_partial_response(ServerConnection& connection, BufferChain response);
   static void finish_call(ServerConnection& connection, uint64_t call_id, size_t request_size,
                           BufferChain response);
-  void add_route(MessageType type, RoleSet roles, Dispatcher dispatch);
+  void add_route(MessageType type, const std::type_info& cpp_type, RoleSet roles,
+                 Dispatcher dispatch);
   Task<> serve_connection(std::unique_ptr<Connection> transport);
   Status dispatch_frame(ServerConnection& connection, const Buffer& frame);
   Task<Result<std::vector<PeerActivity>>> list_peer_activity() const;
@@ -163,6 +171,7 @@ class RpcServer {
   // By credential and host, for the peers that have a connection.
   std::map<std::pair<std::string, std::string>, PeerActivity> peer_activity_;
   RecipientCheck check_recipient_;
+  RequestCounts message_counts_;
   std::unique_ptr<Listener> listener_;
   TaskScope tasks_;
 };

@@ -37,6 +37,9 @@ def test_nodes_count_requests_by_kind(cluster: Cluster) -> None:
     assert sum_metrics(cluster, "mutations_create_snapshot_total") > 0
     assert sum_metrics(cluster, "queries_list_snapshots_total") > 0
     assert sum_metrics(cluster, "mutations_delete_snapshot_total") == 0
+    assert sum_metrics(cluster, "messages_mutate_total") > 0
+    for node in cluster.get_statuses().values():
+        assert node.metrics["messages_get_status_total"] > 0
 
 
 def test_health_endpoint_fails_without_a_quorum(cluster: Cluster) -> None:
