@@ -16,6 +16,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Client failover: probes decide, hedges only help](client-failover.md)
 - [Failover must not amplify an overload](read-overload.md)
 - [Where the backlog of an overload waits](admission-control.md)
+- [Strict reads through read nodes](read-barriers.md)
 - [Who a node is](identity.md)
 - [Reading a node that has no quorum](offline-reads.md)
 

@@ -41,6 +41,7 @@ bool apply_option(MountArguments& arguments, const std::string& option) {
       {"hard", arguments.mount.is_hard},
       {"offline", arguments.is_offline},
       {"remount", arguments.is_remount},
+      {"strict", arguments.is_strict},
       {"wait", arguments.mount.waits_for_cluster},
       {"writable", arguments.is_writable},
       {"writeback", arguments.mount.buffers_writes},
@@ -77,6 +78,7 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
       {"--foreground", options.logs_to_stderr},
       {"--hard", options.is_hard},
       {"--offline", arguments.is_offline},
+      {"--strict", arguments.is_strict},
       {"--writable", arguments.is_writable},
       {"--writeback", options.buffers_writes},
       {"-odefault_permissions", options.flags.has_parameter("default_permissions")}};
@@ -110,6 +112,10 @@ Result<MountArguments> resolve_mount_arguments(MountArguments arguments) {
                           escape_bytes(option));
       }
     }
+  }
+  if (arguments.is_offline && arguments.is_strict) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--offline reads without a quorum, so it excludes --strict");
   }
   if (arguments.is_offline && (arguments.is_writable || arguments.mount.buffers_writes)) {
     return make_error(ErrorCode::invalid_argument,

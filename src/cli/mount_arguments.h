@@ -13,6 +13,7 @@ struct MountArguments {
   std::string config_path;
   std::string node_name;
   bool is_writable = false;
+  bool is_strict = false;
   bool is_offline = false;
   bool is_remount = false;
   bool is_restart = false;  // Given by the supervisor.

@@ -76,6 +76,7 @@ Client::Client(std::unique_ptr<ClientComponents> components) : components_(std::
 Client::~Client() = default;
 
 Task<Status> Client::connect() {
+  co_await components_->router.wait_for_selection();
   QFS_CO_TRY(co_await call_cluster(components_->router, GetTopologyRequest{},
                                    {.destination = Destination::reader}));
   if (is_lagging()) co_return {};
@@ -147,9 +148,9 @@ Task<Status> Client::wait_for_view(Txid own_txid) {
 Task<Result<Txid>> Client::require_newest_txid() {
   if (components_->options.is_offline) co_return ErrorCode::not_supported;
   View& view = components_->view;
-  const Txid txid =
-      QFS_CO_TRY(co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::master))
-          .txid;
+  const Txid txid = QFS_CO_TRY(co_await view.fetch_answer({.query = query::GetAttributes{}},
+                                                          Destination::strict_reader))
+                        .txid;
   view.require_txid(txid);
   co_return txid;
 }

@@ -187,7 +187,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
   } else if (router.is_lagging() && reveals_file_state(result.error().code)) {
     // An error carries no txid. After EEXIST, for example, the caller must be able to see the file.
     const auto response =
-        co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::master);
+        co_await view.fetch_answer({.query = query::GetAttributes{}}, Destination::strict_reader);
     if (response) view.record_own_change(response->txid);
   }
   if (!result.has_error(ErrorCode::timeout)) std::move(record_unknown_outcome).Cancel();

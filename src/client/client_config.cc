@@ -29,6 +29,7 @@ Result<ClientConfig> load_client_config(const std::string& path) {
   ClientOptions& options = config.options;
   options.nodes = read_nodes_with_ids(root);
   options.preferred_node = root.find_string("preferred_node").value_or("");
+  options.rack = root.find_string("rack", kMaxNameSize).value_or("");
   options.chunk_node = root.find_string("chunk_node").value_or("");
   options.client_name = root.find_string("client_name", kMaxNameSize).value_or(get_host_name());
   options.is_writable = root.find_boolean("writable").value_or(options.is_writable);

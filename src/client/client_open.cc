@@ -74,7 +74,7 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_live_file(Caller caller,
     const std::shared_ptr<Session> session = components_->get_session();
     QFS_CO_TRY(co_await session->report_open_set());
     QFS_CO_TRY(co_await query_version(components_->view, file->caller_, {file->get_location()},
-                                      Destination::master));
+                                      Destination::strict_reader));
   }
   if (is_exposed) QFS_CO_TRY(co_await expose_file(*file));
   co_return file;
@@ -118,7 +118,7 @@ Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAtt
     co_return co_await leases.acquire_lease(check.location.base, caller, check.access_mask);
   }
   co_return co_await query_version(view, caller, std::move(check),
-                                   is_strict ? Destination::master : Destination::reader);
+                                   is_strict ? Destination::strict_reader : Destination::reader);
 }
 
 bool Client::needs_external_cache(uint32_t access_mask) const {

@@ -6,6 +6,7 @@
 #include "fs/apply/execution_queue.h"
 #include "fs/apply/prefetcher.h"
 #include "fs/maintenance/maintenance.h"
+#include "node/barrier_service.h"
 #include "node/capacity_monitor.h"
 #include "node/digest_monitor.h"
 #include "node/disk_health.h"
@@ -74,6 +75,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<Status> open_log();
   Task<> record_final_commit();
   Task<Status> wait_until_readable(const QueryRequest& request);
+  Task<Status> pass_barrier();
   Task<Status> load_applied_state();
   Task<> verify_restored_tree();
   Task<> append_slave_sources(std::vector<NodeDescriptor>& sources);
@@ -112,6 +114,7 @@ class Master final : public Node, private consensus::StateMachine {
   std::unique_ptr<consensus::ReplicatedLog> log_;
   std::optional<LeafRebuilder> leaf_rebuilder_;
   std::optional<QueryService> queries_;
+  std::optional<BarrierService> barriers_;
   std::optional<MutationService> mutations_;
   std::optional<CapacityMonitor> capacity_;
   std::optional<UpgradeService> upgrades_;
@@ -155,6 +158,7 @@ Task<Status> Master::open_and_serve() {
 
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
+  barriers_.emplace(server_, feed_, [this] { return pass_barrier(); });
   mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations(),
                      executions_.get_volume());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
@@ -183,6 +187,11 @@ Task<Status> Master::wait_until_readable(const QueryRequest& request) {
       co_return {};
   }
   co_return co_await log_->wait_for_read_barrier(runtime_.get_time() + kReadBarrierTimeout);
+}
+
+Task<Status> Master::pass_barrier() {
+  const QueryRequest strict_request;
+  co_return co_await wait_until_readable(strict_request);
 }
 
 NodeStatus Master::get_status() {
@@ -226,6 +235,7 @@ NodeStatus Master::get_status() {
   feed_.append_metrics(status.metrics);
   mutations_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
+  barriers_->append_metrics(status.metrics);
   capacity_->append_metrics(status.metrics);
   return status;
 }

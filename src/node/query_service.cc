@@ -2,6 +2,7 @@
 
 #include "fs/operations/mutation_checks.h"
 #include "io/process_identity.h"
+#include "protocol/barrier_messages.h"
 #include "protocol/permissions.h"
 
 namespace quorumfs::node {
@@ -29,7 +30,6 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
     : runtime_(runtime),
       executor_(executor),
       chunks_(chunks),
-      feed_(feed),
       wait_until_readable_([&identity = server.get_network().get_process_identity(),
                             wait = std::move(wait_until_readable)](const QueryRequest& request) {
         const bool is_new_client = request.minimum_txid == 0 && !request.is_offline;
@@ -37,12 +37,26 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
       }),
       revocations_(runtime, server.get_network(), executor, feed),
       subscriptions_(runtime, server, executor, feed, wait_until_readable_) {
-  server.add_request_handler<QueryRequest>(kAllRoles,
-                                           [this](const PeerIdentity& peer, QueryRequest request) {
-                                             return handle_request(peer, std::move(request));
-                                           });
+  server.add_request_handler<QueryRequest>(
+      kAllRoles, [this](const PeerIdentity& peer, QueryRequest request) {
+        return handle_request(peer, std::move(request), /*needs_barrier=*/false);
+      });
+  server.add_request_handler<GetReadLoadRequest>(
+      kAllRoles, [this](const PeerIdentity&, GetReadLoadRequest) -> Task<Result<ReadLoad>> {
+        if (!has_caught_up_) co_return make_error(ErrorCode::unavailable, "node has not caught up");
+        co_return ReadLoad{clients_.count_clients(runtime_.get_time())};
+      });
   server.set_recipient_check(std::bind_front(&QueryService::check_recipient, this));
   tasks_.spawn(wait_until_caught_up());
+}
+
+void QueryService::serve_strict_queries(RpcServer& server,
+                                        std::function<Task<Status>()> pass_barrier) {
+  pass_barrier_ = std::move(pass_barrier);
+  server.add_request_handler<StrictQueryRequest>(
+      kAllRoles, [this](const PeerIdentity& peer, StrictQueryRequest strict) {
+        return handle_request(peer, std::move(strict.request), /*needs_barrier=*/true);
+      });
 }
 
 Task<Status> QueryService::confirm_catch_up() {
@@ -82,11 +96,12 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
 }
 
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
-                                                         QueryRequest request) {
+                                                         QueryRequest request, bool needs_barrier) {
   const MonotonicTime start_time = runtime_.get_time();
   metrics_.record_arrival(request.query);
+  clients_.record_request(peer, start_time);
   const uint64_t fork_count = fork_count_;
-  Result<QueryResponse> response = co_await answer_request(peer, request);
+  Result<QueryResponse> response = co_await answer_request(peer, request, needs_barrier);
   if (fork_count_ != fork_count) {
     response = make_error(ErrorCode::unavailable, "a fork was detected during the query");
   }
@@ -95,7 +110,8 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
 }
 
 Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& peer,
-                                                         QueryRequest& request) {
+                                                         QueryRequest& request,
+                                                         bool needs_barrier) {
   QFS_CO_TRY(admission_.check_capacity(peer));
   AdmissionQueue::Ticket ticket(admission_, peer);
   co_await ticket;
@@ -105,11 +121,9 @@ Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& pee
     request.claim.owner = fs::compute_owner(peer.name);
   }
   QFS_CO_TRY(authorize_query(peer, request));
-  const MonotonicTime admission_time = runtime_.get_time();
-  const bool is_behind = request.is_lagging && feed_.get_txid() < request.minimum_txid;
+  if (needs_barrier) QFS_CO_TRY(co_await pass_barrier_());
   QFS_CO_TRY(co_await wait_until_readable_(request));
   has_caught_up_ |= !request.is_offline;
-  const Duration feed_wait = is_behind ? runtime_.get_time() - admission_time : Duration();
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
   Result<QueryResponse> response = co_await executor_.run_query(request);
 
@@ -128,7 +142,6 @@ Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& pee
   if (response) {
     response->is_congested = ticket.is_congested();
     response->is_root_allowed = !request.caller.is_squashed;
-    response->feed_wait = feed_wait;
   }
   co_return response;
 }

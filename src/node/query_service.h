@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/admission_queue.h"
+#include "node/client_counter.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
 #include "node/subscription_service.h"
@@ -16,6 +17,9 @@ class QueryService {
                replication::ChunkService& chunks, replication::ChangeFeed& feed,
                WaitUntilReadable wait_until_readable);
 
+  // Also serves StrictQueryRequest, each after a call of `pass_barrier` has succeeded.
+  void serve_strict_queries(RpcServer& server, std::function<Task<Status>()> pass_barrier);
+
   RevocationMonitor& get_revocations() { return revocations_; }
   void append_metrics(std::vector<Metric>& metrics) const;
 
@@ -26,8 +30,10 @@ class QueryService {
   Task<Status> confirm_catch_up();
   Task<> wait_until_caught_up();
   Task<Status> check_recipient(const PeerIdentity& peer, bool is_offline);
-  Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request);
-  Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request);
+  Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request,
+                                             bool needs_barrier);
+  Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request,
+                                             bool needs_barrier);
   Task<> attach_slices(const query::ReadFile& read, FileContents& contents);
   Task<> attach_slices(std::vector<FetchedInode>& inodes);
   Task<Status> attach_slice(FileExtent& extent);
@@ -35,8 +41,9 @@ class QueryService {
   Runtime& runtime_;
   QueryExecutor& executor_;
   replication::ChunkService& chunks_;
-  const replication::ChangeFeed& feed_;
   const WaitUntilReadable wait_until_readable_;
+  std::function<Task<Status>()> pass_barrier_;
+  ClientCounter clients_;
   bool has_caught_up_ = false;  // At any time since the start of the process.
   uint64_t fork_count_ = 0;
   RevocationMonitor revocations_;

@@ -60,6 +60,7 @@ NodeStatus ReadNode::get_status() {
   append_refusals(environment_, status);
   upstream_.append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
+  barriers_.append_metrics(status.metrics);
   return status;
 }
 
@@ -133,6 +134,18 @@ Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
         "node is behind: txid={} minimum_txid={}", feed_.get_txid(), minimum_txid);
   }
   co_return make_error(ErrorCode::unavailable, "node is catching up");
+}
+
+// The digest shows that this node's transaction is the masters', and not that of a fork.
+Task<Status> ReadNode::pass_barrier() {
+  if (!is_readable()) co_return make_error(ErrorCode::unavailable, "node is catching up");
+  const BarrierPosition barrier = QFS_CO_TRY(co_await barriers_.fetch_barrier());
+  const QueryRequest readiness{.minimum_txid = barrier.txid};
+  QFS_CO_TRY(co_await wait_until_readable(readiness));
+  if (feed_.find_root_digest(barrier.txid) == barrier.root_digest) co_return {};
+  co_return make_error(ErrorCode::unavailable,
+                       "the feed lacks the barrier's root digest: txid={} barrier_txid={}",
+                       feed_.get_txid(), barrier.txid);
 }
 
 replication::ChunkEnvironment ReadNode::get_chunk_environment() {
@@ -238,8 +251,10 @@ Task<> ReadNode::refresh_topology() {
 }
 
 void ReadNode::update_candidates() {
-  upstream_.set_candidates(
-      replication::rank_upstreams(options_.self, topology_, options_.upstreams));
+  const std::vector<NodeDescriptor> ranking =
+      replication::rank_upstreams(options_.self, topology_, options_.upstreams);
+  upstream_.set_candidates(ranking);
+  barriers_.set_masters(ranking);
 }
 
 }  // namespace quorumfs::node

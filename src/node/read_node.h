@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "node/barrier_client.h"
 #include "node/node.h"
 #include "node/volume_marker.h"
 #include "protocol/client_messages.h"
@@ -46,6 +47,10 @@ class ReadNode : public Node {
   Task<Status> confirm_digest();
 
   Task<Status> wait_until_readable(const QueryRequest& request);
+
+  // Waits until the node has applied every transaction that was acknowledged before this call.
+  Task<Status> pass_barrier();
+
   replication::ChunkEnvironment get_chunk_environment();
   replication::ChunkOptions get_chunk_options();
 
@@ -77,6 +82,7 @@ class ReadNode : public Node {
   RpcServer server_;
   replication::Upstream upstream_;
   replication::ChangeFeed feed_;
+  BarrierClient barriers_{environment_.runtime, environment_.network};
   std::optional<Txid> first_readable_txid_;
   bool has_feed_backlog_ = false;  // The last batch was large.
   // The feed had an outage, and has not reached its upstream's txid since.

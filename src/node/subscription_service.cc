@@ -36,11 +36,8 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   Subscriber& subscriber = subscription->subscriber;
   SubscriptionUpdate update;
 
-  const MonotonicTime start_time = runtime_.get_time();
-  const bool is_behind = feed_.get_txid() < request.minimum_txid;
   const QueryRequest readiness{.minimum_txid = request.minimum_txid, .is_lagging = true};
   QFS_CO_TRY(co_await wait_until_readable_(readiness));
-  if (is_behind) update.feed_wait = runtime_.get_time() - start_time;
   if (!request.added.empty()) {
     QFS_CO_TRY(co_await add_watches(*subscription, std::move(request.added)));
   }

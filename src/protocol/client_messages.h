@@ -87,10 +87,10 @@ struct QueryResponse {
   bool is_root_allowed = false;      // By the client's credential.
   std::vector<FetchedInode> inodes;  // See QueryRequest::includes_inodes.
 
-  // The remaining fields are set only for a request with `is_lagging`.
-  // Unless it is zero, the answer is the same at each txid from this one to `txid`.
+  // Set only for a request with `is_lagging`. Unless it is zero, the answer is the same at each
+  // txid from this one to `txid`.
   Txid change_txid = 0;
-  Duration feed_wait{};  // For how long the node was behind `minimum_txid`.
+  Duration unused_feed_wait{};  // Only nodes of 0.3.0 set it.
 };
 
 // Strict on a master; lagging on a slave or cache, which fails with `unavailable` if it cannot
@@ -106,7 +106,7 @@ struct QueryRequest {
   // pins: see replication/pins/pin_service.h. Fails with txid_not_covered.
   Txid view_txid = 0;
   bool retains_view = false;  // Pins the txid of Attributes, or of an incomplete listing or read.
-  // A lease proves that the answer has not changed since `minimum_txid`, so a master that has
+  // A lease proves that the answer has not changed since `minimum_txid`, so a node that has
   // applied that transaction needs no read barrier.
   bool is_leased = false;
   // A master or slave answers from the last transaction that it has applied, without a quorum.

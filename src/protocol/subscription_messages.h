@@ -44,7 +44,7 @@ struct SubscriptionUpdate {
   // The state at `txid` of each watched inode that changed after the acknowledged txid, or that
   // this request added with another fingerprint.
   std::vector<InodeChange> changes;
-  Duration feed_wait{};  // See QueryResponse.
+  Duration unused_feed_wait{};  // See QueryResponse.
   // Sorted. See `lists_all_changes`. Unset if the node's feed lacks a transaction, or if there are
   // too many.
   std::optional<std::vector<InodeId>> changed_inodes;

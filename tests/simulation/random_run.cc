@@ -36,9 +36,12 @@ class RandomRun {
   Status run_phases() {
     QFS_TRY(cluster_.wait_for_convergence());
     for (const SimulatedNode* node : cluster_.get_nodes()) {
-      running_actors_.push_back(&add_actor(node->get_descriptor().name, actors_.size() % 2 == 0));
-      client_machines_.push_back(&actors_.back().runtime);
+      running_actors_.push_back(&add_actor(*node));
     }
+    for (const char* name : {"", "slave-1", "cache-2"}) {
+      running_actors_.push_back(&add_actor({.preferred_node = name, .is_strict = true}));
+    }
+    for (Actor* actor : running_actors_) client_machines_.push_back(&actor->runtime);
     for (const auto& workload : workloads_) {
       QFS_TRY(simulation_.run_task(workload->create_files(actors_.front())));
     }
@@ -63,11 +66,15 @@ class RandomRun {
     return {};
   }
 
-  Actor& add_actor(const std::string& preferred_node, bool is_writable) {
+  Actor& add_actor(const SimulatedNode& node) {
+    return add_actor(
+        {.preferred_node = node.get_descriptor().name, .is_writable = actors_.size() % 2 == 0});
+  }
+
+  Actor& add_actor(client::ClientOptions options) {
     SimulatedMachine& machine = cluster_.add_client_machine();
-    preferred_nodes_.push_back(preferred_node);
-    client::ClientOptions options{
-        .preferred_node = preferred_node, .is_writable = is_writable, .timeout = 3s};
+    client_options_.push_back(options);
+    options.timeout = 3s;
     options.on_session_opened = [this, index = actors_.size()](SessionId session) {
       actors_[index].last_session = session;
     };
@@ -89,8 +96,7 @@ class RandomRun {
     const Actor& crashed = *running_actors_[index];
     crashed.runtime.lose_power();
     crashed.runtime.set_paused(true);
-    Actor& actor =
-        add_actor(std::string(preferred_nodes_[crashed.index]), crashed.client.is_writable());
+    Actor& actor = add_actor(client_options_[crashed.index]);
     running_actors_[index] = &actor;
     client_machines_[index] = &actor.runtime;
     start_actor(actor);
@@ -141,7 +147,7 @@ class RandomRun {
   }
 
   void verify_through_node(const SimulatedNode& node) {
-    Actor& actor = add_actor(node.get_descriptor().name, actors_.size() % 2 == 0);
+    Actor& actor = add_actor(node);
     for (const auto& workload : workloads_) {
       if (const Status status = simulation_.run_task(workload->verify_final_state(actor));
           !status) {
@@ -163,7 +169,7 @@ class RandomRun {
       create_lock_workload(),        create_user_workload(),      create_view_workload(),
       create_walk_workload(),        create_removal_workload(),   create_path_workload(),
       create_renamed_file_workload()};
-  std::vector<std::string> preferred_nodes_;  // By actor index.
+  std::vector<client::ClientOptions> client_options_;  // By actor index.
   std::vector<Actor*> running_actors_;
   std::vector<SimulatedMachine*> client_machines_;  // Of running_actors_.
   uint64_t step_count_ = 0;

@@ -256,7 +256,7 @@ TEST_P(ViewTest, TheViewFollowsChangesAfterEveryReadNodeHasStopped) {
   EXPECT_EQ(sum_metric("subscriptions"), 1);
 }
 
-TEST_P(ViewTest, AWriterDoesNotWaitForTheFeedAfterEachChange) {
+TEST_P(ViewTest, AWriterKeepsItsWatchesOffTheMastersWhileTheFeedIsSlow) {
   start_reader({.preferred_node = GetParam(), .is_writable = true});
   const auto handle = open_file(file);
   // The node then receives transactions only in bursts.
@@ -270,15 +270,16 @@ TEST_P(ViewTest, AWriterDoesNotWaitForTheFeedAfterEachChange) {
   };
   TaskScope tasks;
   tasks.spawn(delay_feed());
-  size_t slow_lookup_count = 0;
   for (int index = 0; index < 200; ++index) {
     const std::string name = std::to_string(index);
     ASSERT_TRUE(run_task(reader->mutate({}, operation::Create{{directory, name}, S_IFREG | 0644})));
     const MonotonicTime start_time = simulation.get_time();
     ASSERT_TRUE(look_up(name));
-    if (simulation.get_time() - start_time > 5ms) ++slow_lookup_count;
+    EXPECT_LT(simulation.get_time() - start_time, 40ms);  // One burst.
+    for (const SimulatedNode* master : cluster.get_masters()) {
+      ASSERT_EQ(get_metric(*master, "subscriptions"), 0);
+    }
   }
-  EXPECT_LE(slow_lookup_count, 3);
 }
 
 TEST_P(ViewTest, OwnChangesNeedNoQuery) {
@@ -355,8 +356,7 @@ TEST_P(ViewTest, AnUpdateExtendsOnlyTheUnsentWatchesOfUnchangedInodes) {
   client::Router router(reader_machine, reader_machine.get_network(), options);
   const client::ReaderTable readers(reader_machine, [](InodeId) {});
   client::Subscription subscription(router, readers, 0);
-  const auto get_destination = [] { return client::Destination::reader; };
-  const Txid old_txid = run_task(subscription.receive_update(get_destination)).value().txid;
+  const Txid old_txid = run_task(subscription.receive_update()).value().txid;
 
   const Txid txid = mutate(operation::SetAttributes{{file}, 0600}).txid;
   subscription.raise_minimum_txid(txid);
@@ -368,7 +368,7 @@ TEST_P(ViewTest, AnUpdateExtendsOnlyTheUnsentWatchesOfUnchangedInodes) {
   };
   TaskScope tasks;
   tasks.spawn(add_watches());
-  ASSERT_TRUE(run_task(subscription.receive_update(get_destination)));
+  ASSERT_TRUE(run_task(subscription.receive_update()));
   ASSERT_EQ(subscription.get_unsent_watches().size(), 2);
   EXPECT_TRUE(subscription.is_valid_at(directory, txid));
   EXPECT_EQ(subscription.get_last_valid_txid(file), old_txid);

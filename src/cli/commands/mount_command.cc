@@ -29,6 +29,7 @@ Status run_daemon(const MountArguments& arguments, const std::function<void()>& 
   client::ClientConfig config = QFS_TRY(client::load_client_config(arguments.config_path));
   if (!arguments.node_name.empty()) config.options.preferred_node = arguments.node_name;
   if (arguments.is_writable) config.options.is_writable = true;
+  config.options.is_strict = arguments.is_strict || config.options.preferred_node.empty();
   config.options.is_offline = arguments.is_offline;
   EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
@@ -86,6 +87,8 @@ void add_mount_command(CLI::App& program) {
   add_config_option(parser, arguments.config_path);
   parser.add_option("--node", arguments.node_name,
                     "The preferred node; a slave or cache gives a lagging, read-only mount");
+  parser.add_flag("--strict", arguments.is_strict,
+                  "Stay strict and read-write while reading through the slave or cache of --node");
   parser.add_flag("--writable", arguments.is_writable,
                   "Let a lagging mount write, through the masters");
   parser.add_option("--snapshot", options.snapshot_name, "Mount this snapshot");

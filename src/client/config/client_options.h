@@ -15,8 +15,12 @@ struct ClientOptions {
   std::vector<NodeDescriptor> nodes;
   uint64_t cluster_id = 0;  // A checksum of the certificate authority.
   // The name of the node to use while it answers. Empty selects a master at random. A slave or
-  // cache makes the client lagging.
+  // cache makes the client lagging. Both change with `is_strict`.
   std::string preferred_node;
+  // Keeps the client strict while it reads through slaves and caches: through `preferred_node`, or
+  // through one that it selects if that is empty. It has no effect if that names a master.
+  bool is_strict = false;
+  std::string rack;  // Of this machine, or empty. The read nodes there are preferred.
   // Lets a lagging client change files, through the masters. A strict client always can.
   bool is_writable = false;
   // Reads the last committed state of `preferred_node`, a master or slave, which needs no quorum.

@@ -186,6 +186,7 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
 
 NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
   const std::vector<NodeLink*>& links = router_.get_links(route_.destination);
+  if (reads_strictly_from_read_node(*links[0])) return select_strict_reader(now, may_connect);
   NodeLink* link = route_.first_link;
   if (link != nullptr && !link->is_silent() && !link->is_demoted(now) &&
       find_copy(*link) == nullptr) {
@@ -201,12 +202,27 @@ NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
                           may_connect);
 }
 
+NodeLink* RoutedCall::select_strict_reader(MonotonicTime now, bool may_connect) {
+  const StrictReadPolicy::Choice choice = router_.get_strict_policy().choose_node(
+      router_.get_preferred_read_nodes(), now, may_connect,
+      [this](const NodeLink& link) { return find_copy(link) != nullptr; });
+  // No call is rejected before a master has seen it.
+  if (choice.allows_masters || rejection_count_ > 0 || has_used_half_of_timeout()) {
+    NodeLink* master = select_link_from(router_.get_links(Destination::master), now, may_connect);
+    if (master != nullptr) return master;
+  }
+  return choice.read_node;
+}
+
 bool RoutedCall::admit_to_masters(MonotonicTime now) {
   // The first two mean that a node had no good copy of a chunk.
-  return rejection_count_ > 0 || route_.first_rank > 0 ||
-         max_elapsed_ - timer_.get_elapsed() <=
-             router_.get_timeout() - router_.get_configured_timeout() / 2 ||
+  return rejection_count_ > 0 || route_.first_rank > 0 || has_used_half_of_timeout() ||
          router_.admit_to_masters(route_.destination, now);
+}
+
+bool RoutedCall::has_used_half_of_timeout() const {
+  return max_elapsed_ - timer_.get_elapsed() <=
+         router_.get_timeout() - router_.get_configured_timeout() / 2;
 }
 
 NodeLink* RoutedCall::select_link_from(std::span<NodeLink* const> links, MonotonicTime now,
@@ -243,6 +259,10 @@ bool RoutedCall::reads_chunk_from_read_node(const NodeLink& link) const {
   return route_.destination == Destination::chunk_holder && !link.is_master();
 }
 
+bool RoutedCall::reads_strictly_from_read_node(const NodeLink& link) const {
+  return route_.destination == Destination::strict_reader && !link.is_master();
+}
+
 // Returns by how many calls `link` would exceed its share if it took this one.
 size_t RoutedCall::get_excess_call_count(NodeLink& link) const {
   if (!route_.is_balanced || !link.is_master()) return 0;
@@ -267,6 +287,9 @@ void RoutedCall::record_success(NodeLink& link) {
   const Duration latency = now - find_copy(link)->send_time;
   router_.record_response(link, now, latency);
   if (route_.destination == Destination::reader) link.record_answered_query();
+  if (route_.request_class == RequestClass::barrier_query) {
+    router_.get_strict_policy().record_answer(link);
+  }
   if (route_.request_class == RequestClass::bulk_read) link.record_transfer(now);
   router_.record_latency(route_.request_class, latency);
   for (const Copy& copy : copies_) {
@@ -300,7 +323,11 @@ void RoutedCall::record_failure(NodeLink& link, Error error) {
   may_have_run_ |= error.code == ErrorCode::timeout || error.code == ErrorCode::disconnected;
   has_transient_failure_ |= kind == FailureKind::node || kind == FailureKind::back_off;
   if (kind == FailureKind::transport) router_.mark_silent(link, error);
-  if (kind == FailureKind::node) router_.demote_node(link);
+  if (kind == FailureKind::node && reads_strictly_from_read_node(link)) {
+    router_.get_strict_policy().record_refusal(link, now);
+  } else if (kind == FailureKind::node) {
+    router_.demote_node(link);
+  }
   if (kind == FailureKind::node && reads_chunk_from_read_node(link)) link.suspend_transfers(now);
   if (kind == FailureKind::node && route_.destination == Destination::reader) {
     link.record_refused_query(now);

@@ -25,7 +25,8 @@ struct Route {
 // - at once if the nodes of all earlier ones refused it or were demoted (failover);
 // - within the hedge budget if the earlier ones are merely slow;
 // - after a back-off if a node asked for that, or every node has refused it.
-// A request that read nodes can serve goes to a master only if Router::admit_to_masters agrees.
+// A request that read nodes can serve goes to a master only if Router::admit_to_masters or,
+// if it is strict, the StrictReadPolicy agrees.
 class RoutedCall {
  public:
   // Bounds how long a node that answers probes can hold a copy without answering it.
@@ -71,13 +72,16 @@ class RoutedCall {
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
   NodeLink* select_link(MonotonicTime now, bool may_connect);
+  NodeLink* select_strict_reader(MonotonicTime now, bool may_connect);
   NodeLink* select_link_from(std::span<NodeLink* const> links, MonotonicTime now, bool may_connect);
   bool admit_to_masters(MonotonicTime now);
+  bool has_used_half_of_timeout() const;
   MonotonicTime get_earliest_failover_time() const;
   Duration get_stall_period() const { return router_.get_configured_timeout() / 3; }
   MonotonicTime get_stall_time(const Copy& transfer) const;
   bool is_avoided(const NodeLink& link, MonotonicTime now) const;
   bool reads_chunk_from_read_node(const NodeLink& link) const;
+  bool reads_strictly_from_read_node(const NodeLink& link) const;
   size_t get_excess_call_count(NodeLink& link) const;
   Copy* find_copy(const NodeLink& link);
   void delay_next_copy(MonotonicTime now, Duration minimum_delay);

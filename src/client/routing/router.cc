@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/routing/node_ranking.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 
@@ -11,13 +12,12 @@ namespace {
 
 constexpr size_t kMaxLinkCount = 1024;
 constexpr size_t kConnectedLinkCount = 2;
-// A lagging client tries this many read nodes before the masters, and the others after them.
-constexpr size_t kPreferredReadNodeCount = 4;
+constexpr Duration kMaxSelectionWait = 100ms;
 constexpr Duration kRefreshInterval = 10s;
 // The clients of a failed node replace their standby connections over this time, so that those
 // handshakes do not delay the ones for which a request waits.
 constexpr Duration kMaxStandbyDelay = 5s;
-constexpr std::array<Duration, 4> kMinHedgeDelays{5ms, 5ms, 40ms, 60ms};  // By RequestClass.
+constexpr std::array<Duration, 5> kMinHedgeDelays{5ms, 5ms, 40ms, 60ms, 10ms};  // By RequestClass.
 // A saturated link drops packets, and TCP then stalls a connection for several usual latencies.
 constexpr int kTransferStallRatio = 4;
 constexpr Duration kMinTransferFailoverDelay = 100ms;
@@ -37,45 +37,80 @@ Router::Router(Runtime& runtime, Network& network, const ClientOptions& options)
     : HealthMonitor(runtime, network, {}),
       runtime_(runtime),
       timeout_(options.timeout),
-      is_offline_(options.is_offline) {
+      is_offline_(options.is_offline),
+      rack_(options.rack),
+      chunk_node_(options.chunk_node) {
   const NodeDescriptor* preferred = find_node(options, options.preferred_node);
   if (is_offline_) {
     is_lagging_ = true;
     rankings_.fill({&add_link(*preferred)});
     return;
   }
-  for (const NodeDescriptor& node : options.nodes) add_link(node);
-  is_lagging_ = preferred != nullptr && preferred->role != NodeRole::master;
+  const bool prefers_read_node = preferred != nullptr && preferred->role != NodeRole::master;
+  is_lagging_ = prefers_read_node && !options.is_strict;
+  uses_read_nodes_ = prefers_read_node || (options.is_strict && preferred == nullptr);
 
+  std::vector<NodeLink*> masters;
+  std::vector<NodeLink*> read_nodes;
+  for (const NodeDescriptor& node : options.nodes) {
+    NodeLink& link = add_link(node);
+    if (link.is_master()) masters.push_back(&link);
+    if (!link.is_master() && uses_read_nodes_) read_nodes.push_back(&link);
+  }
+  Random& random = runtime.get_random();
+  rankings_[to_underlying(Destination::master)] = rank_links(masters, preferred, {}, random);
+  read_nodes = rank_links(read_nodes, preferred, rack_, random);
+  set_read_nodes(read_nodes);
+  if (preferred == nullptr) candidates_ = std::move(read_nodes);
+}
+
+void Router::set_read_nodes(std::span<NodeLink* const> read_nodes) {
   auto& [masters, readers, chunk_holders] = rankings_;
-  masters = rank_links(true, preferred);
-  if (is_lagging_) readers = rank_links(false, preferred);
+  readers.assign(read_nodes.begin(), read_nodes.end());
   readers.insert(readers.begin() + std::min(readers.size(), kPreferredReadNodeCount),
                  masters.begin(), masters.end());
   chunk_holders = readers;
   for (NodeLink& link : get_all_links()) {
-    if (link.get_node().name != options.chunk_node) continue;
+    if (link.get_node().name != chunk_node_) continue;
     std::erase(chunk_holders, &link);
     chunk_holders.insert(chunk_holders.begin(), &link);
   }
 }
 
-// The order is random, so that the clients of a failed node spread over all others.
-std::vector<NodeLink*> Router::rank_links(bool selects_masters, const NodeDescriptor* preferred) {
-  std::vector<NodeLink*> ranking;
-  for (NodeLink& link : get_all_links()) {
-    if (link.is_master() != selects_masters) continue;
-    ranking.insert(ranking.begin() + runtime_.get_random().draw_index(ranking.size() + 1), &link);
+std::span<NodeLink* const> Router::get_preferred_read_nodes() const {
+  const std::vector<NodeLink*>& readers = get_links(Destination::reader);
+  return {readers.begin(), std::ranges::find_if(readers, &NodeLink::is_master)};
+}
+
+void Router::start_selection() {
+  if (candidates_.empty() || std::exchange(is_selecting_, true)) return;
+  selection_.spawn(select_read_nodes());
+}
+
+Task<> Router::wait_for_selection() {
+  start_selection();
+  if (!candidates_.empty()) co_await runtime_.wait_for(nodes_sampled_, kMaxSelectionWait);
+}
+
+// A distant read node would add its round trip twice to each strict query, so the client then uses
+// the masters. It measures again, since a burst of load looks the same.
+Task<> Router::select_read_nodes() {
+  const size_t count = std::min(candidates_.size(), kPreferredReadNodeCount);
+  while (!candidates_.empty()) {
+    std::vector<NodeLink*> links(candidates_.begin(), candidates_.begin() + count);
+    links.push_back(get_links(Destination::master).front());
+    std::vector<NodeSample> samples = co_await sample_nodes(*this, std::move(links));
+    const std::optional<Duration> master_round_trip = samples.back().round_trip;
+    samples.pop_back();
+    sort_samples(samples, rack_);
+    std::ranges::transform(samples, candidates_.begin(), &NodeSample::link);
+    const std::optional<Duration> round_trip = samples.front().round_trip;
+    const bool is_distant =
+        round_trip && master_round_trip && is_much_longer(*round_trip, *master_round_trip);
+    set_read_nodes(is_distant ? std::vector<NodeLink*>() : std::exchange(candidates_, {}));
+    nodes_sampled_.notify_all();
+    if (is_distant) co_await runtime_.sleep_for(kRefreshInterval);
   }
-  const auto move_match_to = [&](size_t index, auto matches) {
-    if (index >= ranking.size()) return;
-    const auto match = std::find_if(ranking.begin() + index, ranking.end(),
-                                    [&](NodeLink* link) { return matches(link->get_node()); });
-    if (match != ranking.end()) std::swap(ranking[index], *match);
-  };
-  move_match_to(0, [&](const auto& node) { return preferred != nullptr && node == *preferred; });
-  move_match_to(1, [&](const auto& node) { return node.rack != ranking[0]->get_node().rack; });
-  return ranking;
 }
 
 // No node is dropped, because `nodes` may come from a node that is behind. One that was removed
@@ -83,7 +118,7 @@ std::vector<NodeLink*> Router::rank_links(bool selects_masters, const NodeDescri
 void Router::merge_topology(const std::vector<NodeDescriptor>& nodes) {
   if (is_offline_) return;
   for (const NodeDescriptor& node : nodes) {
-    if (node.role != NodeRole::master && !is_lagging_) continue;
+    if (node.role != NodeRole::master && !uses_read_nodes_) continue;
     for (NodeLink& link : get_all_links()) {
       if (link.get_node().name == node.name) link.set_node_id(node.id);
     }
@@ -120,6 +155,8 @@ bool Router::admit_to_masters(Destination destination, MonotonicTime now) {
 }
 
 void Router::refresh_links(Destination destination, MonotonicTime now) {
+  start_selection();
+  if (destination == Destination::strict_reader) destination = Destination::reader;
   if (get_links(destination)[0]->is_master()) destination = Destination::master;
   MonotonicTime& refresh_time = next_refresh_times_[to_underlying(destination)];
   if (now < refresh_time) return;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "client/config/client_options.h"
+#include "client/routing/strict_read_policy.h"
 #include "protocol/health/health_monitor.h"
 #include "protocol/health/hedge_timer.h"
 #include "protocol/health/retry_budget.h"
@@ -11,12 +12,19 @@ namespace quorumfs::client {
 
 enum class Destination : uint8_t {
   master,
-  reader,        // The masters, or any node if the client is lagging.
-  chunk_holder,  // ClientOptions::chunk_node, then the readers.
+  reader,         // Any node if the client uses read nodes, and otherwise the masters.
+  chunk_holder,   // ClientOptions::chunk_node, then the readers.
+  strict_reader,  // The readers, as StrictReadPolicy selects them.
 };
 
-// Requests of one class have similar latency. The last two use bulk connections.
-enum class RequestClass : uint8_t { query, mutation, bulk_read, bulk_write };
+// Requests of one class have similar latency. Those named bulk use bulk connections.
+enum class RequestClass : uint8_t {
+  query,
+  mutation,
+  bulk_read,
+  bulk_write,
+  barrier_query,  // A read node answers it only after a barrier round.
+};
 
 // Knows a client's nodes and ranks them. RoutedCall sends the requests.
 class Router : public HealthMonitor {
@@ -34,8 +42,17 @@ class Router : public HealthMonitor {
   // Returns the nodes in order of preference, whatever their health. The second is in another rack
   // than the first, if possible.
   const std::vector<NodeLink*>& get_links(Destination destination) const {
+    if (destination == Destination::strict_reader) destination = Destination::reader;
     return rankings_[to_underlying(destination)];
   }
+
+  // Returns the readers that precede the masters.
+  std::span<NodeLink* const> get_preferred_read_nodes() const;
+  StrictReadPolicy& get_strict_policy() { return strict_policy_; }
+
+  // A strict client without a preferred node selects its read node, starting with its first
+  // request. This waits for that, but not for a node that is slow to respond.
+  Task<> wait_for_selection();
 
   // Returns false if a request for `destination` must stay with the read nodes. They are many, so
   // the masters could not take over their load when all are slow. See journal/read-overload.md.
@@ -64,7 +81,9 @@ class Router : public HealthMonitor {
   // Unlike Duration::max(), it can be added to a time.
   static constexpr Duration kNoTimeout = std::chrono::years(100);
 
-  std::vector<NodeLink*> rank_links(bool selects_masters, const NodeDescriptor* preferred);
+  void set_read_nodes(std::span<NodeLink* const> read_nodes);
+  void start_selection();
+  Task<> select_read_nodes();
   void merge_topology(const std::vector<NodeDescriptor>& nodes);
   void probe_best_links(Destination destination, size_t count, MonotonicTime now, ProbeKind kind);
   Task<Status> fetch_topology(NodeLink& link);
@@ -74,9 +93,12 @@ class Router : public HealthMonitor {
   const Duration timeout_;
   bool has_timeout_ = true;
   const bool is_offline_;
+  const std::string rack_;
+  const std::string chunk_node_;
   bool is_lagging_ = false;
+  bool uses_read_nodes_ = false;
   std::array<std::vector<NodeLink*>, 3> rankings_;  // By Destination.
-  std::array<HedgeTimer, 4> hedge_timers_;          // By RequestClass.
+  std::array<HedgeTimer, 5> hedge_timers_;          // By RequestClass.
   // The highest recent latency of a bulk read. Unlike a HedgeTimer, it shows a saturated link after
   // one transfer. The initial value assumes such a link, since many clients may start together.
   Duration peak_transfer_latency_ = 60ms;
@@ -89,6 +111,11 @@ class Router : public HealthMonitor {
   std::array<MonotonicTime, 3> next_refresh_times_;  // By Destination.
   uint64_t observed_membership_epoch_ = 0;
   uint64_t fetched_membership_epoch_ = 0;
+  StrictReadPolicy strict_policy_{*this};
+  std::vector<NodeLink*> candidates_;  // The ranked read nodes, until one of them is selected.
+  bool is_selecting_ = false;
+  Notifier nodes_sampled_;
+  TaskScope selection_;
 };
 
 // Returns the node of `options` that has `name`, or null.

@@ -2,6 +2,7 @@
 
 #include "client/routing/peer_version.h"
 #include "client/routing/query_answer.h"
+#include "protocol/barrier_messages.h"
 
 namespace quorumfs::client {
 namespace {
@@ -15,6 +16,14 @@ Task<Result<QueryResponse>> request_replacements(RpcChannel& channel, const Quer
   co_return co_await channel.call(request, RoutedCall::kCopyTimeout);
 }
 
+Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryRequest& request,
+                                           bool needs_barrier) {
+  if (needs_barrier && channel.get_node().role != NodeRole::master) {
+    return channel.call(StrictQueryRequest{request}, RoutedCall::kCopyTimeout);
+  }
+  return channel.call(request, RoutedCall::kCopyTimeout);
+}
+
 }  // namespace
 
 Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination) {
@@ -26,13 +35,19 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
   if (get_session_id_) request.claim.session = get_session_id_();
   const auto* batch = std::get_if<query::FetchInodes>(&request.query);
   const bool is_bulk = batch != nullptr && (batch->includes_data || !batch->files.empty());
+  const bool needs_barrier = !request.is_lagging && !request.is_leased && !request.is_offline;
+  RequestClass request_class = is_bulk ? RequestClass::bulk_read : RequestClass::query;
+  if (needs_barrier && !is_bulk && !router_.get_links(destination)[0]->is_master()) {
+    request_class = RequestClass::barrier_query;
+  }
   // A retained view exists on one node only.
-  auto response = co_await call_cluster(
-      router_, request,
+  auto response = co_await route_call<QueryResponse>(
+      router_,
       {.destination = destination,
-       .request_class = is_bulk ? RequestClass::bulk_read : RequestClass::query,
+       .request_class = request_class,
        .is_balanced = !request.retains_view,
-       .slot = &slot});
+       .slot = &slot},
+      [&](RpcChannel& channel) { return request_answer(channel, request, needs_barrier); });
   slot.record_result(response);
   if (request.is_offline && request.view_txid == 0 && response) {
     if (offline_txid_ == 0) offline_txid_ = response->txid;

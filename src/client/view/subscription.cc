@@ -88,13 +88,12 @@ Task<> Subscription::wait_until_node_stalls() {
   }
 }
 
-Task<Result<SubscriptionUpdate>> Subscription::receive_update(
-    absl::FunctionRef<Destination()> get_destination) {
+Task<Result<SubscriptionUpdate>> Subscription::receive_update() {
   while (true) {
     while (runtime_.get_time() < next_request_time_ && (link_ == nullptr || !is_urgent_)) {
       co_await runtime_.wait_until(state_changed_, next_request_time_);
     }
-    if (const Status status = choose_node(get_destination()); !status) {
+    if (const Status status = choose_node(); !status) {
       reset_subscription();
       co_return status.error();
     }
@@ -115,16 +114,12 @@ Task<Result<SubscriptionUpdate>> Subscription::receive_update(
 }
 
 // Fails if there is no node, or if the subscription must end because there is a better one.
-Status Subscription::choose_node(Destination destination) {
+Status Subscription::choose_node() {
   const MonotonicTime now = runtime_.get_time();
-  if (link_ != nullptr &&
-      (destination == Destination::master ? link_->is_master()
-                                          : now < start_time_ + kMinSubscriptionDuration)) {
-    return {};
-  }
-  NodeLink* best = select_node(router_, destination, [&](const NodeLink& link) {
-    return destination == Destination::master || !link.is_master() || &link == link_ ||
-           router_.admit_to_masters(destination, now);
+  if (link_ != nullptr && now < start_time_ + kMinSubscriptionDuration) return {};
+  NodeLink* best = select_node(router_, Destination::reader, [&](const NodeLink& link) {
+    return !link.is_master() || &link == link_ ||
+           router_.admit_to_masters(Destination::reader, now);
   });
   if (link_ != nullptr) {
     if (best == nullptr || best == link_ || best->is_demoted(now)) return {};

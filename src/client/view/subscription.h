@@ -50,8 +50,8 @@ class Subscription {
 
   // Returns the next update, with the changes of confirmed watches. Pass each to accept_change
   // before suspending. After an error, the next call subscribes again.
-  // Calls must not overlap. Within a few seconds, it moves to the best node for `destination`.
-  Task<Result<SubscriptionUpdate>> receive_update(absl::FunctionRef<Destination()> get_destination);
+  // Calls must not overlap. Within a few seconds, it moves to the best node.
+  Task<Result<SubscriptionUpdate>> receive_update();
 
   // Returns false if changes may be going unreported. While it is called, it also probes the node.
   bool check_liveness();
@@ -71,7 +71,7 @@ class Subscription {
     Txid first_txid = 0;   // Set for a version that no call could show when it was watched.
   };
 
-  Status choose_node(Destination destination);
+  Status choose_node();
   UpdateSubscriptionRequest make_request();
   Task<std::optional<Result<SubscriptionUpdate>>> exchange_unless_superseded(
       const UpdateSubscriptionRequest& request);

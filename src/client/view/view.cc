@@ -44,7 +44,6 @@ void View::raise_required_txid(Txid txid) {
 }
 
 void View::record_own_change(Txid txid, InodeId inode) {
-  destination_.record_own_change(runtime_.get_time());
   if (!is_caching() || !is_held_by_readers() || txid <= txid_) return require_txid(txid);
   raise_required_txid(txid);
   unawaited_txids_.insert(txid);
@@ -104,11 +103,12 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
   start_following();
   request.minimum_txid = std::max({request.minimum_txid, request.view_txid, required_txid_});
   request.is_lagging = router_.is_lagging() && destination == Destination::reader;
-  if (request.is_lagging) destination = destination_.get_destination(runtime_.get_time());
+  if (!request.is_lagging && destination == Destination::reader) {
+    destination = Destination::strict_reader;
+  }
   auto response = co_await sender_.send_query(std::move(request), destination);
   if (!response) co_return response;
   cache_.set_root_allowed(response->is_root_allowed);
-  destination_.record_feed_wait(runtime_.get_time(), response->feed_wait);
   co_return response;
 }
 
@@ -298,15 +298,13 @@ Task<> View::leave_stalled_nodes() {
 }
 
 Task<> View::follow_changes() {
-  const auto get_destination = [this] { return destination_.get_destination(runtime_.get_time()); };
   while (true) {
-    const auto update = co_await subscription_->receive_update(get_destination);
+    const auto update = co_await subscription_->receive_update();
     if (!update) {
       view_changed_.notify_all();
       continue;
     }
     update_deadline_.reset();
-    destination_.record_feed_wait(runtime_.get_time(), update->feed_wait);
     for (const InodeChange& change : update->changes) record_change(change);
 
     const Txid txid = get_last_valid_txid_of_readers(update->txid);

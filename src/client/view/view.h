@@ -2,7 +2,6 @@
 
 #include "client/view/inode_cache.h"
 #include "client/view/query_sender.h"
-#include "client/view/read_destination.h"
 #include "client/view/reader_table.h"
 #include "client/view/subscription.h"
 
@@ -54,8 +53,8 @@ class View {
   // One update validates all cached inodes, which saves a query for each that the call will use.
   Task<Status> wait_for_txid(Txid txid) { return advance_to(txid, /*may_skip_updates=*/false); }
 
-  // Returns an answer that calls may show: the view includes its last change. Destination::master
-  // makes it strict.
+  // Returns an answer that calls may show: the view includes its last change. It is strict unless
+  // the client is lagging and `destination` is `reader`.
   Task<Result<QueryResponse>> send_query(QueryRequest request,
                                          Destination destination = Destination::reader);
 
@@ -138,7 +137,6 @@ class View {
   // Files that were opened during an update have kept the view from moving, so further opens wait.
   bool is_blocked_ = false;
   bool is_following_ = false;
-  ReadDestination destination_;
   std::optional<MonotonicTime> update_deadline_;  // Of the update that wait_for_watch awaits.
   Notifier view_changed_;
   TaskScope tasks_;

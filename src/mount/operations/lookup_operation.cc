@@ -24,7 +24,7 @@ Task<Result<Attributes>> look_up_at_master(client::Client& client, Caller caller
                                            Location location) {
   co_return client::take_answer<Attributes>(co_await client.get_view().send_query(
       {.caller = std::move(caller), .query = query::GetAttributes{std::move(location)}},
-      client::Destination::master));
+      client::Destination::strict_reader));
 }
 
 // Most lookups under a lease do not depend on the caller's groups, which cost a read of /proc.

@@ -1,0 +1,110 @@
+#include "node/barrier_client.h"
+
+#include <algorithm>
+
+namespace quorumfs::node {
+namespace {
+
+constexpr size_t kMaxPendingRequestCount = 2;
+// A master that answers probes ends its own wait for a quorum sooner.
+constexpr Duration kRequestTimeout = 3s;
+// Overdue handshakes delay the detection of silence for longer than queries should wait.
+constexpr Duration kConnectingTimeout = 100ms;
+
+}  // namespace
+
+BarrierClient::BarrierClient(Runtime& runtime, Network& network)
+    : runtime_(runtime), health_(runtime, network, kNodePeerPolicy) {
+  tasks_.spawn(run_rounds());
+}
+
+// The second master is in another rack, so that a hedge hides the loss of the first one's rack.
+void BarrierClient::set_masters(const std::vector<NodeDescriptor>& nodes) {
+  masters_.clear();
+  for (const NodeDescriptor& node : nodes) {
+    if (node.role == NodeRole::master) masters_.push_back(&health_.get_link(node));
+  }
+  const auto second = std::ranges::find_if(masters_, [this](const NodeLink* master) {
+    return master->get_node().rack != masters_.front()->get_node().rack;
+  });
+  if (second != masters_.end()) std::iter_swap(masters_.begin() + 1, second);
+}
+
+Task<Result<BarrierPosition>> BarrierClient::fetch_barrier() {
+  const uint64_t round = requested_round_ = started_round_ + 1;
+  round_requested_.notify_all();
+  while (finished_round_ < round) co_await round_finished_.wait();
+  co_return result_;
+}
+
+void BarrierClient::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.emplace_back("read_barriers_total", started_round_);
+}
+
+Task<> BarrierClient::run_rounds() {
+  while (true) {
+    while (requested_round_ <= started_round_) co_await round_requested_.wait();
+    ++started_round_;
+    result_ = co_await run_round();
+    finished_round_ = started_round_;
+    round_finished_.notify_all();
+  }
+}
+
+Task<Result<BarrierPosition>> BarrierClient::run_round() {
+  Round round;
+  TaskScope requests;
+  MonotonicTime hedge_time;
+  while (!round.position) {
+    const MonotonicTime now = runtime_.get_time();
+    const size_t pending_count = round.pending_masters.size();
+    const bool may_ask =
+        pending_count == 0 || (pending_count < kMaxPendingRequestCount && now >= hedge_time);
+    if (NodeLink* master = may_ask ? select_master(round) : nullptr) {
+      round.asked_masters.push_back(master);
+      round.pending_masters.push_back(master);
+      hedge_time = now + hedge_timer_.get_delay();
+      requests.spawn(ask_master(round, *master));
+    } else if (pending_count == 0) {
+      co_return make_error(ErrorCode::unavailable, "no read barrier: {}", round.error);
+    }
+    co_await runtime_.wait_until(round.request_finished,
+                                 hedge_time > now ? hedge_time : now + kRequestTimeout);
+  }
+  co_return *round.position;
+}
+
+// It also connects to all masters, so that no later hedge waits for a handshake.
+NodeLink* BarrierClient::select_master(const Round& round) {
+  const MonotonicTime now = runtime_.get_time();
+  NodeLink* best = nullptr;
+  for (NodeLink* master : masters_) {
+    master->get_control_channel().rpc.start_connecting();
+    if (master->is_silent()) health_.start_probe(*master, now);
+    if (master->is_silent() || std::ranges::count(round.asked_masters, master) > 0) continue;
+    if (best == nullptr || (best->is_demoted(now) && !master->is_demoted(now))) best = master;
+  }
+  return best;
+}
+
+Task<> BarrierClient::ask_master(Round& round, NodeLink& master) {
+  const MonotonicTime send_time = runtime_.get_time();
+  // A round of the usual latency causes no probe.
+  Result<BarrierPosition> position = co_await health_.call_node(
+      master, master.get_control_channel(), ReadBarrierRequest{}, hedge_timer_.get_delay(),
+      master.is_connected() ? kRequestTimeout : kConnectingTimeout);
+  const MonotonicTime now = runtime_.get_time();
+  if (position) {
+    round.position = *position;
+    hedge_timer_.record_latency(now - send_time);
+    NodeLink& oldest = *round.pending_masters.front();
+    if (&oldest != &master && oldest.record_lost_hedge(now)) health_.demote_node(oldest);
+  } else {
+    round.error = std::move(position.error());
+    health_.demote_node(master);
+  }
+  std::erase(round.pending_masters, &master);
+  round.request_finished.notify_all();
+}
+
+}  // namespace quorumfs::node

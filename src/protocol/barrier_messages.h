@@ -1,0 +1,44 @@
+// The requests with which slaves and caches answer strict queries. See journal/read-barriers.md.
+#pragma once
+
+#include "base/checksum.h"
+#include "protocol/client_messages.h"
+
+namespace quorumfs {
+
+constexpr uint32_t kBarrierWireVersion = 4;
+
+// A slave or cache answers `request` at or after the txid of a barrier round that began after it
+// arrived, or fails with `unavailable`. It has its own type so that an older node, which would
+// answer a QueryRequest without a barrier, cannot answer it at all.
+struct StrictQueryRequest {
+  static constexpr MessageType kType{12};
+  using Response = QueryResponse;
+
+  QueryRequest request;
+};
+
+// A committed transaction, and the root digest after it.
+struct BarrierPosition {
+  Txid txid = 0;
+  Digest root_digest;
+};
+
+// From a read node to a master. The response includes every transaction whose result a client or a
+// node had seen before the request arrived.
+struct ReadBarrierRequest {
+  static constexpr MessageType kType{13};
+  using Response = BarrierPosition;
+};
+
+struct ReadLoad {
+  uint64_t client_count = 0;  // The connections that have recently sent a query.
+};
+
+// Any node answers at once, unless it has never caught up.
+struct GetReadLoadRequest {
+  static constexpr MessageType kType{14};
+  using Response = ReadLoad;
+};
+
+}  // namespace quorumfs

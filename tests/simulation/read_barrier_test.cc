@@ -1,0 +1,266 @@
+// Strict clients that read through slaves and caches.
+#include "client/view/view.h"
+#include "protocol/barrier_messages.h"
+#include "simulation/client_fixture.h"
+
+namespace quorumfs {
+namespace {
+
+class BarrierFixture : public ClientFixture {
+ protected:
+  using ClientFixture::ClientFixture;
+
+  void SetUp() override { file = create_file({.path = "file"}); }
+
+  Task<Result<uint64_t>> query_size(client::Client& client) {
+    co_return QFS_CO_TRY(co_await client.query({}, query::GetAttributes{{file}})).size;
+  }
+
+  double sum_over_masters(std::string_view name) const {
+    double sum = 0;
+    for (const SimulatedNode* master : cluster.get_masters()) sum += get_metric(*master, name);
+    return sum;
+  }
+
+  // The node stays reachable for clients.
+  void cut_off_from_nodes(const SimulatedNode& victim) {
+    for (const SimulatedNode* node : cluster.get_nodes()) {
+      if (node != &victim) simulation.block_link(node->get_machine(), victim.get_machine());
+    }
+  }
+
+  InodeId file{};
+};
+
+// The parameter is the reader's node.
+class ReadBarrierTest : public BarrierFixture, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    BarrierFixture::SetUp();
+    start_reader({.preferred_node = GetParam(), .is_strict = true});
+    ASSERT_TRUE(run_task(reader->connect()));
+    simulation.run_for(100ms);
+  }
+
+  void expect_each_append(uint64_t count) {
+    for (uint64_t size = 1; size <= count; ++size) {
+      append_text(file, "x");
+      ASSERT_EQ(run_task(query_size(*reader)).value(), size);
+    }
+  }
+};
+
+TEST_P(ReadBarrierTest, AQueryShowsEachEarlierChangeWithoutAQueryAtTheMasters) {
+  EXPECT_FALSE(reader->is_lagging());
+  EXPECT_TRUE(reader->is_writable());
+  expect_each_append(200);
+  EXPECT_EQ(sum_over_masters("queries_total"), 0);
+  EXPECT_EQ(get_metric(get_node(GetParam()), "read_barriers_total"), 200);
+  EXPECT_EQ(sum_over_masters("read_barriers_total"), 200);
+}
+
+TEST_P(ReadBarrierTest, ConcurrentQueriesShareTheirRounds) {
+  std::vector<Task<Status>> queries;
+  const auto run_query = [&]() -> Task<Status> {
+    QFS_CO_TRY(co_await query_size(*reader));
+    co_return {};
+  };
+  while (queries.size() < 300) queries.push_back(run_query());
+  ASSERT_TRUE(run_task(run_concurrently(std::move(queries))));
+  EXPECT_LE(sum_over_masters("read_barriers_total"), 3);
+}
+
+// The masters' answer to the first round is in flight while the change commits.
+TEST_P(ReadBarrierTest, AQueryDoesNotUseARoundThatBeganBeforeIt) {
+  const SimulatedNode& node = get_node(GetParam());
+  const StrictQueryRequest request{{.query = query::GetAttributes{{file}}}};
+  ASSERT_TRUE(run_task(cluster.call_node(node, request)));
+  const auto call_node = [&]() -> Task<> {
+    EXPECT_TRUE(co_await cluster.call_node(node, request));
+  };
+  cut_off_from_nodes(node);
+  TaskScope calls;
+  calls.spawn(call_node());
+  simulation.run_for(2ms);
+  calls.spawn(call_node());
+  simulation.run_for(2ms);
+  simulation.unblock_all_links();
+  run_task(calls.join_all());
+  EXPECT_EQ(get_metric(node, "read_barriers_total"), 3);
+}
+
+TEST_P(ReadBarrierTest, ANodeThatIsCutOffFromTheMastersGivesNoOldAnswer) {
+  ASSERT_EQ(run_task(query_size(*reader)).value(), 0);
+  cut_off_from_nodes(get_node(GetParam()));
+  expect_each_append(100);
+}
+
+TEST_P(ReadBarrierTest, AStrictQueryFailsWithoutAQuorum) {
+  ASSERT_TRUE(run_task(query_size(*reader)));
+  for (SimulatedNode* master : std::span(cluster.get_nodes()).first(3)) {
+    master->get_machine().lose_power();
+  }
+  EXPECT_TRUE(run_task(query_size(*reader)).has_error(ErrorCode::timeout));
+}
+
+TEST_P(ReadBarrierTest, AHedgeHidesEachStoppedMaster) {
+  for (SimulatedNode* master : cluster.get_masters()) {
+    ASSERT_TRUE(cluster.wait_for_convergence());
+    simulation.run_for(2s);
+    master->get_machine().set_paused(true);
+    const MonotonicTime start_time = simulation.get_time();
+    const StrictQueryRequest request{{.query = query::GetAttributes{{file}}}};
+    EXPECT_TRUE(run_task(cluster.call_node(get_node(GetParam()), request)));
+    EXPECT_LT(simulation.get_time() - start_time, 20ms);
+    master->get_machine().set_paused(false);
+  }
+}
+
+TEST_P(ReadBarrierTest, TheStrictQueriesOfALaggingClientStayOnItsNode) {
+  start_reader({.preferred_node = GetParam(), .is_writable = true});
+  for (uint64_t size = 1; size <= 50; ++size) {
+    append_text(file, "x");
+    const auto attributes = client::take_answer<Attributes>(run_task(reader->get_view().send_query(
+        {.query = query::GetAttributes{{file}}}, client::Destination::strict_reader)));
+    ASSERT_EQ(attributes.value().size, size);
+  }
+  EXPECT_EQ(sum_over_masters("queries_total"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReadBarrierTest, testing::Values("slave-1", "cache-1"),
+                         [](const auto& info) { return info.param.substr(0, 5); });
+
+// Two slaves and ten caches in three racks.
+class ReadFleetTest : public BarrierFixture {
+ protected:
+  ReadFleetTest() : BarrierFixture({.slave_count = 2, .cache_count = 10}) {}
+
+  void add_clients(size_t count, client::ClientOptions options = {}) {
+    options.is_strict = true;
+    for (; count > 0; --count) {
+      clients.push_back(cluster.create_client(reader_machine, options));
+      ASSERT_TRUE(run_task(clients.back()->connect()));
+      ASSERT_TRUE(run_task(query_size(*clients.back())));
+    }
+  }
+
+  Task<Status> run_queries(client::Client& client, int count) {
+    for (; count > 0; --count) {
+      co_await reader_machine.sleep_for(simulation.get_random().draw_duration(0ms, 100ms));
+      const MonotonicTime start_time = simulation.get_time();
+      QFS_CO_TRY(co_await query_size(client));
+      max_latency = std::max(max_latency, simulation.get_time() - start_time);
+    }
+    co_return {};
+  }
+
+  // Returns the queries that each node has received meanwhile, by its name.
+  std::map<std::string, double> query_on_all_clients(int count) {
+    std::map<std::string, double> query_counts;
+    const auto add_counts = [&](int sign) {
+      for (const SimulatedNode* node : cluster.get_nodes()) {
+        query_counts[node->get_descriptor().name] += sign * get_metric(*node, "queries_total");
+      }
+    };
+    add_counts(-1);
+    std::vector<Task<Status>> calls;
+    calls.reserve(clients.size());
+    for (const auto& client : clients) calls.push_back(run_queries(*client, count));
+    EXPECT_TRUE(run_task(run_concurrently(std::move(calls))));
+    add_counts(+1);
+    return query_counts;
+  }
+
+  std::vector<SimulatedNode*> list_read_nodes() const {
+    std::vector<SimulatedNode*> nodes = cluster.get_nodes();
+    std::erase_if(nodes, std::mem_fn(&SimulatedNode::is_master));
+    return nodes;
+  }
+
+  std::vector<std::unique_ptr<client::Client>> clients;
+  Duration max_latency{};
+};
+
+TEST_F(ReadFleetTest, ClientsSpreadEvenlyOverTheReadNodes) {
+  add_clients(240);
+  const auto query_counts = query_on_all_clients(1);
+  for (const SimulatedNode* node : list_read_nodes()) {
+    EXPECT_NEAR(query_counts.at(node->get_descriptor().name), 20, 4);
+  }
+  EXPECT_EQ(sum_over_masters("queries_total"), 0);
+}
+
+TEST_F(ReadFleetTest, ClientsPreferTheNodesOfTheirRack) {
+  add_clients(24, {.rack = "rack-2"});
+  const auto query_counts = query_on_all_clients(1);
+  for (const SimulatedNode* node : cluster.get_nodes()) {
+    const NodeDescriptor& descriptor = node->get_descriptor();
+    EXPECT_EQ(query_counts.at(descriptor.name) > 0,
+              descriptor.rack == "rack-2" && !node->is_master());
+  }
+}
+
+TEST_F(ReadFleetTest, AClientThatNamesAMasterAsksNoReadNode) {
+  add_clients(1, {.preferred_node = "master-2"});
+  for (SimulatedNode* master : std::span(cluster.get_nodes()).first(2)) {
+    master->get_machine().set_paused(true);
+  }
+  query_on_all_clients(20);
+  EXPECT_EQ(sum_metric("queries_total"), sum_over_masters("queries_total"));
+}
+
+TEST_F(ReadFleetTest, TheClientsOfALostRackMoveEvenlyToOtherReadNodes) {
+  add_clients(240);
+  std::vector<SimulatedMachine*> lost_machines;
+  for (const SimulatedNode* node : cluster.get_nodes()) {
+    if (node->get_descriptor().rack == "rack-1") lost_machines.push_back(&node->get_machine());
+  }
+  const auto write_repeatedly = [&]() -> Task<> {
+    while (true) {
+      EXPECT_TRUE(co_await writer->mutate({}, operation::SetAttributes{{file}, 0644}));
+      co_await writer_machine.sleep_for(2ms);
+    }
+  };
+  TaskScope writes;
+  writes.spawn(write_repeatedly());
+  simulation.schedule_event(200ms, [&] { simulation.isolate_machines(lost_machines); });
+  query_on_all_clients(20);
+  const auto query_counts = query_on_all_clients(10);
+  EXPECT_LT(max_latency, 300ms);
+  EXPECT_EQ(sum_over_masters("queries_total"), 0);
+  for (const SimulatedNode* node : list_read_nodes()) {
+    if (node->get_descriptor().rack == "rack-1") continue;
+    const double even_share = 240.0 * 10 / 7;
+    EXPECT_NEAR(query_counts.at(node->get_descriptor().name), even_share, even_share / 2);
+  }
+}
+
+TEST_F(ReadFleetTest, AFailedReadNodeCostsItsClientsOnlyAHedge) {
+  add_clients(60);
+  const std::function<void(SimulatedNode&)> faults[] = {
+      [](SimulatedNode& node) { node.get_machine().set_paused(true); },
+      [](SimulatedNode& node) { node.get_machine().crash_process(); },
+      [&](SimulatedNode& node) { cut_off_from_nodes(node); }};
+  for (const auto& inject_fault : faults) {
+    query_on_all_clients(40);
+    inject_fault(get_node("cache-5"));
+    append_text(file, "x");
+    query_on_all_clients(40);
+    EXPECT_LT(max_latency, 20ms);
+    simulation.unblock_all_links();
+    get_node("cache-5").get_machine().set_paused(false);
+    ASSERT_TRUE(cluster.wait_for_convergence());
+  }
+  EXPECT_EQ(sum_over_masters("queries_total"), 0);
+}
+
+TEST_F(ReadFleetTest, TheMastersAnswerOnceAllReadNodesHaveFailed) {
+  add_clients(4);
+  for (const SimulatedNode* node : list_read_nodes()) cut_off_from_nodes(*node);
+  query_on_all_clients(30);
+  EXPECT_LT(max_latency, 1500ms);
+  EXPECT_GT(sum_over_masters("queries_total"), 0);
+}
+
+}  // namespace
+}  // namespace quorumfs
