@@ -135,7 +135,7 @@ def test_clients_refuse_a_revoked_node(
     assert result.returncode != 0 and "revoked" in result.stderr
 
 
-@mark_known_bug("K49")
+@mark_known_bug("K49", is_deterministic=True)
 def test_returning_node_refuses_offline_reads_of_a_revoked_credential(
     start_cluster: ClusterFactory, scratch_directory: Path
 ) -> None:

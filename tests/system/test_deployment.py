@@ -123,7 +123,7 @@ def test_unfinished_update_does_not_replace_the_authority(scratch_directory: Pat
     assert (authority / "key.pem").read_text() == key
 
 
-@mark_known_bug("mistyped_master_address")
+@mark_known_bug("mistyped_master_address", is_deterministic=True)
 def test_address_of_a_master_that_never_ran_is_corrected(scratch_directory: Path) -> None:
     racks = {"m1": "a", "m2": "b", "m3": "c"}
     assert run_init(scratch_directory, racks).returncode == 0
@@ -135,7 +135,7 @@ def test_address_of_a_master_that_never_ran_is_corrected(scratch_directory: Path
         assert "m4:7401" in (output_directory / "nodes/m4/node.toml").read_text()
 
 
-@mark_known_bug("status_omits_new_read_node")
+@mark_known_bug("status_omits_new_read_node", is_deterministic=True)
 def test_outdated_client_config_shows_a_stopped_new_slave(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster(masters=1, slaves=0, caches=0)
     old_config_path = shutil.copy(cluster.config_path, cluster.directory / "old-client.toml")
@@ -147,7 +147,7 @@ def test_outdated_client_config_shows_a_stopped_new_slave(start_cluster: Cluster
         assert "slave-1 is unreachable" in status
 
 
-@mark_known_bug("expired_certificates_fill_revocations")
+@mark_known_bug("expired_certificates_fill_revocations", is_deterministic=True)
 def test_expired_certificate_takes_no_revocation_slot(start_cluster: ClusterFactory) -> None:
     def run_credential_command(*arguments: str) -> str:
         return run_quorumfs("credential", *arguments, "--dir", cluster.directory).stdout

@@ -221,7 +221,7 @@ def test_privileged_mount_fails_if_it_can_have_no_fence(cluster: Cluster) -> Non
     assert not is_mounted(mount_point)
 
 
-@mark_known_bug("umount_all_ignores_fstab_type", "quorumfs")
+@mark_known_bug("umount_all_ignores_fstab_type", "quorumfs", is_deterministic=True)
 @pytest.mark.parametrize("type_name", ["quorumfs", "fuse.quorumfs"])
 def test_umount_all_selects_by_type(start_cluster: ClusterFactory, type_name: str) -> None:
     """It unmounts only the copies in a new private mount namespace."""

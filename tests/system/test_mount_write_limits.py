@@ -49,7 +49,7 @@ def test_io_submit_with_rwf_append_overwrites_nothing(cluster: Cluster) -> None:
         assert (second / "file").read_bytes() == b"ab"
 
 
-@mark_known_bug("1.27")
+@mark_known_bug("1.27", is_deterministic=True)
 def test_io_submit_with_rwf_noappend_writes_at_its_offset(cluster: Cluster) -> None:
     path = cluster.mount_node("master-1").path / "file"
     path.write_bytes(b"a")

@@ -10,7 +10,7 @@ import pytest
 
 from harness import ClusterFactory, mark_known_bug, report_wrong_behavior
 
-pytestmark = [pytest.mark.needs_root, mark_known_bug("4.5")]
+pytestmark = [pytest.mark.needs_root, mark_known_bug("4.5", is_deterministic=True)]
 
 MIB = 1 << 20
 

@@ -483,7 +483,7 @@ def test_user_copies_an_unreadable_empty_file(cluster: Cluster, scratch_director
     assert (result.returncode, os.listdir(root / "t")) == (1, ["lock"])
 
 
-@mark_known_bug("atomic_refuses_foreign_group")
+@mark_known_bug("atomic_refuses_foreign_group", is_deterministic=True)
 def test_user_keeps_an_own_directory_of_a_foreign_group(
     cluster: Cluster, scratch_directory: Path
 ) -> None:

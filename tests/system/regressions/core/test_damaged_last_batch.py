@@ -18,7 +18,7 @@ from regressions.support.node_files import find_offsets, flip_bit
 from regressions.support.operated_cluster import OperatedCluster, flip_bit_in_marker
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("damaged_last_batch", "damaged_parity")
+pytestmark = mark_known_bug("damaged_last_batch", "damaged_parity", is_deterministic=True)
 
 BLOCK_SIZE = 4096
 

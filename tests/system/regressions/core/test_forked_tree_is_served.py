@@ -26,7 +26,7 @@ from regressions.support.forked_tree import fork_tree
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("forked_tree_is_served")
+pytestmark = mark_known_bug("forked_tree_is_served", is_deterministic=True)
 
 WRITTEN_DATA, FORKED_DATA = b"written contents", b"changed contents"
 SNAPSHOT_PATH = "/.snapshots/old/file"

@@ -17,7 +17,7 @@ from regressions.support.cluster import MIB, create_directory, try_call
 from regressions.support.copying import start_cluster, write_files
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("quota_checks_wrong_links", "moved_directory")
+pytestmark = mark_known_bug("quota_checks_wrong_links", "moved_directory", is_deterministic=True)
 
 
 def check_moved_directory(context: Context) -> str:

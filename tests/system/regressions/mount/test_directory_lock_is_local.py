@@ -18,7 +18,7 @@ from regressions.support.locks import has_range_lock, set_read_lock
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
 
-pytestmark = mark_known_bug("K16")
+pytestmark = mark_known_bug("K16", is_deterministic=True)
 
 
 def open_directory_twice(context: Context) -> list[int]:

@@ -16,7 +16,7 @@ from regressions.support.cluster import create_directory, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.small_cluster import start_cluster
 
-pytestmark = mark_known_bug("2.27", "snapshot")
+pytestmark = mark_known_bug("2.27", "snapshot", is_deterministic=True)
 
 FILE_COUNT = 100
 

@@ -53,10 +53,12 @@ def check_received_bytes(truncates: bool, context: Context) -> str:
     "case",
     [
         pytest.param(
-            Case("truncation", partial(check_received_bytes, True)), marks=mark_known_bug("K11")
+            Case("truncation", partial(check_received_bytes, True)),
+            marks=mark_known_bug("K11", is_deterministic=True),
         ),
         pytest.param(
-            Case("overwrite", partial(check_received_bytes, False)), marks=mark_known_bug("K12")
+            Case("overwrite", partial(check_received_bytes, False)),
+            marks=mark_known_bug("K12", is_deterministic=True),
         ),
     ],
     ids=str,

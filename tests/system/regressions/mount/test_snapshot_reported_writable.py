@@ -15,7 +15,7 @@ from harness import mark_known_bug
 from regressions.support.cluster import Cluster, get_user_prefix, run_command
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("2.33")
+pytestmark = mark_known_bug("2.33", is_deterministic=True)
 
 
 def check_write_access(options: list[str], context: Context) -> str:

@@ -16,7 +16,7 @@ from harness import mark_known_bug
 from regressions.support.cluster import Cluster, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
 
-pytestmark = mark_known_bug("2.33")
+pytestmark = mark_known_bug("2.33", is_deterministic=True)
 
 
 def check_squashed_root(context: Context) -> str:
