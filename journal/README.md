@@ -148,6 +148,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Fault tests with real processes](fault-tests.md)
 - [Whether the tests can fail](planted-bugs.md)
 - [What the tests exempt](weakened-tests.md)
+- [One queue for the system tests](test-queue.md)
 - [Independent audit of the promises](promise-audit.md)
 - [Audit of the fast paths](fast-path-audit.md)
 - [Audit of copies and of the mount's coherence](copies-and-coherence-audit.md)

@@ -1,0 +1,45 @@
+# One queue for the system tests
+
+CI took 37 minutes with a warm compiler cache, 30 of them in two pytest stages with one worker for every four cores and nothing beside them.
+The tests also shared one filesystem, and those that pin processes all chose the machine's highest core.
+
+## What the tests cost
+
+One run of 1,393 tests, with an unprofiled build, 32 at a time on 32 cores, beside compilers and other tests at a load average of up to 430.
+It took 12 minutes and 10,900 s of CPU time. The durations are therefore longer than on an idle machine.
+
+| Reserved cores | Tests | Duration, s | CPU time, s |
+| --- | --- | --- | --- |
+| 0.5 | 545 | 5,683 | 1,037 |
+| 1 | 638 | 8,147 | 3,984 |
+| 2 | 121 | 4,416 | 4,097 |
+| 4, for their CPU time | 9 | 463 | 690 |
+| 4, because they select cores | 80 | 1,417 | 1,102 |
+
+Of three more tests, one found broken links in the package, and two long ones were killed to end the run.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How a test starts | A fork of the pytest process that collected it | pytest-xdist, whose workers keep their cores and namespaces. A new pytest for each test, which repeats the imports |
+| Cores | Groups of four, in which each test reserves 1.5 times its average use | One pool for the light tests, whose size would have to follow the mix |
+| Order | Larger reservations first, then longest first. A test never waits for a group to drain | Longest first alone, under which a test that needs a whole group starves or idles it |
+| Tests that select cores | Detected while their cost is recorded | Markers, which new tests would lack |
+| A test without a record | A whole group, and an early start | An average cost, which is wrong for just the tests that matter |
+| Filesystem | ext4 without a journal in a sparse image on the disk, so that each fsync flushes the disk | An image in memory, which hides the latency of flushes from the fault tests |
+| Compilers | Cores of their own, by affinity | `nice`, which has no effect between sessions under `sched_autogroup_enabled` |
+
+On the loaded machine, an append of 64 KiB with `fdatasync` took 2.3 ms on average on the disk's own filesystem, and 3.8 ms in an image. It took 4.1 ms
+with a journal, and 4.5 ms with direct I/O to the image.
+
+## Expected failures
+
+With `QUORUMFS_BINARY=/bin/false`, 113 of 117 known issues counted as expected failures. Now only `WrongBehavior` does, and none counts.
+Twenty-four cases must fail. Each failed in all of 16 runs under load, and has no sleep that decides its result.
+Two other short cases passed once in five runs: `test_starved_thread_blocks_writers` and `test_samba_rename_overwrites`.
+
+## Not done
+
+The regression tests keep their own `Cluster` and `run_command`. They return a status after a timeout where the system tests raise, and their cases rely
+on a supervisor instead of a teardown. The two harnesses share the namespaces, scratch directories, routing, polling and `WrongBehavior`.
