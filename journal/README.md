@@ -95,6 +95,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Creates outside the directory's lock](deferred-creates.md)
 - [Failed writes](failed-writes.md)
 - [The pages of programs](program-pages.md)
+- [A host fetches unchanged data once](host-data-cache.md)
 - [The cost of an upcall](upcall-cost.md)
 - [A busy lagging mount](busy-mount.md)
 - [Real programs on the mount](posix-conformance.md)

@@ -8,6 +8,10 @@
 namespace quorumfs {
 
 Buffer Buffer::allocate(size_t size) {
+  // Blocks and chunks have sizes that are powers of two. With the reference count in the same
+  // allocation, they would get the allocator's next size class, which is a quarter larger.
+  constexpr size_t kMinSeparateSize = 16 * kKiB;
+  if (size >= kMinSeparateSize) return {std::make_unique_for_overwrite<char[]>(size), size};
   return {std::make_shared_for_overwrite<char[]>(size), size};
 }
 

@@ -47,6 +47,12 @@ void HugePagePool::release_slot(const char* data) {
   }
 }
 
+bool HugePagePool::contains_address(const char* address) const {
+  const uintptr_t offset =
+      reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(first_slot_);
+  return first_slot_ != nullptr && offset < kSlotCount * kSlotSize;
+}
+
 HugePagePool::PageSet HugePagePool::find_used_pages() const {
   PageSet pages;
   for (size_t index = 0; index < kSlotCount; ++index) {

@@ -22,6 +22,7 @@ class HugePagePool {
   // Returns null if `size` is not in [kMinSize, kSlotSize], or no slot is free.
   char* allocate_slot(size_t size);
   void release_slot(const char* data);
+  bool contains_address(const char* address) const;
 
  private:
   static constexpr size_t kPageSize = 2 * kMiB;

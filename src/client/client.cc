@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "client/client_components.h"
+#include "client/listing_size.h"
 #include "client/routing/routed_call.h"
 #include "io/process_identity.h"
 #include "protocol/admin_messages.h"
@@ -15,8 +16,16 @@ namespace {
 constexpr Duration kCloseTimeout = 1s;
 constexpr uint32_t kListingPageSize = 4096;
 constexpr size_t kMaxListingRestartCount = 8;
-// A lagging listing of up to this size is read at once, so it cannot lose its view.
-constexpr size_t kLaggingReadAheadEntryCount = 32768;
+
+// True if `page`, which begins a listing, shows beyond the estimate's error that its directory has
+// more than `entry_count` entries.
+bool predicts_more_entries(const DirectoryPage& page, size_t entry_count) {
+  constexpr size_t kMinSampleSize = 1000;
+  constexpr double kSafetyFactor = 1.25;  // Seven standard deviations of such a sample.
+  return page.entries.size() >= kMinSampleSize &&
+         estimate_entry_count(page.entries.size(), page.entries.back().offset) >
+             kSafetyFactor * static_cast<double>(entry_count);
+}
 
 Status check_options(const ClientOptions& options) {
   if (std::ranges::count(options.nodes, NodeRole::master, &NodeDescriptor::role) == 0) {
@@ -259,8 +268,9 @@ Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDir
         co_return std::move(*page);
       }
     }
+    // A lagging listing that is read at once cannot lose its view.
     co_return co_await read_first_pages(caller, std::move(page_query), view,
-                                        is_lagging() ? kLaggingReadAheadEntryCount : 0);
+                                        is_lagging() ? kMaxWholeListingEntryCount : 0);
   }
   const bool is_retained = view.retained_txid != 0;
   auto page = co_await read_retained_page(caller, page_query, view);
@@ -298,7 +308,11 @@ Task<Result<DirectoryPage>> Client::read_first_pages(const Caller& caller,
       joined.is_last = page->is_last;
       std::ranges::move(page->entries, std::back_inserter(joined.entries));
     }
-    if (joined.is_last || joined.entries.size() >= entry_count) co_return joined;
+    // A larger directory needs its view anyway, so its caller gets the first page without delay.
+    if (joined.is_last || joined.entries.size() >= entry_count ||
+        predicts_more_entries(joined, entry_count)) {
+      co_return joined;
+    }
   }
 }
 

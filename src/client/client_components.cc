@@ -60,8 +60,8 @@ ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
       router(runtime, network, options),
       readers(runtime, [this](InodeId inode) { release_file(inode); }),
       view(router, options, readers),
-      reader(router, view, options),
       write_memory(std::min(options.memory_limit / 4, RpcChannel::kMaxQueuedSize)),
+      reader(router, view, options, write_memory),
       locks(router, view, *open_set) {
   view.get_sender().set_session_source(
       [this] { return session ? session->get_id() : SessionId{}; });
@@ -146,6 +146,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
   std::optional<Semaphore::Permit> permit;
   if (data.size() > kMaxInlineEncodeSize) {
     permit.emplace(co_await write_memory.acquire(data.size()));
+    reader.make_room_for_write();
     request.encoded_chunk = co_await runtime.offload(
         [bytes = std::move(data)] { return chunk::encode_chunk(bytes.view()); });
   } else {

@@ -43,8 +43,8 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   Router router;
   ReaderTable readers;
   View view;
-  FileReader reader;
   Semaphore write_memory;
+  FileReader reader;
   const std::shared_ptr<OpenSet> open_set = std::make_shared<OpenSet>();
   LockManager locks;
   InodePool reserved_inodes;

@@ -166,9 +166,13 @@ void EventLoop::wait_for_events() {
     fetch_events(start_time, 0ns);
     return load_meter_.record_idle_period(start_time, 0ns);
   }
-  if (!allows_polling_ || !poll_briefly(start_time, deadline)) block_until(deadline);
+  const bool is_between_calls = has_waiting_caller_ && !has_waiting_caller_();
+  const bool may_poll =
+      allows_polling_ && (!is_between_calls || polling_policy_.are_calls_frequent());
+  if (!may_poll || !poll_briefly(start_time, deadline)) block_until(deadline);
   const MonotonicTime end_time = get_time();
   polling_policy_.record_idle_period(end_time - start_time);
+  if (is_between_calls) polling_policy_.record_call_gap(end_time - start_time);
   load_meter_.record_idle_period(end_time, end_time - start_time);
 }
 

@@ -76,8 +76,17 @@ class EventLoop final : public Runtime {
   // With fewer cores, another thread would compete with the loop that it relieves.
   static constexpr size_t kMinOffloadCoreCount = 4;
 
-  // True if the loop currently polls for a moment before it blocks.
-  bool is_polling() { return allows_polling_ && polling_policy_.should_poll(get_time()); }
+  // For a loop that serves local callers. While `has_waiting_caller` returns false, the loop polls
+  // only if their calls follow each other closely. Null removes the function.
+  void set_caller_check(absl::AnyInvocable<bool()> has_waiting_caller) {
+    has_waiting_caller_ = std::move(has_waiting_caller);
+  }
+
+  // True if the loop currently polls for a moment each time before it blocks.
+  bool is_polling() {
+    return allows_polling_ && polling_policy_.are_calls_frequent() &&
+           polling_policy_.should_poll(get_time());
+  }
 
   bool is_busy() const { return load_meter_.is_busy(); }
 
@@ -179,6 +188,7 @@ class EventLoop final : public Runtime {
   LoadMeter load_meter_;
   bool allows_polling_ = true;
   PollingPolicy polling_policy_;
+  absl::AnyInvocable<bool()> has_waiting_caller_;
   FileDescriptor scheduler_statistics_;
   FileDescriptor uptime_;
 

@@ -7,6 +7,8 @@ namespace quorumfs {
 namespace {
 
 constexpr int kMissPenalty = 2;
+// Polling for the next call may cost this much on average: a few of the wake-ups that it saves.
+constexpr Duration kMaxMeanCallGap = 200us;
 // The cores are oversubscribed if the thread waits for one during this fraction of the time.
 constexpr double kMaxRunDelayRatio = 0.4;
 // Polling threads that each have a core see no run delay, but leave none for the applications.
@@ -22,6 +24,11 @@ constexpr Duration kMaxSuspension = 1s;
 void PollingPolicy::record_idle_period(Duration duration) {
   const int change = duration <= kMaxPollDuration ? 1 : -kMissPenalty;
   score_ = std::clamp(score_ + change, 0, kMaxScore);
+}
+
+void PollingPolicy::record_call_gap(Duration duration) {
+  call_credit_ = std::clamp(call_credit_ + kMaxMeanCallGap - std::min(duration, kMaxPollDuration),
+                            Duration(), kMaxCallCredit);
 }
 
 void PollingPolicy::record_load(MonotonicTime now, const Load& load) {

@@ -15,8 +15,15 @@ class PollingPolicy {
     return score_ >= kMinScore && now >= suspended_until_;
   }
 
+  // True unless the loop serves callers that mostly do something else between their calls. The
+  // loop then polls only while one of them waits.
+  bool are_calls_frequent() const { return call_credit_ >= kMaxCallCredit / 2; }
+
   // Reports the time for which the loop had nothing to do, whether it polled or blocked.
   void record_idle_period(Duration duration);
+
+  // Also reports such a time here, if the loop serves callers and none of them was waiting.
+  void record_call_gap(Duration duration);
 
   bool is_sample_due(MonotonicTime now) const { return now >= sample_time_ + kSampleInterval; }
 
@@ -30,8 +37,10 @@ class PollingPolicy {
  private:
   static constexpr int kMinScore = 8;
   static constexpr int kMaxScore = 16;
+  static constexpr Duration kMaxCallCredit = 8ms;
 
   int score_ = 0;  // Rises with each short idle period and falls with each long one.
+  Duration call_credit_ = kMaxCallCredit;  // What polling between calls may cost, less what it has.
   MonotonicTime sample_time_;
   Load last_load_;
   double idle_ratio_ = 1;  // Of the machine, as a moving average.

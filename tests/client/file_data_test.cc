@@ -62,6 +62,67 @@ TEST_F(FileDataTest, ReadAheadHidesLatencyAndFetchesEachChunkOnce) {
   EXPECT_LT(simulation.get_time() - start_time, 16 * chunk_delay);
 }
 
+TEST_F(FileDataTest, DataMayUseTheMemoryThatNamesAndWritesDoNotNeed) {
+  options.memory_limit = 32 * kMiB;
+  open_random_file(24 * kMiB);
+  check_sequential_reads();
+  check_sequential_reads();
+  EXPECT_EQ(chunk_read_count, 24);
+
+  for (Node& node : nodes) node.delay = 5ms;
+  ASSERT_TRUE(run_task(client->write_file(*file, 0, Buffer::copy_from(make_bytes(8 * kMiB)))));
+  for (uint64_t offset = 24 * kMiB; offset > 0; offset -= kMiB) check_read(offset - kMiB, kMiB);
+  EXPECT_GE(chunk_read_count, 24 + 12) << "the writes took their half of the memory back";
+}
+
+TEST_F(FileDataTest, ReadersThatFollowEachOtherShareAFileThatDoesNotFit) {
+  constexpr uint64_t kDistance = 3 * kMiB;
+  options.memory_limit = 16 * kMiB;
+  open_random_file(32 * kMiB);
+  std::unique_ptr<FileHandle> other_file = open_file();
+  for (uint64_t offset = 0; offset < contents.size() + kDistance; offset += 128 * kKiB) {
+    if (offset < contents.size()) check_read(offset, 128 * kKiB);
+    std::swap(file, other_file);
+    if (offset >= kDistance) check_read(offset - kDistance, 128 * kKiB);
+    std::swap(file, other_file);
+  }
+  EXPECT_LE(chunk_read_count, 32 + kDistance / kMiB);
+}
+
+TEST_F(FileDataTest, StreamsThatShareADescriptorGetReadAhead) {
+  constexpr uint64_t kStreamSize = 8 * kMiB;
+  options.chunk_node = "cache-2";
+  open_random_file(4 * kStreamSize);
+  for (uint64_t offset = 0; offset < kStreamSize; offset += 64 * kKiB) {
+    for (uint64_t index = 0; index < 4; ++index)
+      check_read(index * kStreamSize + offset, 64 * kKiB);
+  }
+  EXPECT_LE(chunk_read_count, 32 + 4 * 4);
+  EXPECT_LE(chunk_read_size, contents.size());
+}
+
+TEST_F(FileDataTest, AFewAdjacentReadsWithinAFileStartNoReadAhead) {
+  open_random_file(8 * kMiB);
+  for (uint64_t offset = kMiB; offset < kMiB + 256 * kKiB; offset += 32 * kKiB) {
+    check_read(offset, 32 * kKiB);
+  }
+  // The kernel splits a read of 1 MiB into an unaligned buffer.
+  check_read(4 * kMiB, kMiB - 16);
+  check_read(5 * kMiB - 16, 16);
+  simulation.run_for(100ms);
+  EXPECT_LE(chunk_read_size, kMiB);
+}
+
+TEST_F(FileDataTest, OverlappingReadsFetchEachBlockOnce) {
+  options.chunk_node = "cache-2";
+  open_random_file(4 * kMiB);
+  Random& random = simulation.get_random();
+  for (int index = 0; index < 100; ++index) {
+    check_read(random.draw_index(contents.size()), 100 * kKiB + random.draw_index(400 * kKiB));
+  }
+  EXPECT_LE(chunk_read_size, contents.size());
+}
+
 TEST_F(FileDataTest, CachedChunksNeverHideAnOverwrite) {
   open_random_file(2 * kMiB);
   check_sequential_reads();

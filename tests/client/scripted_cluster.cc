@@ -195,6 +195,7 @@ Result<QueryAnswer> ScriptedCluster::answer_query(const Query& query) {
 Task<Result<ChunkSlice>> ScriptedCluster::handle_chunk_read(Node& node, ChunkRange range) {
   ++chunk_read_count;
   ++node.chunk_read_count;
+  chunk_read_size += range.size;
   co_await node.machine->sleep_for(chunk_delay);
   const Semaphore::Permit permit = co_await node.chunk_transfer_slot.acquire();
   co_await node.machine->sleep_for(node.chunk_transfer_time);

@@ -100,6 +100,7 @@ class ScriptedCluster : public testing::Test {
   std::vector<MutateRequest> mutations;
   size_t query_count = 0;
   size_t chunk_read_count = 0;
+  uint64_t chunk_read_size = 0;
 
  private:
   Task<Result<MutationResult>> handle_mutation(Node& node, MutateRequest request);

@@ -154,6 +154,16 @@ TEST(PollingPolicyTest, PollsOnlyWhileIdlePeriodsAreShort) {
   EXPECT_FALSE(policy.should_poll(now));
 }
 
+TEST(PollingPolicyTest, CallsAreFrequentOnlyWhileTheirMeanGapIsShort) {
+  PollingPolicy policy;
+  for (int index = 0; index < 100; ++index) policy.record_call_gap(550us);
+  EXPECT_FALSE(policy.are_calls_frequent());
+  for (int index = 0; index < 100; ++index) policy.record_call_gap(index % 20 == 0 ? 1s : 20us);
+  EXPECT_TRUE(policy.are_calls_frequent()) << "a script starts a process now and then";
+  for (int index = 0; index < 100; ++index) policy.record_call_gap(index % 2 == 0 ? 900us : 20us);
+  EXPECT_FALSE(policy.are_calls_frequent());
+}
+
 TEST(PollingPolicyTest, StopsWhenFewCoresAreIdle) {
   PollingPolicy policy;
   for (int index = 0; index < 100; ++index) policy.record_idle_period(20us);

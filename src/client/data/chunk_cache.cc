@@ -1,5 +1,6 @@
 #include "client/data/chunk_cache.h"
 
+#include "base/huge_page_pool.h"
 #include "chunk/chunk_codec.h"
 #include "client/routing/routed_call.h"
 #include "protocol/client_messages.h"
@@ -12,80 +13,131 @@ constexpr size_t kMaxSourceCount = 3;
 // Below this size, decoding takes less time than the hand-off to another thread.
 constexpr size_t kMinOffloadedSize = 256 * kKiB;
 constexpr Duration kReadAheadTime = 250ms;
+constexpr Duration kMaxPooledTime = 1s;  // For read-ahead that nobody consumes.
+constexpr Duration kSpareSizeCheckInterval = 100ms;
 
 uint64_t get_charged_size(const ChunkRange& range) { return range.size + kEntryOverhead; }
 
-ChunkRange extend_to_blocks(const ChunkRange& range, bool reads_to_end) {
+ChunkRange extend_to_blocks(const ChunkRange& range, uint32_t min_end = 0) {
   const auto begin = static_cast<uint32_t>(align_down(range.offset, chunk::kBlockSize));
-  uint32_t end = range.chunk.logical_size;
-  if (!reads_to_end) {
-    end = std::min<uint32_t>(end, align_up(range.offset + range.size, chunk::kBlockSize));
-  }
+  const auto end =
+      std::min<uint32_t>(range.chunk.logical_size,
+                         align_up(std::max(range.offset + range.size, min_end), chunk::kBlockSize));
   return {range.chunk, begin, end - begin};
+}
+
+bool is_pooled(const Buffer& bytes) {
+  const HugePagePool* pool = find_huge_page_pool();
+  return pool != nullptr && pool->contains_address(bytes.data());
 }
 
 }  // namespace
 
-ChunkCache::ChunkCache(Router& router, uint64_t capacity)
-    : router_(router), capacity_(capacity), fetch_memory_(capacity / 2) {}
+ChunkCache::ChunkCache(Router& router, uint64_t reserved_capacity,
+                       std::function<uint64_t()> get_spare_size)
+    : router_(router),
+      reserved_capacity_(reserved_capacity),
+      get_spare_size_(std::move(get_spare_size)),
+      fetch_memory_(reserved_capacity / 2) {}
 
-std::shared_ptr<ChunkCache::Entry> ChunkCache::request_range(const ChunkRange& range,
-                                                             bool reads_to_end) {
-  std::shared_ptr<Entry> entry = find_entry(range);
-  if (entry) {
-    entry->unlink();
-    eviction_order_.push_back(*entry);
-    return entry;
+ChunkCache::Entries ChunkCache::request_range(const ChunkRange& range, uint32_t fetch_end) {
+  const ChunkRange blocks = extend_to_blocks(range, fetch_end);
+  Entries entries;
+  for (uint32_t offset = blocks.offset; offset < range.offset + range.size;) {
+    auto [part, entry] = find_part(range.chunk, offset, blocks.offset + blocks.size);
+    if (entry) {
+      entry->unlink();
+      eviction_order_.push_back(*entry);
+    } else {
+      entry = add_entry(part);
+      pending_size_ += get_charged_size(part);
+      tasks_.spawn(fill_entry(entry));
+    }
+    offset += part.size;
+    if (offset > range.offset) entries.push_back(std::move(entry));
   }
-  entry = add_entry(extend_to_blocks(range, reads_to_end));
-  pending_size_ += get_charged_size(entry->range);
-  tasks_.spawn(fill_entry(entry));
-  return entry;
+  return entries;
+}
+
+bool ChunkCache::has_range(const ChunkRange& range) const {
+  const uint32_t end = range.offset + range.size;
+  for (uint32_t offset = range.offset; offset < end;) {
+    const Part part = find_part(range.chunk, offset, end);
+    if (!part.entry) return false;
+    offset += part.range.size;
+  }
+  return true;
 }
 
 void ChunkCache::add_slice(const ChunkRange& range, const ChunkSlice& slice) {
   if (has_range(range)) return;
-  const ChunkRange blocks = extend_to_blocks(range, /*reads_to_end=*/false);
-  // The slice would keep its whole response alive.
-  if (const Result<Buffer> bytes = chunk::decode_slice(slice, blocks)) {
-    add_entry(blocks)->bytes = Buffer::copy_from(bytes->view());
+  const ChunkRange blocks = extend_to_blocks(range);
+  const Result<Buffer> bytes = chunk::decode_slice(slice, blocks);
+  if (!bytes) return;
+  const uint32_t end = blocks.offset + blocks.size;
+  for (uint32_t offset = blocks.offset; offset < end;) {
+    const auto [part, entry] = find_part(range.chunk, offset, end);
+    // The slice would keep its whole response alive.
+    if (!entry) {
+      add_entry(part)->bytes =
+          Buffer::copy_from(bytes->view().substr(offset - blocks.offset, part.size));
+    }
+    offset += part.size;
   }
 }
 
-std::shared_ptr<ChunkCache::Entry> ChunkCache::find_entry(const ChunkRange& range) const {
-  for (auto position = entries_.lower_bound({range.chunk.id, 0});
-       position != entries_.end() && position->first <= Key(range.chunk.id, range.offset);
-       ++position) {
-    const ChunkRange& cached = position->second->range;
-    if (cached.chunk == range.chunk && cached.offset + cached.size >= range.offset + range.size) {
-      return position->second;
-    }
+ChunkCache::Part ChunkCache::find_part(const ChunkReference& chunk, uint32_t offset,
+                                       uint32_t end) const {
+  const auto position = entries_.upper_bound({chunk.id, chunk.checksum, offset});
+  if (position == entries_.end() || position->first > Key(chunk.id, chunk.checksum, UINT32_MAX)) {
+    return {{chunk, offset, end - offset}};
   }
-  return nullptr;
+  const std::shared_ptr<Entry>& entry = position->second;
+  if (entry->range.offset > offset) {
+    return {{chunk, offset, std::min(end, entry->range.offset) - offset}};
+  }
+  return {{chunk, offset, std::min(end, entry->get_end()) - offset}, entry};
 }
 
 std::shared_ptr<ChunkCache::Entry> ChunkCache::add_entry(const ChunkRange& range) {
-  const Key key(range.chunk.id, range.offset);
-  if (const auto shorter = entries_.find(key); shorter != entries_.end()) {
-    remove_entry(*shorter->second);
-  }
   auto entry = std::make_shared<Entry>();
   entry->range = range;
-  entries_.emplace(key, entry);
+  entries_.emplace(Key(range.chunk.id, range.chunk.checksum, entry->get_end()), entry);
   eviction_order_.push_back(*entry);
   size_ += get_charged_size(range);
-  while (size_ > capacity_) remove_entry(eviction_order_.front());
+  evict_entries();
+  if (size_ > reserved_capacity_ && !std::exchange(is_borrowing_, true)) {
+    tasks_.spawn(return_borrowed_memory());
+  }
   return entry;
 }
 
-Task<Result<Buffer>> ChunkCache::read_range(Entry& entry, const ChunkRange& range) {
-  while (!entry.bytes) co_await entry.fetch_finished.wait();
-  co_return QFS_CO_TRY(*entry.bytes).slice(range.offset - entry.range.offset, range.size);
+void ChunkCache::evict_entries() {
+  const uint64_t capacity = get_capacity();
+  while (size_ > capacity) remove_entry(eviction_order_.front());
 }
 
-void ChunkCache::consume_bytes(Entry& entry, uint64_t size) {
+// The cached names may grow while no file is read.
+Task<> ChunkCache::return_borrowed_memory() {
+  while (size_ > reserved_capacity_) {
+    co_await router_.get_runtime().sleep_for(kSpareSizeCheckInterval);
+    evict_entries();
+  }
+  is_borrowing_ = false;
+}
+
+Task<Result<Buffer>> ChunkCache::read_range(Entry& entry, const ChunkRange& range) {
+  while (!entry.bytes) co_await entry.state_changed.wait();
+  const uint32_t begin = std::max(range.offset, entry.range.offset);
+  const uint32_t end = std::min(range.offset + range.size, entry.get_end());
+  co_return QFS_CO_TRY(*entry.bytes).slice(begin - entry.range.offset, end - begin);
+}
+
+bool ChunkCache::consume_bytes(Entry& entry, uint64_t size) {
   entry.consumed_size += size;
-  if (entry.consumed_size >= entry.range.size && entry.is_linked()) remove_entry(entry);
+  if (entry.consumed_size < entry.range.size) return false;
+  entry.state_changed.notify_all();
+  return true;
 }
 
 Task<> ChunkCache::fill_entry(std::shared_ptr<Entry> entry) {
@@ -96,8 +148,24 @@ Task<> ChunkCache::fill_entry(std::shared_ptr<Entry> entry) {
   entry->bytes = co_await fetch_range(entry->range);
   pending_size_ -= charged_size;
   update_read_ahead_limit(queued_size, router_.get_runtime().get_time() - start_time);
-  if (!*entry->bytes && entry->is_linked()) remove_entry(*entry);
-  entry->fetch_finished.notify_all();
+  entry->state_changed.notify_all();
+  if (!*entry->bytes) {
+    remove_entry(*entry);
+  } else if (is_pooled(**entry->bytes)) {
+    tasks_.spawn(move_out_of_pool(entry));
+  }
+}
+
+// The pool's few buffers make fetches fast, so an entry that stays gives its buffer back once it
+// has been read. Another thread makes the copy, and so takes the page faults of the fresh memory.
+Task<> ChunkCache::move_out_of_pool(std::shared_ptr<Entry> entry) {
+  Runtime& runtime = router_.get_runtime();
+  if (entry->is_linked() && entry->consumed_size < entry->range.size) {
+    co_await runtime.wait_for(entry->state_changed, kMaxPooledTime);
+  }
+  if (!entry->is_linked()) co_return;
+  entry->bytes = co_await runtime.offload(
+      [bytes = **entry->bytes] { return Result<Buffer>(Buffer::copy_from(bytes.view())); });
 }
 
 Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
@@ -123,13 +191,16 @@ Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
 // A fetch that waited `latency` for `queued_size` bytes, its own included, measured the throughput.
 void ChunkCache::update_read_ahead_limit(uint64_t queued_size, Duration latency) {
   const double size = queued_size * to_seconds(kReadAheadTime) / to_seconds(latency + 1us);
-  read_ahead_limit_ = (read_ahead_limit_ + std::min<uint64_t>(size, capacity_ / 4) + 1) / 2;
+  read_ahead_limit_ =
+      (read_ahead_limit_ + std::min<uint64_t>(size, reserved_capacity_ / 4) + 1) / 2;
 }
 
 void ChunkCache::remove_entry(Entry& entry) {
+  if (!entry.is_linked()) return;
   size_ -= get_charged_size(entry.range);
   entry.unlink();
-  entries_.erase(Key(entry.range.chunk.id, entry.range.offset));
+  entry.state_changed.notify_all();
+  entries_.erase(Key(entry.range.chunk.id, entry.range.chunk.checksum, entry.get_end()));
 }
 
 }  // namespace quorumfs::client

@@ -2,6 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+#include <tuple>
+
 #include "base/semaphore.h"
 #include "client/routing/router.h"
 #include "protocol/file_types.h"
@@ -9,59 +12,81 @@
 namespace quorumfs::client {
 
 // Fetches, verifies and caches ranges of chunks, and evicts the least recently used. Chunks are
-// immutable, so nothing is ever invalidated. Concurrent reads of one range share a fetch.
+// immutable, so nothing is ever invalidated. The entries of a chunk are disjoint, so concurrent and
+// overlapping reads fetch each block once. See journal/host-data-cache.md.
 class ChunkCache {
  public:
   struct Entry : AutoUnlinkHook {
+    uint32_t get_end() const { return range.offset + range.size; }
+
     ChunkRange range;
     std::optional<Result<Buffer>> bytes;  // Unset until the fetch has finished.
-    Notifier fetch_finished;
+    Notifier state_changed;               // It was fetched, consumed or removed.
     uint64_t consumed_size = 0;
   };
+  using Entries = absl::InlinedVector<std::shared_ptr<Entry>, 2>;
 
-  // `capacity` covers the fetches in flight too.
-  ChunkCache(Router& router, uint64_t capacity);
+  // The cache may always use `reserved_capacity`, which covers the fetches in flight too. It also
+  // borrows the bytes that `get_spare_size` reports as unused by the rest of the client.
+  ChunkCache(Router& router, uint64_t reserved_capacity, std::function<uint64_t()> get_spare_size);
 
-  // Returns an entry that covers the valid `range`, and starts to fetch it if there is none. If
-  // `reads_to_end`, such a fetch extends to the end of the chunk.
-  std::shared_ptr<Entry> request_range(const ChunkRange& range, bool reads_to_end);
+  // Returns the consecutive entries that cover the valid `range`, and starts to fetch the missing
+  // ones. Such a fetch extends toward the offset `fetch_end` of the chunk, if that is further.
+  Entries request_range(const ChunkRange& range, uint32_t fetch_end = 0);
 
   // True if the valid `range` is cached or being fetched. It does not count as a use.
-  bool has_range(const ChunkRange& range) const { return find_entry(range) != nullptr; }
+  bool has_range(const ChunkRange& range) const;
 
   // Verifies and keeps the blocks of `slice`, which came with a query. Ignores a damaged one.
   void add_slice(const ChunkRange& range, const ChunkSlice& slice);
 
-  // Waits for `entry` and returns the bytes of `range`.
+  // Waits for `entry` and returns its part of `range`.
   static Task<Result<Buffer>> read_range(Entry& entry, const ChunkRange& range);
 
-  // Records that `size` bytes of `entry` will not be read again, and drops it after the last one.
-  void consume_bytes(Entry& entry, uint64_t size);
+  // Records a read of `size` bytes of `entry`. Returns true once the reads add up to its size.
+  static bool consume_bytes(Entry& entry, uint64_t size);
 
-  uint64_t get_capacity() const { return capacity_; }
+  // Does nothing if `entry` was already removed.
+  void remove_entry(Entry& entry);
+
+  // Evicts what exceeds the capacity. Call it when the spare size has fallen suddenly.
+  void evict_entries();
+
+  uint64_t get_reserved_capacity() const { return reserved_capacity_; }
+  uint64_t get_capacity() const { return reserved_capacity_ + get_spare_size_(); }
 
   // Returns false if so much is in flight that read-ahead would delay the reads being waited for.
-  bool may_prefetch() const { return pending_size_ < capacity_ / 3; }
+  bool may_prefetch() const { return pending_size_ < reserved_capacity_ / 3; }
 
   // Returns how many bytes a stream should request in advance. It shrinks when the source is slow,
   // so that the queue of a saturated node stays short.
   uint64_t get_read_ahead_limit() const { return read_ahead_limit_; }
 
  private:
-  using Key = std::pair<ChunkId, uint32_t>;  // The second part is the range's offset.
+  using Key = std::tuple<ChunkId, Checksum, uint32_t>;  // The last part is the range's end.
 
-  std::shared_ptr<Entry> find_entry(const ChunkRange& range) const;
+  // A part of a range that is within one entry, or between two. Then `entry` is null.
+  struct Part {
+    ChunkRange range;
+    std::shared_ptr<Entry> entry;
+  };
+
+  // Returns the first part of the bytes of `chunk` in [offset, end).
+  Part find_part(const ChunkReference& chunk, uint32_t offset, uint32_t end) const;
   std::shared_ptr<Entry> add_entry(const ChunkRange& range);
   Task<> fill_entry(std::shared_ptr<Entry> entry);
   Task<Result<Buffer>> fetch_range(ChunkRange range);
+  Task<> move_out_of_pool(std::shared_ptr<Entry> entry);
+  Task<> return_borrowed_memory();
   void update_read_ahead_limit(uint64_t queued_size, Duration latency);
-  void remove_entry(Entry& entry);
 
   Router& router_;
-  const uint64_t capacity_;
+  const uint64_t reserved_capacity_;
+  const std::function<uint64_t()> get_spare_size_;
   uint64_t size_ = 0;
   uint64_t pending_size_ = 0;
   uint64_t read_ahead_limit_ = 0;
+  bool is_borrowing_ = false;
   absl::btree_map<Key, std::shared_ptr<Entry>> entries_;
   AutoUnlinkList<Entry> eviction_order_;
   Semaphore fetch_memory_;

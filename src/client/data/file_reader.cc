@@ -11,11 +11,7 @@
 namespace quorumfs::client {
 namespace {
 
-constexpr uint64_t kMinReadAheadSize = 256 * kKiB;
-constexpr uint64_t kMaxReadAheadSize = 32 * kMiB;
 constexpr size_t kMaxPrefetchCount = 256;
-// The kernel may deliver the pieces of one large read out of order.
-constexpr uint64_t kMaxReorderDistance = 4 * kMiB;
 // How often a read starts again because the file changed while it was read.
 constexpr size_t kMaxRestartCount = 16;
 constexpr Duration kMissingChunkRetryInterval = 50ms;
@@ -30,6 +26,22 @@ ChunkRange clip_range(const FileExtent& extent, uint64_t end) {
   return range;
 }
 
+// Returns up to which offset a stream needs each chunk. A chunk may have several extents, and its
+// other bytes may be overwritten or belong to other files. The last extent may continue.
+absl::btree_map<ChunkId, uint32_t> find_chunk_ends(const FileContents& contents) {
+  absl::btree_map<ChunkId, uint32_t> ends;
+  for (const FileExtent& extent : contents.extents) {
+    if (!extent.inline_data.empty()) continue;
+    const auto& [chunk, offset, size] = extent.range;
+    const uint64_t file_end = extent.file_offset + size;
+    const bool may_continue =
+        file_end >= contents.end_offset && file_end < contents.attributes.size;
+    uint32_t& end = ends[chunk.id];
+    end = std::max(end, may_continue ? chunk.logical_size : offset + size);
+  }
+  return ends;
+}
+
 // Turns verified slices into inline data. A damaged slice is left to be fetched.
 void decode_attached_slices(FileContents& contents) {
   for (FileExtent& extent : contents.extents) {
@@ -40,29 +52,42 @@ void decode_attached_slices(FileContents& contents) {
   }
 }
 
+// File data has three eighths of `memory_limit`. It borrows what is unused of the half that is
+// meant for names and for writes. A write occupies its size twice: as given, and encoded.
+uint64_t compute_spare_size(uint64_t memory_limit, uint64_t name_size, uint64_t write_size) {
+  return memory_limit / 2 - std::min(memory_limit / 2, name_size + 2 * write_size);
+}
+
 }  // namespace
 
-FileReader::FileReader(Router& router, View& view, const ClientOptions& options)
+FileReader::FileReader(Router& router, View& view, const ClientOptions& options,
+                       const Semaphore& write_memory)
     : router_(router),
       view_(view),
       max_attached_size_(options.chunk_node.empty() ? kMaxAttachedFileSize : chunk::kBlockSize),
-      chunks_(router, options.memory_limit / 8 * 3) {}
+      chunks_(router, options.memory_limit / 8 * 3,
+              [&view, &write_memory, limit = options.memory_limit] {
+                return compute_spare_size(limit, view.get_cache().get_size(),
+                                          write_memory.get_used_count());
+              }) {}
 
 Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read,
                                              ReadOptions options) {
   ReadPattern* const pattern = options.pattern;
   read.offset = std::min(read.offset, kMaxFileSize);
   const uint64_t end = read.offset + std::min(read.size, kMaxFileSize - read.offset);
-  const uint64_t query_end = pattern != nullptr ? plan_read_ahead(*pattern, read.offset, end) : end;
-  const bool is_sequential = pattern != nullptr && pattern->prefetch_end > 0;
+  const auto [is_sequential, query_end] =
+      pattern != nullptr ? pattern->record_read(read.offset, end, chunks_.get_read_ahead_limit())
+                         : ReadPattern::Plan{.query_end = end};
+  ReadPattern* const stream = is_sequential ? pattern : nullptr;
   read.max_attached_size = is_sequential ? 0 : max_attached_size_;
 
   if (options.known_version) {
-    auto data = co_await read_cached_extents(*options.known_version, read.offset, end, query_end,
-                                             is_sequential);
+    auto data =
+        co_await read_cached_extents(*options.known_version, read.offset, end, query_end, stream);
     if (data) co_return std::move(*data);
     if (pattern != nullptr && !is_sequential &&
-        ++pattern->miss_count % kExtentPrefetchInterval == 2) {
+        pattern->count_miss() % kExtentPrefetchInterval == 2) {
       tasks_.spawn(prefetch_extents(caller, read.location.base, read.offset));
     }
   }
@@ -107,7 +132,7 @@ Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read
     }
 
     const uint64_t part_end = std::min(file_end, contents.end_offset);
-    auto part = co_await read_extents(contents, read.offset, part_end, is_sequential);
+    auto part = co_await read_extents(contents, read.offset, part_end, stream);
     if (!part) {
       view_.get_cache().remove_extents(contents.attributes);
       QFS_CO_TRY(co_await prepare_restart(restart, contents.attributes, read.offset, part.error()));
@@ -151,35 +176,17 @@ Task<Status> FileReader::prepare_restart(RestartState& state, const Attributes& 
   co_return {};
 }
 
-uint64_t FileReader::plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const {
-  const bool is_sequential =
-      (pattern.sequential_size > 0 && offset == pattern.next_offset) ||
-      (offset < pattern.prefetch_end && offset + kMaxReorderDistance >= pattern.next_offset);
-  if (!is_sequential) pattern = {.miss_count = pattern.miss_count};
-  pattern.next_offset = std::max(pattern.next_offset, end);
-  pattern.sequential_size += std::min(end - offset, kMaxReadAheadSize);
-  if (!is_sequential) return end;
-
-  const uint64_t window =
-      std::min({std::max(4 * pattern.sequential_size, kMinReadAheadSize), kMaxReadAheadSize,
-                align_down(chunks_.get_read_ahead_limit(), kMinReadAheadSize)});
-  // The window moves in steps, so that most queries return only the extents that are read.
-  if (pattern.prefetch_end >= end + window * 3 / 4) return end;
-  pattern.prefetch_end = std::min(end + window, kMaxFileSize);
-  return pattern.prefetch_end;
-}
-
 Task<std::optional<Result<FileData>>> FileReader::read_cached_extents(const FileVersion& version,
                                                                       uint64_t offset, uint64_t end,
                                                                       uint64_t query_end,
-                                                                      bool is_sequential) {
+                                                                      ReadPattern* stream) {
   const uint64_t file_end = std::min(end, version.attributes.size);
   if (!S_ISREG(version.attributes.mode)) co_return std::nullopt;
   if (offset >= file_end) co_return FileData{.version = version};
   InodeCache& cache = view_.get_cache();
   const auto contents = cache.find_extents(version.attributes, offset, query_end);
   if (!contents) co_return std::nullopt;
-  auto bytes = co_await read_extents(*contents, offset, file_end, is_sequential);
+  auto bytes = co_await read_extents(*contents, offset, file_end, stream);
   if (bytes) co_return FileData{std::move(*bytes), version};
   cache.remove_extents(version.attributes);
   if (bytes.has_error(ErrorCode::timeout)) co_return bytes.error();
@@ -201,7 +208,7 @@ void FileReader::prefetch_chunks(const FetchedInode& file, uint64_t size) {
   if (!contents) return;
   for (const FileExtent& extent : contents->extents) {
     if (!extent.inline_data.empty() || !chunks_.may_prefetch()) continue;
-    chunks_.request_range(extent.range, /*reads_to_end=*/false);
+    chunks_.request_range(extent.range);
   }
 }
 
@@ -241,35 +248,47 @@ Task<> FileReader::prefetch_extents(Caller caller, InodeId file, uint64_t offset
 }
 
 Task<Result<BufferChain>> FileReader::read_extents(const FileContents& contents, uint64_t offset,
-                                                   uint64_t end, bool is_sequential) {
-  absl::InlinedVector<std::shared_ptr<ChunkCache::Entry>, 2> entries;
+                                                   uint64_t end, ReadPattern* stream) {
+  absl::InlinedVector<ChunkCache::Entries, 2> requests;
   size_t prefetch_count = 0;
+  auto chunk_ends =
+      stream != nullptr ? find_chunk_ends(contents) : absl::btree_map<ChunkId, uint32_t>();
   for (const FileExtent& extent : contents.extents) {
     if (!extent.inline_data.empty()) continue;
+    const uint32_t fetch_end = stream != nullptr ? chunk_ends[extent.range.chunk.id] : 0;
     if (extent.file_offset < end) {
-      entries.push_back(chunks_.request_range(clip_range(extent, end), is_sequential));
+      requests.push_back(chunks_.request_range(clip_range(extent, end), fetch_end));
     } else if (chunks_.may_prefetch() && prefetch_count < kMaxPrefetchCount) {
-      if (!chunks_.request_range(extent.range, true)->bytes) ++prefetch_count;
+      if (!chunks_.request_range(extent.range, fetch_end).back()->bytes) ++prefetch_count;
     }
   }
 
   // A file that does not fit would only evict everything else, and touch all the cache's memory.
-  const bool is_streaming = is_sequential && contents.attributes.size > chunks_.get_capacity();
+  // So its data stays only until the last of the streams that are close together has read it.
+  const InodeId file = contents.attributes.inode;
+  const uint64_t capacity = chunks_.get_capacity();
+  const bool is_streaming = stream != nullptr && contents.attributes.size > capacity;
+  if (is_streaming) large_streams_.record_read(*stream, file, router_.get_runtime().get_time());
   BufferChain chain;
-  size_t entry_index = 0;
+  size_t request_index = 0;
   for (const FileExtent& extent : contents.extents) {
     if (extent.file_offset >= end) break;
     append_zeros(chain, extent.file_offset - offset);
     const ChunkRange range = clip_range(extent, end);
-    if (extent.inline_data.empty()) {
-      ChunkCache::Entry& entry = *entries[entry_index++];
-      Buffer bytes = QFS_CO_TRY(co_await ChunkCache::read_range(entry, range));
-      chain.push_back(std::move(bytes));
-      if (is_streaming) chunks_.consume_bytes(entry, range.size);
-    } else {
-      chain.push_back(extent.inline_data.slice(0, range.size));
-    }
     offset = extent.file_offset + range.size;
+    if (!extent.inline_data.empty()) {
+      chain.push_back(extent.inline_data.slice(0, range.size));
+      continue;
+    }
+    for (const auto& entry : requests[request_index++]) {
+      Buffer bytes = QFS_CO_TRY(co_await ChunkCache::read_range(*entry, range));
+      const uint64_t entry_end = extent.file_offset + entry->get_end() - range.offset;
+      if (ChunkCache::consume_bytes(*entry, bytes.size()) && is_streaming &&
+          !large_streams_.is_approaching(file, entry_end, capacity)) {
+        chunks_.remove_entry(*entry);
+      }
+      chain.push_back(std::move(bytes));
+    }
   }
   append_zeros(chain, end - offset);
   co_return chain;

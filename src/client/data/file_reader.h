@@ -20,12 +20,17 @@ struct ReadOptions {
 // they refer are cached and read ahead.
 class FileReader {
  public:
-  FileReader(Router& router, View& view, const ClientOptions& options);
+  // `write_memory` counts the bytes of the writes in flight.
+  FileReader(Router& router, View& view, const ClientOptions& options,
+             const Semaphore& write_memory);
 
   // Reads the range in `read`. A read of up to kMaxChunkSize shows one version of the file.
   Task<Result<FileData>> read_file(Caller caller, query::ReadFile read, ReadOptions options);
 
-  uint64_t get_capacity() const { return chunks_.get_capacity(); }
+  uint64_t get_capacity() const { return chunks_.get_reserved_capacity(); }
+
+  // Evicts the data that has borrowed the memory of a write that has just started.
+  void make_room_for_write() { chunks_.evict_entries(); }
 
   // Keeps the extents and the attached data of those of `inodes` whose version is cached.
   void add_fetched_data(std::span<const FetchedInode> inodes);
@@ -49,25 +54,25 @@ class FileReader {
   Task<Status> prepare_restart(RestartState& state, const Attributes& version, uint64_t offset,
                                const Error& error);
 
-  // Records a read, and returns the offset up to which extents should be queried.
-  uint64_t plan_read_ahead(ReadPattern& pattern, uint64_t offset, uint64_t end) const;
-
   // Returns nullopt if the extents of `version` up to `end` are not cached, or no longer readable.
   Task<std::optional<Result<FileData>>> read_cached_extents(const FileVersion& version,
                                                             uint64_t offset, uint64_t end,
-                                                            uint64_t query_end, bool is_sequential);
+                                                            uint64_t query_end,
+                                                            ReadPattern* stream);
   bool cache_contents(const FileContents& contents, uint64_t offset);
   Task<> prefetch_extents(Caller caller, InodeId file, uint64_t offset);
 
-  // Returns the bytes in [offset, end), and prefetches the extents after them.
+  // Returns the bytes in [offset, end), and prefetches the extents after them. `stream` is the
+  // descriptor's pattern if the read is sequential, and else null.
   Task<Result<BufferChain>> read_extents(const FileContents& contents, uint64_t offset,
-                                         uint64_t end, bool is_sequential);
+                                         uint64_t end, ReadPattern* stream);
   void append_zeros(BufferChain& chain, uint64_t size);
 
   Router& router_;
   View& view_;
   const uint32_t max_attached_size_;
   ChunkCache chunks_;
+  StreamTable large_streams_;
   Buffer zeros_;
   TaskScope tasks_;
 };

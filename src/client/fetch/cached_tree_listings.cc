@@ -3,16 +3,10 @@
 #include <unistd.h>
 
 #include "client/fetch/cached_tree.h"
+#include "client/listing_size.h"
 
 namespace quorumfs::client {
 namespace {
-
-constexpr size_t kMaxListedEntryCount = 32768;
-
-// The offsets are hashes, which are spread evenly below 2^63.
-double estimate_entry_count(size_t entry_count, uint64_t end_offset) {
-  return static_cast<double>(entry_count) * 0x1p63 / static_cast<double>(end_offset);
-}
 
 void attach_attributes(DirectoryPage& page, std::span<const FetchedInode> children) {
   absl::flat_hash_map<InodeId, const Attributes*> versions;
@@ -93,7 +87,7 @@ Task<Result<std::optional<DirectoryPage>>> CachedTree::fetch_listing(
     std::ranges::move(directory.entries->entries, std::back_inserter(page.entries));
     const uint64_t begin_offset = std::exchange(offset, directory.entries->end_offset);
     if (offset <= begin_offset ||
-        estimate_entry_count(page.entries.size(), offset) > kMaxListedEntryCount) {
+        estimate_entry_count(page.entries.size(), offset) > kMaxWholeListingEntryCount) {
       co_return std::nullopt;
     }
   }

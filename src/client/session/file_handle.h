@@ -2,19 +2,12 @@
 
 #include <memory>
 
+#include "client/data/read_pattern.h"
 #include "client/session/open_set.h"
 #include "client/view/external_cache.h"
 #include "protocol/queries.h"
 
 namespace quorumfs::client {
-
-// The recent reads of one descriptor, from which read-ahead is sized.
-struct ReadPattern {
-  uint64_t next_offset = 0;
-  uint64_t sequential_size = 0;  // Bytes requested since the last seek.
-  uint64_t prefetch_end = 0;     // Read-ahead has been started up to this offset.
-  uint32_t miss_count = 0;       // Of the reads whose extents were not cached, across seeks.
-};
 
 // Bytes of a file, and the version that they belong to.
 struct FileData {

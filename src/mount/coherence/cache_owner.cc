@@ -205,7 +205,10 @@ bool CacheOwner::keep_pages(uint64_t node_id, uint32_t access_mask, bool is_prog
   const auto inode = find_inode(node_id);
   // A drop also removes the pages that a read into a mapping has pinned, and so loses its data.
   if (inode->has_other_mapper(access_mask) && !inode->may_have_unleased_pages()) return true;
-  const bool keeps_pages = is_program && inode->has_current_pages();
+  // Without another handle, only a program could use the pages, since an mmap of any other handle
+  // drops them. A handle that may be mapped for writing needs a record of each page that it gets.
+  const bool has_use = is_program || (inode->has_other_handle() && access_mask != (R_OK | W_OK));
+  const bool keeps_pages = has_use && inode->has_current_pages();
   keeps_pages ? inode->record_keeping_open() : inode->record_dropping_open();
   return keeps_pages;
 }

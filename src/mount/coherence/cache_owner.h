@@ -82,7 +82,7 @@ class CacheOwner final : public client::ExternalCache {
   bool has_late_copies(uint64_t node_id) const { return context_.late_copies.has_node(node_id); }
 
   // Call it just before the reply to an OPEN. Returns true if the kernel may keep the pages, which
-  // only the handle of a program or library does, or one of a file that may already be mapped.
+  // only the handle of a program or library does, or one of a file that is already open.
   bool keep_pages(uint64_t node_id, uint32_t access_mask, bool is_program);
 
   Task<bool> is_in_dynamic_linker(pid_t thread_id) {

@@ -63,6 +63,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Each open reports just before its reply whether the kernel will keep the pages, which it may
   // only if they are current.
   bool has_current_pages() const { return page_origin_.is_version(version_.attributes); }
+  bool has_other_handle() const { return handle_count_ > 1; }
   void record_dropping_open();
   void record_keeping_open() { has_pages_ = true; }
 

@@ -58,6 +58,11 @@ Task<> wait_for_outcome(Request& request) {
 
 }  // namespace
 
+RequestRunner::RequestRunner(EventLoop& loop, FuseDevice& device)
+    : loop_(loop), replies_(loop, device) {
+  loop.set_caller_check([this] { return waiting_count_ > 0; });
+}
+
 bool RequestRunner::must_flush_writes(const Request& request) {
   const uint32_t opcode = request.get_header().opcode;
   return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_SETATTR &&
@@ -101,6 +106,7 @@ void RequestRunner::send_error(Request& request, Error error) {
 }
 
 void RequestRunner::send_reply(Request& request, int error_number, BufferChain body) {
+  --waiting_count_;
   fuse_req_interrupt_func(request.handle, nullptr, nullptr);
   fuse_reply_none(std::exchange(request.handle, nullptr));  // Only frees libfuse's state.
   request.state_changed.notify_all();

@@ -19,7 +19,9 @@ enum class OperationKind : uint8_t {
 // or with an error if it is interrupted or the runner is destroyed.
 class RequestRunner {
  public:
-  RequestRunner(EventLoop& loop, FuseDevice& device) : replies_(loop, device) {}
+  RequestRunner(EventLoop& loop, FuseDevice& device);
+  RequestRunner(RequestRunner&&) = delete;
+  ~RequestRunner() { loop_.set_caller_check(nullptr); }
 
   bool has_dominant_caller() const { return replies_.has_dominant_caller(); }
 
@@ -27,6 +29,7 @@ class RequestRunner {
   template <typename T>
   void start_request(std::unique_ptr<Request> request, OperationKind kind,
                      Task<Result<T>> operation) {
+    ++waiting_count_;
     Task<> task = answer_request(*request, kind, std::move(operation));
     tasks_.spawn(supervise_request(std::move(request), kind, std::move(task)));
   }
@@ -70,7 +73,9 @@ class RequestRunner {
   void send_error(Request& request, Error error);
   void send_reply(Request& request, int error_number, BufferChain body = {});
 
+  EventLoop& loop_;
   ReplyWriter replies_;
+  size_t waiting_count_ = 0;  // Of the requests that are not answered yet.
   TaskScope tasks_;
 };
 

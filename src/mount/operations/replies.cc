@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "chunk/chunk_codec.h"
 #include "io/posix_time.h"
 
 namespace quorumfs::mount {
@@ -12,8 +13,12 @@ constexpr uint64_t kMinFileBlockSize = 128 * kKiB;  // cp and cat use no smaller
 
 // Programs size their buffers by st_blksize. Each write is a commit, so an empty file gets the
 // largest. But a read faults in and pins the whole buffer, however few bytes it returns.
-uint64_t get_block_size(const Attributes& file) {
+//
+// A program also refills its whole buffer after each seek. So where no read costs a query and
+// nothing is written, the size is the unit of a fetch. See journal/host-data-cache.md.
+uint64_t get_block_size(const Attributes& file, bool is_read_only) {
   if (!S_ISREG(file.mode)) return kDiskBlockSize;
+  if (is_read_only) return chunk::kBlockSize;
   if (file.size == 0 || file.size >= kMaxChunkSize) return kMaxChunkSize;
   return std::max(std::bit_ceil(file.size), kMinFileBlockSize);
 }
@@ -24,10 +29,11 @@ void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
   nanoseconds = parts.tv_nsec;
 }
 
-fuse_attr convert_attributes(const CacheOwner& cache, const Node& node,
+fuse_attr convert_attributes(const MountState& mount, const Node& node,
                              const Attributes& attributes) {
+  const bool is_read_only = !node.is_live() || !mount.client.is_writable();
   const uint64_t allocated_size =
-      node.is_live() ? cache.get_allocated_size(attributes) : attributes.allocated_size;
+      node.is_live() ? mount.cache.get_allocated_size(attributes) : attributes.allocated_size;
   fuse_attr result{.ino = node.get_inode_number(),
                    .size = attributes.size,
                    .blocks = align_up(allocated_size, kStatBlockSize) / kStatBlockSize,
@@ -36,7 +42,7 @@ fuse_attr convert_attributes(const CacheOwner& cache, const Node& node,
                    .uid = attributes.uid,
                    .gid = attributes.gid,
                    .rdev = static_cast<uint32_t>(attributes.device),
-                   .blksize = static_cast<uint32_t>(get_block_size(attributes))};
+                   .blksize = static_cast<uint32_t>(get_block_size(attributes, is_read_only))};
   split_time(attributes.access_time, result.atime, result.atimensec);
   split_time(attributes.modify_time, result.mtime, result.mtimensec);
   split_time(attributes.change_time, result.ctime, result.ctimensec);
@@ -60,7 +66,7 @@ fuse_attr_out make_attribute_reply(Request& request, const Attributes& attribute
     request.mount.special_files.record_reply(attributes, /*reference_count=*/0);
   }
   return {.attr_valid = CacheOwner::get_attribute_seconds(request.node),
-          .attr = convert_attributes(request.mount.cache, request.node, attributes)};
+          .attr = convert_attributes(request.mount, request.node, attributes)};
 }
 
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes,
@@ -97,7 +103,7 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
   return {.nodeid = node_id,
           .entry_valid = CacheOwner::get_entry_seconds(request.node),
           .attr_valid = CacheOwner::get_attribute_seconds(child),
-          .attr = convert_attributes(cache, child, sent)};
+          .attr = convert_attributes(request.mount, child, sent)};
 }
 
 void apply_grant(MetadataGrants::Grant grant, fuse_entry_out& reply) {

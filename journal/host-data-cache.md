@@ -1,0 +1,40 @@
+# A host fetches unchanged data once
+
+## Problem
+
+A second `cat` of 192 MiB moved the whole file again, and four readers 50 ms apart moved it four times. 4.7 MiB of an archive's members moved 850 MiB.
+Streams on one descriptor got no read-ahead, and any `open` dropped the pages of every mapping.
+
+## Where the data stays
+
+| Option | Result |
+| --- | --- |
+| The kernel's page cache for `read` | Rejected, as [before](program-pages.md): such a read can mix versions |
+| A larger default of `memory_limit` | Rejected. Machines are sized by the documented bound |
+| File data borrows the shares of names and writes while they are unused | Chosen. The cache has up to 7/8 of the limit instead of 3/8, and the bound is the same |
+
+A starting write evicts at once, and a timer follows the growth of the names. A file that still does not fit is dropped behind its reader, but now only
+if no other stream is approaching that offset. The entries of a chunk are disjoint, so a read that overlaps cached blocks fetches only the gaps.
+
+Retained chunks used to keep the 40 [huge-page buffers](cache-streaming.md), so all later ones arrived in fresh memory and took their page faults on the
+event loop. Now a worker thread copies a chunk to the heap once it has been read. Its 1 MiB and the reference count were one allocation, which got the
+size class of 1.25 MiB, so they are now two.
+
+## `st_blksize`
+
+Python refills a buffer of that size after each seek, so only 64 KiB brings an archive's members below 12 times their size. But `cat` and `cp` then read
+128 KiB at a time instead of 1 MiB. That is a real trade-off. Where a read may cost a query, or a write a commit, the size stays as it was.
+
+Read-ahead began at the second adjacent read, which the kernel makes by itself when it splits a read into an unaligned buffer. A stream that begins
+within a file now needs two reads and 256 KiB.
+
+## Listings
+
+Fetching the rest of each listing later would let small listings lose their view, which they cannot today. The offsets are hashes, so the first page
+gives the directory's size to about 3%. Only a directory that is certainly too large to be read at once is now answered with its first page.
+
+## Polling
+
+A reader that paused 0.5 ms between calls kept two threads polling. A shorter limit for all polling would also end it during commits. So the loop polls
+as before while a caller waits, and between calls only while their mean gap is below 200 µs.
+
