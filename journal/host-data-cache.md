@@ -28,6 +28,12 @@ Python refills a buffer of that size after each seek, so only 64 KiB brings an a
 Read-ahead began at the second adjacent read, which the kernel makes by itself when it splits a read into an unaligned buffer. A stream that begins
 within a file now needs two reads and 256 KiB.
 
+## Files of small writes
+
+Each write of 4 KiB is a chunk, and reading took a request and a disk read for each. Merging the chunks at the masters would rewrite the data, and make
+every cache fetch it again. Instead the fetches that start together share a request, and the node reads adjacent chunks at once. The node omits what it
+cannot get within 100 ms, and the client fetches that singly, so all handling of faults stays in one place. A cache node still reads and fills chunk by chunk.
+
 ## Listings
 
 Fetching the rest of each listing later would let small listings lose their view, which they cannot today. The offsets are hashes, so the first page

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/result.h"
 #include "io/runtime.h"
 #include "protocol/file_types.h"
@@ -14,6 +16,13 @@ class ChunkSource {
 
   virtual Task<Result<Buffer>> read_chunk(ChunkReference chunk) = 0;
   virtual Task<Result<ChunkSlice>> read_slice(ChunkRange range) = 0;
+
+  // Like read_chunk for each of `chunks`, whose IDs are adjacent, with one read of the disk. Fails
+  // with not_supported unless the source stores chunks in the order of their IDs.
+  virtual Task<Result<std::vector<Result<Buffer>>>> read_run(
+      std::span<const ChunkReference> /*chunks*/) {
+    co_return ErrorCode::not_supported;
+  }
 };
 
 // Below this size, hashing or copying takes less time than a hand-off to another thread.

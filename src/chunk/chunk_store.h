@@ -37,6 +37,10 @@ class ChunkStore : public ChunkSource {
 
   Task<Result<Buffer>> read_chunk(ChunkReference chunk) override;
   Task<Result<ChunkSlice>> read_slice(ChunkRange range) override;
+  Task<Result<std::vector<Result<Buffer>>>> read_run(
+      std::span<const ChunkReference> chunks) override {
+    co_return co_await read_chunks(chunks);
+  }
 
   // Like read_chunk for each of `chunks`, with one disk read for adjacent ones.
   Task<std::vector<Result<Buffer>>> read_chunks(std::span<const ChunkReference> chunks,

@@ -78,6 +78,7 @@ std::vector<Step> make_peer_steps(uint8_t node_index) {
   std::vector<Step> steps{
       {StoreChunkRequest{chunk, encoded}},
       {ReadChunkRequest{{chunk, 0, 4}}},
+      {ReadSmallChunksRequest{{chunk, chunk}}},
       {FetchChunkRequest{chunk, true}},
       {FetchChunkBatchRequest{{chunk}}},
       {PollFeedRequest{1, 1ms, true}},

@@ -6,6 +6,7 @@
 #include "chunk/arriving_chunk.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/small_chunk_messages.h"
 #include "replication/cache/fill_messages.h"
 #include "replication/chunks/chunk_messages.h"
 #include "replication/feed/feed_messages.h"
@@ -21,7 +22,7 @@ using AnyRequest = std::variant<
     replication::GetFeedPositionRequest, replication::PollFeedRequest, replication::FillRequest,
     replication::PinRootRequest, replication::DiffRequest, replication::SplitRangeRequest,
     PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage,
-    replication::FetchRangeRequest, replication::InspectChunksRequest>;
+    replication::FetchRangeRequest, replication::InspectChunksRequest, ReadSmallChunksRequest>;
 
 // In this order they succeed on an empty volume, apart from those that name an inode number.
 inline std::vector<Operation> list_example_operations() {

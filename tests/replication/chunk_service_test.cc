@@ -1,5 +1,7 @@
+#include "chunk/chunk_codec.h"
 #include "protocol/client_messages.h"
 #include "protocol/rpc_channel.h"
+#include "protocol/small_chunk_messages.h"
 #include "replication/chunk_cluster.h"
 
 namespace quorumfs::replication {
@@ -141,6 +143,39 @@ TEST_F(ChunkReads, HedgesFewReadsToPeersWhoseDisksAreAsSlow) {
   EXPECT_LE(get_metric(nodes[1], "chunk_reads_total") - previous_count, 2);
   for (Node& node : nodes) node.disk.set_stalled(false);
   simulation.run_task(reads.join_all());
+}
+
+TEST_F(ChunkReads, BatchReadsAdjacentChunksAtOnceAndOmitsWhatIsUnavailable) {
+  ReadSmallChunksRequest request;
+  for (int index = 0; index < 20; ++index) request.chunks.push_back(write_embedded_chunk(4096));
+  simulation.run_for(10s);
+  restart_node(nodes[0]);
+  simulation.run_for(10s);
+  SimulatedMachine& client = simulation.add_machine({.name = "client"});
+  RpcChannel channel(client, client.get_network(), nodes[0].descriptor, TrafficClass::bulk);
+  const auto count_intact_copies = [&] {
+    const std::vector<Buffer> copies = simulation.run_task(channel.call(request, 1s)).value();
+    size_t count = 0;
+    for (size_t index = 0; index < request.chunks.size(); ++index) {
+      if (copies.at(index).empty()) continue;
+      EXPECT_TRUE(chunk::verify_chunk(copies[index].view(), request.chunks[index]));
+      ++count;
+    }
+    return count;
+  };
+  const double previous_count = get_metric(nodes[0], "chunk_reads_total");
+  EXPECT_EQ(count_intact_copies(), 20U);
+  EXPECT_EQ(get_metric(nodes[0], "chunk_reads_total") - previous_count, 1);
+
+  damage_chunk(nodes[0], request.chunks[3]);
+  EXPECT_EQ(count_intact_copies(), 20U) << "a peer has the damaged one";
+  ++request.chunks[7].checksum;
+  nodes[1].machine.set_paused(true);
+  EXPECT_EQ(count_intact_copies(), 19U);
+
+  request.chunks.resize(ReadSmallChunksRequest::kMaxChunkCount + 1, request.chunks.front());
+  EXPECT_TRUE(
+      simulation.run_task(channel.call(request, 1s)).has_error(ErrorCode::invalid_argument));
 }
 
 TEST_F(ChunkReads, InvalidReferenceFailsAndChangesNothing) {

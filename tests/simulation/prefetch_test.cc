@@ -162,6 +162,26 @@ TEST_P(StrictPrefetchTest, UncoveredSubdirectoriesCauseNoRefetch) {
   EXPECT_EQ(query_count, kDirectoryCount);
 }
 
+TEST_P(PrefetchTest, AFileOfSmallWritesIsReadWithFewRequests) {
+  constexpr size_t kWriteCount = 1024;
+  const std::string content = make_random_bytes(kWriteCount * kFileSize, 1);
+  const InodeId inode = create_file({.path = "library"}, {}, S_IFREG | 0644);
+  for (size_t offset = 0; offset < content.size(); offset += kFileSize) {
+    ASSERT_TRUE(run_task(writer->mutate({}, operation::Write{{inode}, offset},
+                                        Buffer::copy_from(content.substr(offset, kFileSize)))));
+  }
+  simulation.run_for(kMaxLag);
+  start_reader({.preferred_node = GetParam()});
+  const auto file = open_file(inode);
+  const Cost cost = measure_cost([&] {
+    for (size_t offset = 0; offset < content.size(); offset += kMiB) {
+      const BufferChain bytes = run_task(reader->read_file(*file, offset, kMiB)).value();
+      ASSERT_TRUE(flatten_chain(bytes).view() == content.substr(offset, kMiB));
+    }
+  });
+  EXPECT_LT(cost.request_count, kWriteCount / 8);
+}
+
 INSTANTIATE_TEST_SUITE_P(, StrictPrefetchTest, testing::Values("master-2"));
 
 TEST_P(PrefetchTest, CopyOfManyDirectoriesTakesFewRequests) {

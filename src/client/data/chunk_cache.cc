@@ -169,6 +169,10 @@ Task<> ChunkCache::move_out_of_pool(std::shared_ptr<Entry> entry) {
 }
 
 Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
+  if (range.chunk.logical_size <= chunk::kBlockSize && range.size == range.chunk.logical_size) {
+    Buffer bytes = QFS_CO_TRY(co_await small_chunks_.fetch_chunk(range.chunk));
+    if (!bytes.empty()) co_return bytes;
+  }
   const ReadChunkRequest request{range, router_.is_offline()};
   Route route{Destination::chunk_holder,
               range.size > chunk::kBlockSize ? RequestClass::bulk_read : RequestClass::query};

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "base/semaphore.h"
-#include "client/routing/router.h"
+#include "client/data/small_chunk_batcher.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::client {
@@ -90,6 +90,7 @@ class ChunkCache {
   absl::btree_map<Key, std::shared_ptr<Entry>> entries_;
   AutoUnlinkList<Entry> eviction_order_;
   Semaphore fetch_memory_;
+  SmallChunkBatcher small_chunks_{router_};
   TaskScope tasks_;
 };
 

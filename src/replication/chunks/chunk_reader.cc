@@ -36,6 +36,10 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
   environment.server.add_data_handler<ReadChunkRequest>(
       kAllRoles,
       [this](const PeerIdentity&, ReadChunkRequest request) { return read_slice(request.range); });
+  environment.server.add_data_handler<ReadSmallChunksRequest>(
+      kAllRoles, [this](const PeerIdentity&, ReadSmallChunksRequest request) {
+        return read_small_chunks(std::move(request));
+      });
   environment.server.add_data_handler<FetchChunkRequest>(
       kNodeRoles,
       [this](const PeerIdentity&, FetchChunkRequest request) { return read_chunk(request); });

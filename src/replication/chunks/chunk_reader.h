@@ -5,14 +5,15 @@
 #include "base/semaphore.h"
 #include "chunk/chunk_source.h"
 #include "chunk/memory_cache.h"
+#include "protocol/small_chunk_messages.h"
 #include "replication/chunks/chunk_messages.h"
 #include "replication/chunks/chunk_peers.h"
 #include "replication/chunks/chunk_service.h"
 
 namespace quorumfs::replication {
 
-// Reads chunks from memory, the local disk or other nodes, and serves ReadChunkRequest and
-// FetchChunkRequest.
+// Reads chunks from memory, the local disk or other nodes, and serves ReadChunkRequest,
+// ReadSmallChunksRequest and FetchChunkRequest.
 //
 // Concurrent reads of a chunk share one load. A request that returns through a cycle of caches
 // therefore joins the load that sent it instead of circulating, and hedging then leaves the cycle.
@@ -57,6 +58,12 @@ class ChunkReader {
     std::optional<Result<Buffer>> result;
     Notifier finished;
   };
+
+  struct Batch;
+
+  Task<Result<std::vector<Buffer>>> read_small_chunks(ReadSmallChunksRequest request);
+  Task<> read_run(std::shared_ptr<Batch> batch, size_t begin, size_t end);
+  Task<> read_batch_member(std::shared_ptr<Batch> batch, size_t index);
 
   static LoadKey make_load_key(const FetchChunkRequest& request);
   Task<Result<ChunkSlice>> find_slice(ChunkRange range);
