@@ -11,8 +11,9 @@ Streams on one descriptor got no read-ahead, and any `open` dropped the pages of
 | --- | --- |
 | The kernel's page cache for `read` | Rejected, as [before](program-pages.md): such a read can mix versions |
 | A larger default of `memory_limit` | Rejected. Machines are sized by the documented bound |
-| File data borrows the shares of names and writes while they are unused | Chosen. The cache has up to 7/8 of the limit instead of 3/8, and the bound is the same |
+| File data borrows the shares of names and writes while they are unused | Chosen. The cache has up to 13/16 of the limit instead of 3/8, and the bound is the same |
 
+Lending all that was unused took the peak of `test_mount_memory.py` from 235 to 306 MiB, too close to its bound of 320. So names and writes count twice.
 A starting write evicts at once, and a timer follows the growth of the names. A file that still does not fit is dropped behind its reader, but now only
 if no other stream is approaching that offset. The entries of a chunk are disjoint, so a read that overlaps cached blocks fetches only the gaps.
 

@@ -52,10 +52,11 @@ void decode_attached_slices(FileContents& contents) {
   }
 }
 
-// File data has three eighths of `memory_limit`. It borrows what is unused of the half that is
-// meant for names and for writes. A write occupies its size twice: as given, and encoded.
+// File data has three eighths of `memory_limit`, and borrows most of the half that is meant for
+// names and writes. Those count twice, so nothing is borrowed once either has its whole quarter.
 uint64_t compute_spare_size(uint64_t memory_limit, uint64_t name_size, uint64_t write_size) {
-  return memory_limit / 2 - std::min(memory_limit / 2, name_size + 2 * write_size);
+  const uint64_t max_size = memory_limit / 16 * 7;
+  return max_size - std::min(max_size, 2 * (name_size + write_size));
 }
 
 }  // namespace
