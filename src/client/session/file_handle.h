@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "client/data/read_pattern.h"
 #include "client/session/open_set.h"
+#include "client/session/read_pattern.h"
 #include "client/view/external_cache.h"
 #include "protocol/queries.h"
 

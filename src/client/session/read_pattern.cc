@@ -1,4 +1,4 @@
-#include "client/data/read_pattern.h"
+#include "client/session/read_pattern.h"
 
 #include <algorithm>
 
