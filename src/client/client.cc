@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 
 #include "client/client_components.h"
-#include "client/listing_size.h"
+#include "client/fetch/listing_size.h"
 #include "client/routing/routed_call.h"
 #include "io/process_identity.h"
 #include "protocol/admin_messages.h"

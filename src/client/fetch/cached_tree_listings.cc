@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "client/fetch/cached_tree.h"
-#include "client/listing_size.h"
+#include "client/fetch/listing_size.h"
 
 namespace quorumfs::client {
 namespace {
