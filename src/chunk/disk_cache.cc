@@ -14,6 +14,7 @@ constexpr uint64_t kMinSegmentCount = 16;
 // capacity.
 constexpr uint64_t kMinChargedSize = 8 * kKiB;
 
+constexpr Duration kProtectionSuspension = 10s;
 constexpr Duration kSaveDelay = 1s;
 constexpr Duration kSpacePollInterval = 5ms;
 // The free space that the cache leaves, for its records and for what arrives between measurements.
@@ -28,6 +29,8 @@ constexpr const char* kIndexDirectory = "chunk_cache/indexes";
 std::string get_index_path(SegmentId id) {
   return get_segment_path(kIndexDirectory, id, SegmentLayout::bare);
 }
+
+uint64_t get_charged_size(uint64_t stored_size) { return std::max(stored_size, kMinChargedSize); }
 
 SegmentId get_successor(SegmentId id) { return SegmentId{to_underlying(id) + 1}; }
 
@@ -50,7 +53,7 @@ Task<Status> DiskCache::open_cache() {
     if (!co_await load_segment(id)) co_await remove_files(id);
     current_segment_ = get_successor(id);
   }
-  while (needs_eviction()) co_await evict_oldest_segment();
+  while (needs_eviction()) co_await evict_segment();
   co_await measure_space();
   tasks_.spawn(evict_segments());
   tasks_.spawn(save_indexes_periodically());
@@ -66,6 +69,21 @@ void DiskCache::insert_chunk(const ChunkReference& chunk, const Buffer& encoded)
   }
   if (!save_time_) save_time_ = runtime_.get_time() + kSaveDelay;
   chunk_inserted_.notify_all();
+}
+
+// One pass in several slices is no reuse, and neither is a small overlap of two slices.
+void DiskCache::record_read(const ChunkRange& range) {
+  const auto position = locations_.find(range.chunk.id);
+  if (position == locations_.end() || position->second.is_reused) return;
+  Location& location = position->second;
+  location.read_size += range.size;
+  location.is_reused = location.read_size > range.chunk.logical_size / 2 * 3;
+  if (!location.is_reused) return;
+  segments_.at(location.local_id.segment).reused_size += get_charged_size(range.chunk.stored_size);
+}
+
+void DiskCache::suspend_protection() {
+  protection_start_time_ = runtime_.get_time() + kProtectionSuspension;
 }
 
 Task<Status> DiskCache::wait_for_space(Duration timeout) {
@@ -92,13 +110,14 @@ Task<Status> DiskCache::wait_while(std::function<bool()> is_pending, Duration ti
 }
 
 std::optional<SegmentId> DiskCache::find_segment(ChunkId id) const {
-  const auto position = local_ids_.find(id);
-  if (position == local_ids_.end()) return std::nullopt;
-  return position->second.segment;
+  const auto position = locations_.find(id);
+  if (position == locations_.end()) return std::nullopt;
+  return position->second.local_id.segment;
 }
 
-SegmentId DiskCache::get_oldest_segment() const {
-  return segments_.empty() ? current_segment_ : segments_.begin()->first;
+SegmentId DiskCache::get_first_retained_segment() const {
+  if (segments_.empty()) return current_segment_;
+  return std::max(segments_.begin()->first, get_successor(last_evicted_segment_));
 }
 
 uint64_t DiskCache::get_missing_space() const {
@@ -126,7 +145,7 @@ Task<DiskCache::ScrubTotals> DiskCache::scrub_chunks() {
     co_await store_.get_buffer().wait_until_written();
     for (const IndexEntry& entry : entries) {
       const auto is_current = [&] {
-        return local_ids_.contains(entry.id) && local_ids_.at(entry.id) == local_id;
+        return locations_.contains(entry.id) && locations_.at(entry.id).local_id == local_id;
       };
       const Result<Buffer> encoded =
           co_await store_.get_files().read_range(local_id, entry.stored_size, ReadPath::uncached);
@@ -134,7 +153,7 @@ Task<DiskCache::ScrubTotals> DiskCache::scrub_chunks() {
         ++totals.chunk_count;
         totals.size += entry.stored_size;
         if (!encoded || !validate_chunk(encoded->view()))
-          totals.damaged_count += local_ids_.erase(entry.id);
+          totals.damaged_count += locations_.erase(entry.id);
       }
       local_id.offset += entry.stored_size;
     }
@@ -160,19 +179,25 @@ Task<Status> DiskCache::load_segment(SegmentId id) {
 ChunkId DiskCache::add_entry(SegmentId id, IndexEntry entry) {
   Segment& segment = segments_[id];
   const ChunkId local_id{id, segment.file_size};
-  const uint64_t charged_size = std::max<uint64_t>(entry.stored_size, kMinChargedSize);
+  const uint64_t charged_size = get_charged_size(entry.stored_size);
   segment.entries.push_back(entry);
   segment.file_size += entry.stored_size;
   segment.charged_size += charged_size;
   size_ += charged_size;
-  local_ids_[entry.id] = local_id;
+  Location& location = locations_[entry.id];
+  if (location.is_reused) {
+    uint64_t& former_size = segments_.at(location.local_id.segment).reused_size;
+    former_size -= std::min(former_size, charged_size);
+    segment.reused_size += charged_size;
+  }
+  location.local_id = local_id;
   return local_id;
 }
 
 Result<ChunkReference> DiskCache::locate_chunk(ChunkReference chunk) const {
-  const auto position = local_ids_.find(chunk.id);
-  if (position == local_ids_.end()) return ErrorCode::not_found;
-  chunk.id = position->second;
+  const auto position = locations_.find(chunk.id);
+  if (position == locations_.end()) return ErrorCode::not_found;
+  chunk.id = position->second.local_id;
   return chunk;
 }
 
@@ -187,7 +212,9 @@ uint64_t DiskCache::get_segment_size() const {
 
 bool DiskCache::is_near_eviction(SegmentId id) const {
   const uint64_t newer_segment_count = to_underlying(current_segment_) - to_underlying(id);
-  return size_ > limit_ / 4 * 3 && newer_segment_count > segments_.size() * 3 / 4;
+  const SegmentId first_id = get_first_retained_segment();
+  const uint64_t segment_count = to_underlying(current_segment_) - to_underlying(first_id) + 1;
+  return id < first_id || (size_ > limit_ / 4 * 3 && newer_segment_count > segment_count * 3 / 4);
 }
 
 // The buffered chunks are part of the size, but have not taken their space yet.
@@ -204,7 +231,7 @@ Task<> DiskCache::measure_space() {
 Task<> DiskCache::evict_segments() {
   MonotonicTime measurement_time = runtime_.get_time();
   while (true) {
-    while (needs_eviction()) co_await evict_oldest_segment();
+    while (needs_eviction()) co_await evict_segment();
     co_await runtime_.wait_until(chunk_inserted_, measurement_time + kIdleMeasurementInterval);
     if (runtime_.get_time() < measurement_time + kBusyMeasurementInterval) continue;
     measurement_time = runtime_.get_time();
@@ -221,13 +248,30 @@ Task<> DiskCache::save_indexes_periodically() {
   }
 }
 
-Task<> DiskCache::evict_oldest_segment() {
-  const auto node = segments_.extract(segments_.begin());
-  const SegmentId id = node.key();
+SegmentId DiskCache::select_victim() const {
+  const SegmentId oldest_id = segments_.begin()->first;
+  if (runtime_.get_time() < protection_start_time_) return oldest_id;
+  uint64_t protected_size = 0;
+  std::optional<SegmentId> unprotected_id;
+  for (const auto& [id, segment] : segments_) {
+    if (segment.is_protected()) {
+      protected_size += segment.charged_size;
+    } else if (!unprotected_id && id != current_segment_) {
+      unprotected_id = id;
+    }
+  }
+  return protected_size > limit_ / 2 ? oldest_id : unprotected_id.value_or(oldest_id);
+}
+
+Task<> DiskCache::evict_segment() {
+  const SegmentId id = select_victim();
+  const auto node = segments_.extract(id);
+  last_evicted_segment_ = std::max(last_evicted_segment_, id);
   if (id == current_segment_) current_segment_ = get_successor(id);
   for (const IndexEntry& entry : node.mapped().entries) {
-    const auto position = local_ids_.find(entry.id);
-    if (position != local_ids_.end() && position->second.segment == id) local_ids_.erase(position);
+    const auto position = locations_.find(entry.id);
+    if (position != locations_.end() && position->second.local_id.segment == id)
+      locations_.erase(position);
   }
   // A buffered write would create the file again.
   if (store_.get_buffer().has_segment(id)) co_await store_.get_buffer().wait_until_written();

@@ -7,6 +7,9 @@ namespace quorumfs::chunk {
 // The chunks of a cache node. They are appended to local segments, each with an index file, and the
 // oldest segment is evicted whole. A chunk that is read shortly before its eviction is appended
 // again. It shrinks if its disk fills first. A crash loses about the last second of insertions.
+//
+// A segment is protected if at least half of it was read more than once. Eviction passes over such
+// segments while they fill at most half of the cache, so that one scan does not empty it.
 class DiskCache : public ChunkSource {
  public:
   DiskCache(Runtime& runtime, Disk& disk, uint64_t capacity);
@@ -17,6 +20,12 @@ class DiskCache : public ChunkSource {
   // `encoded` has been verified against `chunk`. Does nothing if the disk is not keeping up.
   void insert_chunk(const ChunkReference& chunk, const Buffer& encoded);
 
+  // Counts a read toward the protection of the chunk's segment, also one that memory has answered.
+  void record_read(const ChunkRange& range);
+
+  // For the next seconds, evicts strictly in order, so that new chunks can use the whole capacity.
+  void suspend_protection();
+
   // Returns once insert_chunk will accept a chunk and no eviction is due, or fails with `timeout`.
   Task<Status> wait_for_space(Duration timeout);
 
@@ -24,7 +33,8 @@ class DiskCache : public ChunkSource {
   Task<Status> wait_until_written(ChunkReference chunk, Duration timeout);
 
   std::optional<SegmentId> find_segment(ChunkId id) const;
-  SegmentId get_oldest_segment() const;
+  // No segment with this ID or a higher one has been evicted.
+  SegmentId get_first_retained_segment() const;
   bool is_near_eviction(SegmentId id) const;
 
   Task<Result<Buffer>> read_chunk(ChunkReference chunk) override;
@@ -56,6 +66,15 @@ class DiskCache : public ChunkSource {
     size_t saved_entry_count = 0;
     uint64_t file_size = 0;
     uint64_t charged_size = 0;
+    uint64_t reused_size = 0;  // The charged size of its current copies of reused chunks.
+
+    bool is_protected() const { return reused_size * 2 >= charged_size; }
+  };
+
+  struct Location {
+    ChunkId local_id;
+    uint32_t read_size = 0;  // The logical bytes that were read, until `is_reused` is set.
+    bool is_reused = false;
   };
 
   Task<Status> wait_while(std::function<bool()> is_pending, Duration timeout);
@@ -67,7 +86,8 @@ class DiskCache : public ChunkSource {
   Task<> measure_space();
   Task<> evict_segments();
   Task<> save_indexes_periodically();
-  Task<> evict_oldest_segment();
+  SegmentId select_victim() const;
+  Task<> evict_segment();
   Task<> remove_files(SegmentId id);
   Task<> save_indexes();
 
@@ -77,8 +97,10 @@ class DiskCache : public ChunkSource {
   uint64_t limit_;  // The capacity, or less if the disk has no space for it.
   ChunkStore store_;
   absl::btree_map<SegmentId, Segment> segments_;
-  absl::btree_map<ChunkId, ChunkId> local_ids_;
+  absl::btree_map<ChunkId, Location> locations_;
   SegmentId current_segment_{1};
+  SegmentId last_evicted_segment_{};  // The highest.
+  MonotonicTime protection_start_time_;
   uint64_t size_ = 0;
   std::optional<MonotonicTime> save_time_;  // Set while there are unsaved entries.
   Notifier chunk_inserted_;

@@ -76,6 +76,7 @@ NodeStatus Cache::get_status() {
     status.metrics.emplace_back("disk_available_bytes", disk_space_->available_bytes);
   }
   filler_.append_metrics(status.metrics);
+  status.metrics.emplace_back("cache_forwarded_misses_total", executor_.get_forwarded_miss_count());
   status.metrics.emplace_back("cache_snapshot_record_bytes", snapshots_.get_size());
   status.metrics.emplace_back("cache_range_uses_total", ranges_.get_use_numbers().next);
   status.metrics.emplace_back("cache_first_retained_use", ranges_.get_use_numbers().first_retained);

@@ -8,6 +8,9 @@ namespace quorumfs::node {
 
 // Answers from a RangeCache. That holds only one txid, so upstream answers the queries that need an
 // older view other than a snapshot: those of a pinned txid, and listings of several pages.
+//
+// A fill costs far more than a forwarded query. So a full cache fills for point queries only as
+// often as its hits justify, and forwards the other misses.
 class CacheQueryExecutor final : public QueryExecutor, private QueryBatcher::Source {
  public:
   CacheQueryExecutor(Runtime& runtime, replication::RangeCache& cache,
@@ -21,10 +24,13 @@ class CacheQueryExecutor final : public QueryExecutor, private QueryBatcher::Sou
 
   Task<Result<QueryResponse>> run_query(const QueryRequest& request) override;
   uint64_t get_batched_count() const override { return batcher_.get_answered_count(); }
+  uint64_t get_forwarded_miss_count() const { return forwarded_miss_count_; }
 
  private:
   Txid get_txid() const override { return cache_.get_txid(); }
   std::optional<QueryResponse> answer_from_memory(const QueryRequest& request) override;
+  bool admit_fill(const QueryRequest& request);
+  void add_fill_credits(uint32_t count);
   Task<Result<bool>> has_snapshot(Txid txid);
   Task<Result<QueryResponse>> forward_query(QueryRequest request);
 
@@ -33,6 +39,8 @@ class CacheQueryExecutor final : public QueryExecutor, private QueryBatcher::Sou
   replication::SnapshotRanges& snapshots_;
   replication::Upstream& upstream_;
   QueryBatcher batcher_;
+  uint32_t fill_credits_ = UINT32_MAX;  // add_fill_credits bounds it.
+  uint64_t forwarded_miss_count_ = 0;
 };
 
 }  // namespace quorumfs::node

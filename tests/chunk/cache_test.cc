@@ -45,6 +45,24 @@ class DiskCacheTest : public testing::Test {
     return simulation.run_task(cache->read_chunk(chunk)).has_value();
   }
 
+  // Inserts `count` chunks, and reads each `read_count` times in two slices.
+  std::vector<ChunkReference> fetch_chunks(size_t count, int read_count) {
+    std::vector<ChunkReference> chunks;
+    while (chunks.size() < count) {
+      const ChunkReference& chunk = chunks.emplace_back(insert_chunk());
+      for (int index = 0; index < 2 * read_count; ++index) {
+        cache->record_read({chunk, 0, chunk.logical_size / 2});
+      }
+    }
+    return chunks;
+  }
+
+  size_t count_cached(const std::vector<ChunkReference>& chunks) {
+    return std::ranges::count_if(chunks, [&](const ChunkReference& chunk) {
+      return cache->find_segment(chunk.id).has_value();
+    });
+  }
+
   Simulation simulation;
   SimulatedMachine& machine = simulation.add_machine();
   SimulatedDisk& disk = machine.get_disk();
@@ -62,6 +80,31 @@ TEST_F(DiskCacheTest, StaysWithinCapacityAndKeepsHotChunk) {
   }
   EXPECT_FALSE(has_chunk(cold_chunk));
   EXPECT_GT(disk.get_allocated_size(), kCapacity * 3 / 4);
+}
+
+TEST_F(DiskCacheTest, ScanKeepsReusedChunks) {
+  const auto popular_chunks = fetch_chunks(30, 2);
+  const auto scanned_chunks = fetch_chunks(800, 1);
+  EXPECT_EQ(count_cached(popular_chunks), popular_chunks.size());
+  EXPECT_TRUE(has_chunk(scanned_chunks.back()));
+  EXPECT_LE(disk.get_allocated_size(), kCapacity);
+}
+
+TEST_F(DiskCacheTest, NewerReusedChunksReplaceOlderOnes) {
+  const auto old_chunks = fetch_chunks(30, 2);
+  fetch_chunks(200, 1);
+  const auto new_chunks = fetch_chunks(66, 2);
+  EXPECT_EQ(count_cached(new_chunks), new_chunks.size());
+  EXPECT_LT(count_cached(old_chunks), 10);
+}
+
+TEST_F(DiskCacheTest, SuspendedProtectionGivesNewChunksTheWholeCapacity) {
+  fetch_chunks(30, 2);
+  fetch_chunks(200, 1);
+  cache->suspend_protection();
+  const auto new_chunks = fetch_chunks(60, 0);
+  EXPECT_EQ(count_cached(new_chunks), new_chunks.size());
+  EXPECT_GE(cache->find_segment(new_chunks[0].id), cache->get_first_retained_segment());
 }
 
 TEST_F(DiskCacheTest, KeepsChunksAndLeaksNothingAcrossPowerLoss) {

@@ -45,6 +45,22 @@ TEST_F(CacheTest, CoalescesIdenticalMisses) {
   EXPECT_EQ(cache.get_metric("cache_fetched_ranges_total"), slave.get_metric("served_fills_total"));
 }
 
+TEST_F(CacheTest, FullCacheForwardsMostScatteredMisses) {
+  cut_power(cache);
+  cache.options.page_cache_size = 64 * kKiB;
+  start_member(cache);
+  ASSERT_TRUE(wait_for_convergence());
+  constexpr size_t kQueryCount = 4000;
+  for (size_t index = 0; index < kQueryCount; ++index) {
+    const query::GetAttributes lookup{
+        {.path = fmt::format("build/{}", simulation.get_random()() % 1000)}};
+    ASSERT_TRUE(
+        simulation.run_task(send_checked_query(cache, {.query = lookup, .is_lagging = true})));
+  }
+  EXPECT_LT(cache.get_metric("cache_fetched_ranges_total"), kQueryCount / 3);
+  EXPECT_GT(cache.get_metric("cache_forwarded_misses_total"), kQueryCount / 2);
+}
+
 TEST_F(CacheTest, FillsRangeThatChangesInEveryTransaction) {
   simulation.set_network_latency({1ms, 3ms});
   const Location location{.path = "build/500"};

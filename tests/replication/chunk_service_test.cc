@@ -210,14 +210,50 @@ TEST_F(ChunkReads, CacheFetchesChunkOnceAndKeepsItAcrossRestart) {
     reads.push_back(read_range({chunk, offset, 4096}));
   }
   ASSERT_TRUE(simulation.run_task(run_concurrently(std::move(reads))));
-  std::vector<Metric> metrics;
-  cache.service->append_metrics(metrics);
-  EXPECT_EQ(std::ranges::find(metrics, "chunk_fetched_bytes_total", &Metric::name)->value,
-            chunk.stored_size);
+  // The first three reads fetch one block each, with its header.
+  EXPECT_LT(get_metric(cache, "chunk_fetched_bytes_total"),
+            chunk.stored_size + 3 * (chunk::kBlockSize + kKiB));
   simulation.run_for(2s);
   restart_node(cache);
   simulation.isolate_machines({&cache.machine});
   EXPECT_TRUE(read_chunk(cache, chunk));
+}
+
+TEST_F(ChunkReads, CacheFetchesOnlyTheSliceOfAScatteredRead) {
+  const ChunkRange range{write_chunk(nodes[0], kMiB), 300'000, 4096};
+  simulation.run_for(1s);
+  Node& cache = nodes[kCacheIndex];
+  const ChunkSlice slice = simulation.run_task(cache.service->read_slice(range)).value();
+  EXPECT_TRUE(chunk::verify_slice(slice, range));
+  EXPECT_LT(get_metric(cache, "chunk_fetched_bytes_total"), 3 * chunk::kBlockSize);
+}
+
+TEST_F(ChunkReads, SliceReachesCachesThatPreferEachOther) {
+  const ChunkRange range{write_chunk(nodes[0], kMiB), 0, 4096};
+  nodes[kCacheIndex].sources = {nodes[kCacheIndex + 1].descriptor, nodes[0].descriptor};
+  nodes[kCacheIndex + 1].sources = {nodes[kCacheIndex].descriptor};
+  const auto slice = simulation.run_task(nodes[kCacheIndex + 1].service->read_slice(range));
+  EXPECT_TRUE(chunk::verify_slice(slice.value(), range));
+}
+
+TEST_F(ChunkReads, CacheHitPassesQueuedMisses) {
+  Node& cache = nodes[kCacheIndex];
+  const ChunkReference cached_chunk = write_chunk(nodes[0]);
+  ASSERT_TRUE(read_chunk(cache, cached_chunk));
+  std::vector<ChunkReference> missed_chunks(64);
+  std::ranges::generate(missed_chunks, [&] { return write_chunk(nodes[0], kMiB); });
+  simulation.run_for(2s);
+  restart_node(cache);  // This empties its memory.
+  simulation.isolate_machines({&cache.machine});
+  size_t finished_count = 0;
+  const auto read_missed_chunk = [&](ChunkReference chunk) -> Task<> {
+    std::ignore = co_await cache.service->read_slice({chunk, 0, chunk.logical_size});
+    ++finished_count;
+  };
+  TaskScope misses;
+  for (const ChunkReference& chunk : missed_chunks) misses.spawn(read_missed_chunk(chunk));
+  EXPECT_TRUE(read_chunk(cache, cached_chunk));
+  EXPECT_EQ(finished_count, 0);
 }
 
 TEST_F(ChunkReads, CachesThatPreferEachOtherReachMaster) {

@@ -18,7 +18,7 @@ constexpr Duration kRequestTimeout = 30s;
 
 // For each cache.
 constexpr size_t kMaxConcurrentDirectoryCount = 16;
-constexpr uint64_t kMaxConcurrentFileCount = 64;
+constexpr uint64_t kMaxConcurrentFileCount = 512;  // Each waits for a batched disk write.
 constexpr uint64_t kMaxFetchSize = 16 * kMiB;
 
 constexpr size_t kMaxFileAttemptCount = 3;

@@ -43,6 +43,8 @@ class RangeCache {
   const UseNumbers& get_use_numbers() const { return *use_numbers_; }
   Txid get_txid() const { return txid_; }
   uint64_t get_size() const { return size_; }
+  // Whether a new range is likely to evict another.
+  bool is_full() const { return size_ > capacity_ - capacity_ / 16; }
   size_t get_range_count() const { return entries_.size(); }
 
   // Rises whenever the cached records change.

@@ -24,7 +24,8 @@ class CacheChunkService final : public ChunkService {
                  .on_fetch =
                      [this](const chunk::EncodedChunk& fetched) {
                        disk_cache_.insert_chunk(fetched.chunk, fetched.encoded);
-                     }}) {
+                     },
+                 .on_read = [this](const ChunkRange& range) { disk_cache_.record_read(range); }}) {
     environment.server.add_request_handler<WarmChunkRequest>(
         kAllRoles, [this](const PeerIdentity&, WarmChunkRequest request) {
           return warm_chunk(request.chunk);
@@ -52,6 +53,7 @@ class CacheChunkService final : public ChunkService {
 
  private:
   Task<Result<CachePlacement>> warm_chunk(ChunkReference chunk) {
+    disk_cache_.suspend_protection();
     // This verifies a stored copy, but inserts nothing after a memory hit or if the disk is behind.
     const Buffer encoded =
         QFS_CO_TRY(co_await reader_.read_chunk({.chunk = chunk, .may_forward = true}));
@@ -64,7 +66,7 @@ class CacheChunkService final : public ChunkService {
     // The response must reflect the eviction that the insertion causes.
     QFS_CO_TRY(co_await disk_cache_.wait_for_space(kMaxSpaceWait));
     if (const std::optional<SegmentId> segment = disk_cache_.find_segment(chunk.id)) {
-      co_return CachePlacement{*segment, disk_cache_.get_oldest_segment()};
+      co_return CachePlacement{*segment, disk_cache_.get_first_retained_segment()};
     }
     co_return make_error(ErrorCode::no_space,
                          "a chunk was evicted at once, so cache_size is too small: stored_size={}",

@@ -9,8 +9,14 @@ namespace quorumfs::replication {
 namespace {
 
 constexpr uint64_t kMaxLoadingSize = 48 * kMiB;
+constexpr uint64_t kMaxSmallFetchingSize = 4 * kMiB;
+constexpr uint64_t kMaxSmallFetchSize = 64 * kKiB;
 constexpr uint64_t kMaxPendingDiskSize = 256 * kMiB;
-static_assert(kMaxLoadingSize < ChunkPeer::kMaxPendingSize);
+static_assert(kMaxLoadingSize + kMaxSmallFetchingSize < ChunkPeer::kMaxPendingSize);
+
+// The next small read of a chunk fetches and caches all of it.
+constexpr uint8_t kMaxSliceFetchesPerChunk = 3;
+constexpr size_t kMaxCountedChunkCount = 16384;
 
 constexpr Duration kMaxHedgeBackoff = 1s;
 
@@ -32,7 +38,9 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
       memory_cache_(options_.memory_cache_size),
       disk_monitor_(runtime_, kMaxPendingDiskSize),
       peers_(runtime_, environment.network),
-      load_budget_(kMaxLoadingSize) {
+      local_budget_(kMaxLoadingSize),
+      large_fetch_budget_(kMaxLoadingSize),
+      small_fetch_budget_(kMaxSmallFetchingSize) {
   environment.server.add_data_handler<ReadChunkRequest>(
       kAllRoles,
       [this](const PeerIdentity&, ReadChunkRequest request) { return read_slice(request.range); });
@@ -42,12 +50,13 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
       });
   environment.server.add_data_handler<FetchChunkRequest>(
       kNodeRoles,
-      [this](const PeerIdentity&, FetchChunkRequest request) { return read_chunk(request); });
+      [this](const PeerIdentity&, FetchChunkRequest request) { return handle_fetch(request); });
 }
 
 Task<Result<ChunkSlice>> ChunkReader::read_slice(ChunkRange range) {
   ChunkSlice slice = QFS_CO_TRY(co_await find_slice(range));
   read_bytes_ += range.size;
+  options_.on_read(range);
   co_return slice;
 }
 
@@ -58,6 +67,14 @@ Task<Result<ChunkSlice>> ChunkReader::find_slice(ChunkRange range) {
     co_await read.try_source(
         disk_monitor_.run_request(range.size + chunk::kBlockSize, local_source_.read_slice(range)),
         disk_monitor_.get_hedge_delay(options_.minimum_hedge_delay));
+    if (read.has_failed() && should_fetch_slice(range.chunk)) {
+      // Only the best source is tried, since the load below has the hedges and the repairs.
+      const Duration delay = options_.minimum_hedge_delay;
+      if (const auto peers = peers_.rank_peers(options_.get_sources(), delay); !peers.empty()) {
+        co_await read.try_source(fetch_slice(peers[0], range), peers[0]->get_hedge_delay(delay),
+                                 peers[0]);
+      }
+    }
     if (read.has_succeeded()) {
       ++read_count_;
       co_return co_await read.take_result();
@@ -66,6 +83,34 @@ Task<Result<ChunkSlice>> ChunkReader::find_slice(ChunkRange range) {
   const Buffer encoded =
       QFS_CO_TRY(co_await read_chunk({.chunk = range.chunk, .may_forward = true}));
   co_return chunk::slice_chunk(encoded, range);
+}
+
+bool ChunkReader::should_fetch_slice(const ChunkReference& chunk) {
+  if (!options_.sources_may_forward ||
+      loads_.contains(make_load_key({.chunk = chunk, .may_forward = true}))) {
+    return false;
+  }
+  if (slice_fetch_counts_.size() >= kMaxCountedChunkCount) slice_fetch_counts_.clear();
+  uint8_t& count = slice_fetch_counts_[chunk.id];
+  if (count == kMaxSliceFetchesPerChunk) return false;
+  ++count;
+  return true;
+}
+
+Task<Result<ChunkSlice>> ChunkReader::fetch_slice(std::shared_ptr<ChunkPeer> peer,
+                                                  ChunkRange range) {
+  const uint64_t size = range.size + chunk::kBlockSize;
+  const auto permit = co_await small_fetch_budget_.acquire(size);
+  ChunkSlice slice = QFS_CO_TRY(co_await peer->send_request(ReadChunkRequest{range}, size));
+  fetched_bytes_ += slice.header.size() + slice.blocks.size();
+  QFS_CO_TRY(chunk::verify_slice(slice, range));
+  co_return slice;
+}
+
+Task<Result<Buffer>> ChunkReader::handle_fetch(FetchChunkRequest request) {
+  Buffer encoded = QFS_CO_TRY(co_await read_chunk(request));
+  options_.on_read({request.chunk, 0, request.chunk.logical_size});
+  co_return encoded;
 }
 
 void ChunkReader::append_metrics(std::vector<Metric>& metrics) const {
@@ -116,12 +161,18 @@ Task<> ChunkReader::run_load(FetchChunkRequest request, std::shared_ptr<Load> lo
 }
 
 Task<Result<Buffer>> ChunkReader::read_any_copy(ChunkReference chunk) {
-  const auto permit =
-      co_await load_budget_.acquire(std::max<uint64_t>(chunk.stored_size, kMinLoadSize));
+  const uint64_t charged_size = std::max<uint64_t>(chunk.stored_size, kMinLoadSize);
+  std::optional<Semaphore::Permit> permit(co_await local_budget_.acquire(charged_size));
   const Duration minimum_delay = options_.minimum_hedge_delay;
   HedgedRead<Buffer> read(runtime_, tasks_);
   co_await read.try_source(read_local_copy(chunk), disk_monitor_.get_hedge_delay(minimum_delay));
   if (read.has_succeeded()) co_return co_await read.take_result();
+  if (read.has_failed()) {
+    permit.reset();
+    Semaphore& budget =
+        charged_size <= kMaxSmallFetchSize ? small_fetch_budget_ : large_fetch_budget_;
+    permit.emplace(co_await budget.acquire(charged_size));
+  }
   const MonotonicTime start_time = runtime_.get_time();
   for (const auto& peer : peers_.rank_peers(options_.get_sources(), minimum_delay)) {
     Duration delay = peer->get_hedge_delay(minimum_delay);

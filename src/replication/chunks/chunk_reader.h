@@ -17,6 +17,7 @@ namespace quorumfs::replication {
 //
 // Concurrent reads of a chunk share one load. A request that returns through a cycle of caches
 // therefore joins the load that sent it instead of circulating, and hedging then leaves the cycle.
+// A cache fetches only slices for the first few small reads of a chunk, which also ends a cycle.
 class ChunkReader {
  public:
   // Only a held chunk can be damaged. Released space looks like damage if a neighbor keeps the
@@ -36,6 +37,7 @@ class ChunkReader {
         [](ChunkReference) -> Task<Result<Buffer>> { co_return ErrorCode::corruption; };
     std::function<void(ChunkId)> on_local_failure = [](ChunkId) {};
     std::function<void(const chunk::EncodedChunk&)> on_fetch = [](const chunk::EncodedChunk&) {};
+    std::function<void(const ChunkRange&)> on_read = [](const ChunkRange&) {};
   };
 
   ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local_source, Options options);
@@ -67,6 +69,9 @@ class ChunkReader {
 
   static LoadKey make_load_key(const FetchChunkRequest& request);
   Task<Result<ChunkSlice>> find_slice(ChunkRange range);
+  bool should_fetch_slice(const ChunkReference& chunk);
+  Task<Result<ChunkSlice>> fetch_slice(std::shared_ptr<ChunkPeer> peer, ChunkRange range);
+  Task<Result<Buffer>> handle_fetch(FetchChunkRequest request);
   Task<> run_load(FetchChunkRequest request, std::shared_ptr<Load> load);
   Task<Result<Buffer>> read_any_copy(ChunkReference chunk);
   Task<Result<Buffer>> read_local_copy(ChunkReference chunk);
@@ -78,7 +83,11 @@ class ChunkReader {
   chunk::MemoryCache memory_cache_;
   RequestMonitor disk_monitor_;
   ChunkPeers peers_;
-  Semaphore load_budget_;
+  // Separate budgets keep local reads from waiting for fetches, and small fetches for large ones.
+  Semaphore local_budget_;
+  Semaphore large_fetch_budget_;
+  Semaphore small_fetch_budget_;
+  absl::flat_hash_map<ChunkId, uint8_t> slice_fetch_counts_;
   absl::flat_hash_map<LoadKey, std::shared_ptr<Load>> loads_;
   uint64_t read_count_ = 0;
   uint64_t read_bytes_ = 0;

@@ -33,6 +33,8 @@ class HedgedRead {
   }
 
   bool has_succeeded() const { return state_->value.has_value(); }
+  // Whether every attempt so far has ended with an error.
+  bool has_failed() const { return state_->failure_count == attempt_count_; }
 
   // Waits for the result. Returns false instead once `may_give_up()` holds while only silent peers
   // have yet to answer.
