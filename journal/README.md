@@ -56,6 +56,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Where a cache keeps its records](cache-records.md)
 - [Snapshots and a full disk on a cache](cache-snapshots-and-space.md)
 - [Streaming from a warm cache](cache-streaming.md)
+- [A cache node under pressure](cache-under-pressure.md)
 
 ## Threads and I/O
 
@@ -81,6 +82,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Directories that several strict mounts change](shared-directories.md)
 - [One view for a lagging client](lagging-view.md)
 - [Open files on a lagging mount](lagging-open-files.md)
+- [Claims and windows](claims-and-windows.md)
 - [Fetching ahead](fetching-ahead.md)
 
 ## The mount
