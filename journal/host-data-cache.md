@@ -40,6 +40,14 @@ cannot get within 100 ms, and the client fetches that singly, so all handling of
 Fetching the rest of each listing later would let small listings lose their view, which they cannot today. The offsets are hashes, so the first page
 gives the directory's size to about 3%. Only a directory that is certainly too large to be read at once is now answered with its first page.
 
+## Snapshot mounts
+
+They sent a query for each LOOKUP, OPEN and READ, and fetched nothing ahead. `CachedTree` and `FileReader` now take a `TreeView`, so a second pair serves the
+snapshot with the code of a lagging client. Its view stops answering one second after a node last confirmed the snapshot.
+
+Answering the first OPEN with `ENOSYS` would end all upcalls of a second pass, which took a prototype's `cp -r` from 0.075 s to ext4's 0.057. It was not
+built: nothing could then refuse the `open` of a cached file, neither for a squashed root nor after the snapshot's deletion.
+
 ## Polling
 
 A reader that paused 0.5 ms between calls kept two threads polling. A shorter limit for all polling would also end it during commits. So the loop polls

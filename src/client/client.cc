@@ -57,10 +57,12 @@ Task<Result<QueryResponse>> finish_seek(View& view, QueryRequest request) {
   }
 }
 
-Task<Result<QueryResponse>> query_unless_cached(ClientComponents& components,
+Task<Result<QueryResponse>> query_unless_cached(ClientComponents& components, CachedTree& tree,
                                                 QueryRequest request) {
-  if (auto answer = components.tree.find_answer(request.caller, request.query)) {
-    co_return QueryResponse{components.view.get_required_txid(), std::move(*answer)};
+  if (auto answer = tree.find_answer(request.caller, request.query)) {
+    const Txid txid =
+        request.view_txid != 0 ? request.view_txid : components.view.get_required_txid();
+    co_return QueryResponse{txid, std::move(*answer)};
   }
   co_return co_await components.view.send_query(std::move(request));
 }
@@ -138,6 +140,13 @@ void Client::set_external_cache(ExternalCache* cache) {
   if (!components_->options.is_offline) components_->readers.set_cache(cache);
 }
 
+void Client::cache_snapshot(Txid txid) {
+  QFS_ASSERT(txid != 0 && !components_->snapshot, "txid={}", txid);
+  // An offline client reads a node that may be damaged, and so fetches only what it is asked for.
+  if (components_->options.is_offline) return;
+  components_->snapshot = std::make_unique<CachedSnapshot>(*components_, txid);
+}
+
 DirectoryWatcher& Client::get_directory_watcher() { return components_->directories; }
 
 View& Client::get_view() { return components_->view; }
@@ -191,8 +200,9 @@ Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
   if (std::holds_alternative<query::SeekExtent>(request.query)) {
     return finish_seek(components_->view, std::move(request));
   }
-  if (request.view_txid == 0 && request.minimum_txid == 0) {
-    return query_unless_cached(*components_, std::move(request));
+  CachedTree* tree = components_->find_tree(request.view_txid);
+  if (tree != nullptr && request.minimum_txid == 0) {
+    return query_unless_cached(*components_, *tree, std::move(request));
   }
   return components_->view.send_query(std::move(request));
 }
@@ -200,14 +210,15 @@ Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
 Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::string name,
                                         Txid view_txid) {
   Location location{parent, std::move(name)};
-  if (view_txid == 0) return components_->tree.look_up_name(std::move(caller), std::move(location));
+  if (CachedTree* tree = components_->find_tree(view_txid))
+    return tree->look_up_name(std::move(caller), std::move(location));
   return query(std::move(caller), query::GetAttributes{std::move(location)}, view_txid);
 }
 
 Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                                 Txid view_txid) {
-  if (view_txid == 0)
-    return components_->tree.get_attributes(std::move(caller), inode, access_mask);
+  if (CachedTree* tree = components_->find_tree(view_txid))
+    return tree->get_attributes(std::move(caller), inode, access_mask);
   return query(std::move(caller), query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 
@@ -230,12 +241,15 @@ std::optional<Result<Attributes>> Client::find_cached_entry(const Caller& caller
 std::optional<Attributes> Client::find_cached_attributes(const Caller& caller,
                                                          const Location& location,
                                                          uint32_t access_mask, Txid view_txid) {
-  if (view_txid != 0 || !location.path.empty()) return std::nullopt;
-  return components_->tree.find_attributes(caller, location.base, access_mask);
+  CachedTree* tree = components_->find_tree(view_txid);
+  if (tree == nullptr || !location.path.empty()) return std::nullopt;
+  return tree->find_attributes(caller, location.base, access_mask);
 }
 
-bool Client::is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask) {
-  return components_->tree.find_permissions(caller, inode, access_mask).has_value();
+bool Client::is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask,
+                               Txid view_txid) {
+  CachedTree* tree = components_->find_tree(view_txid);
+  return tree != nullptr && tree->find_permissions(caller, inode, access_mask).has_value();
 }
 
 std::optional<Attributes> Client::find_only_permissions(InodeId inode) {
@@ -262,9 +276,10 @@ Task<Result<DirectoryPage>> Client::read_directory(Caller caller, query::ListDir
     if (leases != nullptr && page_query.location.path.empty()) {
       leases->record_listing(caller, page_query.location.base);
     }
-    if (view.snapshot_txid == 0 && page_query.location.path.empty()) {
-      if (auto page = QFS_CO_TRY(co_await components_->tree.read_listing(caller, page_query))) {
-        view = {.change_time = page->change_time};
+    CachedTree* tree = components_->find_tree(view.snapshot_txid);
+    if (tree != nullptr && page_query.location.path.empty()) {
+      if (auto page = QFS_CO_TRY(co_await tree->read_listing(caller, page_query))) {
+        view = {.snapshot_txid = view.snapshot_txid, .change_time = page->change_time};
         co_return std::move(*page);
       }
     }

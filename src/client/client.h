@@ -82,6 +82,11 @@ class Client {
   // leased. Call it before the first open, and with null before `cache` is destroyed.
   void set_external_cache(ExternalCache* cache);
 
+  // Makes the client cache the snapshot at `txid` and fetch ahead in it, with the memory that is
+  // meant for the live tree. Call it at most once, on a client that reads only that snapshot.
+  // Cached answers end within a second after its nodes have learned of its deletion.
+  void cache_snapshot(Txid txid);
+
   DirectoryWatcher& get_directory_watcher();
   View& get_view();  // For an InodeHolder or an ExternalCache.
 
@@ -166,7 +171,8 @@ class Client {
                                                    uint32_t access_mask, Txid view_txid);
 
   // Returns true if the caches prove that `caller` has `access_mask`, whatever its other groups.
-  bool is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask);
+  bool is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask,
+                         Txid view_txid = 0);
 
   // For a strict client, and a directory that is changing too often for a lease on all its
   // attributes, or a renamed file in one: returns attributes of which only the Permissions and the

@@ -52,6 +52,12 @@ Task<Status> wait_for_confirmations(Session& session, const Operation& change,
 
 }  // namespace
 
+CachedSnapshot::CachedSnapshot(ClientComponents& owner, Txid txid)
+    : lease_source(owner),
+      view(owner.runtime, owner.view, txid, owner.view.get_cache().get_capacity()),
+      reader(owner.router, view, owner.chunks, owner.options),
+      tree(owner.runtime, view, reader, *this) {}
+
 ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
                                    ClientOptions client_options)
     : runtime(client_runtime),
@@ -61,10 +67,29 @@ ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
       readers(runtime, [this](InodeId inode) { release_file(inode); }),
       view(router, options, readers),
       write_memory(std::min(options.memory_limit / 4, RpcChannel::kMaxQueuedSize)),
-      reader(router, view, options, write_memory),
+      chunks(router, options.memory_limit / 8 * 3, [this] { return compute_spare_size(); }),
+      reader(router, view, chunks, options),
       locks(router, view, *open_set) {
   view.get_sender().set_session_source(
       [this] { return session ? session->get_id() : SessionId{}; });
+}
+
+// File data has three eighths of `memory_limit`, and borrows most of the half that is meant for
+// names and writes. Those count twice, so nothing is borrowed once either has its whole quarter.
+uint64_t ClientComponents::compute_spare_size() {
+  const uint64_t max_size = options.memory_limit / 16 * 7;
+  const uint64_t used_size = view.get_cache().get_size() + write_memory.get_used_count() +
+                             (snapshot ? snapshot->view.get_cache().get_size() : 0);
+  return max_size - std::min(max_size, 2 * used_size);
+}
+
+CachedSnapshot* ClientComponents::find_snapshot(Txid view_txid) {
+  return snapshot && snapshot->view.get_txid() == view_txid ? snapshot.get() : nullptr;
+}
+
+CachedTree* ClientComponents::find_tree(Txid view_txid) {
+  if (view_txid == 0) return &tree;
+  return find_snapshot(view_txid) != nullptr ? &snapshot->tree : nullptr;
 }
 
 const std::shared_ptr<Session>& ClientComponents::get_session() {
@@ -146,7 +171,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
   std::optional<Semaphore::Permit> permit;
   if (data.size() > kMaxInlineEncodeSize) {
     permit.emplace(co_await write_memory.acquire(data.size()));
-    reader.make_room_for_write();
+    chunks.evict_entries();  // They may have borrowed that memory.
     request.encoded_chunk = co_await runtime.offload(
         [bytes = std::move(data)] { return chunk::encode_chunk(bytes.view()); });
   } else {

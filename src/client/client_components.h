@@ -7,8 +7,25 @@
 #include "client/session/inode_pool.h"
 #include "client/session/lease_manager.h"
 #include "client/session/lock_manager.h"
+#include "client/view/snapshot_view.h"
 
 namespace quorumfs::client {
+
+struct ClientComponents;
+
+// The snapshot that Client::cache_snapshot has selected. It is read like the live tree of a lagging
+// client.
+struct CachedSnapshot final : CachedTree::LeaseSource {
+  CachedSnapshot(ClientComponents& owner, Txid txid);
+
+  const std::shared_ptr<Session>& get_session() override { return lease_source.get_session(); }
+  LeaseManager* get_leases(Txid /*view_txid*/) override { return nullptr; }
+
+  CachedTree::LeaseSource& lease_source;
+  SnapshotView view;
+  FileReader reader;
+  CachedTree tree;
+};
 
 struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::LeaseSource {
   ClientComponents(Runtime& client_runtime, Network& network, ClientOptions client_options);
@@ -37,6 +54,10 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
 
   Status check_writable() const;
 
+  // Both return null if the client caches nothing of that view.
+  CachedSnapshot* find_snapshot(Txid view_txid);
+  CachedTree* find_tree(Txid view_txid);
+
   Runtime& runtime;
   const ProcessIdentity& identity;
   const ClientOptions options;
@@ -44,6 +65,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   ReaderTable readers;
   View view;
   Semaphore write_memory;
+  ChunkCache chunks;
   FileReader reader;
   const std::shared_ptr<OpenSet> open_set = std::make_shared<OpenSet>();
   LockManager locks;
@@ -53,9 +75,11 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   bool is_session_overdue = false;       // Since try_to_confirm_session gave up.
   DirectoryWatcher directories{router, view, readers, *this, options.uses_leases};
   CachedTree tree{runtime, view, reader, *this};
+  std::unique_ptr<CachedSnapshot> snapshot;
   TaskScope heartbeats;
 
  private:
+  uint64_t compute_spare_size();
   Task<> run_session(std::shared_ptr<Session> started_session);
   void record_session_end(const Session& ended_session);
   void release_file(InodeId inode);

@@ -57,6 +57,12 @@ Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset,
     if (!options.is_leased)
       current = QFS_CO_TRY(co_await tree.wait_for_attributes(file.caller_, file.get_inode(), F_OK));
     if (current) options.known_version = {view.get_txid(), *current};
+  } else if (CachedSnapshot* snapshot = components_->find_snapshot(file.view_txid_)) {
+    CachedTree& tree = snapshot->tree;
+    if (offset == 0) co_await tree.prepare_read(file.get_attributes_at_open(), /*may_wait=*/true);
+    if (const auto cached = tree.find_attributes(file.caller_, file.get_inode(), F_OK)) {
+      options.known_version = {file.view_txid_, *cached};
+    }
   }
   co_return co_await read_through_handle(file, offset, size, options);
 }
@@ -93,7 +99,9 @@ Task<Result<FileData>> Client::read_version(FileHandle& file, FileVersion versio
 Task<Result<FileData>> Client::read_through_handle(FileHandle& file, uint64_t offset, uint64_t size,
                                                    const ReadOptions& options) {
   QFS_CO_TRY(check_access_mode(*components_, file.access_mask_, R_OK | X_OK));
-  auto data = co_await components_->reader.read_file(
+  CachedSnapshot* snapshot = components_->find_snapshot(options.view_txid);
+  FileReader& reader = snapshot != nullptr ? snapshot->reader : components_->reader;
+  auto data = co_await reader.read_file(
       file.caller_,
       {.location = file.get_location(), .offset = offset, .size = size, .is_open = true}, options);
   if (!file.reference_) co_return data;

@@ -31,8 +31,15 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Locat
   if (writes) QFS_CO_TRY(components_->check_writable());
   query::GetAttributes check{std::move(location), access_mask};
   if (view_txid != 0 || components_->options.is_offline) {
-    const FileVersion version = QFS_CO_TRY(co_await query_version(
-        components_->view, caller, std::move(check), Destination::reader, view_txid));
+    FileVersion version{view_txid};
+    CachedSnapshot* snapshot = components_->find_snapshot(view_txid);
+    if (snapshot != nullptr && check.location.path.empty()) {
+      version.attributes =
+          QFS_CO_TRY(co_await get_attributes(caller, check.location.base, access_mask, view_txid));
+    } else {
+      version = QFS_CO_TRY(co_await query_version(components_->view, caller, std::move(check),
+                                                  Destination::reader, view_txid));
+    }
     std::unique_ptr<FileHandle> file(new FileHandle(nullptr, std::move(caller), version));
     file->view_txid_ = view_txid;
     file->access_mask_ = access_mask;

@@ -85,6 +85,8 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                         uint64_t memory_limit, MountResources& resources,
                         absl::AnyInvocable<Status()> attach, absl::AnyInvocable<void()> on_ready) {
   enable_huge_page_buffers();
+  if (const Node& root = resources.state->root; root.is_in_snapshot())
+    client.cache_snapshot(root.view_txid);
   TerminationSignal signal(loop);
   SupervisorLink supervisor(loop, resources, options.logs_to_stderr);
   std::optional<RequestRejecter> rejecter;  // Outlives every thread that uses the mount.

@@ -182,6 +182,51 @@ TEST_P(PrefetchTest, AFileOfSmallWritesIsReadWithFewRequests) {
   EXPECT_LT(cost.request_count, kWriteCount / 8);
 }
 
+TEST_P(PrefetchTest, ACachedSnapshotIsFetchedAheadAndOnceUntilItIsDeleted) {
+  publish_build(10, 30);
+  mutate(operation::CreateSnapshot{"nightly"});
+  const Txid txid = run_task(writer->query({}, query::ListSnapshots{})).value().at(0).txid;
+  const InodeId first_file = look_up(look_up(build, files[0].directory), files[0].name);
+  mutate(operation::Write{{first_file}}, "changed");
+  mutate(operation::Unlink{{look_up(build, files[1].directory), files[1].name}});
+  mutate(operation::SetAttributes{.location = {build}, .mode = S_IFDIR | 0700});
+  simulation.run_for(30s);  // A recent txid would stay readable without its snapshot.
+  start_reader({.preferred_node = GetParam()});
+  reader->cache_snapshot(txid);
+
+  const auto list_entries = [&](InodeId directory) {
+    client::ListingView view{.snapshot_txid = txid};
+    return run_task(reader->read_directory({}, {.location = {directory}}, view)).value().entries;
+  };
+  const auto copy_snapshot = [&] {
+    size_t file_count = 0;
+    for (const DirectoryEntry& directory : list_entries(build)) {
+      for (const DirectoryEntry& entry : list_entries(directory.inode)) {
+        const InodeId inode =
+            run_task(reader->lookup({}, directory.inode, entry.name, txid)).value().inode;
+        const auto file = run_task(reader->open_file({}, {inode}, R_OK, txid)).value();
+        EXPECT_TRUE(read_text(*file) == make_content({directory.name, entry.name}));
+        simulation.run_for(50us);
+        ++file_count;
+      }
+    }
+    EXPECT_EQ(file_count, files.size());
+  };
+  EXPECT_LT(count_queries(copy_snapshot), files.size() / 4);
+  EXPECT_LE(count_queries(copy_snapshot), 1);
+
+  // The snapshot's permissions apply, to each caller and to cached answers too.
+  const Caller user{.uid = 1000, .gid = 1000};
+  EXPECT_TRUE(run_task(reader->get_attributes(user, build, R_OK, txid)));
+  EXPECT_TRUE(run_task(reader->get_attributes(user, first_file, W_OK, txid))
+                  .has_error(ErrorCode::access_denied));
+
+  mutate(operation::DeleteSnapshot{"nightly"});
+  simulation.run_for(kMaxLag + 1s);
+  EXPECT_TRUE(run_task(reader->open_file({}, {first_file}, R_OK, txid))
+                  .has_error(ErrorCode::txid_not_covered));
+}
+
 INSTANTIATE_TEST_SUITE_P(, StrictPrefetchTest, testing::Values("master-2"));
 
 TEST_P(PrefetchTest, CopyOfManyDirectoriesTakesFewRequests) {

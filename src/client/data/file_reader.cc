@@ -52,25 +52,14 @@ void decode_attached_slices(FileContents& contents) {
   }
 }
 
-// File data has three eighths of `memory_limit`, and borrows most of the half that is meant for
-// names and writes. Those count twice, so nothing is borrowed once either has its whole quarter.
-uint64_t compute_spare_size(uint64_t memory_limit, uint64_t name_size, uint64_t write_size) {
-  const uint64_t max_size = memory_limit / 16 * 7;
-  return max_size - std::min(max_size, 2 * (name_size + write_size));
-}
-
 }  // namespace
 
-FileReader::FileReader(Router& router, View& view, const ClientOptions& options,
-                       const Semaphore& write_memory)
+FileReader::FileReader(Router& router, TreeView& view, ChunkCache& chunks,
+                       const ClientOptions& options)
     : router_(router),
       view_(view),
       max_attached_size_(options.chunk_node.empty() ? kMaxAttachedFileSize : chunk::kBlockSize),
-      chunks_(router, options.memory_limit / 8 * 3,
-              [&view, &write_memory, limit = options.memory_limit] {
-                return compute_spare_size(limit, view.get_cache().get_size(),
-                                          write_memory.get_used_count());
-              }) {}
+      chunks_(chunks) {}
 
 Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read,
                                              ReadOptions options) {

@@ -2,7 +2,7 @@
 
 #include "client/data/chunk_cache.h"
 #include "client/session/file_handle.h"
-#include "client/view/view.h"
+#include "client/view/tree_view.h"
 
 namespace quorumfs::client {
 
@@ -20,17 +20,12 @@ struct ReadOptions {
 // they refer are cached and read ahead.
 class FileReader {
  public:
-  // `write_memory` counts the bytes of the writes in flight.
-  FileReader(Router& router, View& view, const ClientOptions& options,
-             const Semaphore& write_memory);
+  FileReader(Router& router, TreeView& view, ChunkCache& chunks, const ClientOptions& options);
 
   // Reads the range in `read`. A read of up to kMaxChunkSize shows one version of the file.
   Task<Result<FileData>> read_file(Caller caller, query::ReadFile read, ReadOptions options);
 
   uint64_t get_capacity() const { return chunks_.get_reserved_capacity(); }
-
-  // Evicts the data that has borrowed the memory of a write that has just started.
-  void make_room_for_write() { chunks_.evict_entries(); }
 
   // Keeps the extents and the attached data of those of `inodes` whose version is cached.
   void add_fetched_data(std::span<const FetchedInode> inodes);
@@ -69,9 +64,9 @@ class FileReader {
   void append_zeros(BufferChain& chain, uint64_t size);
 
   Router& router_;
-  View& view_;
+  TreeView& view_;
   const uint32_t max_attached_size_;
-  ChunkCache chunks_;
+  ChunkCache& chunks_;
   StreamTable large_streams_;
   Buffer zeros_;
   TaskScope tasks_;

@@ -20,7 +20,8 @@ bool is_xattr_absent(const Attributes& file, std::string_view name) {
 
 }  // namespace
 
-CachedTree::CachedTree(Runtime& runtime, View& view, FileReader& reader, LeaseSource& lease_source)
+CachedTree::CachedTree(Runtime& runtime, TreeView& view, FileReader& reader,
+                       LeaseSource& lease_source)
     : view_(view),
       cache_(view.get_cache()),
       reader_(reader),

@@ -6,7 +6,7 @@
 
 namespace quorumfs::client {
 
-// The reads of the live tree that name an inode, or one name in a directory. Each is answered from
+// The reads of one view that name an inode, or one name in a directory. Each is answered from
 // the InodeCache if a lease or the view proves that the cached version is current, and otherwise by
 // a query that fills the cache. Hits and misses drive the Prefetcher.
 class CachedTree final : private Prefetcher::Source {
@@ -22,7 +22,7 @@ class CachedTree final : private Prefetcher::Source {
     virtual LeaseManager* get_leases(Txid view_txid) = 0;
   };
 
-  CachedTree(Runtime& runtime, View& view, FileReader& reader, LeaseSource& lease_source);
+  CachedTree(Runtime& runtime, TreeView& view, FileReader& reader, LeaseSource& lease_source);
 
   // These never wait, and `caller` may omit any of its groups. See Client.
   std::optional<Result<Attributes>> find_entry(const Caller& caller, InodeId parent,
@@ -85,7 +85,7 @@ class CachedTree final : private Prefetcher::Source {
   Task<Result<Attributes>> query_attributes(const Caller& caller, query::GetAttributes lookup);
   Task<Result<QueryResponse>> send_and_store(QueryRequest request);
 
-  View& view_;
+  TreeView& view_;
   InodeCache& cache_;
   FileReader& reader_;
   LeaseSource& lease_source_;

@@ -4,6 +4,7 @@
 #include "client/view/query_sender.h"
 #include "client/view/reader_table.h"
 #include "client/view/subscription.h"
+#include "client/view/tree_view.h"
 
 namespace quorumfs::client {
 
@@ -14,13 +15,13 @@ namespace quorumfs::client {
 // txid: changed inodes have left the InodeCache, and the ExternalCache has invalidated the changed
 // open files. An answer from a node needs no move if nothing that it depends on has changed since
 // the view. See journal/lagging-view.md.
-class View {
+class View final : public TreeView {
  public:
   View(Router& router, const ClientOptions& options, ReaderTable& readers);
 
   // True if the view has a Subscription.
-  bool is_caching() const { return subscription_.has_value(); }
-  InodeCache& get_cache() { return cache_; }
+  bool is_caching() const override { return subscription_.has_value(); }
+  InodeCache& get_cache() override { return cache_; }
   QuerySender& get_sender() { return sender_; }
 
   Txid get_txid() const { return txid_; }
@@ -38,43 +39,45 @@ class View {
   Task<Status> wait_for_own_change(Txid txid);
 
   // Return the txid that a read must show if it starts now.
-  Txid get_minimum_txid() const;
+  Txid get_minimum_txid() const override;
   Txid get_minimum_txid(InodeId inode) const;
 
   // Caches a file that an own change has created in `txid`, so that its first use needs no query.
   // `parent` is needed only for a directory.
   void record_new_file(const Attributes& file, InodeId parent, Txid txid);
 
-  bool is_current() const { return txid_ == required_txid_ && !is_invalidating_; }
+  bool is_current() const override { return txid_ == required_txid_ && !is_invalidating_; }
 
   // True if the view cannot move without an update of the open files.
-  bool is_held_by_readers() const { return !readers_.is_empty() || is_invalidating_; }
+  bool is_held_by_readers() const override { return !readers_.is_empty() || is_invalidating_; }
 
   // One update validates all cached inodes, which saves a query for each that the call will use.
-  Task<Status> wait_for_txid(Txid txid) { return advance_to(txid, /*may_skip_updates=*/false); }
+  Task<Status> wait_for_txid(Txid txid) override {
+    return advance_to(txid, /*may_skip_updates=*/false);
+  }
 
   // Returns an answer that calls may show: the view includes its last change. It is strict unless
   // the client is lagging and `destination` is `reader`.
   Task<Result<QueryResponse>> send_query(QueryRequest request,
-                                         Destination destination = Destination::reader);
+                                         Destination destination = Destination::reader) override;
 
   // Never waits for the view, so the answer may be newer than anything that calls may show.
   Task<Result<QueryResponse>> fetch_answer(QueryRequest request,
-                                           Destination destination = Destination::reader);
+                                           Destination destination = Destination::reader) override;
 
-  bool has_reached(Txid txid) const { return txid_ >= txid; }
+  bool has_reached(Txid txid) const override { return txid_ >= txid; }
 
   // Returns the cached version at the view, provided that the view has reached `minimum_txid`, the
   // txid that was required when the call began. It is valid until the cache is next modified.
-  const Attributes* find_version(InodeId inode, Txid minimum_txid);
+  const Attributes* find_version(InodeId inode, Txid minimum_txid) override;
 
-  bool is_watched(InodeId inode);
+  bool is_watched(InodeId inode) override;
 
   // True if `inode` is cached, and only lacks an update to show that it is the version at the view.
-  bool is_watch_pending(InodeId inode);
+  bool is_watch_pending(InodeId inode) override;
 
   // Waits while that is true, but for no longer than a query should take.
-  Task<> wait_for_watch(InodeId inode);
+  Task<> wait_for_watch(InodeId inode) override;
 
   // Keeps `file` current from now on, given a version that a call may show. Returns the version at
   // the view, which the caller must pass to the ExternalCache without suspending.

@@ -27,8 +27,9 @@ struct Request {
   // Returns true if the cached attributes of `node` grant `access_mask`, whatever groups and
   // capabilities the caller has.
   bool is_access_certain(uint32_t access_mask) const {
-    return node.is_live() &&
-           mount.client.is_access_certain(get_minimal_caller(), node.inode, access_mask);
+    return !node.is_snapshot_list() &&
+           mount.client.is_access_certain(get_minimal_caller(), node.inode, access_mask,
+                                          node.view_txid);
   }
 
   // Runs a query in the view of `node`.
