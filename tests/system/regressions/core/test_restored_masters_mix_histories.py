@@ -85,7 +85,12 @@ def check_histories(mode: str, context: Context) -> str:
         result = try_call(os.pread, descriptor, 9, 0)
         return check_behavior(result != NEW_DATA[:9], f"the descriptor of /old returns {result!r}")
     if mode == "restarted_daemon":
-        restart_daemon(context, old_mount)
+        try:
+            restart_daemon(context, old_mount)
+        except TimeoutError:
+            # The masters rightly refuse a daemon that has learned the old history from the cache.
+            if context.is_control:
+                raise
         results = [try_call(Path(f"/proc/self/fd/{path_descriptor}").write_bytes, b"written")]
     else:
         results = [try_call(os.pwrite, descriptor, b"written", 0) for _ in range(2)]
