@@ -56,6 +56,83 @@ TEST_F(CompactionTest, WaitsForAWholeCloneAndKeepsPartialClonesShared) {
   EXPECT_TRUE(read_file(partial) == data.substr(50'000, 100'000));
 }
 
+TEST_F(CompactionTest, CountsOverlappingExtentsOnce) {
+  std::vector<Location> clones;
+  for (uint64_t index = 0; index < 20; ++index) {
+    clones.push_back(clone_range(std::to_string(index), 1000 * (index / 2), 64 * kKiB));
+  }
+  truncate_file(0);
+  EXPECT_OUTCOME(success, apply_command(prepare_compaction()));
+  EXPECT_LT(get_usage().live_bytes, 82'000U);
+  EXPECT_THAT(prepare_compactions(), testing::IsEmpty());
+  for (uint64_t index = 0; index < clones.size(); ++index) {
+    EXPECT_TRUE(read_file(clones[index]) == data.substr(1000 * (index / 2), 64 * kKiB));
+  }
+}
+
+TEST_F(CompactionTest, JoinsClonesThatAreAdjacentInTheirChunk) {
+  const Location clone{create_file("clone")};
+  constexpr uint64_t kPieceSize = kMiB / 8;
+  for (const uint64_t index : {1, 0, 2, 7, 5, 6, 4, 3}) {
+    const uint64_t offset = index * kPieceSize;
+    run_successfully(operation::CloneRange{file, 0, offset, clone, 5 + offset, kPieceSize});
+  }
+  EXPECT_EQ(answer_query(query::ReadFile{clone, 0, 2 * kMiB})->extents.size(), 1U);
+  EXPECT_EQ(count_records(KeySpace::partial_extent), 0U);
+  EXPECT_TRUE(read_file(clone) == std::string(5, '\0') + data);
+}
+
+// Like a delta tool, each generation clones its predecessor in pieces, around one insertion.
+TEST_F(CompactionTest, ExtentsGrowOnlyWithTheChangesOfEachGeneration) {
+  constexpr size_t kGenerationCount = 40;
+  constexpr uint64_t kPieceSize = 128 * kKiB;
+  std::string expected = data;
+  std::string path = "file";
+  for (size_t generation = 0; generation < kGenerationCount; ++generation) {
+    const Location source = locate_path(std::exchange(path, std::to_string(generation)));
+    const Location next{create_file(path)};
+    const uint64_t position = simulation.get_random().draw_index(expected.size());
+    const std::string insertion = make_random_bytes(5000 + generation);
+    for (uint64_t offset = 0; offset < expected.size();) {
+      const bool is_before = offset < position;
+      const uint64_t size = is_before ? std::min(kPieceSize, position - offset) : kPieceSize;
+      const uint64_t shift = is_before ? 0 : insertion.size();
+      offset +=
+          run_mutation(operation::CloneRange{source, 0, offset, next, offset + shift, size})->size;
+    }
+    write_file(path, position, insertion);
+    expected.insert(position, insertion);
+    run_successfully(operation::Unlink{source});
+    finish_follow_ups();
+    apply_commands(prepare_compactions());
+  }
+  EXPECT_TRUE(read_file(locate_path(path)) == expected);
+  const FileContents contents =
+      answer_query(query::ReadFile{locate_path(path), 0, 2 * kMiB}).value();
+  EXPECT_LE(contents.extents.size(), 2 * kGenerationCount + 1);
+  EXPECT_LT(get_usage().live_bytes, expected.size() * 1.05);
+}
+
+TEST(CompactionSemantics, Version3NeitherJoinsExtentsNorCountsTheirUnion) {
+  TestVolume volume(0, 3);
+  const Location file{volume.create_file("file", make_random_bytes(kMiB))};
+  for (int index = 0; index < 8; ++index) {
+    const Location clone{volume.create_file(std::to_string(index))};
+    for (const uint64_t offset : {0, 40'000}) {
+      volume.run_mutation(operation::CloneRange{file, 0, offset, clone, offset, 40'000}).value();
+    }
+  }
+  volume.run_mutation(operation::SetAttributes{.location = file, .size = 0}).value();
+  EXPECT_EQ(volume.count_records(KeySpace::partial_extent), 16U);
+  EXPECT_THAT(volume.prepare_compactions(), testing::IsEmpty());
+
+  // The next change of the chunk's extents applies the new rule.
+  volume.apply_command(RaiseSemanticsVersion{4}).value();
+  volume.run_mutation(operation::SetAttributes{.location = locate_path("0"), .size = 0}).value();
+  EXPECT_EQ(volume.prepare_compactions().size(), 1U);
+  EXPECT_THAT(volume.find_problems(), testing::IsEmpty());
+}
+
 TEST_F(CompactionTest, KeepsAWriteThatFollowsTheCopy) {
   truncate_file(10'000);
   const CommandBody compaction = prepare_compaction();

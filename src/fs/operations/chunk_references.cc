@@ -5,8 +5,8 @@ namespace {
 
 constexpr size_t kMaxExaminedChunkCount = 64;  // In one step.
 
-// A chunk is sparse if it is kSparseRatio times as large as its extents, each of which counts with
-// kExtentOverhead more bytes. That bounds the extents of a sparse chunk to 256.
+// A chunk is sparse if it is kSparseRatio times as large as the union of its extents, each of which
+// adds kExtentOverhead bytes. That bounds the extents of a sparse chunk to 256.
 constexpr uint64_t kSparseRatio = 2;
 constexpr uint64_t kExtentOverhead = 2 * kKiB;
 
@@ -81,9 +81,33 @@ bool is_in_snapshot(Transaction& transaction, const ChunkRecord& dead) {
 
 // Returns the lowest txid of a snapshot that defers the compaction, or zero unless it is sparse.
 Txid get_deferring_txid(const ChunkRecord& record) {
-  const uint64_t used_size = record.referenced_size + record.reference_count * kExtentOverhead;
+  const uint64_t used_size =
+      record.referenced_size - record.overlap_size + record.reference_count * kExtentOverhead;
   if (used_size == 0 || used_size * kSparseRatio > record.chunk.stored_size) return 0;
   return used_size * kUrgentRatio > record.chunk.stored_size ? record.birth_txid : UINT64_MAX;
+}
+
+// Returns ChunkRecord::overlap_size. The index of partial extents is sorted by their offsets.
+uint64_t measure_overlap(Reader& reader, const ChunkRecord& record) {
+  const ChunkReference& chunk = record.chunk;
+  const uint64_t count = record.reference_count;
+  if (count < 2 || count * kExtentOverhead * kSparseRatio > chunk.stored_size ||
+      record.referenced_size == count * chunk.logical_size) {
+    return 0;
+  }
+  uint64_t partial_count = 0;
+  uint64_t union_size = 0;
+  uint64_t union_end = 0;
+  const Key prefix(KeySpace::partial_extent, chunk.id.segment, chunk.id.offset);
+  reader.scan_prefix(prefix, [&](KeyParser key, std::string_view) {
+    const uint64_t begin = key.read_integer();
+    const uint64_t end = std::max(union_end, begin + key.read_integer());
+    union_size += end - std::max(begin, union_end);
+    union_end = end;
+    ++partial_count;
+    return true;
+  });
+  return partial_count == count ? record.referenced_size - union_size : 0;
 }
 
 // Accounts in `record` and in the indexes for an extent that was added (+1) or removed (-1).
@@ -95,6 +119,7 @@ void count_user(Transaction& transaction, ChunkRecord& record, const ChunkUser& 
   const ChunkRecord previous = record;
   record.reference_count += change;
   record.referenced_size += change * user.range.size;
+  if (transaction.has_semantics(4)) record.overlap_size = measure_overlap(transaction, record);
   if (get_deferring_txid(record) == get_deferring_txid(previous)) return;
   if (const auto key = find_sparse_chunk_key(previous)) transaction.erase_record(*key);
   if (const auto key = find_sparse_chunk_key(record)) transaction.put_key(*key);

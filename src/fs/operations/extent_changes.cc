@@ -37,6 +37,23 @@ void trim_extent(Transaction& transaction, Inode& file, const Extent& extent, ui
   release_extent(transaction, file.id, extent);
 }
 
+// Replaces the extents on both sides of `offset` with one, if they are adjacent in one chunk too.
+void join_extents(Transaction& transaction, Inode& file, uint64_t offset) {
+  const ExtentList extents = list_extent_records(transaction, file, offset - 1, offset + 1, 2);
+  if (extents.size() < 2) return;
+  const ChunkRange* left = extents[0].get_chunk_range();
+  const ChunkRange* right = extents[1].get_chunk_range();
+  if (left == nullptr || right == nullptr || left->chunk != right->chunk ||
+      left->offset + left->size != right->offset) {
+    return;
+  }
+  const ChunkRange range{left->chunk, left->offset, left->size + right->size};
+  transaction.erase_record(make_key(file.id, InodePart::extent, offset));
+  put_extent(transaction, file, {extents[1].end, {file.punch_generation, range}});
+  add_allocated_size(transaction, file, -int64_t{range.size});
+  for (const Extent& extent : extents) release_extent(transaction, file.id, extent);
+}
+
 Status defer_punch(Transaction& transaction, Inode& file, uint64_t begin, uint64_t end,
                    uint64_t overwrite_size) {
   for (const Extent& last : list_extent_records(transaction, file, end - 1, end, 1)) {
@@ -70,6 +87,13 @@ Status insert_extent(Transaction& transaction, Inode& file, Extent extent) {
   extent.value.generation = file.punch_generation;
   file.size = std::max(file.size, extent.end);
   put_extent(transaction, file, extent);
+  // A neighbor may be hidden while a punch is pending.
+  const ChunkRange* range = extent.get_chunk_range();
+  if (range == nullptr || file.has_pending_punches || !transaction.has_semantics(4)) return {};
+  if (range->offset > 0 && extent.get_begin() > 0)
+    join_extents(transaction, file, extent.get_begin());
+  if (range->offset + range->size < range->chunk.logical_size)
+    join_extents(transaction, file, extent.end);
   return {};
 }
 

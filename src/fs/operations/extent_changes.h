@@ -7,8 +7,8 @@
 
 namespace quorumfs::fs {
 
-// Replaces the contents of the extent's range, and extends the file to its end. Fails like
-// punch_range.
+// Replaces the contents of the extent's range, and extends the file to its end. The extent absorbs
+// a neighbor that continues it in the same chunk. Fails like punch_range.
 Status insert_extent(Transaction& transaction, Inode& file, Extent extent);
 
 // Makes [begin, end) a hole. Fails with `retry` if too many punches of the file are pending, or if

@@ -13,11 +13,16 @@ constexpr bool is_embedded_segment(SegmentId id) { return to_underlying(id) >> 6
 constexpr uint64_t kEmbeddedSegmentSize = 64 * kMiB;
 
 struct ChunkRecord {
+  static constexpr size_t kMinFieldCount = 5;
+
   ChunkReference chunk;
   uint64_t reference_count = 0;  // Extents of the live tree.
   Txid birth_txid = 0;
   Txid death_txid = 0;           // Zero while there is a reference.
   uint64_t referenced_size = 0;  // The sum of the sizes of its extents.
+  // By how much that sum exceeds the union of their ranges. It is zero if the chunk has too many
+  // extents to be sparse, or one that covers it. From semantics version 4 on.
+  uint64_t overlap_size = 0;
 };
 
 // Exists from a segment's first chunk or its sealing, and is never removed. It is rewritten by each
