@@ -23,6 +23,20 @@ TEST_F(ChunkBackfill, WipedMasterRestoresEveryChunkDespiteFrozenPeer) {
   EXPECT_TRUE(nodes[0].replica->is_data_complete());
 }
 
+TEST_F(ChunkBackfill, BacklogIncludesTheBirthsThatAreLeftToTheNextDiff) {
+  Node& slave = nodes[kSlaveIndex];
+  simulation.run_for(1s);
+  slave.machine.get_network().set_receive_rate(100'000);
+  for (int index = 0; index < 20; ++index) write_chunk(nodes[0]);
+  slave.replica->record_resync();  // Like an overflow of the queue, it requests a diff.
+  for (int index = 0; index < 100; ++index) write_chunk(nodes[0]);
+  simulation.run_for(10ms);
+  const double missing_count = count_missing_chunks(slave);
+  ASSERT_GT(missing_count, 100);
+  EXPECT_NEAR(get_metric(slave, "missing_chunks"), missing_count, 5);
+  EXPECT_NEAR(get_metric(slave, "missing_bytes") / 100'000, missing_count, 5);
+}
+
 // The parameter is the number of small chunks, which decides whether the diff has several pages.
 class ChunkBackfillOrder : public ChunkCluster, public testing::WithParamInterface<int> {};
 

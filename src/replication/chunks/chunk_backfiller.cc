@@ -61,8 +61,13 @@ Task<Status> ChunkBackfiller::track_push(ChunkId id, Task<Status> write) {
 }
 
 void ChunkBackfiller::record_birth(const fs::ChunkRecord& record) {
-  if (needs_diff_ || inventory_.is_held(record)) return;
-  if (queue_.size() == kMaxQueueSize) return request_diff();
+  if (inventory_.is_held(record)) return;
+  if (queue_.size() == kMaxQueueSize) request_diff();
+  if (needs_diff_) {
+    ++unqueued_.chunk_count;
+    unqueued_.size += record.chunk.stored_size;
+    return;
+  }
   if (queue_.empty()) queue_start_time_ = runtime_.get_time();
   queue_.push_back(record);
   birth_recorded_.notify_all();
@@ -77,6 +82,8 @@ void ChunkBackfiller::record_transaction() {
 void ChunkBackfiller::request_diff() {
   missed_txid_ = recorded_txid_ = table_.observe_txid();
   needs_diff_ = true;
+  unqueued_.chunk_count += queue_.size();
+  unqueued_.size += sum_stored_sizes(queue_);
   queue_.clear();
   birth_recorded_.notify_all();
 }
@@ -90,8 +97,8 @@ bool ChunkBackfiller::is_up_to_date() const {
 
 ChunkBackfiller::Backlog ChunkBackfiller::get_backlog() const {
   Backlog backlog = round_ ? round_->backlog : Backlog{};
-  backlog.chunk_count += queue_.size();
-  backlog.size += sum_stored_sizes(queue_);
+  backlog.chunk_count += queue_.size() + unqueued_.chunk_count;
+  backlog.size += sum_stored_sizes(queue_) + unqueued_.size;
   if (round_ && round_->examined_size > 0) {
     const double ratio = static_cast<double>(backlog.size) / round_->examined_size;
     backlog.remaining_time =
@@ -127,7 +134,8 @@ Task<> ChunkBackfiller::run_rounds() {
   while (true) {
     while (!has_new_births()) co_await birth_recorded_.wait();
     const bool is_diff = std::exchange(needs_diff_, false);
-    round_ = Round{recorded_txid_, is_diff, is_diff ? runtime_.get_time() : queue_start_time_};
+    round_ = Round{recorded_txid_, is_diff, is_diff ? runtime_.get_time() : queue_start_time_,
+                   std::exchange(unqueued_, {})};
     if (!is_diff) {
       co_await restore_queued_chunks();
     } else if (const Status status = co_await restore_changed_segments(); !status) {

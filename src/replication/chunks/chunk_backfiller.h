@@ -96,6 +96,7 @@ class ChunkBackfiller {
   Records queue_;
   MonotonicTime queue_start_time_;
   bool needs_diff_ = true;
+  Backlog unqueued_;  // The recorded births that are left to the next diff.
   Notifier birth_recorded_;
   std::optional<Round> round_;
   TaskScope tasks_;
