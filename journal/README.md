@@ -124,6 +124,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [`sync`](sync.md)
 - [How `cp` replaces a file](copy-replacement.md)
 - [Backup streams](backup-streams.md)
+- [Backups that keep the sharing](shared-backups.md)
 - [From changed records to changed paths](snapshot-diff.md)
 - [Change summaries](change-summaries.md)
 - [What a watch cursor is](watch-cursors.md)

@@ -29,4 +29,22 @@ Task<Status> visit_changes(client::Client& client, query::ListChanges page_query
   }
 }
 
+Task<Result<std::vector<uint64_t>>> count_chunk_references(client::Client& client,
+                                                           std::span<const ChunkId> chunks,
+                                                           Txid view_txid) {
+  std::vector<uint64_t> counts;
+  while (!chunks.empty()) {
+    const std::span page = chunks.first(std::min(chunks.size(), kMaxCountedChunkCount));
+    chunks = chunks.subspan(page.size());
+    const query::CountChunkReferences count{{page.begin(), page.end()}};
+    const auto answer = QFS_CO_TRY(co_await client.query({}, count, view_txid));
+    if (answer.size() != page.size()) {
+      co_return make_error(ErrorCode::corruption, "wrong answer: count={} expected_count={}",
+                           answer.size(), page.size());
+    }
+    counts.insert(counts.end(), answer.begin(), answer.end());
+  }
+  co_return counts;
+}
+
 }  // namespace quorumfs::cli

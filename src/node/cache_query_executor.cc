@@ -31,6 +31,7 @@ QueryRequest remove_claim(QueryRequest request) {
 }  // namespace
 
 Task<Result<QueryResponse>> CacheQueryExecutor::run_query(const QueryRequest& request) {
+  if (needs_full_copy(request.query)) co_return co_await forward_query(request);
   if (request.view_txid == 0) {
     if (auto response = co_await batcher_.try_query(request)) {
       add_fill_credits(kHitCredit);
@@ -49,8 +50,7 @@ Task<Result<QueryResponse>> CacheQueryExecutor::run_query(const QueryRequest& re
         (!needs_retained_view(request, *response) && !needs_session(request, *response))) {
       co_return response;
     }
-  } else if (!std::holds_alternative<query::ListChanges>(request.query) &&
-             QFS_CO_TRY(co_await has_snapshot(request.view_txid))) {
+  } else if (QFS_CO_TRY(co_await has_snapshot(request.view_txid))) {
     replication::SnapshotReader reader(request.view_txid, cache_, filler_, snapshots_);
     const QueryRequest local_request = remove_claim(request);
     Result<QueryResponse> response = co_await read_answer(reader, local_request);

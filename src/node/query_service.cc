@@ -12,10 +12,10 @@ namespace {
 constexpr size_t kMaxAttachedSliceCount = 16;
 
 Status authorize_query(const PeerIdentity& peer, const QueryRequest& request) {
-  if (!std::holds_alternative<query::ListChanges>(request.query)) return {};
+  if (!is_admin_query(request.query)) return {};
   if (kNodeAndAdminRoles.contains(peer.role) && request.caller.uid == 0) return {};
   return make_error(ErrorCode::unauthorized,
-                    "listing changes needs an admin credential that allows root");
+                    "examining all files needs an admin credential that allows root");
 }
 
 Task<Status> refuse_new_client() {

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/chunk_queries.h"
 #include "protocol/file_types.h"
 #include "protocol/path_changes.h"
 #include "protocol/replacement.h"
@@ -251,7 +252,11 @@ struct ListChanges {
 };
 
 struct GetVolumeUsage {
+  static constexpr size_t kMinFieldCount = 0;
   using Answer = VolumeUsage;
+  // Examines the deleted files, so that `reclaimable_bytes` omits the data that other files or
+  // snapshots share. Otherwise it is an upper bound. From kChunkQueryWireVersion on.
+  bool measures_orphans = false;
 };
 
 struct GetDirectoryTotals {
@@ -281,13 +286,38 @@ using Query =
                  query::TestLock, query::ListSnapshots, query::GetVolumeUsage,
                  query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
                  query::ListRevocations, query::ListAttributes, query::ListPositions,
-                 query::FetchInodes, query::ListReplacements>;
+                 query::FetchInodes, query::ListReplacements, query::CountChunkReferences,
+                 query::ListSegmentUsers, query::DigestExtents>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
                  std::vector<std::string>, FileLock, std::vector<SnapshotInfo>, VolumeUsage,
                  DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>,
                  std::vector<std::optional<Attributes>>, std::vector<DirectoryPosition>,
-                 std::vector<FetchedInode>, std::vector<Replacement>>;
+                 std::vector<FetchedInode>, std::vector<Replacement>, SegmentUserPage,
+                 std::vector<std::optional<Digest>>>;
+
+// True if `query` shows all files regardless of permissions.
+inline bool is_admin_query(const Query& query) {
+  return std::holds_alternative<query::ListChanges>(query) ||
+         std::holds_alternative<query::CountChunkReferences>(query) ||
+         std::holds_alternative<query::ListSegmentUsers>(query);
+}
+
+// True if a cache must forward `query`.
+inline bool needs_full_copy(const Query& query) {
+  const auto* usage = std::get_if<query::GetVolumeUsage>(&query);
+  return is_admin_query(query) || (usage != nullptr && usage->measures_orphans);
+}
+
+// A node with an older wire version cannot decode `query`, and would close the connection.
+inline uint32_t get_min_wire_version(const Query& query) {
+  return std::visit(
+      []<typename T>(const T&) -> uint32_t {
+        if constexpr (requires { T::kMinWireVersion; }) return T::kMinWireVersion;
+        return 0;
+      },
+      query);
+}
 
 }  // namespace quorumfs

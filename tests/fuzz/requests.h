@@ -89,7 +89,11 @@ inline std::vector<Query> list_example_queries() {
           ListRevocations{},
           ListAttributes{{kRootInode}},
           ListPositions{{kRootInode, InodeId{2}}},
-          ListReplacements{InodeId{2}}};
+          ListReplacements{InodeId{2}},
+          GetVolumeUsage{true},
+          DigestExtents{{InodeId{2}}},
+          CountChunkReferences{{{SegmentId{1}, 0}}},
+          ListSegmentUsers{.end_inode = InodeId{1000}}};
 }
 
 }  // namespace quorumfs

@@ -205,7 +205,7 @@ def test_bad_streams_and_wrong_bases_change_nothing(source: Cluster, destination
         (contents[:-1], "truncated"),
         (contents + b"x", "bytes follow the trailer"),
         (contents[:3000] + bytes([contents[3000] ^ 1]) + contents[3001:], "checksum mismatch"),
-        (contents[:8] + b"\x04" + contents[9:], "version=4"),
+        (contents[:8] + b"\x05" + contents[9:], "version=5"),
         (bytes(100), "not a backup stream"),
     ]:
         damaged.write_bytes(damaged_contents)

@@ -80,8 +80,9 @@ Task<ClusterStatus> AdminClient::fetch_cluster_status() {
   std::ranges::move(co_await fetch_statuses(new_nodes), std::back_inserter(cluster.nodes));
   mark_voters(cluster.nodes);
 
+  const query::GetVolumeUsage usage_query{channel.get_peer_version() >= kChunkQueryWireVersion};
   const auto usage = client::take_answer<VolumeUsage>(
-      co_await channel.call(QueryRequest{.query = query::GetVolumeUsage{}}, kStatusTimeout));
+      co_await channel.call(QueryRequest{.query = usage_query}, kStatusTimeout));
   if (usage) cluster.usage = *usage;
   co_return cluster;
 }

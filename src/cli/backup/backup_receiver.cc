@@ -25,9 +25,11 @@ constexpr const char* kLinkedSuffix = "-linked";
 
 constexpr const char* kTrialOrigin = "trial";
 
-// Records that depend on each other, and on no other record of their phase.
+// The records of one file or link.
 struct RecordGroup {
-  std::vector<backup::Record> records;
+  std::vector<backup::Record> records;  // They depend on no other group of their phase.
+  // The clones, and the metadata that follows them. They depend on the `records` of earlier groups.
+  std::vector<backup::Record> late_records;
   RecordApplier::Selection selection;
 };
 
@@ -58,7 +60,10 @@ Result<RecordBatch> read_batch(BackupStream& stream) {
                   backup::SelectFile>(record)) {
       batch.groups.emplace_back();
     }
-    batch.groups.back().records.push_back(std::move(record));
+    RecordGroup& group = batch.groups.back();
+    const bool is_late = holds_any<backup::CloneData>(record) ||
+                         (holds_any<backup::SetMetadata>(record) && !group.late_records.empty());
+    (is_late ? group.late_records : group.records).push_back(std::move(record));
   }
   return batch;
 }
@@ -69,16 +74,17 @@ Status skip_records(BackupStream& stream) {
   }
 }
 
-// Consecutive writes and holes do not overlap, so they run concurrently.
-Task<Status> apply_group(RecordApplier& applier, RecordGroup& group) {
+// Consecutive writes, clones and holes do not overlap, so they run concurrently.
+Task<Status> apply_records(RecordApplier& applier, const std::vector<backup::Record>& records,
+                           RecordApplier::Selection& selection) {
   std::vector<Task<Status>> writes;
-  for (const backup::Record& record : group.records) {
-    if (holds_any<backup::WriteData, backup::PunchHole>(record)) {
-      writes.push_back(applier.apply_record(record, group.selection));
+  for (const backup::Record& record : records) {
+    if (holds_any<backup::WriteData, backup::CloneData, backup::PunchHole>(record)) {
+      writes.push_back(applier.apply_record(record, selection));
       continue;
     }
     QFS_CO_TRY(co_await run_concurrently(std::exchange(writes, {})));
-    QFS_CO_TRY(co_await applier.apply_record(record, group.selection));
+    QFS_CO_TRY(co_await applier.apply_record(record, selection));
   }
   co_return co_await run_concurrently(std::move(writes));
 }
@@ -94,14 +100,15 @@ Task<Status> apply_phase(Runtime& runtime, RecordApplier& applier, BackupStream&
       QFS_CO_TRY(co_await applier.declare_base_directory(declaration));
     }
     batch.groups.front().selection = selection;
-    std::vector<Task<Status>> tasks;
-    tasks.reserve(batch.groups.size());
-    for (RecordGroup& group : batch.groups) {
-      if (is_finished)
-        std::erase_if(group.records, std::not_fn(holds_any<backup::DeclareDirectory>));
-      tasks.push_back(apply_group(applier, group));
+    for (const auto member : {&RecordGroup::records, &RecordGroup::late_records}) {
+      std::vector<Task<Status>> tasks;
+      for (RecordGroup& group : batch.groups) {
+        std::vector<backup::Record>& records = group.*member;
+        if (is_finished) std::erase_if(records, std::not_fn(holds_any<backup::DeclareDirectory>));
+        if (!records.empty()) tasks.push_back(apply_records(applier, records, group.selection));
+      }
+      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
     }
-    QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
     if (batch.ends_phase) co_return {};
     selection = batch.groups.back().selection;
     progress.show_text("Receiving: " + format_size(stream.get_offset()));

@@ -8,7 +8,7 @@
 
 #include "base/task_scope.h"
 #include "base/text.h"
-#include "cli/copy/file_tree.h"
+#include "cli/backup/data_planner.h"
 #include "cli/progress_line.h"
 #include "cli/snapshot_access.h"
 #include "protocol/abbreviated_path.h"
@@ -23,12 +23,16 @@ constexpr uint64_t kWindowSize = kMaxChunkSize;
 
 using RecordList = std::vector<backup::Record>;
 
-// Chunks are immutable, so equal references mean equal bytes.
-bool contains_extent(const FileContents& contents, const FileExtent& extent) {
-  const auto other =
-      std::ranges::lower_bound(contents.extents, extent.file_offset, {}, &FileExtent::file_offset);
-  return other != contents.extents.end() && other->file_offset == extent.file_offset &&
-         other->inline_data == extent.inline_data && other->range == extent.range;
+// Consecutive records of the stream.
+struct Slot {
+  RecordList records;
+  InodeId inode{};  // The file of `window`.
+  DataPlanner::Window window;
+};
+
+bool continues_clone(const backup::CloneData& first, const backup::CloneData& second) {
+  return first.offset + first.size == second.offset &&
+         first.source_offset + first.size == second.source_offset && first.source == second.source;
 }
 
 class BackupSender {
@@ -37,11 +41,14 @@ class BackupSender {
       : client_(client),
         stream_(stream),
         base_txid_(header.base ? header.base->txid : 0),
-        target_txid_(header.snapshot.txid) {}
+        target_txid_(header.snapshot.txid),
+        planner_(client, base_txid_, target_txid_) {}
 
   Task<Status> send_records() {
     QFS_CO_TRY(co_await send_phase(&BackupSender::queue_removal));
     selected_inode_ = {};
+    QFS_CO_TRY(co_await planner_.find_base_sources(
+        std::bind_front(&BackupSender::declare_base_link, this)));
     QFS_CO_TRY(co_await send_phase(&BackupSender::queue_file));
     // The receiver's staging directory changes the root, so it is sent even if it is unchanged.
     queue_directory(QFS_CO_TRY(co_await query_target(query::GetAttributes{})));
@@ -61,8 +68,7 @@ class BackupSender {
       for (PathChange change : changes) {
         if (change.attributes.inode == kRootInode) continue;
         if (const auto link = parse_abbreviated_path(change.base_path)) {
-          QFS_CO_TRY(co_await declare_base_directory(link->base));
-          change.base_path = abbreviate_path("", link->base, link->path);
+          change.base_path = QFS_CO_TRY(co_await declare_base_link(*link));
         }
         QFS_CO_TRY(co_await (this->*queue_change)(change));
         if (is_batch_full()) QFS_CO_TRY(co_await flush_batch());
@@ -72,6 +78,11 @@ class BackupSender {
     QFS_CO_TRY(co_await visit_changes(client_, {base_txid_}, target_txid_, queue_changes));
     queue_record(backup::Barrier{});
     co_return co_await flush_batch();
+  }
+
+  Task<Result<std::string>> declare_base_link(Location link) {
+    QFS_CO_TRY(co_await declare_base_directory(link.base));
+    co_return abbreviate_path("", link.base, link.path);
   }
 
   // Declares `directory` and those of its ancestors that are not yet declared, from the top down.
@@ -107,9 +118,11 @@ class BackupSender {
       queue_record(backup::DetachLink{change.base_path});
     }
     if (const Attributes& file = change.attributes;
-        !is_removed && S_ISREG(file.mode) && !change.base_path.empty() &&
+        base_txid_ != 0 && !is_removed && S_ISREG(file.mode) &&
         std::exchange(selected_inode_, file.inode) != file.inode) {
-      reads_.push_back(read_truncation({file, change.base_path}, add_slot()));
+      const bool has_base = !change.base_path.empty();
+      if (has_base) reads_.push_back(read_truncation({file, change.base_path}, add_slot()));
+      reads_.push_back(planner_.examine_file(file, has_base));
     }
     co_return {};
   }
@@ -125,7 +138,7 @@ class BackupSender {
       queue_record(backup::MoveLink{change.directory, name, change.base_path});
     }
     if (!is_first_link || S_ISDIR(file.mode)) co_return {};
-    if (S_ISREG(file.mode)) QFS_CO_TRY(co_await queue_contents(file, !change.base_path.empty()));
+    if (S_ISREG(file.mode)) QFS_CO_TRY(co_await queue_contents(change));
     reads_.push_back(read_metadata(file.inode, add_slot()));
     co_return {};
   }
@@ -143,7 +156,13 @@ class BackupSender {
     reads_.push_back(read_metadata(directory.inode, add_slot()));
   }
 
-  Task<Status> queue_contents(const Attributes& file, bool has_base) {
+  Task<Status> queue_contents(const PathChange& change) {
+    const Attributes& file = change.attributes;
+    const bool has_base = !change.base_path.empty();
+    const auto source = std::make_shared<backup::CloneSource>(
+        has_base
+            ? backup::CloneSource{change.base_path}
+            : backup::CloneSource{{}, change.directory, std::string(get_file_name(change.path))});
     for (uint64_t offset = 0; offset < file.size;) {
       Result<uint64_t> data_offset = offset;
       if (file.allocated_size < file.size) {
@@ -153,7 +172,8 @@ class BackupSender {
       const uint64_t begin = QFS_CO_TRY(data_offset);
       if (has_base && begin > offset) queue_record(backup::PunchHole{offset, begin - offset});
       offset = std::min(align_down(begin, kWindowSize) + kWindowSize, file.size);
-      reads_.push_back(read_window(file.inode, {begin, offset}, has_base, add_slot()));
+      Slot& slot = slots_.emplace_back(Slot{.inode = file.inode, .window = {source}});
+      reads_.push_back(read_extents({begin, offset}, has_base, slot));
       batch_size_ += offset - begin;
       if (is_batch_full()) QFS_CO_TRY(co_await flush_batch());
     }
@@ -189,62 +209,87 @@ class BackupSender {
     co_return {};
   }
 
-  // Adds the holes of `window`, and the data of the extents that the base does not have.
-  Task<Status> read_window(InodeId inode, ByteRange window, bool has_base, RecordList& records) {
-    std::vector<ByteRange> ranges;
-    const auto add_hole = [&](uint64_t begin, uint64_t end) {
-      if (has_base && begin < end) records.emplace_back(backup::PunchHole{begin, end - begin});
-    };
-    for (uint64_t offset = window.begin; offset < window.end;) {
-      const query::ReadFile read{{inode}, offset, window.end - offset};
-      const FileContents target = QFS_CO_TRY(co_await query_target(read));
-      FileContents base;
-      if (has_base) base = QFS_CO_TRY(co_await client_.query({}, read, base_txid_));
-      for (const FileExtent& extent : target.extents) {
-        add_hole(offset, extent.file_offset);
-        offset = extent.file_offset + extent.get_size();
-        if (contains_extent(base, extent)) continue;
-        if (ranges.empty() || ranges.back().end != extent.file_offset) {
-          ranges.push_back({extent.file_offset});
-        }
-        ranges.back().end = offset;
+  // Adds the holes of `range`, and the extents that the base does not have there.
+  Task<Status> read_extents(ByteRange range, bool has_base, Slot& slot) {
+    const StoredFile base{has_base ? slot.inode : InodeId{}, base_txid_};
+    while (range.begin < range.end) {
+      ExtentDifference difference = QFS_CO_TRY(
+          co_await compare_extents(client_, {}, {slot.inode, target_txid_}, base, range));
+      for (const auto [begin, end] : difference.holes) {
+        slot.records.emplace_back(backup::PunchHole{begin, end - begin});
       }
-      add_hole(offset, target.end_offset);
-      offset = target.end_offset;
-    }
-    for (const auto [begin, end] : ranges) {
-      const BufferChain pieces =
-          QFS_CO_TRY(co_await client_.read_file({}, {inode}, begin, end - begin, target_txid_));
-      records.emplace_back(backup::WriteData{begin, flatten_chain(pieces)});
+      std::ranges::move(difference.extents, std::back_inserter(slot.window.extents));
+      range.begin = difference.end_offset;
     }
     co_return {};
   }
 
-  RecordList& add_slot() { return slots_.emplace_back(); }
+  // Adds the writes and clones of all extents of the batch.
+  Task<Status> read_windows() {
+    std::vector<DataPlanner::Window*> windows;
+    std::vector<Task<Status>> reads;
+    for (Slot& slot : slots_) {
+      if (slot.window.extents.empty()) continue;
+      windows.push_back(&slot.window);
+      reads.push_back(read_data(slot));
+    }
+    QFS_CO_TRY(co_await planner_.plan_windows(windows));
+    co_return co_await run_concurrently(std::move(reads));
+  }
+
+  Task<Status> read_data(Slot& slot) {
+    for (const auto [begin, end] : slot.window.writes) {
+      const BufferChain pieces = QFS_CO_TRY(
+          co_await client_.read_file({}, {slot.inode}, begin, end - begin, target_txid_));
+      slot.records.emplace_back(backup::WriteData{begin, flatten_chain(pieces)});
+    }
+    std::ranges::move(slot.window.clones, std::back_inserter(slot.records));
+    co_return {};
+  }
+
+  RecordList& add_slot() { return slots_.emplace_back().records; }
   void queue_record(backup::Record record) { add_slot().push_back(std::move(record)); }
   bool is_batch_full() const {
-    return slots_.size() >= kMaxBatchSlotCount || batch_size_ >= kMaxBatchSize;
+    return std::max(slots_.size(), reads_.size()) >= kMaxBatchSlotCount ||
+           batch_size_ >= kMaxBatchSize;
   }
 
   // The writes may block the event loop, because there is no session and no request in progress.
   Task<Status> flush_batch() {
     QFS_CO_TRY(co_await run_concurrently(std::exchange(reads_, {})));
-    for (const RecordList& records : std::exchange(slots_, {})) {
-      for (const backup::Record& record : records) QFS_CO_TRY(stream_.write_record(record));
+    QFS_CO_TRY(co_await planner_.select_base_chunks());
+    QFS_CO_TRY(co_await read_windows());
+    for (const Slot& slot : std::exchange(slots_, {})) {
+      for (const backup::Record& record : slot.records) QFS_CO_TRY(write_record(record));
     }
     batch_size_ = 0;
     progress_.show_text("Sending: " + format_size(stream_.get_offset()));
     co_return {};
   }
 
+  // Holds a clone back, since the next one may continue it.
+  Status write_record(const backup::Record& record) {
+    const auto* clone = std::get_if<backup::CloneData>(&record);
+    if (clone != nullptr && pending_clone_ && continues_clone(*pending_clone_, *clone)) {
+      pending_clone_->size += clone->size;
+      return {};
+    }
+    if (pending_clone_) QFS_TRY(stream_.write_record(*std::exchange(pending_clone_, {})));
+    if (clone == nullptr) return stream_.write_record(record);
+    pending_clone_ = *clone;
+    return {};
+  }
+
   client::Client& client_;
   BackupStream& stream_;
   const Txid base_txid_;
   const Txid target_txid_;
+  DataPlanner planner_;
+  std::optional<backup::CloneData> pending_clone_;
   InodeId selected_inode_{};
   std::set<InodeId> base_directories_{kRootInode};  // Those that the receiver knows.
-  std::deque<RecordList> slots_;                    // In stream order.
-  std::vector<Task<Status>> reads_;                 // Each fills one slot.
+  std::deque<Slot> slots_;                          // In stream order.
+  std::vector<Task<Status>> reads_;                 // Each fills at most one slot.
   uint64_t batch_size_ = 0;
   ProgressLine progress_;
 };

@@ -11,7 +11,7 @@ constexpr uint64_t kMaxRecordSize = 2 * kMiB;
 
 struct Preamble {
   std::array<char, 8> magic = {'Q', 'F', 'S', 'B', 'A', 'C', 'K', 'P'};
-  uint64_t version = 3;  // Version 1 lacks DeclareBaseDirectory.
+  uint64_t version = 4;  // Each version only adds records and fields.
 };
 
 struct RecordPrefix {

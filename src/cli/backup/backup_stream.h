@@ -96,9 +96,27 @@ struct DeclareBaseDirectory {
   std::string name;
 };
 
-using Record =
-    std::variant<Header, Barrier, Trailer, DeclareDirectory, RemoveLink, DetachLink, SelectFile,
-                 AddLink, MoveLink, WriteData, PunchHole, SetMetadata, DeclareBaseDirectory>;
+// A file that exists in the base has a `base_path`, and a new one has `directory` and `name`.
+struct CloneSource {
+  std::string base_path;
+  InodeId directory{};
+  std::string name;
+  bool is_base = false;  // Selects the file as it is in the base, and not as this stream leaves it.
+
+  bool operator==(const CloneSource&) const = default;
+};
+
+// Makes a range share the data of `source`. An earlier WriteData has those bytes, or the base.
+struct CloneData {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  CloneSource source;
+  uint64_t source_offset = 0;
+};
+
+using Record = std::variant<Header, Barrier, Trailer, DeclareDirectory, RemoveLink, DetachLink,
+                            SelectFile, AddLink, MoveLink, WriteData, PunchHole, SetMetadata,
+                            DeclareBaseDirectory, CloneData>;
 
 inline Trailer make_trailer(const DirectoryTotals& totals) {
   return {totals.byte_count, totals.file_count, totals.directory_count};

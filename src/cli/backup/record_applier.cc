@@ -170,6 +170,28 @@ Task<Status> RecordApplier::run_record(const backup::WriteData& write, Selection
   co_return co_await run_mutation(operation::Write{{selection.inode}, write.offset}, write.data);
 }
 
+Task<Status> RecordApplier::run_record(const backup::CloneData& clone, Selection& selection) {
+  if (selection.has_contents) co_return {};
+  const Location source = QFS_CO_TRY(co_await locate_source(clone.source));
+  for (uint64_t cloned_size = 0; cloned_size < clone.size;) {
+    const operation::CloneRange step{
+        .source = source,
+        .source_snapshot = clone.source.is_base ? options_.base_txid : 0,
+        .source_offset = clone.source_offset + cloned_size,
+        .destination = {selection.inode},
+        .destination_offset = clone.offset + cloned_size,
+        .size = clone.size - cloned_size};
+    const MutationResult result = QFS_CO_TRY(co_await lock_.run_mutation(step));
+    if (result.size == 0) {
+      co_return make_error(ErrorCode::corruption,
+                           "the backup stream clones past the end of a file: source_offset={}",
+                           step.source_offset);
+    }
+    cloned_size += result.size;
+  }
+  co_return {};
+}
+
 Task<Status> RecordApplier::run_record(const backup::PunchHole& hole, Selection& selection) {
   return run_mutation(operation::Allocate{.location = {selection.inode},
                                           .offset = hole.offset,
@@ -221,6 +243,11 @@ Task<Result<Location>> RecordApplier::locate_base_link(std::string_view base_pat
   base_path.remove_suffix(name.size());
   const InodeId directory = QFS_CO_TRY(co_await find_base_inode(base_path));
   co_return Location{directory, name};
+}
+
+Task<Result<Location>> RecordApplier::locate_source(const backup::CloneSource& source) {
+  if (source.base_path.empty()) co_return locate_link(source.directory, source.name);
+  co_return Location{QFS_CO_TRY(co_await find_base_inode(source.base_path))};
 }
 
 // A path can exceed kMaxPathSize, so it may take several queries.

@@ -63,12 +63,14 @@ class RecordApplier {
   Task<Status> run_record(const backup::SelectFile& file, Selection& selection);
   Task<Status> run_record(const backup::AddLink& link, Selection& selection);
   Task<Status> run_record(const backup::WriteData& write, Selection& selection);
+  Task<Status> run_record(const backup::CloneData& clone, Selection& selection);
   Task<Status> run_record(const backup::PunchHole& hole, Selection& selection);
   Task<Status> run_record(const backup::SetMetadata& metadata, Selection& selection);
 
   Result<InodeId> find_directory(InodeId sender_inode) const;
   Result<Location> locate_link(InodeId sender_directory, const std::string& name) const;
   Task<Result<Location>> locate_base_link(std::string_view base_path);
+  Task<Result<Location>> locate_source(const backup::CloneSource& source);
   Task<Result<InodeId>> find_base_inode(std::string_view base_path);
   Location locate_staged_link(std::string_view base_path) const;
   Location locate_staged_directory(InodeId sender_inode) const;

@@ -5,6 +5,7 @@
 #include "base/task_scope.h"
 #include "cli/copy/content_comparison.h"
 #include "cli/copy/metadata_copier.h"
+#include "client/path_access.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -46,7 +47,8 @@ FileCopier::FileCopier(CopyContext& context)
       source_(context.source),
       destination_(context.destination),
       totals_(context.totals),
-      memory_(kMaxInFlightSize) {}
+      memory_(kMaxInFlightSize),
+      extents_(context.client, client::get_process_caller()) {}
 
 Task<Result<bool>> FileCopier::copy_file(const FileJob& job) {
   if (job.existing) QFS_CO_TRY(co_await check_existing_file(job));
@@ -208,6 +210,14 @@ Task<Result<bool>> FileCopier::is_equal_file(const TreeFile& source, const TreeF
   if (!compares_contents && original.modify_time != other.attributes.modify_time) co_return false;
   if (const Status status = co_await check_stored_data(other); !status) {
     co_return affects_all_files(status.error().code) ? Result<bool>(status.error()) : false;
+  }
+  if (source_.is_cluster() && destination_.is_cluster()) {
+    // This is exact, and a file that differs only in its chunks is cloned again at little cost.
+    const auto is_equal = co_await extents_.have_equal_extents(
+        {original.inode, source.view_txid}, {other.attributes.inode, other.view_txid},
+        original.size);
+    if (!is_equal) co_return affects_all_files(is_equal.error().code) ? is_equal : false;
+    if (*is_equal || !compares_contents) co_return is_equal;
   }
   if (!compares_contents) co_return true;
   const Semaphore::Permit permit = co_await memory_.acquire(std::min(original.size, kMaxChunkSize));

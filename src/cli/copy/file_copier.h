@@ -6,6 +6,7 @@
 
 #include "base/semaphore.h"
 #include "cli/copy/copy_context.h"
+#include "cli/copy/extent_comparison.h"
 #include "cli/copy/staged_file.h"
 
 namespace quorumfs::cli {
@@ -68,6 +69,7 @@ class FileCopier {
   FileTree& destination_;
   CopyTotals& totals_;
   Semaphore memory_;
+  ExtentComparer extents_;
   std::map<SourceId, LinkedFile> linked_files_;  // Until all links were visited.
   absl::flat_hash_set<FileId> kept_files_;       // Existing files with several links.
 };

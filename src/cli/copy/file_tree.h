@@ -60,6 +60,12 @@ struct ByteRange {
   uint64_t end = 0;  // Exclusive.
 };
 
+// Extends the last of `ranges` if `range` continues it.
+inline void append_range(std::vector<ByteRange>& ranges, ByteRange range) {
+  if (ranges.empty() || ranges.back().end != range.begin) return ranges.push_back(range);
+  ranges.back().end = range.end;
+}
+
 // One side of a copy: the local machine or the cluster. Paths resolve as in lstat(2). A local call
 // fails with stale_inode if the path of its TreeFile has come to lead to another file.
 class FileTree {

@@ -24,6 +24,17 @@ Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryReque
   return channel.call(request, RoutedCall::kCopyTimeout);
 }
 
+Task<Result<QueryResponse>> request_answer_from_version(RpcChannel& channel,
+                                                        const QueryRequest& request,
+                                                        bool needs_barrier, uint32_t min_version) {
+  const uint32_t version = QFS_CO_TRY(co_await fetch_peer_version(channel));
+  if (version >= min_version) co_return co_await request_answer(channel, request, needs_barrier);
+  co_return QueryResponse{
+      .answer = make_error(ErrorCode::not_supported,
+                           "the node runs an older release: wire_version={} required_version={}",
+                           version, min_version)};
+}
+
 }  // namespace
 
 Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination) {
@@ -47,7 +58,10 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
        .request_class = request_class,
        .is_balanced = !request.retains_view,
        .slot = &slot},
-      [&](RpcChannel& channel) { return request_answer(channel, request, needs_barrier); });
+      [&, min_version = get_min_wire_version(request.query)](RpcChannel& channel) {
+        if (min_version == 0) return request_answer(channel, request, needs_barrier);
+        return request_answer_from_version(channel, request, needs_barrier, min_version);
+      });
   slot.record_result(response);
   if (request.is_offline && request.view_txid == 0 && response) {
     if (offline_txid_ == 0) offline_txid_ = response->txid;

@@ -2,6 +2,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "fs/operations/chunk_references.h"
+#include "fs/operations/snapshot_records.h"
 #include "fs/schema/extents.h"
 
 namespace quorumfs::fs {
@@ -31,11 +32,6 @@ std::vector<ChunkInterval> merge_ranges(const std::vector<ChunkUser>& users) {
     intervals.back().end = std::max(intervals.back().end, range.offset + range.size);
   }
   return intervals;
-}
-
-Txid find_last_snapshot(Reader& reader) {
-  const std::vector<Txid> txids = reader.list_components<Txid>(Key(KeySpace::snapshot), SIZE_MAX);
-  return txids.empty() ? 0 : txids.back();
 }
 
 uint64_t get_max_copy_size(const std::vector<ChunkInterval>& intervals) {

@@ -39,4 +39,9 @@ Result<Txid> delete_snapshot(Transaction& transaction, std::string_view name) {
   return *txid;
 }
 
+Txid find_last_snapshot(Reader& reader) {
+  const std::vector<Txid> txids = reader.list_components<Txid>(Key(KeySpace::snapshot), SIZE_MAX);
+  return txids.empty() ? 0 : txids.back();
+}
+
 }  // namespace quorumfs::fs

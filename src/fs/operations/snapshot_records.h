@@ -1,4 +1,4 @@
-// The records of one snapshot. Both functions fail with `retry` if they must wait for the next
+// The records of one snapshot. Both changes fail with `retry` if they must wait for the next
 // transaction.
 #pragma once
 
@@ -12,5 +12,8 @@ Status create_snapshot(Transaction& transaction, SnapshotInfo snapshot);
 
 // Returns the snapshot's txid.
 Result<Txid> delete_snapshot(Transaction& transaction, std::string_view name);
+
+// Returns the txid of the newest snapshot, or zero.
+Txid find_last_snapshot(Reader& reader);
 
 }  // namespace quorumfs::fs

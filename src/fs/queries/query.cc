@@ -11,6 +11,7 @@
 #include "fs/operations/replacements.h"
 #include "fs/operations/totals.h"
 #include "fs/operations/xattrs.h"
+#include "fs/queries/chunk_sharing.h"
 #include "fs/queries/fetched_inodes.h"
 #include "fs/schema/extents.h"
 #include "fs/schema/path_resolution.h"
@@ -185,11 +186,24 @@ class QueryRunner {
     return make_error(ErrorCode::invalid_argument, "the target of a diff must be a snapshot");
   }
 
-  Result<VolumeUsage> operator()(const query::GetVolumeUsage&) {
+  Result<std::vector<std::optional<Digest>>> operator()(const query::DigestExtents& query) {
+    return digest_extents(reader_, caller_, query);
+  }
+
+  Result<std::vector<uint64_t>> operator()(const query::CountChunkReferences& query) {
+    return count_chunk_references(reader_, query);
+  }
+
+  Result<SegmentUserPage> operator()(const query::ListSegmentUsers& query) {
+    return list_segment_users(reader_, query);
+  }
+
+  Result<VolumeUsage> operator()(const query::GetVolumeUsage& query) {
     const Volume volume = reader_.read_volume();
-    // An estimate: the data of an orphan may be compressed, or shared with other files.
     const uint64_t reclaimable_bytes =
-        std::min(volume.orphan_bytes, volume.live_chunk_bytes + volume.inline_bytes);
+        query.measures_orphans
+            ? QFS_TRY(measure_orphans(reader_))
+            : std::min(volume.orphan_bytes, volume.live_chunk_bytes + volume.inline_bytes);
     return VolumeUsage{
         .capacity_bytes = volume.capacity_bytes,
         .live_bytes = volume.get_used_bytes() - volume.dead_chunk_bytes - reclaimable_bytes,
