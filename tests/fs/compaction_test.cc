@@ -57,9 +57,9 @@ TEST_F(CompactionTest, WaitsForAWholeCloneAndKeepsPartialClonesShared) {
 }
 
 TEST_F(CompactionTest, CountsOverlappingExtentsOnce) {
-  std::vector<Location> clones;
-  for (uint64_t index = 0; index < 20; ++index) {
-    clones.push_back(clone_range(std::to_string(index), 1000 * (index / 2), 64 * kKiB));
+  std::vector<Location> clones(20);
+  for (uint64_t index = 0; index < clones.size(); ++index) {
+    clones[index] = clone_range(std::to_string(index), 1000 * (index / 2), 64 * kKiB);
   }
   truncate_file(0);
   EXPECT_OUTCOME(success, apply_command(prepare_compaction()));
