@@ -34,8 +34,7 @@ constexpr uint64_t kQueryCalls[] = {
 #endif
 };
 // No 32-bit call with one of these numbers changes a path.
-constexpr uint64_t kOtherReadCalls[] = {SYS_execve, SYS_execveat, SYS_inotify_add_watch,
-                                        SYS_chroot};
+constexpr uint64_t kOtherReadCalls[] = {SYS_execve, SYS_execveat, SYS_inotify_add_watch};
 constexpr uint64_t kChangeCalls[] = {
     SYS_fchmodat, SYS_fchownat,  SYS_utimensat,   SYS_truncate,     SYS_unlinkat,
     SYS_linkat,   SYS_symlinkat, SYS_mkdirat,     SYS_mknodat,      SYS_bind,
@@ -140,16 +139,18 @@ uint32_t get_open_access(uint64_t open_flags) {
   return to_access_mask(static_cast<int>(open_flags) & ~kOpenForExecution);
 }
 
+std::optional<uint64_t> find_open_flags(const SystemCall& call) {
+#if defined(__x86_64__)
+  if (call[0] == SYS_open) return call[2];
+#endif
+  return call[0] == SYS_openat ? std::optional(call[3]) : std::nullopt;
+}
+
 std::optional<uint32_t> get_required_access(const SystemCall& call) {
   if (call.empty()) return std::nullopt;
   if (absl::c_linear_search(kQueryCalls, call[0]) || is_metadata_change(call[0])) return 0;
+  if (const auto flags = find_open_flags(call)) return get_open_access(*flags);
   switch (call[0]) {
-#if defined(__x86_64__)
-    case SYS_open:
-      return get_open_access(call[2]);
-#endif
-    case SYS_openat:
-      return get_open_access(call[3]);
     case SYS_connect:
     case SYS_sendto:
     case SYS_sendmsg:
@@ -161,9 +162,9 @@ std::optional<uint32_t> get_required_access(const SystemCall& call) {
 
 bool is_creating_open(const SystemCall& call) {
 #if defined(__x86_64__)
-  if (call[0] == SYS_creat || (call[0] == SYS_open && (call[2] & O_CREAT) != 0)) return true;
+  if (call[0] == SYS_creat) return true;
 #endif
-  return call[0] == SYS_openat && (call[3] & O_CREAT) != 0;
+  return (find_open_flags(call).value_or(0) & O_CREAT) != 0;
 }
 
 bool is_path_change(const SystemCall& call) {
@@ -264,10 +265,16 @@ Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id) {
   co_return !call.empty() && is_path_change(call);
 }
 
-Task<bool> is_only_reading_path(Runtime& runtime, pid_t thread_id) {
+Task<PathEffect> find_path_effect(Runtime& runtime, pid_t thread_id) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
-  if (call.empty() || is_path_change(call)) co_return false;
-  co_return get_required_access(call) || absl::c_linear_search(kOtherReadCalls, call[0]);
+  if (call.empty() || is_path_change(call)) co_return PathEffect::change;
+  if (call[0] == SYS_chdir || call[0] == SYS_chroot) co_return PathEffect::base;
+  if (const auto flags = find_open_flags(call)) {
+    co_return (*flags & (O_DIRECTORY | O_PATH)) != 0 ? PathEffect::base : PathEffect::open;
+  }
+  const bool is_query =
+      get_required_access(call) || absl::c_linear_search(kOtherReadCalls, call[0]);
+  co_return is_query ? PathEffect::query : PathEffect::change;
 }
 
 Task<bool> is_in_32_bit_open([[maybe_unused]] Runtime& runtime, [[maybe_unused]] pid_t thread_id) {

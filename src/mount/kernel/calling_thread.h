@@ -68,8 +68,16 @@ Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_i
 // with O_CREAT.
 Task<bool> is_changing_path(Runtime& runtime, pid_t thread_id);
 
-// Returns true only if the thread is known to be blocked in a call that changes nothing.
-Task<bool> is_only_reading_path(Runtime& runtime, pid_t thread_id);
+// What a call can do with the file at the end of its path.
+enum class PathEffect : uint8_t {
+  change,  // Also each unknown call.
+  base,  // It keeps it as the start of later paths, as chdir and an O_DIRECTORY or O_PATH open do.
+  open,  // Another open for reading. It is a `base` if the file is a directory.
+  query,
+};
+
+// Classifies the system call in which the thread is blocked.
+Task<PathEffect> find_path_effect(Runtime& runtime, pid_t thread_id);
 
 // Returns true if the thread, which must be waiting for an open, is known to use the i386 ABI.
 Task<bool> is_in_32_bit_open(Runtime& runtime, pid_t thread_id);

@@ -92,6 +92,7 @@ bool append_entry(std::string& output, size_t max_size, Request& request, OpenDi
 }  // namespace
 
 Task<Result<fuse_open_out>> open_directory(Request& request, fuse_file_info /*info*/) {
+  QFS_CO_TRY(co_await check_directory_walk(request));
   if (!request.node.is_snapshot_list() && !request.is_access_certain(R_OK)) {
     QFS_CO_TRY(co_await request.mount.client.check_access(request.get_caller(), request.node.inode,
                                                           R_OK, request.node.view_txid));

@@ -25,12 +25,20 @@ class LookupHistory {
     bool has_requested_attributes = false;
   };
 
+  // How a thread's opens of PathEffect::open resolve their paths on a writable lagging mount.
+  enum class OpenWalk : uint8_t {
+    none,
+    in_view,   // The view has answered a lookup since the last OPENDIR.
+    repeated,  // That OPENDIR was refused, so the masters answer.
+  };
+
   // The last results for the last two distinct names.
   struct Lookups {
     Lookup previous;
     Lookup current;
     CreatedFile created_file;
     InodeId moved_parent{};  // The last directory whose entry a rename's path had to move.
+    OpenWalk open_walk = OpenWalk::none;
   };
 
   // The reference is valid until the next call.

@@ -1,4 +1,5 @@
 #include "client/view/view.h"
+#include "mount/coherence/run_until.h"
 #include "mount/operations/node_aliases.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
@@ -9,14 +10,37 @@
 namespace quorumfs::mount {
 namespace {
 
+using OpenWalk = LookupHistory::OpenWalk;
+
+enum class LookupSource : uint8_t {
+  view,
+  masters,
+  available_masters,  // The view during an outage.
+};
+
+bool is_writable_and_lagging(const Request& request) {
+  const client::Client& client = request.mount.client;
+  return request.node.is_live() && client.is_lagging() && client.is_writable();
+}
+
+OpenWalk& get_open_walk(const Request& request) {
+  return request.mount.lookups.get_lookups(request.context.pid).open_walk;
+}
+
 // The kernel names the file of a change by the inode that it has looked up. So the view of a
-// writable mount may resolve only the paths of calls that are known to change nothing.
-Task<bool> needs_master_lookup(const Request& request) {
-  MountState& mount = request.mount;
-  if (!request.node.is_live() || !mount.client.is_lagging() || !mount.client.is_writable()) {
-    co_return false;
+// writable mount may resolve only the paths through which nothing will be changed. See
+// journal/bugs/stale-directory-path.md.
+Task<LookupSource> choose_lookup_source(const Request& request) {
+  if (!is_writable_and_lagging(request)) co_return LookupSource::view;
+  const PathEffect effect = co_await find_path_effect(request.mount.runtime, request.context.pid);
+  if (effect == PathEffect::change) co_return LookupSource::masters;
+  if (effect == PathEffect::query) co_return LookupSource::view;
+  if (effect == PathEffect::open && get_open_walk(request) != OpenWalk::repeated) {
+    get_open_walk(request) = OpenWalk::in_view;
+    co_return LookupSource::view;
   }
-  co_return !co_await is_only_reading_path(mount.runtime, request.context.pid);
+  co_return request.mount.quorum.has_outage() ? LookupSource::view
+                                              : LookupSource::available_masters;
 }
 
 // It returns once the view shows the answer.
@@ -27,12 +51,32 @@ Task<Result<Attributes>> look_up_at_master(client::Client& client, Caller caller
       client::Destination::strict_reader));
 }
 
+Task<Result<Attributes>> look_up_at_available_master(MountState& mount, Caller caller,
+                                                     Location location) {
+  auto file = co_await run_until(look_up_at_master(mount.client, caller, location),
+                                 mount.quorum.wait_for_outage());
+  if (file) co_return std::move(*file);
+  co_return co_await mount.client.lookup(std::move(caller), location.base, location.path);
+}
+
+Task<Result<Attributes>> look_up_in_source(const Request& request, LookupSource source,
+                                           Caller caller, const char* name) {
+  MountState& mount = request.mount;
+  const Node& parent = request.node;
+  if (source == LookupSource::view) {
+    return mount.client.lookup(std::move(caller), parent.inode, name, parent.view_txid);
+  }
+  return source == LookupSource::masters
+             ? look_up_at_master(mount.client, std::move(caller), {parent.inode, name})
+             : look_up_at_available_master(mount, std::move(caller), {parent.inode, name});
+}
+
 // Most lookups under a lease do not depend on the caller's groups, which cost a read of /proc.
 Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   client::Client& client = request.mount.client;
   const Node& parent = request.node;
-  const bool needs_master = co_await needs_master_lookup(request);
-  if (parent.is_live() && !needs_master) {
+  const LookupSource source = co_await choose_lookup_source(request);
+  if (parent.is_live() && source == LookupSource::view) {
     const Caller caller = request.get_minimal_caller();
     MetadataGrants* grants = request.mount.grants;
     auto answer = grants != nullptr ? grants->find_cached_entry(caller, parent.inode, name)
@@ -46,9 +90,7 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   while (true) {
     const uint64_t rename_count = directories.get_rename_count();
     const Caller caller = needs_groups ? request.get_caller() : request.get_minimal_caller();
-    auto lookup = needs_master ? look_up_at_master(client, caller, {parent.inode, name})
-                               : client.lookup(caller, parent.inode, name, parent.view_txid);
-    auto file = co_await lookup;
+    auto file = co_await look_up_in_source(request, source, caller, name);
     // The mode may have changed since.
     if (file.has_error(ErrorCode::access_denied) && !std::exchange(needs_groups, true)) continue;
     if (!file || !parent.is_live() || directories.get_rename_count() == rename_count ||
@@ -102,6 +144,10 @@ EntryTask look_up_file(Request& request, const char* name) {
     if (entry_seconds > 0) co_return fuse_entry_out{.nodeid = 0, .entry_valid = entry_seconds};
   }
   const Attributes attributes = QFS_CO_TRY(std::move(result));
+  // No OPENDIR follows.
+  if (S_ISREG(attributes.mode) && is_writable_and_lagging(request)) {
+    get_open_walk(request) = OpenWalk::none;
+  }
   const Node node = co_await choose_node(request, name, attributes, is_second_name);
   if (S_ISDIR(attributes.mode)) co_await prepare_directory_entry(request, node, name);
   fuse_entry_out reply = make_entry_reply(request, node, attributes, name);
@@ -120,6 +166,16 @@ EntryTask look_up_snapshot_name(Request& request, const char* name) {
 }
 
 }  // namespace
+
+Task<Status> check_directory_walk(const Request& request) {
+  if (!is_writable_and_lagging(request) ||
+      std::exchange(get_open_walk(request), OpenWalk::none) != OpenWalk::in_view ||
+      co_await find_path_effect(request.mount.runtime, request.context.pid) != PathEffect::open) {
+    co_return {};
+  }
+  get_open_walk(request) = OpenWalk::repeated;
+  co_return ErrorCode::stale_inode;
+}
 
 EntryTask look_up_name(Request& request, const char* name) {
   request.mount.working_directories.record_lookup();

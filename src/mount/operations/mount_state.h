@@ -22,6 +22,7 @@
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/move_attempts.h"
 #include "mount/operations/permission_table.h"
+#include "mount/operations/quorum_monitor.h"
 #include "mount/operations/small_offsets.h"
 #include "mount/operations/special_files.h"
 #include "mount/operations/working_directories.h"
@@ -105,6 +106,7 @@ struct MountState {
   // The file of each handle that `may_be_closed`.
   std::multiset<InodeId> flushed_lock_inodes;
   BackgroundQueue background_queue{client};
+  QuorumMonitor quorum{client};
 };
 
 }  // namespace quorumfs::mount

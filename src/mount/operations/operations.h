@@ -15,6 +15,9 @@ struct CreateReply {
 
 // lookup_operation.cc
 EntryTask look_up_name(Request& request, const char* name);
+// An open without O_DIRECTORY shows only at its OPENDIR that the view should not have resolved its
+// path. This then fails with stale_inode, after which the kernel resolves the path once more.
+Task<Status> check_directory_walk(const Request& request);
 
 // attribute_operations.cc
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info);
