@@ -1,7 +1,7 @@
 # `rm -rf` of an old name emptied a published build (8.2)
 
 - **Symptom.** Host A renamed `staging` to `42`. On a writable lagging mount, host B then ran `rm -rf staging`, which emptied `42`.
-- **Cause.** The [earlier fix](../bug-stale-path-change.md) classified each system call by itself. A directory open or a `chdir` changes nothing, so the
+- **Cause.** The [earlier fix](stale-path-change.md) classified each system call by itself. A directory open or a `chdir` changes nothing, so the
   view resolved it, and the `unlinkat` that followed named only the directory's inode.
 - **Fix.** A master also resolves `chdir`, `chroot` and each open with `O_DIRECTORY` or `O_PATH`.
 

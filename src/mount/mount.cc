@@ -148,6 +148,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   scope.spawn(forward_signal(signal, resources.stop_event.get()));
   scope.spawn(finish_on_stop(loop, resources.stop_event.get(), session.get_outcome()));
   const Status status = co_await session.get_outcome();
+  co_await cache.finish_writes(resources.get_device().is_connected());
   fence.raise_fence();  // Files may stay open, and their leases are about to end.
   co_return status;
 }

@@ -168,6 +168,20 @@ Task<> KernelModel::run_page_drop(uint64_t node_id, mount::ByteRange range, Call
   daemon_.post_event(kMaxWakeUpTime, std::move(on_finished));
 }
 
+Task<bool> KernelModel::write_back_pages(uint64_t node_id, mount::ByteRange range) {
+  const Future<bool> outcome;
+  tasks_.spawn(run_write_back(get_inode(node_id), range, outcome));
+  co_return co_await outcome;
+}
+
+// The open discards replies.
+Task<> KernelModel::run_write_back(Inode& inode, mount::ByteRange range, Future<bool> outcome) {
+  co_await runtime_.sleep_for(runtime_.get_random().draw_duration(0us, 10 * kMaxWakeUpTime));
+  discard_replies(inode.node_id);
+  co_await write_back_pages(inode, range);
+  daemon_.post_event(kMaxWakeUpTime, [outcome] { outcome.set_value(true); });
+}
+
 Task<> KernelModel::raise_size(uint64_t node_id, uint64_t size) {
   co_await daemon_.sleep_for(daemon_.get_random().draw_duration(0us, 10 * kMaxWakeUpTime));
   raise_size_without_readers(node_id, size);

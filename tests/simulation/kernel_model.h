@@ -104,6 +104,7 @@ class KernelModel final : public mount::Kernel {
   uint64_t get_page_size() const override { return kPageSize; }
   bool discard_replies(uint64_t node_id) override;
   void start_page_drop(uint64_t node_id, mount::ByteRange range, Callback on_finished) override;
+  Task<bool> write_back_pages(uint64_t node_id, mount::ByteRange range) override;
   Task<> raise_size(uint64_t node_id, uint64_t size) override;
   void raise_size_without_readers(uint64_t node_id, uint64_t size) override;
   Task<> drop_all_pages(std::vector<uint64_t> node_ids) override;
@@ -125,6 +126,7 @@ class KernelModel final : public mount::Kernel {
   Task<> wait_before_truncation();
   Task<> clear_pages(Inode& inode, mount::ByteRange range);
   Task<> run_page_drop(uint64_t node_id, mount::ByteRange range, Callback on_finished);
+  Task<> run_write_back(Inode& inode, mount::ByteRange range, Future<bool> outcome);
   Task<> run_seek(Inode& inode, Callback on_finished);
   Task<> run_refresh(Inode& inode, Future<Status> outcome);
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, ClusterFactory, mark_known_bug, run_command
+from harness.known_bug import check_behavior
 from harness.network import NODES, RoutedCluster
 
 
@@ -83,7 +84,7 @@ def test_directories_open_without_a_quorum(start_cluster: ClusterFactory) -> Non
     assert run_command("cat", "file", cwd=directory).stdout == "old"
 
 
-@mark_known_bug("directory_opened_during_outage")
+@mark_known_bug("directory_opened_during_outage", is_deterministic=True)
 def test_directory_opened_during_an_outage_is_not_changed(routed_cluster: RoutedCluster) -> None:
     strict, lagging = create_build(routed_cluster, "slave-1")
     routed_cluster.isolate_nodes("slave-1", includes_clients=True)
@@ -93,4 +94,4 @@ def test_directory_opened_during_an_outage_is_not_changed(routed_cluster: Routed
     with contextlib.suppress(OSError):
         os.unlink("file", dir_fd=descriptor)
     os.close(descriptor)
-    assert os.listdir(strict / "42/bin") == ["file"]
+    check_behavior(os.listdir(strict / "42/bin") == ["file"], "42/bin/file was removed")

@@ -6,6 +6,7 @@
 #include "mount/coherence/readahead_limiter.h"
 #include "mount/coherence/reply_tracker.h"
 #include "mount/coherence/served_pages.h"
+#include "mount/coherence/space_budget.h"
 #include "mount/coherence/write_buffers.h"
 #include "mount/kernel/fence.h"
 #include "mount/kernel/kernel.h"
@@ -48,6 +49,7 @@ struct CacheContext {
   TaskScope& tasks;
   const size_t max_served_size;  // Of `served_pages`.
   ServedPages served_pages{kernel.get_page_size()};
+  SpaceBudget space{client, served_pages};
   ReplyTracker replies{kernel};
   ReadaheadLimiter readahead{runtime, kernel.get_page_size()};
   LateCopies late_copies{runtime, kernel, fence};
@@ -55,6 +57,7 @@ struct CacheContext {
   bool is_suspended = false;  // There is no fence, and `lease_deadline` is near or has passed.
   size_t fence_holder_count = 0;
   absl::btree_set<uint64_t> dropping_node_ids;
+  absl::btree_set<uint64_t> mappable_node_ids;
   size_t write_count = 0;  // Of the unanswered WRITEs from callers' buffers.
   uint64_t ended_lapse_count = 0;
   Notifier state_changed;  // For the lease, the suspension and room in `served_pages`.

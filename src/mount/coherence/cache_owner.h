@@ -7,6 +7,7 @@
 
 #include "client/view/external_cache.h"
 #include "mount/coherence/cached_inode.h"
+#include "mount/coherence/lost_stores.h"
 #include "mount/coherence/node_table.h"
 #include "mount/coherence/upcall.h"
 #include "mount/kernel/restart_state.h"
@@ -161,6 +162,26 @@ class CacheOwner final : public client::ExternalCache {
   // later write-back would change.
   Task<Status> commit_dirty_pages(uint64_t node_id, InodeId file);
 
+  // False if commit_stores has nothing to do for any file.
+  bool may_have_stores() const;
+
+  // Returns once the stores so far to `file`, or to all files, have committed or failed. It keeps
+  // the pages and takes no inode's lock. Fails with no_quorum if the commits stall.
+  Task<Status> commit_stores(std::optional<InodeId> file);
+
+  // The failures, each with the `directory` that was last recorded while its file was open.
+  LostStores& get_lost_stores() { return lost_stores_; }
+  void record_directory(InodeId file, InodeId directory);
+
+  // Commits all stores and buffered writes before the daemon exits, unless that stalls.
+  Task<> finish_writes(bool is_connected);
+
+  // Call it for the RELEASE of a handle with kWriteBackFlags that the session has answered itself.
+  void record_write_back_release() { context_.kernel.record_write_back_release(); }
+
+  // Fails with no_space if the volume has no room to fill `size` bytes of an open file.
+  Task<Status> check_allocation(uint64_t node_id, uint64_t size);
+
   // Returns the size for st_blocks, which covers what fallocate has added while the file is open.
   uint64_t get_allocated_size(const Attributes& file) const;
   void record_preallocation(uint64_t node_id, ByteRange range);
@@ -245,6 +266,10 @@ class CacheOwner final : public client::ExternalCache {
   Task<Status> hide_other_files(const CachedInode& truncated_inode, Txid txid);
   Task<bool> is_shown_at(const CachedInode& inode, Txid txid);
   bool has_page_writes(InodeId file) const;
+
+  // cache_owner_mappings.cc
+  Task<Status> finish_commits(Task<> commits, Duration timeout);
+  void record_write_back_failure(CachedInode& inode, ByteRange range, const Error& error);
   Task<> evict_served_pages();
   Task<> restore_mapping_leases();
 
@@ -269,6 +294,8 @@ class CacheOwner final : public client::ExternalCache {
   absl::flat_hash_map<uint64_t, OldNode> old_nodes_;  // Those that dead daemons' handles can read.
   Semaphore truncation_mutex_{1};
   uint64_t write_back_failure_count_ = 0;
+  LostStores lost_stores_;
+  MonotonicTime page_commit_time_;  // Of the last commit of any PageWriter.
   bool is_ready_ = false;
   TaskScope tasks_;
 };

@@ -194,8 +194,8 @@ bool CacheOwner::has_old_lock(uint64_t node_id) const {
 void CacheOwner::fail_write_back(uint64_t node_id, ByteRange range) {
   const auto inode = find_inode(node_id);
   if (!inode) return;
-  inode->record_write_back_failure(
-      ++write_back_failure_count_, range,
+  record_write_back_failure(
+      *inode, range,
       make_error(ErrorCode::io_error, "a dead daemon's handle may map the file: node_id={}",
                  node_id));
 }

@@ -10,9 +10,6 @@
 namespace quorumfs::mount {
 namespace {
 
-// In Linux 6.12, a page can be dropped while a copy of it is still on its way to the daemon.
-constexpr Duration kEvictionDelay = 100ms;
-constexpr Duration kLeaseCheckInterval = 250ms;
 constexpr Duration kBlockedDropTimeout = 8s;
 
 client::FileVersion get_result_version(const MutationResult& result) {
@@ -241,6 +238,7 @@ Task<Result<Attributes>> CacheOwner::change_attributes(Upcall& upcall, InodeId f
   const MutationResult result = QFS_CO_TRY(std::move(*outcome));
   Attributes attributes = QFS_CO_TRY(client::get_result_attributes(result));
   upcall.own_txid = result.txid;
+  if (truncates && attributes.size == 0) lost_stores_.remove_file(file);
   if (may_block_drop && !context_.client.is_view_current()) {
     QFS_CO_TRY(co_await pass_blocked_view(upcall, *truncated_inode, attributes.size));
   }
@@ -305,62 +303,6 @@ Task<Status> CacheOwner::hide_other_files(const CachedInode& truncated_inode, Tx
   co_return {};
 }
 
-Task<> CacheOwner::write_pages(uint64_t node_id, client::FileHandle& file, uint64_t offset,
-                               Buffer data) {
-  const auto inode = find_inode(node_id);
-  if (inode->get_page_writer() == nullptr) {
-    inode->set_page_writer(std::make_unique<PageWriter>(
-        context_.client, write_buffers_, inode->get_replacements(),
-        [this, node_id](const MutationResult& result) {
-          for (const auto& changed : record_change(node_id, result, {}, true)) {
-            changed->start_update();
-            if (changed->get_node_id() != node_id) changed->record_overdue_update();
-          }
-        },
-        [this, &owner = *inode](ByteRange range, const Error& error) {
-          owner.record_write_back_failure(++write_back_failure_count_, range, error);
-        }));
-  }
-  PageWriter& writer = *inode->get_page_writer();
-  for (DirtyPage& page : context_.served_pages.record_write(node_id, offset, data.view())) {
-    writer.add_page(file, std::move(page), inode->has_overdue_pages(), inode->is_update_overdue());
-  }
-  context_.pages_served.notify_all();
-  co_await writer.wait_before_reply();
-}
-
-Status CacheOwner::check_write_backs(uint64_t node_id, uint64_t failure_number) const {
-  const auto inode = find_inode(node_id);
-  return inode ? inode->check_write_backs(failure_number) : Status();
-}
-
-Task<Status> CacheOwner::take_write_status(uint64_t node_id, OpenFile& file) {
-  const uint64_t failure_count = write_back_failure_count_;
-  const Status status = check_write_backs(node_id, file.synced_failure_number);
-  if (status) co_return {};
-  const auto inode = find_inode(node_id);
-  if (co_await inode->update_under_lock()) file.synced_failure_number = failure_count;
-  co_return status;
-}
-
-bool CacheOwner::may_have_dirty_pages(InodeId file) const {
-  return std::ranges::any_of(list_inodes(file), [this](const auto& inode) {
-    return context_.served_pages.has_pages(inode->get_node_id());
-  });
-}
-
-Task<Status> CacheOwner::commit_dirty_pages(uint64_t node_id, InodeId file) {
-  if (!may_have_dirty_pages(file)) co_return {};
-  record_lock_holder(node_id);
-  for (const auto& inode : list_inodes(file)) {
-    if (!inode->is_mappable()) continue;
-    inode->record_stale_pages(kWholeFile);
-    QFS_CO_TRY(co_await inode->update_under_lock());
-  }
-  co_await flush_writes(file);
-  co_return {};
-}
-
 uint64_t CacheOwner::get_allocated_size(const Attributes& file) const {
   uint64_t size = file.allocated_size;
   for (const auto& inode : list_inodes(file.inode)) {
@@ -368,6 +310,13 @@ uint64_t CacheOwner::get_allocated_size(const Attributes& file) const {
     size = std::max(size, range.end - range.begin);
   }
   return size;
+}
+
+// It assumes that the range contains all data of the file.
+Task<Status> CacheOwner::check_allocation(uint64_t node_id, uint64_t size) {
+  size -= std::min(size, find_inode(node_id)->get_version().attributes.allocated_size);
+  if (size > 0) co_await context_.space.update_estimate(size);
+  co_return context_.space.check_space(size);
 }
 
 void CacheOwner::record_preallocation(uint64_t node_id, ByteRange range) {
@@ -392,44 +341,6 @@ Task<> CacheOwner::flush_writes(InodeId file) {
   co_await write_buffers_.flush_buffer(file);
   for (const auto& inode : list_inodes(file)) {
     if (PageWriter* writer = inode->get_page_writer()) co_await writer->wait_for_commits();
-  }
-}
-
-Task<> CacheOwner::synchronize_mappings(InodeId file) {
-  for (const auto& inode : list_inodes(file)) {
-    inode->record_stale_pages(kWholeFile);
-    co_await inode->update_kernel();
-  }
-  co_await flush_writes(file);
-}
-
-// A page may be forgotten only once the kernel no longer has it.
-Task<> CacheOwner::evict_served_pages() {
-  const size_t batch_size = context_.max_served_size / 4;
-  while (true) {
-    while (context_.served_pages.get_memory_size() < context_.max_served_size - batch_size) {
-      co_await context_.pages_served.wait();
-    }
-    const auto spans = context_.served_pages.list_oldest_spans(batch_size);
-    for (const ServedPages::Span& span : spans) {
-      if (const auto inode = find_inode(span.node_id)) {
-        inode->record_stale_pages(span.range);
-        co_await inode->update_kernel();
-      }
-    }
-    co_await context_.runtime.sleep_for(kEvictionDelay);
-    for (const ServedPages::Span& span : spans) context_.served_pages.remove_span(span);
-    context_.state_changed.notify_all();
-  }
-}
-
-// A cached page causes no READ, which would request a lease that was revoked or never granted.
-Task<> CacheOwner::restore_mapping_leases() {
-  while (true) {
-    while (context_.served_pages.get_memory_size() == 0) co_await context_.pages_served.wait();
-    co_await context_.runtime.sleep_for(kLeaseCheckInterval);
-    if (!context_.client.can_restore_mapping_leases()) continue;
-    for (const auto& [file, node_id] : node_ids_) find_inode(node_id)->restore_mapping_lease();
   }
 }
 

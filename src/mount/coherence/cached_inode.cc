@@ -41,6 +41,7 @@ void CachedInode::add_handle(uint32_t access_mask) {
       has_reply(LateReply::Kind::attributes)) {
     deferred_version_ = std::make_unique<client::FileVersion>(version_);
   }
+  if (is_mappable()) context_.mappable_node_ids.insert(node_id_);
   check_conflicting_replies();
 }
 
@@ -55,6 +56,7 @@ void CachedInode::remove_handle(uint32_t access_mask) {
     context_.late_copies.remove_node(node_id_);
   }
   if (access_mask == (R_OK | W_OK) && --mapper_count_ == 0) {
+    context_.mappable_node_ids.erase(node_id_);
     context_.served_pages.remove_span({node_id_, kWholeFile});
     context_.state_changed.notify_all();
   }
@@ -302,16 +304,24 @@ Task<> CachedInode::run_updates(std::shared_ptr<CachedInode> /*self*/) {
   state_changed_.notify_all();
 }
 
-// An unanswered READ waits for this round, and its pages hold no data yet. So the drop goes around
-// each, also around one that arrives only while the kernel already waits for it.
 Task<> CachedInode::drop_pages(ByteRange range) {
   if (range.is_empty()) co_return;
   const bool is_whole_file = range == kWholeFile;
   if (is_whole_file) has_pages_ = has_unrecorded_pages_ = false;
   is_dropping_ = true;
   context_.dropping_node_ids.insert(node_id_);
-  context_.readahead.add_drop();
   update_page_writer();
+  co_await remove_pages(range);
+  is_dropping_ = false;
+  context_.dropping_node_ids.erase(node_id_);
+  if (is_whole_file && !has_pages_) record_complete_drop();
+  update_page_writer();
+}
+
+// An unanswered READ may wait for this drop, and its pages hold no data yet. So the drop goes
+// around each, also around one that arrives only while the kernel already waits for it.
+Task<> CachedInode::remove_pages(ByteRange range) {
+  context_.readahead.add_drop();
   for (ByteRange part; !(part = find_unlocked_range(range)).is_empty();) {
     const auto is_finished = std::make_shared<bool>(false);
     context_.kernel.start_page_drop(node_id_, part, [self = weak_from_this(), is_finished] {
@@ -322,10 +332,6 @@ Task<> CachedInode::drop_pages(ByteRange range) {
     if (*is_finished) range.begin = part.end;
   }
   context_.readahead.remove_drop();
-  is_dropping_ = false;
-  context_.dropping_node_ids.erase(node_id_);
-  if (is_whole_file && !has_pages_) record_complete_drop();
-  update_page_writer();
 }
 
 // Returns the first part of `range` that no unanswered READ covers.

@@ -103,6 +103,10 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   bool prepare_suspension();
   void finish_suspension();
 
+  // Removes pages that need not be stale, as the kernel may at any time. Their write-backs are
+  // answered early only if an update needs that.
+  Task<> remove_pages(ByteRange range);
+
   void set_truncating(bool is_truncating);
 
   // Call it when the drop may have become blocked, or the writer's mode may have to change.
@@ -250,6 +254,18 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   // Requests the lease if pages of a writable mapping are cached without it.
   void restore_mapping_lease();
 
+  // True if a mapping may have stores that are not committed. The second returns once those so far
+  // have committed or failed.
+  bool may_have_stores() const;
+  Task<> commit_stores();
+
+  // Returns once the stores so far in `range` have reached the PageWriter.
+  Task<> write_back_pages(ByteRange range);
+
+  // The directory in which the file was last seen, or zero.
+  InodeId get_directory() const { return directory_; }
+  void set_directory(InodeId directory) { directory_ = directory; }
+
   ReplacementLog& get_replacements() { return replacements_; }
 
   // A change may return before the update in progress has dropped the pages.
@@ -373,6 +389,7 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Status write_back_status_;  // Of the last failure.
   uint64_t write_back_failure_number_ = 0;
   ByteRange preallocated_range_;
+  InodeId directory_{};
   std::unique_ptr<Caller> page_reader_;  // Of the last READ that ServedPages has recorded.
   std::optional<MonotonicTime> lease_wait_deadline_;  // While a lagging mount requests the lease.
   MonotonicTime lease_retry_time_;

@@ -1,4 +1,6 @@
 // How a CachedInode keeps the pages of writable shared mappings current.
+#include <absl/cleanup/cleanup.h>
+
 #include "mount/coherence/cached_inode.h"
 #include "mount/coherence/run_until.h"
 
@@ -84,6 +86,26 @@ Task<ByteRange> CachedInode::find_changed_pages(bool is_shown) {
         changed_range.join_range(context_.served_pages.find_replaced_range(node_id_, change));
   }
   co_return changed_range;
+}
+
+bool CachedInode::may_have_stores() const {
+  return is_mappable() &&
+         (has_pages_ || is_dropping_ || context_.served_pages.has_pages(node_id_) ||
+          (page_writer_ && !page_writer_->is_idle()));
+}
+
+Task<> CachedInode::commit_stores() {
+  co_await write_back_pages(kWholeFile);
+  if (page_writer_) co_await page_writer_->wait_for_commits();
+}
+
+// A daemon that cannot open the file has only the drop, which is fast only as an update.
+Task<> CachedInode::write_back_pages(ByteRange range) {
+  context_.readahead.add_drop();
+  const absl::Cleanup finish_wait = [this] { context_.readahead.remove_drop(); };
+  if (co_await context_.kernel.write_back_pages(node_id_, range)) co_return;
+  record_stale_pages(range);
+  co_await update_kernel();
 }
 
 // Returns true if it has started a request.

@@ -73,6 +73,10 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
   };
 
   if (is_mappable()) co_await wait_for_mapping_lease();
+  // A failed fault is the only error that reaches a program without a descriptor.
+  const bool may_fill_hole =
+      file.is_writable() && version_.attributes.allocated_size < version_.attributes.size;
+  if (may_fill_hole) co_await context_.space.update_estimate(read.range.end - range.begin);
   const MonotonicTime start_time = context_.runtime.get_time();
   MonotonicTime deadline = context_.get_call_deadline();
   std::optional<MonotonicTime> reduction_deadline;
@@ -134,11 +138,15 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
       }
     }
     if (data && !awaits_reply) {
+      const Buffer bytes = is_mappable() ? flatten_chain(data->bytes) : Buffer();
+      if (may_fill_hole) {
+        QFS_CO_TRY(context_.space.take_space(context_.served_pages.count_zero_size(bytes.view())));
+      }
       has_pages_ = true;
       page_origin_.record_read(data->version.attributes);
       if (is_mappable()) {
         context_.served_pages.record_read(
-            node_id_, range, flatten_chain(data->bytes).view(),
+            node_id_, range, bytes.view(),
             {data->version.txid, data->version.attributes.change_time});
         page_reader_ = std::make_unique<Caller>(file.get_caller());
         context_.pages_served.notify_all();

@@ -9,6 +9,14 @@ std::string_view trim_zeros(std::string_view bytes) {
 
 }  // namespace
 
+uint64_t ServedPages::count_zero_size(std::string_view bytes) const {
+  uint64_t size = 0;
+  for (size_t offset = 0; offset < bytes.size(); offset += page_size_) {
+    if (trim_zeros(bytes.substr(offset, page_size_)).empty()) size += page_size_;
+  }
+  return size;
+}
+
 bool ServedPages::has_pages(uint64_t node_id) const {
   const auto page = pages_.lower_bound({node_id, 0});
   return page != pages_.end() && page->first.first == node_id;
@@ -110,21 +118,27 @@ void ServedPages::remove_span(const Span& span) {
       ++page;
       continue;
     }
-    memory_size_ -= page->second.get_memory_size();
+    subtract_page(page->second);
     page = pages_.erase(page);
   }
+}
+
+void ServedPages::subtract_page(const Page& page) {
+  memory_size_ -= page.get_memory_size();
+  if (page.contents.empty()) --zero_page_count_;
 }
 
 void ServedPages::store_page(PageId id, std::string_view contents, PageVersion version) {
   const auto [entry, is_new] = pages_.try_emplace(id);
   Page& page = entry->second;
-  if (!is_new) memory_size_ -= page.get_memory_size();
+  if (!is_new) subtract_page(page);
   page.id = &entry->first;
   page.version = version;
   page.sequence = next_sequence_++;
   page.contents = std::string(trim_zeros(contents));
   page.contents.shrink_to_fit();
   memory_size_ += page.get_memory_size();
+  if (page.contents.empty()) ++zero_page_count_;
   page.unlink();
   pages_by_age_.push_back(page);
 }

@@ -26,6 +26,12 @@ class ServedPages {
   // Includes the index. A page of zeros costs only its entry there.
   size_t get_memory_size() const { return memory_size_; }
 
+  // Return the size of the served pages, or of the pages in `bytes`, that contain only zeros.
+  uint64_t get_zero_size() const { return zero_page_count_ * page_size_; }
+  uint64_t count_zero_size(std::string_view bytes) const;
+
+  uint64_t get_next_sequence() const { return next_sequence_; }
+
   bool has_pages(uint64_t node_id) const;
 
   // Records the reply to a READ of whole pages. The kernel pads `bytes` with zeros.
@@ -65,6 +71,7 @@ class ServedPages {
     std::string contents;  // Without trailing zeros.
   };
 
+  void subtract_page(const Page& page);
   void store_page(PageId id, std::string_view contents, PageVersion version);
 
   const uint64_t page_size_;
@@ -72,6 +79,7 @@ class ServedPages {
   std::map<PageId, Page> pages_;
   uint64_t next_sequence_ = 0;
   size_t memory_size_ = 0;
+  size_t zero_page_count_ = 0;
 };
 
 }  // namespace quorumfs::mount

@@ -104,7 +104,9 @@ void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Argume
     return session.runner_.start_request(std::move(request), kKind, std::move(answer));
   }
   CacheOwner& cache = session.state_.cache;
-  if (cache.get_thread_role(request->context.pid) != ThreadRole::caller) {
+  // A write-back can name the thread that has caused it.
+  if (cache.get_thread_role(request->context.pid) != ThreadRole::caller &&
+      request->get_header().opcode != FUSE_WRITE) {
     auto answer = answer_own_request(*request);
     return session.runner_.start_request(std::move(request), OperationKind::own_thread,
                                          std::move(answer));
@@ -167,6 +169,9 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
     const auto input = read_arguments<fuse_release_in>(current_message_);
     if (input.fh != kFenceHandle && (to_access_mask(static_cast<int>(input.flags)) & R_OK) != 0) {
       state_.cache.remove_old_handle(header.nodeid);
+    }
+    if (input.fh == kFenceHandle && (input.flags & kWriteBackFlags) == kWriteBackFlags) {
+      state_.cache.record_write_back_release();
     }
   }
   // The kernel ignores the result of a release, and the fence that of its close.

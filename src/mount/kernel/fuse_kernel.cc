@@ -51,9 +51,13 @@ bool invalidate_attributes(int device, uint64_t node_id) {
                             fuse_notify_inval_inode_out{node_id, -1, 0});
 }
 
+// A length of zero extends to the last page.
+uint64_t get_kernel_length(ByteRange range) {
+  return range.end > INT64_MAX ? 0 : range.end - range.begin;
+}
+
 void invalidate_pages(int device, uint64_t node_id, ByteRange range) {
-  // A length of zero extends to the last page.
-  const uint64_t length = range.end > INT64_MAX ? 0 : range.end - range.begin;
+  const uint64_t length = get_kernel_length(range);
   write_notification(device, FUSE_NOTIFY_INVAL_INODE,
                      fuse_notify_inval_inode_out{node_id, static_cast<int64_t>(range.begin),
                                                  static_cast<int64_t>(length)});
@@ -182,6 +186,35 @@ bool FuseKernel::discard_replies(uint64_t node_id) {
 void FuseKernel::start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) {
   start_job([node_id, range](int device) { invalidate_pages(device, node_id, range); },
             std::move(on_finished));
+}
+
+// Before Linux 6.16, sync_file_range waits only until the pages are copied, and fsync would take
+// the inode's lock. But the RELEASE passes through the same queue as the WRITEs.
+Task<bool> FuseKernel::write_back_pages(uint64_t node_id, ByteRange range) {
+  const auto has_opened = std::make_shared<bool>(false);
+  const auto sync_range = [=, this](int device) {
+    const RoleScope role(*this, ThreadRole::refresher);
+    const auto files = open_files(device, node_id, {}, kWriteBackFlags);
+    if (!files) return;
+    sync_file_range(
+        files->front().get(), static_cast<off_t>(range.begin),
+        static_cast<off_t>(get_kernel_length(range)),
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    *has_opened = true;
+    ++close_count_;
+  };
+  const Future<bool> outcome;
+  start_job(sync_range, [outcome, has_opened] { outcome.set_value(*has_opened); });
+  if (!co_await outcome) co_return false;
+  for (const uint64_t count = close_count_; release_count_ < count;)
+    co_await release_arrived_.wait();
+  co_return true;
+}
+
+// The descriptor may have been a dead daemon's.
+void FuseKernel::record_write_back_release() {
+  release_count_ = std::min<uint64_t>(release_count_ + 1, close_count_);
+  release_arrived_.notify_all();
 }
 
 Task<> FuseKernel::raise_size(uint64_t node_id, uint64_t size) {

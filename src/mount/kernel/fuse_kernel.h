@@ -30,6 +30,8 @@ class FuseKernel final : public Kernel {
   uint64_t get_page_size() const override;
   bool discard_replies(uint64_t node_id) override;
   void start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) override;
+  Task<bool> write_back_pages(uint64_t node_id, ByteRange range) override;
+  void record_write_back_release() override;
   Task<> raise_size(uint64_t node_id, uint64_t size) override;
   void raise_size_without_readers(uint64_t node_id, uint64_t size) override;
   Task<> drop_all_pages(std::vector<uint64_t> node_ids) override;
@@ -79,6 +81,10 @@ class FuseKernel final : public Kernel {
   mutable std::mutex roles_mutex_;
   absl::flat_hash_map<pid_t, ThreadRole> roles_;
   std::atomic<size_t> role_count_ = 0;  // Spares most requests the mutex.
+  // Of the descriptors of write_back_pages. The first rises just before a close.
+  std::atomic<uint64_t> close_count_ = 0;
+  uint64_t release_count_ = 0;
+  Notifier release_arrived_;
   WorkerPool threads_;
   WorkerPool map_threads_;  // They wait for the mmap_lock of callers.
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <algorithm>
@@ -16,6 +17,9 @@ namespace quorumfs::mount {
 
 // The kernel reports this for every caller outside the daemon's PID namespace.
 constexpr pid_t kAnonymousThreadId = 0;
+
+// These identify the descriptor of Kernel::write_back_pages in its RELEASE.
+constexpr int kWriteBackFlags = O_RDONLY | O_DSYNC;
 
 // Set once the kernel has received a reply.
 using WriteFlag = std::atomic<bool>;
@@ -62,7 +66,7 @@ enum class ReplyState : uint8_t {
 
 enum class ThreadRole : uint8_t {
   caller,     // Any thread but these two:
-  refresher,  // Of Kernel::refresh_size, which may have returned before it.
+  refresher,  // Of Kernel::refresh_size or write_back_pages, which may have returned before it.
   seeker,     // Of Kernel::start_seek.
 };
 
@@ -92,6 +96,12 @@ class Kernel {
   // the answer to an unanswered READ, and for the WRITE of any changes. `on_finished` runs on the
   // event loop.
   virtual void start_page_drop(uint64_t node_id, ByteRange range, Callback on_finished) = 0;
+
+  // Returns once the WRITEs of the pages in `range` that had changed have arrived. It keeps the
+  // pages, takes no lock of the inode, and returns false if it gets no descriptor as refresh_size
+  // does. The second must be called for the RELEASE of that descriptor.
+  virtual Task<bool> write_back_pages(uint64_t node_id, ByteRange range) = 0;
+  virtual void record_write_back_release() {}
 
   // Returns once the kernel's size is at least `size`. It waits for no READ.
   virtual Task<> raise_size(uint64_t node_id, uint64_t size) = 0;

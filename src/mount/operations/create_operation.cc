@@ -31,6 +31,7 @@ Task<Result<CreateReply>> create_file(Request& request, const char* name, mode_t
   absl::Cleanup undo_open = [&] { mount.files.take_object(open.fh); };
   QFS_CO_TRY(mount.cache.add_created_handle(request.upcall, file, access_mask, open.fh));
   std::move(undo_open).Cancel();
+  mount.cache.record_directory(node.inode, request.node.inode);
   const CreateReply reply{make_entry_reply(request, node, file.get_attributes_at_open()), open};
   if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
   mount.lookups.get_lookups(request.context.pid).created_file = {node.inode};

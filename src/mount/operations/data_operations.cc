@@ -72,6 +72,9 @@ Task<Status> allocate_range(Request& request, int mode, uint64_t offset, uint64_
                                      .keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
                                      .punches_hole = (mode & FALLOC_FL_PUNCH_HOLE) != 0,
                                      .is_open = true};
+  if (!allocate.punches_hole) {
+    QFS_CO_TRY(co_await request.mount.cache.check_allocation(request.upcall.node_id, size));
+  }
   const MutationResult result = QFS_CO_TRY(
       co_await request.mount.client.mutate_file(request.get_file_handle(info), allocate));
   if (!allocate.punches_hole) {

@@ -73,6 +73,10 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall, file, access_mask));
   fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
   absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };
+  if (const LookupHistory::Lookup& lookup = mount.lookups.get_lookups(request.context.pid).current;
+      lookup.inode == node.inode) {
+    mount.cache.record_directory(node.inode, lookup.entry.parent);
+  }
   if ((info.flags & O_APPEND) != 0) mount.cache.record_appender(request.upcall);
   QFS_CO_TRY(co_await mount.cache.finish_open(request.upcall.node_id));
   // Each mmap of a handle with direct I/O drops all pages. A library's first open cannot keep any,

@@ -1,5 +1,6 @@
 #include <cstdio>
 
+#include "mount/operations/mapped_stores.h"
 #include "mount/operations/operations.h"
 
 namespace quorumfs::mount {
@@ -132,6 +133,8 @@ EntryTask create_link(Request& request, const char* name, fuse_ino_t source_id) 
                              .destination = {request.node.inode, name},
                              .is_protected = request.mount.protected_hardlinks.read_value() != 0};
   request.upcall.node_id = source_id;
+  request.mount.cache.record_lock_holder(source_id);
+  QFS_CO_TRY(co_await commit_linked_stores(request.mount, source.inode));
   const Attributes attributes =
       QFS_CO_TRY(convert_stale_directory(co_await request.mount.cache.change_attributes(
           request.upcall, source.inode, /*truncates=*/false, request.run_mutation(link))));
@@ -155,6 +158,8 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   record_locked_entry(request, new_parent, new_name);
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
   const bool exchanges = mode == operation::RenameMode::exchange;
+  QFS_CO_TRY(co_await commit_renamed_stores(request, rename.source));
+  if (exchanges) QFS_CO_TRY(co_await commit_renamed_stores(request, rename.destination));
   const InodeId target = mode == operation::RenameMode::replace
                              ? prepare_removal(request, rename.destination)
                              : InodeId{};
@@ -176,6 +181,8 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   DirectoryTable& directories = request.mount.cached_directories;
   directories.record_rename(moved_inodes[0], new_parent, new_name);
   directories.record_rename(moved_inodes[1], request.node, name);
+  request.mount.cache.record_directory(moved_inodes[0], new_parent.inode);
+  request.mount.cache.record_directory(moved_inodes[1], request.node.inode);
   WorkingDirectories& followed = request.mount.working_directories;
   followed.record_rename(moved_inodes[0], parents[0], {new_parent.inode, new_name});
   followed.record_rename(moved_inodes[1], parents[1], {request.node.inode, name});
