@@ -80,6 +80,23 @@ def test_two_hosts_store_to_alternate_bytes(cluster: Cluster, second_node: str) 
     assert paths[0].read_bytes() == b"ab" * (size // 2)
 
 
+@pytest.mark.parametrize("mapping_node", ["master-1", "cache-1"])
+def test_store_of_equal_bytes_updates_the_times(cluster: Cluster, mapping_node: str) -> None:
+    contents = os.urandom(3 * mmap.PAGESIZE)
+    path, mapped_path = mount_writers(cluster, mapping_node, contents)
+    os.utime(mapped_path, (1, 1))
+    old_status = path.stat()
+    with map_file(mapped_path) as (_, mapping):
+        assert mapping[:] == contents
+        mapping.flush()
+        assert path.stat().st_mtime == 1
+        mapping[:] = contents
+        mapping.flush()
+        assert path.stat().st_mtime_ns > old_status.st_mtime_ns
+        assert path.stat().st_ctime_ns > old_status.st_ctime_ns
+    assert path.read_bytes() == contents
+
+
 def test_scattered_stores_take_one_commit_for_each_block(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     (first / "file").write_bytes(os.urandom(2 * MIB))

@@ -39,7 +39,10 @@ void PageWriter::Block::apply_changes(uint64_t bytes_offset, std::span<char> byt
 void PageWriter::add_page(client::FileHandle& file, DirtyPage page, bool is_overdue,
                           bool follows_confirmation) {
   const client::ContentsLease lease = client_.get_contents_lease(file.get_inode());
-  if (lease.is_valid && page.data == page.served_data) return;
+  if (page.data == page.served_data) {
+    touched_file_ = &file;
+    if (lease.is_valid) return start_commits();
+  }
   Block& block = blocks_[page.offset / kMaxChunkSize];
   block.file = &file;
   if (block.pages.empty()) block.queue_time = client_.get_runtime().get_time();
@@ -55,6 +58,10 @@ void PageWriter::add_page(client::FileHandle& file, DirtyPage page, bool is_over
   const auto [entry, is_new] = block.pages.try_emplace(page.offset);
   if (!is_new) page.add_earlier_stores(entry->second);
   entry->second = std::move(page);
+  start_commits();
+}
+
+void PageWriter::start_commits() {
   if (!std::exchange(is_running_, true)) tasks_.spawn(commit_batches());
   state_changed_.notify_all();
 }
@@ -84,23 +91,24 @@ void PageWriter::set_base_version(const client::FileVersion& version) {
 }
 
 Task<> PageWriter::wait_for_commits() {
-  const uint64_t batch_count = started_batch_count_ + (blocks_.empty() ? 0 : 1);
+  const uint64_t batch_count = started_batch_count_ + (has_next_batch() ? 1 : 0);
   while (finished_batch_count_ < batch_count) co_await state_changed_.wait();
 }
 
 Task<> PageWriter::wait_before_reply() {
-  const uint64_t batch_count = started_batch_count_ + (blocks_.empty() ? 0 : 1);
+  const uint64_t batch_count = started_batch_count_ + (has_next_batch() ? 1 : 0);
   while (finished_batch_count_ < batch_count && mode_ == Mode::commit)
     co_await state_changed_.wait();
 }
 
 // The last block goes first, because programs tend to publish their changes in a header.
 Task<> PageWriter::commit_batches() {
-  while (!blocks_.empty()) {
+  while (has_next_batch()) {
     while (mode_ == Mode::collect && blocks_.size() < kMaxCollectedBlockCount) {
       co_await state_changed_.wait();
     }
     ++started_batch_count_;
+    client::FileHandle* touched_file = std::exchange(touched_file_, nullptr);
     for (batch_ = std::exchange(blocks_, {}); !batch_.empty(); batch_.erase(batch_.begin())) {
       Block& block = batch_.begin()->second;
       const Status status = co_await commit_block(block);
@@ -112,12 +120,23 @@ Task<> PageWriter::commit_batches() {
                                "a mapped page was stale during a store: inode={} offset={}",
                                block.file->get_inode(), block.get_range().begin));
       }
+      if (block.version.txid != 0) touched_file = nullptr;
       if (is_newer(block.version, base_version_)) committed_blocks_.push_back(std::move(block));
     }
+    if (touched_file != nullptr) co_await update_times(*touched_file);
     ++finished_batch_count_;
     state_changed_.notify_all();
   }
   is_running_ = false;
+}
+
+// A caller other than the owner may set only both times. A failure loses no store.
+Task<> PageWriter::update_times(client::FileHandle& file) {
+  const operation::SetAttributes update{.location = file.get_location(),
+                                        .access_time = operation::CurrentTime{},
+                                        .modify_time = operation::CurrentTime{}};
+  const Result<MutationResult> result = co_await client_.mutate_file(file, update);
+  if (result) on_commit_(*result);
 }
 
 Task<Status> PageWriter::commit_block(Block& block) {

@@ -91,7 +91,10 @@ class PageWriter {
     client::FileVersion version;  // After its last commit.
   };
 
+  bool has_next_batch() const { return !blocks_.empty() || touched_file_ != nullptr; }
+  void start_commits();
   Task<> commit_batches();
+  Task<> update_times(client::FileHandle& file);
   Task<Status> commit_block(Block& block);
   Task<Result<client::FileData>> merge_block(Block& block, bool is_retry);
   Task<Status> commit_runs(Block& block, const Buffer& merged, Txid unchanged_since_txid);
@@ -107,6 +110,8 @@ class PageWriter {
   ResultHandler on_commit_;
   FailureHandler on_failure_;
   std::map<uint64_t, Block, std::greater<>> blocks_;  // The next batch, by block index.
+  // Set by a store of the served bytes, for which the next batch must update the file's times.
+  client::FileHandle* touched_file_ = nullptr;
   std::map<uint64_t, Block, std::greater<>> batch_;
   std::vector<Block> committed_blocks_;  // Those that are newer than `base_version_`.
   client::FileVersion base_version_;
