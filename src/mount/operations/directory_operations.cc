@@ -154,6 +154,7 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
     get_saved_listing(request.mount, info.fh) = {
         info.fh, directory.view.change_time.value_or(WallTime()), end_offset};
   }
+  directory.renewer.record_read(request.mount.client, directory.view);
   const std::vector<DirectoryEntry>& entries = directory.page->entries;
   std::string output;
   auto entry = std::ranges::upper_bound(entries, offset, {}, &DirectoryEntry::offset);

@@ -19,6 +19,7 @@
 #include "mount/metadata/move_barriers.h"
 #include "mount/operations/background_queue.h"
 #include "mount/operations/link_removals.h"
+#include "mount/operations/listing_renewer.h"
 #include "mount/operations/lookup_history.h"
 #include "mount/operations/move_attempts.h"
 #include "mount/operations/permission_table.h"
@@ -36,6 +37,7 @@ struct OpenDirectory {
   bool needs_attributes = true;               // In a READDIRPLUS.
   std::optional<SmallOffsets> small_offsets;  // If a 32-bit program has opened it.
   bool has_lost_offsets = false;              // Its small offsets are those of a dead daemon.
+  ListingRenewer renewer;
 };
 
 // Owns the objects behind the kernel's file handles. The kernel releases a handle only after every

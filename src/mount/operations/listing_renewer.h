@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "client/client.h"
+
+namespace quorumfs::mount {
+
+// Keeps a node from releasing the transaction of a lagging listing while the program still reads a
+// page that the daemon holds.
+class ListingRenewer {
+ public:
+  // Call it for each READDIR. `view` must outlive this object.
+  void record_read(client::Client& client, const client::ListingView& view);
+
+ private:
+  Task<> renew_view(client::Client& client, const client::ListingView& view);
+
+  MonotonicTime read_time_;
+  bool is_renewing_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs::mount
