@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, ClusterFactory, mark_known_bug, run_command
+from harness import Cluster, ClusterFactory, mark_known_bug, run_command, wait_until
 from harness.known_bug import report_wrong_behavior
 from harness.mount import Mount
 from kernel_cache_support import mount_reader, supports_shared_mappings
@@ -56,6 +56,14 @@ def check_contents(path: Path, data: bytes) -> None:
     actual = path.read_bytes()
     offsets = range(0, max(len(actual), len(data)), MIB)
     assert [at for at in offsets if actual[at : at + MIB] != data[at : at + MIB]] == []
+
+
+def check_published_output(root: Path, data: bytes) -> None:
+    """Requires that the rename of `root`/file fails, or publishes `data`."""
+    with contextlib.suppress(OSError):
+        os.rename(root / "file", root / "new")
+    if (root / "new").exists():
+        check_contents(root / "new", data)
 
 
 def exchange_names(first: Path, second: Path) -> None:
@@ -127,10 +135,7 @@ def test_rename_without_a_quorum_publishes_no_incomplete_file(
     with store_output(root / "file", data):
         cluster.kill_nodes("master-2", "master-3")
     cluster.recover_nodes("master-2", "master-3")
-    with contextlib.suppress(OSError):
-        os.rename(root / "file", root / "new")
-    if (root / "new").exists():
-        check_contents(root / "new", data)
+    check_published_output(root, data)
 
 
 @pytest.mark.parametrize("publication", ["rename", "link", "ancestor"])
@@ -151,6 +156,14 @@ def test_new_name_reports_a_failed_write_back_once(
         publish(root)
     assert not (root / new_path).exists()
     publish(root)
+
+
+def test_rename_reports_the_stores_that_a_restart_has_lost(cluster: Cluster) -> None:
+    mount, data = mount_writer(cluster, "strict"), os.urandom(mmap.PAGESIZE)
+    with store_output(mount.path / "file", data):
+        mount.kill_daemon()
+        wait_until(lambda: os.path.exists(mount.path / "file"), "the next daemon answers")
+    check_published_output(mount.path, data)
 
 
 def test_holes_that_exceed_the_free_space_are_refused(start_cluster: ClusterFactory) -> None:

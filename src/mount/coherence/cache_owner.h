@@ -52,7 +52,7 @@ class CacheOwner final : public client::ExternalCache {
   // A dead daemon's mappings share the pages of new ones, and must not store under a lost lock.
   void record_lock_request(uint64_t node_id);
   bool has_old_lock(uint64_t node_id) const;
-  void fail_write_back(uint64_t node_id, ByteRange range);
+  void fail_write_back(uint64_t node_id, InodeId file, ByteRange range);
 
   // True from add_created_handle until the node's last handle is closed.
   bool is_open_since_create(uint64_t node_id) const {

@@ -191,13 +191,12 @@ bool CacheOwner::has_old_lock(uint64_t node_id) const {
   return node != old_nodes_.end() && node->second.has_lock;
 }
 
-void CacheOwner::fail_write_back(uint64_t node_id, ByteRange range) {
-  const auto inode = find_inode(node_id);
-  if (!inode) return;
-  record_write_back_failure(
-      *inode, range,
-      make_error(ErrorCode::io_error, "a dead daemon's handle may map the file: node_id={}",
-                 node_id));
+void CacheOwner::fail_write_back(uint64_t node_id, InodeId file, ByteRange range) {
+  const Error error = make_error(ErrorCode::io_error,
+                                 "a dead daemon's handle may map the file: node_id={}", node_id);
+  if (const auto inode = find_inode(node_id))
+    return record_write_back_failure(*inode, range, error);
+  lost_stores_.add_file(file, {.error = error});
 }
 
 }  // namespace quorumfs::mount

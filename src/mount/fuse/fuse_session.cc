@@ -154,7 +154,8 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
   if (header.opcode == FUSE_WRITE && (has_old_handle || state_.cache.has_old_lock(header.nodeid))) {
     const auto input = read_arguments<fuse_write_in>(current_message_);
     if ((input.write_flags & FUSE_WRITE_CACHE) != 0) {
-      state_.cache.fail_write_back(header.nodeid, {input.offset, input.offset + input.size});
+      state_.cache.fail_write_back(header.nodeid, state_.nodes.get_node(header.nodeid).inode,
+                                   {input.offset, input.offset + input.size});
       fuse_reply_err(handle, EIO);
       return true;
     }
