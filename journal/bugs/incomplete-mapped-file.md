@@ -36,8 +36,9 @@ The rename of a directory commits all mapped files of the mount, since the daemo
 | The next rename or link of the file, or rename of an ancestor, fails once | Any cause, also a quota or a lost quorum | The ancestors are those of the directory in which this mount last saw the file |
 | The page fault of a hole fails, which gives `SIGBUS` as on ext4 | A full volume, for a program that never renames | The daemon cannot tell a load from a store |
 
-Comparing all of a file's holes with the free space would refuse a sparse database that is larger than the volume. So only the holes that were served through a writable handle
-count. That takes one query per second while holes are served.
+Comparing all of a file's holes with the free space would refuse a sparse database that is larger than the volume. So only the holes that were served
+count. That takes one query per second while holes are served. The first version refused them for each writable handle, which killed programs that would have got the error from `msync` or `close`.
+Now it applies only after the handle's first FLUSH.
 
 ## Open
 

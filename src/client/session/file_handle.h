@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unistd.h>
-
 #include <memory>
 
 #include "client/session/open_set.h"
@@ -32,7 +30,6 @@ class FileHandle {
   // The version when the open returned. The ExternalCache learns of each later one.
   const FileVersion& get_version() const { return version_; }
   const Attributes& get_attributes_at_open() const { return version_.attributes; }
-  bool is_writable() const { return (access_mask_ & W_OK) != 0; }
   bool was_created() const { return was_created_; }
 
  private:

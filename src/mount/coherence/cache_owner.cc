@@ -394,9 +394,9 @@ Task<Result<BufferChain>> CacheOwner::read_file(uint64_t node_id, client::FileHa
 }
 
 Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::FileHandle& file,
-                                                 ByteRange range) {
+                                                 ByteRange range, bool checks_space) {
   return context_.readahead.run_read(
-      find_inode(upcall.node_id)->read_pages(file, range, upcall.thread_id), range,
+      find_inode(upcall.node_id)->read_pages(file, range, upcall.thread_id, checks_space), range,
       upcall.thread_id);
 }
 

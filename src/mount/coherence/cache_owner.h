@@ -125,10 +125,11 @@ class CacheOwner final : public client::ExternalCache {
 
   bool has_mappable_pages() const { return context_.served_pages.get_memory_size() > 0; }
 
-  // Answer a READ into the caller's buffer, and one into the page cache.
+  // Answer a READ into the caller's buffer, and one into the page cache. If that
+  // `checks_space`, it fails with no_space for a hole that the volume has no room to fill.
   Task<Result<BufferChain>> read_file(uint64_t node_id, client::FileHandle& file, ByteRange range);
   Task<Result<BufferChain>> read_pages(const Upcall& upcall, client::FileHandle& file,
-                                       ByteRange range);
+                                       ByteRange range, bool checks_space = false);
 
   // Answers a WRITE from the caller's buffer. One that `appends` ignores the kernel's `offset`.
   // `may_buffer` allows WriteBuffers.

@@ -284,7 +284,8 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
   Task<Status> drop_older_pages(client::FileVersion version);
 
   // Answers a READ into the page cache.
-  Task<Result<BufferChain>> read_pages(client::FileHandle& file, ByteRange range, pid_t thread_id);
+  Task<Result<BufferChain>> read_pages(client::FileHandle& file, ByteRange range, pid_t thread_id,
+                                       bool checks_space);
 
  private:
   // An unanswered READ, which holds the locks of its pages.

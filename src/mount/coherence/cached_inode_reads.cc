@@ -48,7 +48,7 @@ Task<Status> CachedInode::drop_older_pages(client::FileVersion version) {
 }
 
 Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, ByteRange range,
-                                                  pid_t thread_id) {
+                                                  pid_t thread_id, bool checks_space) {
   // The kernel shortens a READ that would end at 2^63 by one byte, but locks the whole page.
   PageRead read{.range = {range.begin, align_up(range.end, context_.kernel.get_page_size())}};
   page_reads_.push_back(read);
@@ -73,9 +73,8 @@ Task<Result<BufferChain>> CachedInode::read_pages(client::FileHandle& file, Byte
   };
 
   if (is_mappable()) co_await wait_for_mapping_lease();
-  // A failed fault is the only error that reaches a program without a descriptor.
   const bool may_fill_hole =
-      file.is_writable() && version_.attributes.allocated_size < version_.attributes.size;
+      checks_space && version_.attributes.allocated_size < version_.attributes.size;
   if (may_fill_hole) co_await context_.space.update_estimate(read.range.end - range.begin);
   const MonotonicTime start_time = context_.runtime.get_time();
   MonotonicTime deadline = context_.get_call_deadline();

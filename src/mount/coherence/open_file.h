@@ -22,6 +22,7 @@ struct OpenFile {
   // See CacheOwner::get_write_back_failure_count.
   uint64_t synced_failure_number = 0;
   uint64_t unlocked_failure_number = 0;
+  bool was_flushed = false;  // So a mapping may be left without a descriptor.
 };
 
 }  // namespace quorumfs::mount

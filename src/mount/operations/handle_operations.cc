@@ -97,6 +97,7 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
 Task<Status> flush_file(Request& request, fuse_file_info info) {
   request.mount.cache.record_handle_use(request.upcall.node_id, info.fh);
   OpenFile& file = request.mount.files.get_object(info.fh);
+  file.was_flushed = true;
   file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
   if (!file.lock_owners.empty() && !std::exchange(file.may_be_closed, true)) {
     request.mount.flushed_lock_inodes.insert(request.node.inode);
