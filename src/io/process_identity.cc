@@ -123,7 +123,19 @@ std::vector<std::string> ProcessIdentity::list_refusals(MonotonicTime now) const
   return descriptions;
 }
 
+void ProcessIdentity::record_handshake(const PeerIdentity& peer, MonotonicTime now) {
+  if (peer.role == CredentialRole::master || peer.role == CredentialRole::read_node) {
+    handshake_times_[peer.name] = now;
+  }
+}
+
+MonotonicTime ProcessIdentity::get_handshake_time(const std::string& node_name) const {
+  const auto entry = handshake_times_.find(node_name);
+  return entry == handshake_times_.end() ? MonotonicTime::min() : entry->second;
+}
+
 void ProcessIdentity::reset() {
+  handshake_times_.clear();
   stamp_ = {};
   peer_volume_ = kNoVolume;
   history_ = {};

@@ -58,6 +58,11 @@ class ProcessIdentity {
   // Describes the nodes that are being refused, each as "refuses NAME at HOST: REASON".
   std::vector<std::string> list_refusals(MonotonicTime now) const;
 
+  // The second returns the time of the last handshake with a node in either direction, or the
+  // minimum. It shows that the node is reachable again.
+  void record_handshake(const PeerIdentity& peer, MonotonicTime now);
+  MonotonicTime get_handshake_time(const std::string& node_name) const;
+
   // Returns to the state of a new process.
   void reset();
 
@@ -86,7 +91,8 @@ class ProcessIdentity {
   std::map<std::string, VolumeId> master_volumes_;  // By name, until this process has a volume.
   Incarnations member_incarnations_;
   std::map<std::tuple<std::string, std::string, ErrorCode>, Refusal>
-      refusals_;  // By name and host.
+      refusals_;                                          // By name and host.
+  std::map<std::string, MonotonicTime> handshake_times_;  // By the name of the node.
   Notifier volume_changed_;
 };
 

@@ -50,8 +50,17 @@ bool RpcChannel::send_frame(BufferChain frame) {
   return true;
 }
 
+// A process has several channels to each node. Once one of them, or the node itself, has connected,
+// the others need not wait out the back-off of the outage.
+bool RpcChannel::is_backing_off() const {
+  const MonotonicTime now = runtime_.get_time();
+  return now < next_connect_time_ &&
+         (now < close_time_ + kMinBackoff ||
+          network_.get_process_identity().get_handshake_time(node_.name) <= close_time_);
+}
+
 void RpcChannel::start_connecting() {
-  if (state_ != State::disconnected || runtime_.get_time() < next_connect_time_) return;
+  if (state_ != State::disconnected || is_backing_off()) return;
   state_ = State::connecting;
   tasks_.cancel_all();
   connection_.reset();
@@ -196,8 +205,8 @@ void RpcChannel::close_connection(const Error& reason) {
   }
 
   backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
-  next_connect_time_ =
-      runtime_.get_time() + runtime_.get_random().draw_duration(backoff_ / 2, backoff_);
+  close_time_ = runtime_.get_time();
+  next_connect_time_ = close_time_ + runtime_.get_random().draw_duration(backoff_ / 2, backoff_);
   state_ = State::disconnected;
   state_changed_.notify_all();
 }

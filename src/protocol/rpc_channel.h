@@ -90,6 +90,7 @@ class RpcChannel {
     co_return response;
   }
 
+  bool is_backing_off() const;
   bool send_frame(BufferChain frame);
   Task<Result<Buffer>> exchange_frames(uint64_t call_id, BufferChain frame, Duration timeout,
                                        PartialHandler partial_handler = {});
@@ -112,6 +113,7 @@ class RpcChannel {
   uint64_t close_count_ = 0;
   uint64_t received_frame_count_ = 0;
   Duration backoff_{};
+  MonotonicTime close_time_;
   MonotonicTime next_connect_time_;
   uint64_t next_call_id_ = 1;
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;

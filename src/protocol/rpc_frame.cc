@@ -8,7 +8,10 @@ Status check_peer_versions(Runtime& runtime, Network& network, const PeerIdentit
                            const Buffer& frame) {
   const auto versions = QFS_TRY(decode<VersionRange>(frame));
   const bool is_older = versions.maximum < kWireVersions.minimum;
-  if (!is_older && versions.minimum <= kWireVersions.maximum) return {};
+  if (!is_older && versions.minimum <= kWireVersions.maximum) {
+    network.get_process_identity().record_handshake(peer, runtime.get_time());
+    return {};
+  }
   const Error error = make_error(
       ErrorCode::version_mismatch,
       "it runs {} release of QuorumFS that has no wire version in common with this one; stop all "

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "io/process_identity.h"
+#include "protocol/health/node_link.h"
 #include "protocol/rpc_channel.h"
 #include "protocol/rpc_server.h"
 #include "support/simulation.h"
@@ -96,6 +97,42 @@ TEST_F(Rpc, DeliversPartialResponsesInOrderBeforeTheResponse) {
   EXPECT_EQ(simulation.run_task(channel->call(CountRequest{3}, 1s, append_value)).value(), 3);
   EXPECT_THAT(values, testing::ElementsAre(0, 1, 2));
   EXPECT_EQ(call_server(CountRequest{2}).value(), 2);
+}
+
+TEST_F(Rpc, HandshakeOfAnotherChannelEndsTheBackOff) {
+  server.reset();
+  for (int count = 0; count < 8; ++count) {  // Raises the back-off to its maximum.
+    simulation.run_for(1s);
+    ASSERT_FALSE(call_server(EchoRequest{}));
+  }
+  start_server();
+  simulation.run_for(20ms);
+  ASSERT_FALSE(call_server(EchoRequest{}));
+
+  ASSERT_TRUE(simulation.run_task(create_channel("server")->call(EchoRequest{}, 1s)));
+
+  EXPECT_TRUE(call_server(EchoRequest{}));
+}
+
+TEST_F(Rpc, EndOfASilenceRevealsTheDeadBulkConnectionsOfARebootedNode) {
+  const PeerPolicy policy;
+  NodeLink link(client_machine, client_machine.get_network(), channel->get_node(), policy);
+  RpcChannel& bulk = link.select_bulk_channel().rpc;
+  ASSERT_TRUE(simulation.run_task(bulk.call(EchoRequest{}, 1s)));
+  simulation.isolate_machines({&server_machine});
+  server_machine.lose_power();
+  server.reset();
+  link.mark_silent(client_machine.get_time(), Error{ErrorCode::timeout});
+  simulation.run_for(1s);
+  simulation.unblock_all_links();
+  start_server();
+  simulation.run_for(1s);
+  ASSERT_TRUE(bulk.is_connected());
+
+  link.record_response(client_machine.get_time());
+  simulation.run_for(10ms);
+
+  EXPECT_FALSE(bulk.is_connected());
 }
 
 TEST_F(Rpc, RefusesRequestOutsideRole) {

@@ -166,6 +166,12 @@ MonotonicTime RoutedCall::get_earliest_failover_time() const {
 }
 
 NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
+  // The end of an outage also ends the delay that has grown during it.
+  if (was_cut_off_ && !is_cut_off()) {
+    was_cut_off_ = false;
+    next_send_time_ = now;
+    outage_duration_ = timer_.get_elapsed();
+  }
   next_send_time_ = get_earliest_failover_time();
   if (now < next_send_time_) return nullptr;
   const bool is_rejected = rejection_count_ > 0 && !has_transient_failure_;
@@ -180,8 +186,13 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
   rejection_count_ = 0;
   has_transient_failure_ = false;
   prefers_masters_ = false;
+  was_cut_off_ = is_cut_off();
   delay_next_copy(now, kMinRetryDelay);
   return nullptr;
+}
+
+bool RoutedCall::is_cut_off() const {
+  return std::ranges::all_of(router_.get_links(Destination::master), &NodeLink::is_silent);
 }
 
 NodeLink* RoutedCall::select_link(MonotonicTime now, bool may_connect) {
@@ -353,7 +364,7 @@ RoutedCall::Copy* RoutedCall::find_copy(const NodeLink& link) {
 
 // The delay is a fraction of the time already spent, so it adds little to the latency.
 void RoutedCall::delay_next_copy(MonotonicTime now, Duration minimum_delay) {
-  const Duration elapsed = timer_.get_elapsed();
+  const Duration elapsed = timer_.get_elapsed() - outage_duration_;
   const Duration delay =
       std::clamp(std::min(elapsed, 10ms + elapsed / 8), minimum_delay, kMaxRetryDelay);
   next_send_time_ = now + router_.get_runtime().get_random().draw_duration(delay / 2, delay);

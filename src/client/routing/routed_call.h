@@ -71,6 +71,7 @@ class RoutedCall {
   NodeLink* plan_master_transfer(MonotonicTime now);
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
+  bool is_cut_off() const;  // True if all masters are silent.
   NodeLink* select_link(MonotonicTime now, bool may_connect);
   NodeLink* select_strict_reader(MonotonicTime now, bool may_connect);
   NodeLink* select_link_from(std::span<NodeLink* const> links, MonotonicTime now, bool may_connect);
@@ -100,6 +101,8 @@ class RoutedCall {
   absl::InlinedVector<Copy, 2> copies_;
   size_t rejection_count_ = 0;
   bool has_transient_failure_ = false;
+  Duration outage_duration_{};  // The elapsed time when a master last ended a cut-off.
+  bool was_cut_off_ = false;    // When the current delay began.
   bool prefers_masters_ = false;
   bool has_overload_refusal_ = false;
   bool has_awaited_slot_ = route_.slot != nullptr;  // Since the last plan_copy.

@@ -247,7 +247,9 @@ Task<> LeaseManager::poll_recalls() {
   while (true) {
     Result<LeaseRecalls> recalls = co_await poll_next_master();
     if (!recalls) {
-      co_await runtime_.sleep_for(kPollRetryInterval);
+      HealthMonitor::Observer observer;  // A master that responds again ends the wait.
+      router_.add_observer(observer);
+      co_await runtime_.wait_for(observer.notifier, kPollRetryInterval);
       continue;
     }
     if (recalls->txid <= recall_txid_) continue;

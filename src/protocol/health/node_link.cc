@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/admin_messages.h"
+
 namespace quorumfs {
 namespace {
 
@@ -42,7 +44,13 @@ void NodeLink::reset_connections() {
 }
 
 void NodeLink::record_response(MonotonicTime now) {
-  if (std::exchange(is_silent_, false)) demotion_end_time_ = now + policy_.demotion_duration;
+  if (std::exchange(is_silent_, false)) {
+    demotion_end_time_ = now + policy_.demotion_duration;
+    // A machine that has rebooted resets an old connection only when it receives something on it.
+    for (Channel& channel : bulk_channels_) {
+      if (channel.rpc.is_connected()) channel.rpc.send(PingRequest{});
+    }
+  }
   is_handshake_overdue_ = false;
   ++response_count_;
 }

@@ -163,6 +163,9 @@ Task<> ChunkBackfiller::wait_for_pushes(Records& records) {
     round_->backlog = {records.size(), sum_stored_sizes(records)};
     const MonotonicTime poll_time = runtime_.get_time();
     if (records.empty() || !are_pushes_arriving || poll_time >= deadline) break;
+    // A chunk from before an absence is not pushed again. The pushes that do arrive may be repeated
+    // until this master has caught up.
+    if (inventory_.get_examined_txid() < missed_txid_) break;
     co_await runtime_.sleep_for(kPushPollInterval);
     are_pushes_arriving = active_push_count_ > 0 || last_push_time_ >= poll_time;
   }
