@@ -347,6 +347,14 @@ TEST_F(DamagedResyncTest, TakesUnchangedRangeFromItsOwnOlderTree) {
   finish_resync(*newer);
 }
 
+TEST_F(DamagedResyncTest, TurnsToAnOlderSourceIfTheNewestCannotReadItsTree) {
+  damage_leaves(newer, 'x');
+  const std::vector<NodeDescriptor> nodes{older->node, newer->node};
+  ASSERT_FALSE(simulation.run_task(receiver.resync.run(nodes, 0)));
+  status = simulation.run_task(receiver.resync.run(nodes, 0));
+  finish_resync(*older);
+}
+
 TEST_F(DamagedResyncTest, KeepsItsTreeIfTheDamagedRangeHasChanged) {
   simulation.run_task(write_records({&*newer}, {5000}, 'z'));
   const Digest digest = older->tree->get_digest();

@@ -87,7 +87,8 @@ Task<Result<bool>> Resync::run_next_pass(ResyncSources& sources) {
     QFS_CO_TRY(co_await sources.require_history({tree_.get_txid(), minimum_txid_},
                                                 QFS_CO_TRY(history_id)));
   }
-  const RootSummary newest_root = QFS_CO_TRY(co_await sources.select_nodes(minimum_txid_));
+  const RootSummary newest_root =
+      QFS_CO_TRY(co_await sources.select_nodes(minimum_txid_, failed_source_names_));
   if (!is_damaged_ && newest_root == RootSummary{tree_.get_txid(), tree_.get_digest()}) {
     co_return true;
   }
@@ -95,7 +96,11 @@ Task<Result<bool>> Resync::run_next_pass(ResyncSources& sources) {
   minimum_txid_ = target.tree.root.txid;
 
   const MonotonicTime start_time = runtime_.get_time();
+  failed_source_names_.clear();
   if (const Status status = co_await run_pass(target); !status) {
+    for (const RpcChannel* channel : target.channels) {
+      failed_source_names_.push_back(channel->get_node().name);
+    }
     QFS_LOG(warning, "resync pass failed: target_txid={}: {}", minimum_txid_, status.error());
     co_return status.error();
   }

@@ -40,6 +40,8 @@ class Resync {
   Network& network_;
   btree::Tree& tree_;
   const std::function<void()> on_switch_;
+  // Of the last pass, if it failed. The only node with the newest tree may be unable to read it.
+  std::vector<std::string> failed_source_names_;
   bool is_damaged_ = false;
   bool has_diverged_ = false;  // The records differ by more than a repair can correct.
   Txid minimum_txid_ = 0;

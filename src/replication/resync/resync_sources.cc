@@ -82,7 +82,8 @@ Task<Status> ResyncSources::require_history(GetHistoryIdRequest request, History
   co_return responses.empty() ? make_no_source_error(request.minimum_txid) : Status();
 }
 
-Task<Result<RootSummary>> ResyncSources::select_nodes(Txid minimum_txid) {
+Task<Result<RootSummary>> ResyncSources::select_nodes(Txid minimum_txid,
+                                                      std::vector<std::string> avoided_names) {
   const auto positions =
       co_await collect_responses(runtime_, selected_channels_, GetFeedPositionRequest(),
                                  [&](const NodeDescriptor&, const FeedPosition& position) {
@@ -90,17 +91,18 @@ Task<Result<RootSummary>> ResyncSources::select_nodes(Txid minimum_txid) {
                                  });
   if (positions.empty()) co_return make_no_source_error(minimum_txid);
 
-  const auto get_rank = [](const FeedPosition& position) {
-    return std::pair(!position.is_damaged, position.route.is_live);
+  const auto get_rank = [&](const RpcChannel* channel, const FeedPosition& position) {
+    return std::tuple(!position.is_damaged, position.route.is_live,
+                      std::ranges::count(avoided_names, channel->get_node().name) == 0);
   };
-  auto best_rank = get_rank(positions.front().second);
+  auto best_rank = get_rank(positions.front().first, positions.front().second);
   for (const auto& [channel, position] : positions) {
-    best_rank = std::max(best_rank, get_rank(position));
+    best_rank = std::max(best_rank, get_rank(channel, position));
   }
   RootSummary newest_root;
   selected_channels_.clear();
   for (const auto& [channel, position] : positions) {
-    if (get_rank(position) < best_rank) continue;
+    if (get_rank(channel, position) < best_rank) continue;
     selected_channels_.push_back(channel);
     if (position.txid >= newest_root.txid) newest_root = {position.txid, position.root_digest};
   }

@@ -35,8 +35,9 @@ class ResyncSources {
   Task<Status> require_history(GetHistoryIdRequest request, HistoryId id);
 
   // Keeps the nodes that answer promptly and have reached `minimum_txid`, preferring undamaged
-  // ones and then those with a live route. Returns their newest root. Fails with `unavailable`.
-  Task<Result<RootSummary>> select_nodes(Txid minimum_txid);
+  // ones, then those with a live route, and then those outside `avoided_names`. Returns their
+  // newest root. Fails with `unavailable`.
+  Task<Result<RootSummary>> select_nodes(Txid minimum_txid, std::vector<std::string> avoided_names);
 
   // Pins a root at or after `minimum_txid` on the selected nodes, and returns the one on which most
   // of them agree. Fails with `unavailable`.
