@@ -2,9 +2,11 @@
 
 #include "base/log.h"
 #include "node/cache_query_executor.h"
+#include "node/lease_check_service.h"
 #include "node/query_service.h"
 #include "node/read_node.h"
 #include "node/scrub_service.h"
+#include "replication/cache/cache_reader.h"
 #include "replication/cache/range_file.h"
 
 namespace quorumfs::node {
@@ -46,6 +48,9 @@ class Cache final : public ReadNode {
   ScrubService scrubs_;
   std::unique_ptr<replication::ChunkService> chunks_;
   std::optional<QueryService> queries_;
+  LeaseCheckService lease_checks_{
+      get_server(), [this] { return pass_barrier(); },
+      [this] { return std::make_unique<replication::CacheReader>(ranges_, &filler_); }};
   Result<DiskSpace> disk_space_ = ErrorCode::unavailable;
   TaskScope tasks_;
 };
@@ -85,6 +90,7 @@ NodeStatus Cache::get_status() {
                               snapshots_.get_use_numbers().first_retained);
   chunks_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
+  lease_checks_.append_metrics(status.metrics);
   return status;
 }
 

@@ -12,6 +12,7 @@
 #include "node/disk_health.h"
 #include "node/full_copy.h"
 #include "node/leaf_rebuilder.h"
+#include "node/lease_check_service.h"
 #include "node/membership_service.h"
 #include "node/mutation_service.h"
 #include "node/network_status.h"
@@ -115,6 +116,7 @@ class Master final : public Node, private consensus::StateMachine {
   std::optional<LeafRebuilder> leaf_rebuilder_;
   std::optional<QueryService> queries_;
   std::optional<BarrierService> barriers_;
+  std::optional<LeaseCheckService> lease_checks_;
   std::optional<MutationService> mutations_;
   std::optional<CapacityMonitor> capacity_;
   std::optional<UpgradeService> upgrades_;
@@ -159,6 +161,9 @@ Task<Status> Master::open_and_serve() {
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   barriers_.emplace(server_, feed_, [this] { return pass_barrier(); });
+  lease_checks_.emplace(
+      server_, [this] { return pass_barrier(); },
+      [this] { return std::make_unique<btree::TreeReader>(*tree_); });
   mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations(),
                      executions_.get_volume());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
@@ -235,6 +240,7 @@ NodeStatus Master::get_status() {
   feed_.append_metrics(status.metrics);
   mutations_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
+  lease_checks_->append_metrics(status.metrics);
   barriers_->append_metrics(status.metrics);
   capacity_->append_metrics(status.metrics);
   return status;

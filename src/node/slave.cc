@@ -4,6 +4,7 @@
 #include "consensus/quorum.h"
 #include "fs/queries/query.h"
 #include "node/full_copy.h"
+#include "node/lease_check_service.h"
 #include "node/offline_read.h"
 #include "node/open_tree.h"
 #include "node/query_service.h"
@@ -55,6 +56,8 @@ class Slave final : public ReadNode {
   std::unique_ptr<replication::ChunkReplica> chunks_;
   std::optional<FullCopy> full_copy_;
   std::optional<QueryService> queries_;
+  LeaseCheckService lease_checks_{get_server(), [this] { return pass_barrier(); },
+                                  [this] { return std::make_unique<btree::TreeReader>(*tree_); }};
   std::optional<ScrubService> scrubs_;
   bool is_tree_verified_ = false;
   TaskScope verification_;
@@ -108,6 +111,7 @@ NodeStatus Slave::get_status() {
   if (!is_tree_verified_) status.problems.emplace_back("is verifying its tree after its start");
   full_copy_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
+  lease_checks_.append_metrics(status.metrics);
   return status;
 }
 

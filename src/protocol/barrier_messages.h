@@ -31,6 +31,25 @@ struct ReadBarrierRequest {
   using Response = BarrierPosition;
 };
 
+// A holder may check its leases for this long after it sent a RenewSession that succeeded.
+constexpr Duration kLeaseCheckPeriod = 3s;
+
+struct LeaseCheck {
+  Txid txid = 0;
+  // The session's lease epoch, or zero if only a RenewSession can extend the term: because a lease
+  // is recalled, the session has ended, or the semantics version is below 4.
+  uint64_t lease_epoch = 0;
+};
+
+// Any node answers after a barrier. A response with an epoch extends the lease term as a
+// RenewSession does, without a commit. See journal/lease-checks.md.
+struct CheckLeasesRequest {
+  static constexpr MessageType kType{16};
+  using Response = LeaseCheck;
+
+  SessionId session{};
+};
+
 struct ReadLoad {
   uint64_t client_count = 0;  // The connections that have recently sent a query.
 };

@@ -4,6 +4,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "client/view/directory_names.h"
+#include "protocol/barrier_messages.h"
 
 namespace quorumfs::client {
 
@@ -40,6 +41,9 @@ void ScriptedCluster::add_node(const std::string& name, NodeRole role) {
   server.add_request_handler<UpdateSubscriptionRequest>(
       kAllRoles,
       [&](const PeerIdentity&, auto request) { return handle_subscription(node, request); });
+  server.add_request_handler<CheckLeasesRequest>(
+      kAllRoles,
+      [](const PeerIdentity&, auto) -> Task<Result<LeaseCheck>> { co_return LeaseCheck(); });
   server.add_request_handler<GetTopologyRequest>(
       kAllRoles, [this](const PeerIdentity&, auto) -> Task<Result<std::vector<NodeDescriptor>>> {
         std::vector<NodeDescriptor> descriptors;

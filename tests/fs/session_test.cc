@@ -201,7 +201,10 @@ TEST_F(SessionTest, ChangeOfLeasedContentsRunsAndThenNeedsAConfirmation) {
   EXPECT_OUTCOME(retry, run_mutation(operation::CheckConfirmations{file, second.txid}));
   EXPECT_THAT(read_recalls().files, ElementsAre(file));
 
+  // The first confirmation has voided the expiry of the first recall.
   apply_commands({ExpireLeases{client.session, 0}});
+  EXPECT_OUTCOME(retry, run_mutation(operation::CheckConfirmations{file, second.txid}));
+  apply_commands({ExpireLeases{client.session, 1}});
   EXPECT_OUTCOME(success, run_mutation(operation::CheckConfirmations{file, second.txid}));
   EXPECT_OUTCOME(success, run_mutation(client, operation::CloseSession()));
   finish_follow_ups();

@@ -1,6 +1,7 @@
 #include "client/session/session.h"
 
 #include "base/log.h"
+#include "client/leases/lease_check.h"
 #include "client/leases/pending_change.h"
 #include "client/routing/routed_call.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kMaxControlChunkSize = 65 * kKiB;
 constexpr int kHeartbeatsPerTimeout = 5;
 constexpr Duration kLeaseRenewalInterval = kLeaseTerm / 3;
+// A heartbeat then still has over a third of the term before the fence is raised.
+constexpr Duration kLeaseCheckTimeout = 150ms;
 constexpr Duration kLeaseUseDuration = 2s;
 constexpr Duration kRefusalRetryInterval = 30s;
 constexpr Duration kFailureRetryInterval = 100ms;
@@ -38,9 +41,11 @@ Task<> Session::run_heartbeats() {
   co_await open();
   while (!has_ended()) {
     const MonotonicTime heartbeat_time = get_next_heartbeat_time();
-    if (runtime_.get_time() < heartbeat_time) {
-      co_await runtime_.wait_until(schedule_changed_, heartbeat_time);
-    } else {
+    const MonotonicTime wake_time = std::min(heartbeat_time, get_next_extension_time());
+    const MonotonicTime now = runtime_.get_time();
+    if (now < wake_time) {
+      co_await runtime_.wait_until(schedule_changed_, wake_time);
+    } else if (now >= heartbeat_time || !co_await try_lease_check()) {
       co_await send_heartbeat();
     }
   }
@@ -75,6 +80,31 @@ Task<> Session::open() {
   open_finished_.notify_all();
 }
 
+// Returns false if only a heartbeat can extend the term. No check then follows for a term.
+Task<bool> Session::try_lease_check() {
+  const MonotonicTime send_time = runtime_.get_time();
+  if (send_time < next_check_time_ || send_time >= renewal_time_ + kLeaseCheckPeriod) {
+    co_return false;
+  }
+  std::optional<Result<LeaseCheck>> check;
+  const auto run_check = [&]() -> Task<> {
+    check = co_await check_leases(router_, id_);
+    schedule_changed_.notify_all();
+  };
+  TaskScope scope;
+  scope.spawn(run_check());
+  while (!check && !is_heartbeat_requested_ && !has_ended() &&
+         co_await runtime_.wait_until(schedule_changed_, send_time + kLeaseCheckTimeout)) {
+  }
+  const LeaseCheck result = check ? check->value_or(LeaseCheck()) : LeaseCheck();
+  if (has_ended() || result.lease_epoch == 0 || result.lease_epoch != lease_epoch_) {
+    next_check_time_ = send_time + kLeaseTerm;
+    co_return false;
+  }
+  extend_term(result.txid, result.lease_epoch, send_time);
+  co_return true;
+}
+
 Task<> Session::send_heartbeat() {
   is_heartbeat_requested_ = open_set_.has_backlog();
   const bool is_complete = !is_heartbeat_requested_;
@@ -94,25 +124,31 @@ Task<> Session::send_heartbeat() {
 
 void Session::record_renewal(const MutationResult& result, MonotonicTime send_time) {
   renewal_time_ = send_time;
-  renewal_txids_ = {renewal_txids_[1], result.txid};
   open_set_.record_heartbeat(result.txid, runtime_.get_time());
-  if (std::exchange(lease_epoch_, result.lease_epoch) != result.lease_epoch) {
-    lease_epoch_txid_ = result.txid;
-  }
-  if (leases_) leases_->extend_term(result.lease_epoch, send_time);
+  extend_term(result.txid, result.lease_epoch, send_time);
+}
+
+void Session::extend_term(Txid txid, uint64_t lease_epoch, MonotonicTime send_time) {
+  extension_time_ = send_time;
+  renewal_txids_ = {renewal_txids_[1], txid};
+  if (std::exchange(lease_epoch_, lease_epoch) != lease_epoch) lease_epoch_txid_ = txid;
+  if (leases_) leases_->extend_term(lease_epoch, send_time);
   file_leases_.update_deadline();
   state_changed_.notify_all();
 }
 
 MonotonicTime Session::get_next_heartbeat_time() const {
-  if (is_heartbeat_requested_) return {};
-  Duration interval = timeout_ / kHeartbeatsPerTimeout;
-  if (renewal_time_ < lease_use_end_time_) interval = std::min(interval, kLeaseRenewalInterval);
-  return renewal_time_ + interval;
+  return is_heartbeat_requested_ ? MonotonicTime()
+                                 : renewal_time_ + timeout_ / kHeartbeatsPerTimeout;
+}
+
+MonotonicTime Session::get_next_extension_time() const {
+  return extension_time_ < lease_use_end_time_ ? extension_time_ + kLeaseRenewalInterval
+                                               : MonotonicTime::max();
 }
 
 void Session::record_lease_use(MonotonicTime now) {
-  if (lease_use_end_time_ <= renewal_time_) schedule_changed_.notify_all();
+  if (lease_use_end_time_ <= extension_time_) schedule_changed_.notify_all();
   lease_use_end_time_ = now + kLeaseUseDuration;
 }
 

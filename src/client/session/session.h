@@ -56,7 +56,7 @@ class Session final : public FileLeaseTable::Sender {
   // Notified when the session is renewed, and when its state changes.
   Notifier& get_state_notifier() { return state_changed_; }
 
-  // Returns the txid of the last heartbeat but one, or zero.
+  // Returns the txid of the last heartbeat or lease check but one, or zero.
   Txid get_recent_txid() const { return renewal_txids_[0]; }
 
   // Returns the txid of the first renewal in the current lease epoch.
@@ -67,7 +67,7 @@ class Session final : public FileLeaseTable::Sender {
   // Returns null if the client uses no leases.
   LeaseCache* get_leases() { return leases_.get(); }
 
-  // Makes the heartbeats frequent enough to keep the leases valid, for a short while.
+  // Keeps the leases valid for a short while, by lease checks or by frequent heartbeats.
   void record_lease_use(MonotonicTime now);
 
  private:
@@ -82,7 +82,10 @@ class Session final : public FileLeaseTable::Sender {
   Task<> open();
   Task<> send_heartbeat();
   void record_renewal(const MutationResult& result, MonotonicTime send_time);
+  Task<bool> try_lease_check();
+  void extend_term(Txid txid, uint64_t lease_epoch, MonotonicTime send_time);
   MonotonicTime get_next_heartbeat_time() const;
+  MonotonicTime get_next_extension_time() const;
   Task<Status> wait_for_heartbeat(uint64_t heartbeat_number);
   void set_state(State state);
   Error make_expiry_error() const;
@@ -106,7 +109,9 @@ class Session final : public FileLeaseTable::Sender {
   uint64_t next_sequence_ = 1;
   AutoUnlinkList<PendingSequence> pending_sequences_;  // Ascending.
 
-  MonotonicTime renewal_time_;  // When the last successful heartbeat was first sent.
+  MonotonicTime renewal_time_;    // When the last successful heartbeat was first sent.
+  MonotonicTime extension_time_;  // The same, or when a later lease check was.
+  MonotonicTime next_check_time_;
   std::array<Txid, 2> renewal_txids_{};
   std::optional<uint64_t> lease_epoch_;  // Of the last renewal.
   Txid lease_epoch_txid_ = 0;

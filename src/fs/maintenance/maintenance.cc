@@ -4,12 +4,14 @@
 #include "base/text.h"
 #include "fs/operations/snapshots.h"
 #include "fs/schema/reader.h"
+#include "protocol/barrier_messages.h"
 
 namespace quorumfs::fs {
 namespace {
 
 // Allows for a holder's clock that runs slower than this one.
 constexpr Duration kLeaseExpiryDelay = kLeaseTerm + kLeaseTerm / 20;
+constexpr Duration kCheckedLeaseExpiryDelay = (kLeaseCheckPeriod + kLeaseTerm) * 21 / 20;
 
 // A session expires only if the log was committing for this much of its timeout.
 constexpr Duration kRequiredUptime = kSessionTimeout * 2 / 3;
@@ -99,7 +101,9 @@ void Maintenance::track_session(SessionId id, std::optional<std::string_view> va
   // A malformed record acts as a session that holds back all orphans.
   Session session = decode<Session>(*value).value_or(Session());
   open_watermarks_.insert(session.open_watermark);
-  if (is_new || session.lease_renewal_number != tracked.session.lease_renewal_number) {
+  // Until its first recall, a holder may have extended its term by a check.
+  if (is_new || session.lease_renewal_number != tracked.session.lease_renewal_number ||
+      !tracked.session.has_expiring_leases()) {
     tracked.lease_renewal_time = runtime_.get_time();
   }
   tracked.renewal = renewals_.observe_renewal(id, session.renewal_number, runtime_.get_time());
@@ -139,8 +143,9 @@ Task<> Maintenance::run_timers() {
 MonotonicTime Maintenance::check_leases(MonotonicTime now) {
   MonotonicTime next_time = MonotonicTime::max();
   for (const auto& [id, tracked] : sessions_) {
-    if (tracked.session.recall_count == 0 && !tracked.session.is_revoking_leases()) continue;
-    const MonotonicTime expiry_time = tracked.lease_renewal_time + kLeaseExpiryDelay;
+    if (!tracked.session.has_expiring_leases()) continue;
+    const MonotonicTime expiry_time = std::min(tracked.lease_renewal_time + kLeaseExpiryDelay,
+                                               tracked.renewal.time + kCheckedLeaseExpiryDelay);
     if (now >= expiry_time) propose_(ExpireLeases{id, tracked.session.lease_renewal_number});
     next_time = std::min(next_time, expiry_time);
   }

@@ -33,6 +33,10 @@ void count_lease(Transaction& transaction, const Lease& lease, int change, bool 
     holder->lease_count += change;
     if (is_recalled) holder->recall_count += change;
     if (is_recalled && !holder->is_revoking_leases()) holder->overdue_renewal_count = 0;
+    // The holder may now extend its term by a check, so an ExpireLeases in flight must not apply.
+    if (is_recalled && !holder->has_expiring_leases() && transaction.has_semantics(4)) {
+      ++holder->lease_renewal_number;
+    }
     transaction.put_session(lease.session, *holder);
   }
   if (lease.scope >= LeaseScope::renamed_files) {

@@ -216,6 +216,8 @@ struct Session {
   // extending its leases. They stay in force until ExpireLeases ends the current epoch.
   static constexpr uint32_t kMaxOverdueRenewalCount = 8;
   bool is_revoking_leases() const { return overdue_renewal_count >= kMaxOverdueRenewalCount; }
+  // True if ExpireLeases follows unless the client acts.
+  bool has_expiring_leases() const { return recall_count != 0 || is_revoking_leases(); }
   uint64_t get_reported_lease_epoch() const { return lease_epoch + (is_revoking_leases() ? 1 : 0); }
 };
 
