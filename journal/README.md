@@ -17,6 +17,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Failover must not amplify an overload](read-overload.md)
 - [Where the backlog of an overload waits](admission-control.md)
 - [Strict reads through read nodes](read-barriers.md)
+- [Fewer barriers in one system call](call-barriers.md)
 - [Extending leases without a commit](lease-checks.md)
 - [Who a node is](identity.md)
 - [Reading a node that has no quorum](offline-reads.md)

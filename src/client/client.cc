@@ -208,17 +208,17 @@ Task<Result<QueryResponse>> Client::send_query(QueryRequest request) {
 }
 
 Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::string name,
-                                        Txid view_txid) {
+                                        Txid view_txid, CallBarrier* barrier) {
   Location location{parent, std::move(name)};
   if (CachedTree* tree = components_->find_tree(view_txid))
-    return tree->look_up_name(std::move(caller), std::move(location));
+    return tree->look_up_name(std::move(caller), std::move(location), barrier);
   return query(std::move(caller), query::GetAttributes{std::move(location)}, view_txid);
 }
 
 Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
-                                                Txid view_txid) {
+                                                Txid view_txid, CallBarrier* barrier) {
   if (CachedTree* tree = components_->find_tree(view_txid))
-    return tree->get_attributes(std::move(caller), inode, access_mask);
+    return tree->get_attributes(std::move(caller), inode, access_mask, barrier);
   return query(std::move(caller), query::GetAttributes{{inode}, access_mask}, view_txid);
 }
 

@@ -6,6 +6,7 @@
 #include "client/config/client_options.h"
 #include "client/routing/query_answer.h"
 #include "client/session/file_handle.h"
+#include "client/view/call_barrier.h"
 #include "client/view/external_cache.h"
 #include "io/network.h"
 #include "io/runtime.h"
@@ -158,7 +159,7 @@ class Client {
   // Resolves one name, with no round trip if it is cached. For a directory, only `inode`,
   // `mode`, `uid` and `gid` are certain to be current.
   Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
-                                  Txid view_txid = 0);
+                                  Txid view_txid = 0, CallBarrier* barrier = nullptr);
 
   // Returns the answer of lookup if leases or the view determine it. `caller` may omit any of its
   // groups.
@@ -185,7 +186,7 @@ class Client {
 
   // Returns current attributes after checking `access_mask`, with no round trip if they are cached.
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,
-                                          Txid view_txid = 0);
+                                          Txid view_txid = 0, CallBarrier* barrier = nullptr);
 
   // The same check, for which a lease on a directory's binding suffices too.
   Task<Status> check_access(Caller caller, InodeId inode, uint32_t access_mask, Txid view_txid = 0);

@@ -127,6 +127,35 @@ TEST_P(ReadBarrierTest, TheStrictQueriesOfALaggingClientStayOnItsNode) {
   EXPECT_EQ(sum_over_masters("queries_total"), 0);
 }
 
+TEST_P(ReadBarrierTest, TheLookupsOfOneCallShareABarrier) {
+  std::vector<InodeId> path{kRootInode};
+  while (path.size() < 10) path.push_back(create_file({path.back(), "d"}, {}, S_IFDIR | 0755));
+  client::CallBarrier barrier;
+  for (size_t index = 1; index < path.size(); ++index) {
+    ASSERT_EQ(run_task(reader->lookup({}, path[index - 1], "d", 0, &barrier)).value().inode,
+              path[index]);
+  }
+  EXPECT_EQ(sum_metric("messages_strict_query_total"), 1);
+}
+
+TEST_P(ReadBarrierTest, OnlyTheLookupsThatALeaseCoversOmitTheBarrier) {
+  const InodeId directory = create_file({.path = "directory"}, {}, S_IFDIR | 0755);
+  mutate(operation::Link{{file}, {directory, "link"}});
+  const auto look_up = [&](const std::string& name) {
+    return run_task(reader->lookup({}, directory, name));
+  };
+  for (int number = 0; number < 300; ++number) create_file({directory, std::to_string(number)});
+  for (int number = 0; number < 10; ++number) ASSERT_TRUE(look_up(std::to_string(number)));
+  simulation.run_for(100ms);
+  const double barrier_count = sum_metric("messages_strict_query_total");
+  for (int number = 299; number > 0; number -= 13) ASSERT_TRUE(look_up(std::to_string(number)));
+  EXPECT_EQ(sum_metric("messages_strict_query_total"), barrier_count);
+
+  cut_off_from_nodes(get_node(GetParam()));
+  append_text(file, "x");
+  EXPECT_EQ(look_up("link").value().size, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(, ReadBarrierTest, testing::Values("slave-1", "cache-1"),
                          [](const auto& info) { return info.param.substr(0, 5); });
 

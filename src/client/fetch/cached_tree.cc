@@ -55,7 +55,8 @@ std::optional<Attributes> CachedTree::find_permissions(const Caller& caller, Ino
   return leases->find_permissions(caller, CallerDetail::partial, inode, access_mask);
 }
 
-Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location location) {
+Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location location,
+                                                  CallBarrier* barrier) {
   const Access access = begin_access(caller, CallerDetail::complete);
   const auto& [parent, name] = location;
   auto entry = find_entry(access, parent, name);
@@ -77,21 +78,41 @@ Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location locati
   if (!may_fetch(parent) && get_coverage(parent) >= LeaseScope::renamed_files) {
     query::GetAttributes lookup{location};
     attachments_.prepare_lookup(lookup);
-    const Attributes file = QFS_CO_TRY(co_await query_attributes(caller, std::move(lookup)));
+    const Attributes file =
+        QFS_CO_TRY(co_await query_attributes(caller, std::move(lookup), barrier));
     attachments_.record_answer(location, file);
     co_return file;
   }
   const uint32_t max_data_size =
       is_plain_name(name) ? prefetcher_.record_lookup_miss(parent, name) : 0;
-  co_return co_await query_attributes(caller, {std::move(location), F_OK, max_data_size});
+  const query::GetAttributes lookup{location, F_OK, max_data_size};
+  if (view_.waits_for_barriers() && may_fetch(parent) && is_plain_name(name) &&
+      (barrier == nullptr || !barrier->is_passed)) {
+    entry = co_await query_covered_entry(access, lookup);
+    if (entry) co_return std::move(*entry);
+  }
+  co_return co_await query_attributes(caller, lookup, barrier);
+}
+
+// Like a prefetch, it needs no read barrier because it shows only what the leases then cover.
+Task<std::optional<Result<Attributes>>> CachedTree::query_covered_entry(
+    const Access& access, const query::GetAttributes& lookup) {
+  CallBarrier omitted_barrier{.is_passed = true};
+  const Result<Attributes> answer =
+      co_await query_attributes(access.caller, lookup, &omitted_barrier);
+  if (answer.has_error(ErrorCode::timeout)) co_return answer;
+  LeaseManager* leases = find_usable_leases();
+  if (leases == nullptr) co_return std::nullopt;
+  co_return leases->lookup(access.caller, access.detail, lookup.location.base,
+                           lookup.location.path);
 }
 
 Task<Result<Attributes>> CachedTree::get_attributes(Caller caller, InodeId inode,
-                                                    uint32_t access_mask) {
+                                                    uint32_t access_mask, CallBarrier* barrier) {
   if (const auto file = QFS_CO_TRY(co_await wait_for_attributes(caller, inode, access_mask))) {
     co_return *file;
   }
-  co_return co_await query_attributes(caller, {{inode}, access_mask});
+  co_return co_await query_attributes(caller, {{inode}, access_mask}, barrier);
 }
 
 Task<Result<std::optional<Attributes>>> CachedTree::wait_for_attributes(const Caller& caller,
@@ -217,13 +238,16 @@ std::optional<Result<Attributes>> CachedTree::find_entry(const Access& access, I
 }
 
 Task<Result<Attributes>> CachedTree::query_attributes(const Caller& caller,
-                                                      query::GetAttributes lookup) {
+                                                      query::GetAttributes lookup,
+                                                      CallBarrier* barrier) {
   const bool is_lookup = !lookup.location.path.empty();
   auto response =
       co_await send_and_store({.caller = caller,
                                .query = lookup,
+                               .is_leased = barrier != nullptr && barrier->is_passed,
                                .includes_inodes = lookup.max_data_size > 0 ||
                                                   (is_lookup && may_fetch(lookup.location.base))});
+  if (response && barrier != nullptr) barrier->is_passed |= view_.waits_for_barriers();
   if (response && is_lookup) prefetcher_.record_lookup_answer(response->inodes);
   auto answer = take_answer<Attributes>(std::move(response));
   if (LeaseManager* leases = lease_source_.get_leases(0)) {

@@ -3,6 +3,7 @@
 #include "client/fetch/attachment_policy.h"
 #include "client/fetch/prefetcher.h"
 #include "client/session/lease_manager.h"
+#include "client/view/call_barrier.h"
 
 namespace quorumfs::client {
 
@@ -34,8 +35,9 @@ class CachedTree final : private Prefetcher::Source {
   std::optional<Attributes> find_permissions(const Caller& caller, InodeId inode,
                                              uint32_t access_mask);
 
-  Task<Result<Attributes>> look_up_name(Caller caller, Location location);
-  Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask);
+  Task<Result<Attributes>> look_up_name(Caller caller, Location location, CallBarrier* barrier);
+  Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
+                                          CallBarrier* barrier);
 
   // Like find_attributes for a complete `caller`, but waits for the view and for a pending watch.
   Task<Result<std::optional<Attributes>>> wait_for_attributes(const Caller& caller, InodeId inode,
@@ -82,7 +84,10 @@ class CachedTree final : private Prefetcher::Source {
                                                            const query::ListDirectory& listing);
   LeaseScope get_coverage(InodeId directory);
   Task<Result<std::vector<FetchedInode>>> query_inodes(query::FetchInodes query, bool is_prefetch);
-  Task<Result<Attributes>> query_attributes(const Caller& caller, query::GetAttributes lookup);
+  Task<Result<Attributes>> query_attributes(const Caller& caller, query::GetAttributes lookup,
+                                            CallBarrier* barrier);
+  Task<std::optional<Result<Attributes>>> query_covered_entry(const Access& access,
+                                                              const query::GetAttributes& lookup);
   Task<Result<QueryResponse>> send_and_store(QueryRequest request);
 
   TreeView& view_;

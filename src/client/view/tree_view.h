@@ -14,6 +14,7 @@ class TreeView {
 
   virtual InodeCache& get_cache() = 0;
   virtual bool is_caching() const = 0;
+  virtual bool waits_for_barriers() const { return false; }
   virtual bool is_current() const = 0;
   virtual bool is_held_by_readers() const = 0;
 

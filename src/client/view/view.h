@@ -21,6 +21,10 @@ class View final : public TreeView {
 
   // True if the view has a Subscription.
   bool is_caching() const override { return subscription_.has_value(); }
+  // True for a strict client that reads through a read node, where a barrier takes several hops.
+  bool waits_for_barriers() const override {
+    return !router_.is_lagging() && !router_.get_preferred_read_nodes().empty();
+  }
   InodeCache& get_cache() override { return cache_; }
   QuerySender& get_sender() { return sender_; }
 

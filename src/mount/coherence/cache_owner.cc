@@ -297,7 +297,8 @@ Task<Result<Attributes>> CacheOwner::get_attributes(Upcall& upcall, InodeId file
   const bool is_anonymous = !context_.kernel.can_observe_thread(upcall.thread_id);
   const auto inode = find_inode(upcall.node_id);
   if (!inode || !(seeks_end || inode->is_readable())) {
-    const Attributes attributes = QFS_CO_TRY(co_await context_.client.get_attributes({}, file));
+    const Attributes attributes =
+        QFS_CO_TRY(co_await context_.client.get_attributes({}, file, F_OK, 0, &upcall.barrier));
     if (is_anonymous) QFS_CO_TRY(co_await refresh_for_anonymous_caller(upcall.node_id, attributes));
     co_return attributes;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ids.h"
+#include "client/view/call_barrier.h"
 #include "mount/kernel/kernel.h"
 
 namespace quorumfs::mount {
@@ -15,6 +16,7 @@ struct Upcall {
   bool has_waited_for_view = false;  // See CacheOwner::wait_for_view.
   // For an OPEN: the size in all replies about the kernel's inode, if they are known to be equal.
   std::optional<uint64_t> only_sent_size;
+  client::CallBarrier barrier;  // See BarrierChains.
 };
 
 }  // namespace quorumfs::mount

@@ -92,10 +92,12 @@ template <auto kOperation, OperationKind kKind, typename... Arguments>
 void FuseSession::dispatch_request(fuse_req_t handle, fuse_ino_t node_id, Arguments... arguments) {
   FuseSession& session = get_session(handle);
   const uint64_t file_handles[] = {0, get_file_handle(arguments)...};
+  auto link = session.state_.barrier_chains.take_link(fuse_req_ctx(handle)->pid);
   if (session.intercept_request(handle, file_handles)) return;
   auto request = std::make_unique<Request>(
       session.state_, session.state_.nodes.get_node(node_id), *fuse_req_ctx(handle),
       std::move(session.current_message_), handle, Upcall{node_id, fuse_req_ctx(handle)->pid});
+  if (request->node.is_live()) request->previous_link = std::move(link);
   record_request(*request);
   request->is_interrupted = session.is_replaying_queries_;  // The kernel reports that only once.
   session.state_.cached_directories.confirm_move(request->node, request->context.pid);

@@ -196,6 +196,13 @@ DirectoryCall classify_change(pid_t thread_id) {
   return DirectoryCall::change;
 }
 
+// The result is empty unless the kernel's stack contains `frame`. That needs a blocked thread too.
+Task<SystemCall> find_call_in_function(Runtime& runtime, pid_t thread_id, std::string_view frame) {
+  SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (read_kernel_stack(thread_id).view().find(frame) == std::string_view::npos) call.clear();
+  co_return call;
+}
+
 Task<bool> is_in_system_call(Runtime& runtime, pid_t thread_id, std::span<const uint64_t> numbers) {
   const SystemCall call = co_await read_system_call(runtime, thread_id);
   co_return !call.empty() && absl::c_linear_search(numbers, call[0]);
@@ -251,6 +258,14 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
 
 bool is_resolving_parent(pid_t thread_id) {
   return read_kernel_stack(thread_id).view().find("_parentat") != std::string_view::npos;
+}
+
+Task<std::vector<uint64_t>> identify_path_walk(Runtime& runtime, pid_t thread_id) {
+  return find_call_in_function(runtime, thread_id, "] link_path_walk");
+}
+
+Task<bool> is_checking_permission(Runtime& runtime, pid_t thread_id) {
+  co_return !(co_await find_call_in_function(runtime, thread_id, "] fuse_permission")).empty();
 }
 
 Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id) {

@@ -60,6 +60,14 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id);
 // a rename. Only CAP_SYS_ADMIN can tell.
 bool is_resolving_parent(pid_t thread_id);
 
+// Returns the registers of the thread's system call if it is resolving a component of a path that
+// is not the last, or checking the permissions of a directory on that path. Otherwise, or without
+// CAP_SYS_ADMIN, the result is empty.
+Task<std::vector<uint64_t>> identify_path_walk(Runtime& runtime, pid_t thread_id);
+
+// Returns true if the thread is known to be in the kernel's permission check of a FUSE inode.
+Task<bool> is_checking_permission(Runtime& runtime, pid_t thread_id);
+
 // Returns true if the thread is blocked in chdir, fchdir or a mount, or nullopt if /proc does not
 // show that.
 Task<std::optional<bool>> is_changing_directory(Runtime& runtime, pid_t thread_id);

@@ -18,6 +18,7 @@
 
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/own_filesystem.h"
+#include "mount/kernel/proc_files.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -151,6 +152,12 @@ std::vector<PathWalker::Outcome> PathWalker::walk_paths(const std::vector<Path>&
   for (const Path& path : paths) outcomes.push_back(walk_path(*root, path));
   is_walking_ = false;
   return outcomes;
+}
+
+bool PathWalker::has_nested_mounts(pid_t thread_id) const {
+  std::set<Path> paths;
+  add_mount_points(make_proc_path(thread_id, ""), device_number_, paths);
+  return !paths.empty();
 }
 
 }  // namespace quorumfs::mount

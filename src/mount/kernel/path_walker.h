@@ -48,6 +48,9 @@ class PathWalker {
   // Returns the paths in the filesystem on which a process that /proc shows has another mount.
   Future<std::vector<Path>> start_mount_scan();
 
+  // Returns true if there is such a path for one thread.
+  bool has_nested_mounts(pid_t thread_id) const;
+
  private:
   Result<FileDescriptor> open_root() const;
   std::vector<Outcome> walk_paths(const std::vector<Path>& paths);

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "client/routing/query_answer.h"
 #include "io/posix_time.h"
 #include "mount/operations/operations.h"
@@ -58,6 +60,11 @@ Task<Result<Attributes>> get_live_attributes(Request& request, fuse_file_info in
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   CacheOwner& cache = request.mount.cache;
+  BarrierChains& chains = request.mount.barrier_chains;
+  request.upcall.barrier.is_passed =
+      request.previous_link && co_await chains.continues_with_attributes(
+                                   *request.previous_link, request.context.pid, node.inode);
+  const absl::Cleanup renew_link = [&] { chains.renew_link(request.upcall); };
   if (cache.needs_adoption(request.upcall.node_id)) {
     // A caller that may not read the file still gets its attributes.
     const Status status =

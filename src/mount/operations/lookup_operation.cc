@@ -31,7 +31,8 @@ OpenWalk& get_open_walk(const Request& request) {
 // writable mount may resolve only the paths through which nothing will be changed. See
 // journal/bugs/stale-directory-path.md.
 Task<LookupSource> choose_lookup_source(const Request& request) {
-  if (!is_writable_and_lagging(request)) co_return LookupSource::view;
+  if (!is_writable_and_lagging(request) || request.upcall.barrier.is_passed)
+    co_return LookupSource::view;
   const PathEffect effect = co_await find_path_effect(request.mount.runtime, request.context.pid);
   if (effect == PathEffect::change) co_return LookupSource::masters;
   if (effect == PathEffect::query) co_return LookupSource::view;
@@ -44,31 +45,33 @@ Task<LookupSource> choose_lookup_source(const Request& request) {
 }
 
 // It returns once the view shows the answer.
-Task<Result<Attributes>> look_up_at_master(client::Client& client, Caller caller,
-                                           Location location) {
-  co_return client::take_answer<Attributes>(co_await client.get_view().send_query(
+Task<Result<Attributes>> look_up_strictly(Request& request, Caller caller, Location location) {
+  auto response = co_await request.mount.client.get_view().send_query(
       {.caller = std::move(caller), .query = query::GetAttributes{std::move(location)}},
-      client::Destination::strict_reader));
+      client::Destination::strict_reader);
+  request.upcall.barrier.is_passed |= response.has_value();
+  co_return client::take_answer<Attributes>(std::move(response));
 }
 
-Task<Result<Attributes>> look_up_at_available_master(MountState& mount, Caller caller,
-                                                     Location location) {
-  auto file = co_await run_until(look_up_at_master(mount.client, caller, location),
+Task<Result<Attributes>> look_up_strictly_if_available(Request& request, Caller caller,
+                                                       Location location) {
+  MountState& mount = request.mount;
+  auto file = co_await run_until(look_up_strictly(request, caller, location),
                                  mount.quorum.wait_for_outage());
   if (file) co_return std::move(*file);
   co_return co_await mount.client.lookup(std::move(caller), location.base, location.path);
 }
 
-Task<Result<Attributes>> look_up_in_source(const Request& request, LookupSource source,
-                                           Caller caller, const char* name) {
-  MountState& mount = request.mount;
+Task<Result<Attributes>> look_up_in_source(Request& request, LookupSource source, Caller caller,
+                                           const char* name) {
   const Node& parent = request.node;
   if (source == LookupSource::view) {
-    return mount.client.lookup(std::move(caller), parent.inode, name, parent.view_txid);
+    return request.mount.client.lookup(std::move(caller), parent.inode, name, parent.view_txid,
+                                       &request.upcall.barrier);
   }
   return source == LookupSource::masters
-             ? look_up_at_master(mount.client, std::move(caller), {parent.inode, name})
-             : look_up_at_available_master(mount, std::move(caller), {parent.inode, name});
+             ? look_up_strictly(request, std::move(caller), {parent.inode, name})
+             : look_up_strictly_if_available(request, std::move(caller), {parent.inode, name});
 }
 
 // Most lookups under a lease do not depend on the caller's groups, which cost a read of /proc.
@@ -125,7 +128,10 @@ EntryTask look_up_file(Request& request, const char* name) {
   const InodeId followed_directory =
       may_overlap_walk ? directories.start_lookup(thread_id, {request.node.inode, name})
                        : InodeId{};
+  // A GETATTR of the directory precedes each LOOKUP, in the same system call.
+  request.upcall.barrier.is_passed = request.previous_link.has_value();
   auto result = convert_stale_directory(co_await resolve_and_update_permissions(request, name));
+  if (result) co_await request.mount.barrier_chains.renew_after_lookup(request.upcall, *result);
   if (!result && !result.has_error(ErrorCode::not_found)) {
     co_return co_await convert_lookup_error(request, name, result.error());
   }

@@ -18,6 +18,7 @@
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"
 #include "mount/operations/background_queue.h"
+#include "mount/operations/barrier_chains.h"
 #include "mount/operations/link_removals.h"
 #include "mount/operations/listing_renewer.h"
 #include "mount/operations/lookup_history.h"
@@ -93,6 +94,7 @@ struct MountState {
   bool is_hard = false;  // See MountOptions.
   SavedListings* saved_listings = nullptr;
   LookupHistory lookups;
+  BarrierChains barrier_chains{runtime, walker};
   SpecialFiles special_files;
   ListingPolicy listings;
   MoveAttempts move_attempts;

@@ -86,6 +86,7 @@ struct Request {
   bool is_interrupted = false;
   bool waits_for_lock = false;
   bool checks_created_file = false;  // See follows_create.
+  std::optional<BarrierChains::Link> previous_link;
   Notifier state_changed;
   ActiveRequest activity;
 };

@@ -1,5 +1,6 @@
 #include <sys/xattr.h>
 
+#include "mount/kernel/calling_thread.h"
 #include "mount/operations/operations.h"
 #include "protocol/mount_xattrs.h"
 
@@ -53,8 +54,13 @@ bool is_leased_without_xattrs(Request& request) {
 // ls and cp ask for the access ACL of every file, and cached attributes show that most have none.
 Task<Result<std::string>> read_access_acl(Request& request) {
   const Node& node = request.node;
+  client::CallBarrier& barrier = request.upcall.barrier;
+  // A permission check begins with a GETATTR.
+  barrier.is_passed = request.previous_link &&
+                      co_await is_checking_permission(request.mount.runtime, request.context.pid);
   const Result<Attributes> result =
-      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid);
+      co_await request.mount.client.get_attributes({}, node.inode, F_OK, node.view_txid, &barrier);
+  request.mount.barrier_chains.renew_link(request.upcall);
   if (node.is_live() && result.has_error(ErrorCode::stale_inode)) {
     const auto directory = request.mount.working_directories.find_reclaimed_directory(node.inode);
     if (directory && !directory->has_access_acl) co_return ErrorCode::no_attribute;
