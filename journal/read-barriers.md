@@ -36,5 +36,8 @@ arrived before it began.
 In the simulator, 240 clients that each sample four of 12 nodes leave 16 to 24 on every node. When a rack with five of those nodes and two masters
 is cut off, no query reaches a master and none takes 300 ms.
 
+Wrong guess: a strict client may contact its read node first. After the masters were restored from a backup, it could adopt the history of a stale cache, and
+all masters then refused it. It now uses read nodes only after a master has answered.
+
 Wrong guess: a node that is cut off finds all masters silent within 200 ms. One that had not yet connected to all of them took 3 s, because overdue
 handshakes extend each other's allowance. A barrier request now waits at most 100 ms for a connection.

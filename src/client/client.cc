@@ -87,12 +87,12 @@ Client::Client(std::unique_ptr<ClientComponents> components) : components_(std::
 Client::~Client() = default;
 
 Task<Status> Client::connect() {
-  co_await components_->router.wait_for_selection();
   QFS_CO_TRY(co_await call_cluster(components_->router, GetTopologyRequest{},
                                    {.destination = Destination::reader}));
   if (is_lagging()) co_return {};
   const auto session = co_await components_->confirm_session();
   if (!session && !session.has_error(ErrorCode::read_only)) co_return session.error();
+  co_await components_->router.wait_for_selection();
   co_return {};
 }
 

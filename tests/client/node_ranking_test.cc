@@ -72,11 +72,16 @@ TEST_F(NodeRankingTest, UsesTheMastersWhileAllReadNodesAreFarMoreDistant) {
   EXPECT_EQ(nodes[5].request_count, 1);
 }
 
-TEST_F(NodeRankingTest, AStrictClientReadsChunksFromItsReadNode) {
-  for (const size_t index : kCacheIndexes) serve_strict_queries(index, 0ms);
+TEST_F(NodeRankingTest, AStrictClientUsesReadNodesOnlyAfterAMasterHasAnswered) {
+  options.preferred_node = "cache-1";
   Router router(client_machine, client_machine.get_network(), options);
   EXPECT_FALSE(router.is_lagging());
-  EXPECT_FALSE(router.get_links(Destination::chunk_holder).front()->is_master());
+  for (const bool is_enabled : {false, true}) {
+    if (is_enabled) router.enable_read_nodes();
+    for (const Destination destination : {Destination::strict_reader, Destination::chunk_holder}) {
+      EXPECT_EQ(router.get_links(destination).front()->is_master(), !is_enabled);
+    }
+  }
 }
 
 }  // namespace

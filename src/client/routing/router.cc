@@ -60,8 +60,9 @@ Router::Router(Runtime& runtime, Network& network, const ClientOptions& options)
   Random& random = runtime.get_random();
   rankings_[to_underlying(Destination::master)] = rank_links(masters, preferred, {}, random);
   read_nodes = rank_links(read_nodes, preferred, rack_, random);
+  has_preferred_node_ = preferred != nullptr;
+  if (!is_lagging_) candidates_ = std::exchange(read_nodes, {});
   set_read_nodes(read_nodes);
-  if (preferred == nullptr) candidates_ = std::move(read_nodes);
 }
 
 void Router::set_read_nodes(std::span<NodeLink* const> read_nodes) {
@@ -82,14 +83,15 @@ std::span<NodeLink* const> Router::get_preferred_read_nodes() const {
   return {readers.begin(), std::ranges::find_if(readers, &NodeLink::is_master)};
 }
 
-void Router::start_selection() {
+void Router::enable_read_nodes() {
   if (candidates_.empty() || std::exchange(is_selecting_, true)) return;
+  if (has_preferred_node_) return set_read_nodes(std::exchange(candidates_, {}));
   selection_.spawn(select_read_nodes());
 }
 
 Task<> Router::wait_for_selection() {
-  start_selection();
-  if (!candidates_.empty()) co_await runtime_.wait_for(nodes_sampled_, kMaxSelectionWait);
+  if (is_selecting_ && !candidates_.empty())
+    co_await runtime_.wait_for(nodes_sampled_, kMaxSelectionWait);
 }
 
 // A distant read node would add its round trip twice to each strict query, so the client then uses
@@ -155,7 +157,6 @@ bool Router::admit_to_masters(Destination destination, MonotonicTime now) {
 }
 
 void Router::refresh_links(Destination destination, MonotonicTime now) {
-  start_selection();
   if (destination == Destination::strict_reader) destination = Destination::reader;
   if (get_links(destination)[0]->is_master()) destination = Destination::master;
   MonotonicTime& refresh_time = next_refresh_times_[to_underlying(destination)];

@@ -50,8 +50,11 @@ class Router : public HealthMonitor {
   std::span<NodeLink* const> get_preferred_read_nodes() const;
   StrictReadPolicy& get_strict_policy() { return strict_policy_; }
 
-  // A strict client without a preferred node selects its read node, starting with its first
-  // request. This waits for that, but not for a node that is slow to respond.
+  // Call it when a node has answered a query or opened a session. Until then a strict client uses
+  // only the masters, so that it adopts their volume and history, and not those of a stale node.
+  void enable_read_nodes();
+
+  // Waits until a read node is selected, but not for one that is slow to respond.
   Task<> wait_for_selection();
 
   // Returns false if a request for `destination` must stay with the read nodes. They are many, so
@@ -82,7 +85,6 @@ class Router : public HealthMonitor {
   static constexpr Duration kNoTimeout = std::chrono::years(100);
 
   void set_read_nodes(std::span<NodeLink* const> read_nodes);
-  void start_selection();
   Task<> select_read_nodes();
   void merge_topology(const std::vector<NodeDescriptor>& nodes);
   void probe_best_links(Destination destination, size_t count, MonotonicTime now, ProbeKind kind);
@@ -113,6 +115,7 @@ class Router : public HealthMonitor {
   uint64_t fetched_membership_epoch_ = 0;
   StrictReadPolicy strict_policy_{*this};
   std::vector<NodeLink*> candidates_;  // The ranked read nodes, until one of them is selected.
+  bool has_preferred_node_ = false;
   bool is_selecting_ = false;
   Notifier nodes_sampled_;
   TaskScope selection_;

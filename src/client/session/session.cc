@@ -63,6 +63,7 @@ Task<> Session::open() {
     if (has_ended()) break;
     if (result && result->session) {
       if (on_open_) on_open_(id_);
+      router_.enable_read_nodes();
       timeout_ = result->session->timeout;
       open_set_.begin_session(result->txid, runtime_.get_time());
       is_heartbeat_requested_ |= !open_set_.is_empty();

@@ -63,6 +63,7 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
         return request_answer_from_version(channel, request, needs_barrier, min_version);
       });
   slot.record_result(response);
+  if (response) router_.enable_read_nodes();
   if (request.is_offline && request.view_txid == 0 && response) {
     if (offline_txid_ == 0) offline_txid_ = response->txid;
     if (offline_txid_ != response->txid) co_return ErrorCode::txid_not_covered;
