@@ -14,3 +14,7 @@ The earlier attempts made the last cause frequent. The first guess, that the bac
 
 - **Test.** `Rpc.HandshakeOfAnotherChannelEndsTheBackOff`, `Rpc.EndOfASilenceRevealsTheDeadBulkConnectionsOfARebootedNode`, and the failover test
   with `QUORUMFS_TEST_SEED_COUNT=100`.
+
+The other failover tests then exceeded 300 ms in 9 of 504 runs (24 seeds), each time on a lagging client that tried two dead masters without having
+a connection to either. The first overdue handshake quadrupled the allowance of the second, to 100 ms. The growth now starts one handshake later,
+and the slowest of those runs takes 280 ms.

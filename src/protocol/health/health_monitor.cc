@@ -118,11 +118,12 @@ Duration HealthMonitor::get_common_allowance(const NodeLink& link, MonotonicTime
 }
 
 // When handshakes are slow on all nodes, as in a reconnection storm, more would only add to that.
+// One overdue handshake shows only a dead node, and the next may have died with it.
 Duration HealthMonitor::get_handshake_allowance() const {
   Duration allowance = policy_.handshake_allowance;
-  for (const NodeLink& link : links_) {
-    if (link.is_handshake_overdue())
-      allowance = std::min(4 * allowance, policy_.connection_reset_timeout);
+  for (auto count = std::ranges::count_if(links_, &NodeLink::is_handshake_overdue); count > 1;
+       --count) {
+    allowance = std::min(4 * allowance, policy_.connection_reset_timeout);
   }
   return allowance;
 }
