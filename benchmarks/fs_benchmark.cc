@@ -117,7 +117,7 @@ class BenchmarkVolume {
     applier_time_ += applied_time - start_time;
     change_count_ += applied.changes.change_set.changes.size();
     QFS_ASSERT(status);
-    for (const auto& [tag, result] : applied.results) {
+    for (const auto& [tag, result, claim_txid] : applied.results) {
       QFS_ASSERT(result || result.has_error(ErrorCode::already_exists), "{}", result.error());
     }
   }

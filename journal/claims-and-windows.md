@@ -1,6 +1,6 @@
 # Claims and windows
 
-**This is a design, checked in a model. The product does not have it yet.**
+**Writable lagging mounts use this for the lookups of their changes. Strict mounts still use leases.** [What remains](#what-remains) lists the parts of the design that only they need.
 
 ## Problem
 
@@ -25,8 +25,8 @@ were created together. The claim of an inode overrides that of its block. Claims
 
 | Scope | Allows changes of |
 | --- | --- |
-| `contents` | A file's data, size and times. A directory's entries, size, link count and times |
-| `all` | Also the mode, owner, ACL and xattrs, and each name of the inode |
+| `contents` | A file's data, xattrs, size and times. A directory's entries, xattrs, link count and times |
+| `all` | Also the mode, owner and access ACL, and each name of the inode |
 
 A name belongs to the inode that it leads to: removing, replacing or moving it needs `all` on that inode, and `contents` on the directory. So a path through a busy directory stays
 cached, and so do its existing files. Only absent names, listings and the directory's own `stat` take a barrier.
@@ -35,19 +35,21 @@ cached, and so do its existing files. Only absent names, listings and the direct
 
 1. Apply rolls back a command that stores an inode without a ready claim of its session, or a shared one, and writes the claims instead. A new inode gets its claim ready at once: that of its
    block if it is the block's first inode, and otherwise its own. That needs aligned reservations.
-2. The master that took the request holds it until the claim is ready, and proposes it again with a `ready_txid`. Apply raises a watermark in `Volume` to that txid. The sequencer has no part in this, so a takeover restarts no wait.
-3. A txid is ready once each *registered* node has confirmed it, or has had its longest window and the fence's allowance since this master applied that txid.
+2. The master that took the request holds it until the claim is ready, and proposes it again with a `ready_txid`. The sequencer has no part in this, so a takeover restarts no wait.
+3. A txid is ready once each *registered* node has confirmed it, or has had its longest window since this master learned of that txid.
+
+While no node is registered, apply skips all this. So a cluster pays for claims only while a mount uses windows.
 
 Taking, sharing or widening a claim gives it a new txid. So does the release of an inode's claim to the claim of its block. A session that claims again within a second claims the block, and then twice
-as many unclaimed neighbors each time, so that `rm -rf` waits a few times. A second writer takes an idle claim, and shares a busy one. The sequencer releases idle claims in batches, after a time that doubles whenever the same session returns.
+as many unclaimed neighbors each time, so that `rm -rf` waits a few times. A second writer shares the claim. The sequencer releases claims in batches, 2 s after their last use.
 
 ## Read nodes
 
-- A node, or a master that serves views, grants windows only while its applied state shows it as registered, with its longest window. A silent node is *retired*, and its record is deleted one full wait later.
+- Each process of a node grants windows only while its applied state shows it as registered, with its longest window. The sequencer *retires* a silent or idle one, and deletes its record one full wait later.
 - An update carries the txid of the node's last barrier, and what remains of the window since that round began. The mount counts from when it sent its request.
 - A change of a claim *concerns* each subscriber that watches a covered inode, and the former owner, even if the claim was only released.
-- A node confirms a txid once it has applied it, and each subscriber that an earlier change concerns has acknowledged that, or has no window left. The confirmation is a watermark, and travels with the barrier requests and the masters' heartbeats.
-- A node that has restarted or dropped a subscription confirms nothing until those windows have ended.
+- A node confirms a txid once it has applied it, and each subscriber that an earlier change concerns has acknowledged that, or has no window left. The waiting master asks each node, in rounds that its requests share. Sending watermarks with the barrier requests and the masters' heartbeats would take fewer packets, but one more hop and a heartbeat's delay.
+- A node that has dropped a subscription confirms nothing until its window has ended, and a restarted one cannot confirm for its former process.
 
 ## Mounts
 
@@ -69,19 +71,31 @@ as many unclaimed neighbors each time, so that `rm -rf` waits a few times. A sec
 It fails with each of 12 planted bugs, one for each rule above that it has. It uses hash compaction, and a window and an allowance of one tick each. It omits consensus, the two scopes, creation,
 clock drift, the round of a barrier, leases and liveness. With windows of two ticks and all features at once, it did not finish in four minutes.
 
-## Expected costs, not measured
+## Measurements
 
-- The first change of a cold inode takes one more commit and one round of confirmations. A job that edits scattered files pays that for each, so it may be up to twice as slow as on 0.3.0. That must be measured against leases before they are deleted.
-- A paused mount that watches a claimed inode holds its node's watermark, and so all new claims, for up to one window and the allowance.
-- Files that another host has changed in the last seconds take a barrier for each call.
+Three masters, a cache and a slave, with 763 files below a path of six directories. One run of unprofiled builds with and without this change, at a load average of about 100, so
+only the counts are reliable. During the strict mount's jobs, a writable lagging mount kept using windows.
 
-## Order of work
+| Job | Queries before | Queries after | Waits for claims | Commits before; after | Seconds before; after |
+| --- | --- | --- | --- | --- | --- |
+| Writable lagging: `cp -r` | 6,569 | 801 | 2 | 1,627; 1,624 | 8.3; 6.0 |
+| Writable lagging: 500 creates by full path | 4,002 | 504 | 0 | 1,054; 1,042 | 5.4; 3.7 |
+| Writable lagging: 200 scattered appends | 1,859 | 417 | 12 | 210; 227 | 1.8; 1.1 |
+| Writable lagging: `rm -rf` | 1,504 | 5 | 17 | 1,396; 1,404 | 4.5; 2.6 |
+| Strict: `cp -r` | 205 | 36 | 1 | 1,602; 1,592 | 3.8; 3.0 |
+| Strict: 200 scattered appends | 191 | 135 | 9 | 213; 225 | 0.9; 0.9 |
+| Strict: `rm -rf` | 76 | 5 | 12 | 802; 819 | 1.5; 1.5 |
 
-| Step | Where | Needs |
-| --- | --- | --- |
-| Records, the check in apply, aligned reservations, release | `fs` | |
-| The held request, registration, watermarks in heartbeats | `node`, `consensus` | The records |
-| The table of claims, concerned subscribers, windows and confirmations | `node` | The records |
-| Stability in `View`, for the strict calls of writable lagging mounts | `client/view` | The messages |
-| Strict mounts become views; the fence follows the window | `client`, `mount` | All of these |
-| Delete the directory leases of the client. The masters keep recalling those of 0.3.0 mounts | `client/leases` | The measurement |
+The mount's own leases now answer these lookups too, which they did not before. Without that, `cp -r` sent 1,822 queries. The rest is one for each new file, since a mount's claims count as foreign even
+to itself. Edits that are scattered over a large tree would wait for a claim each; this tree is too small to show that.
+
+**A wrong guess:** blocks were first claimed with the scope `all`, whatever the change. The blocks beside an edited file hold the directories above it, so the 200 appends sent 1,770 queries.
+
+The simulator catches each of three planted bugs in at least 6 of 16 seeds.
+
+## What remains
+
+- Strict mounts become views, and the fence follows the window. A full wait must then include the fence's allowance.
+- A mount trusts its own claims, and its own results. Today it treats every claim as foreign, so no former owner is asked.
+- Masters grant windows, for clusters without read nodes, and a window's length follows the link.
+- The client's directory leases are then deleted, after a comparison at full size.

@@ -215,6 +215,10 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
   return query(std::move(caller), query::GetAttributes{std::move(location)}, view_txid);
 }
 
+Task<Result<Attributes>> Client::look_up_current_name(Caller caller, Location location, CallBarrier* barrier) {
+  return components_->tree.look_up_current_name(std::move(caller), std::move(location), barrier);
+}
+
 Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                                 Txid view_txid, CallBarrier* barrier) {
   if (CachedTree* tree = components_->find_tree(view_txid))

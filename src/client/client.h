@@ -161,6 +161,10 @@ class Client {
   Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
                                   Txid view_txid = 0, CallBarrier* barrier = nullptr);
 
+  // Like lookup, but also on a lagging client it shows every earlier change of that name. It
+  // returns once the view shows the answer.
+  Task<Result<Attributes>> look_up_current_name(Caller caller, Location location, CallBarrier* barrier = nullptr);
+
   // Returns the answer of lookup if leases or the view determine it. `caller` may omit any of its
   // groups.
   std::optional<Result<Attributes>> find_cached_entry(const Caller& caller, InodeId parent,

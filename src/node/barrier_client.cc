@@ -89,9 +89,10 @@ NodeLink* BarrierClient::select_master(const Round& round) {
 
 Task<> BarrierClient::ask_master(Round& round, NodeLink& master) {
   const MonotonicTime send_time = runtime_.get_time();
+  const ReadBarrierRequest request = std::exchange(next_request_, {});
   // A round of the usual latency causes no probe.
   Result<BarrierPosition> position = co_await health_.call_node(
-      master, master.get_control_channel(), ReadBarrierRequest{}, hedge_timer_.get_delay(),
+      master, master.get_control_channel(), request, hedge_timer_.get_delay(),
       master.is_connected() ? kRequestTimeout : kConnectingTimeout);
   const MonotonicTime now = runtime_.get_time();
   if (position) {

@@ -21,6 +21,9 @@ class BarrierClient {
   // has answered that round.
   Task<Result<BarrierPosition>> fetch_barrier();
 
+  // Sends `node` with the next request.
+  void request_registration(const WindowNode& node) { next_request_.registration = node; }
+
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
@@ -41,6 +44,7 @@ class BarrierClient {
   HealthMonitor health_;
   std::vector<NodeLink*> masters_;
   HedgeTimer hedge_timer_;
+  ReadBarrierRequest next_request_;
   uint64_t requested_round_ = 0;
   uint64_t started_round_ = 0;
   uint64_t finished_round_ = 0;

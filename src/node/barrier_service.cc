@@ -3,18 +3,31 @@
 namespace quorumfs::node {
 
 BarrierService::BarrierService(RpcServer& server, const replication::ChangeFeed& feed,
-                               std::function<Task<Status>()> pass_barrier)
-    : feed_(feed), pass_barrier_(std::move(pass_barrier)) {
+                               std::function<Task<Status>()> pass_barrier,
+                               std::function<void(const WindowNode&)> register_node)
+    : feed_(feed),
+      pass_barrier_(std::move(pass_barrier)),
+      register_node_(std::move(register_node)) {
   server.add_request_handler<ReadBarrierRequest>(
-      kNodeRoles, [this](const PeerIdentity&, ReadBarrierRequest) { return handle_request(); });
+      kNodeRoles, std::bind_front(&BarrierService::handle_request, this));
 }
 
 void BarrierService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("read_barriers_total", request_count_);
 }
 
-Task<Result<BarrierPosition>> BarrierService::handle_request() {
+Task<Result<BarrierPosition>> BarrierService::handle_request(const PeerIdentity& peer,
+                                                             ReadBarrierRequest request) {
   ++request_count_;
+  if (const std::optional<WindowNode>& node = request.registration) {
+    if (node->node.name != peer.name || node->window_length <= 0s ||
+        node->window_length > kMaxWindowLength) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "invalid registration: peer={} window_length={}s", peer.name,
+                           to_seconds(node->window_length));
+    }
+    register_node_(*node);
+  }
   QFS_CO_TRY(co_await pass_barrier_());
   co_return BarrierPosition{feed_.get_txid(), feed_.get_root_digest()};
 }

@@ -10,15 +10,18 @@ namespace quorumfs::node {
 class BarrierService {
  public:
   BarrierService(RpcServer& server, const replication::ChangeFeed& feed,
-                 std::function<Task<Status>()> pass_barrier);
+                 std::function<Task<Status>()> pass_barrier,
+                 std::function<void(const WindowNode&)> register_node);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
-  Task<Result<BarrierPosition>> handle_request();
+  Task<Result<BarrierPosition>> handle_request(const PeerIdentity& peer,
+                                               ReadBarrierRequest request);
 
   const replication::ChangeFeed& feed_;
   const std::function<Task<Status>()> pass_barrier_;
+  const std::function<void(const WindowNode&)> register_node_;
   uint64_t request_count_ = 0;
 };
 

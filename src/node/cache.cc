@@ -67,7 +67,8 @@ Task<Status> Cache::open_and_serve() {
       get_options().cache_size - 2 * get_record_capacity(get_options())));
   queries_.emplace(get_environment().runtime, get_server(), executor_, *chunks_, get_feed(),
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
-  queries_->serve_strict_queries(get_server(), [this] { return pass_barrier(); });
+  serve_strict_reads(
+      *queries_, [this] { return std::make_unique<replication::CacheReader>(ranges_, &filler_); });
   tasks_.spawn(save_ranges_periodically());
   tasks_.spawn(measure_space_periodically());
   co_return start_serving();

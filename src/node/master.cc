@@ -8,6 +8,7 @@
 #include "fs/maintenance/maintenance.h"
 #include "node/barrier_service.h"
 #include "node/capacity_monitor.h"
+#include "node/claim_maintenance.h"
 #include "node/digest_monitor.h"
 #include "node/disk_health.h"
 #include "node/full_copy.h"
@@ -82,6 +83,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<> append_slave_sources(std::vector<NodeDescriptor>& sources);
   Task<Error> handle_read_error(Error error);
   void propose_command(fs::CommandBody body);
+  void register_window_node(const WindowNode& node);
   void run_maintenance(const fs::AppliedEntry& entry);
   void stop_maintenance();
   Task<Status> run_scrub(ScrubProgress& progress);
@@ -109,6 +111,8 @@ class Master final : public Node, private consensus::StateMachine {
   RecallService recalls_;
   std::unique_ptr<replication::MasterChunkReplica> chunks_;
   std::optional<FullCopy> full_copy_;
+  ClaimWaiter claims_{runtime_, environment_.network, fs::make_source_opener(*tree_), feed_};
+  std::optional<ClaimMaintenance> claim_maintenance_;
   fs::RenewalTracker renewals_;
   std::optional<fs::Maintenance> maintenance_;
   std::optional<replication::ChunkCompactor> compactor_;
@@ -160,11 +164,13 @@ Task<Status> Master::open_and_serve() {
 
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
-  barriers_.emplace(server_, feed_, [this] { return pass_barrier(); });
+  barriers_.emplace(
+      server_, feed_, [this] { return pass_barrier(); },
+      std::bind_front(&Master::register_window_node, this));
   lease_checks_.emplace(
       server_, [this] { return pass_barrier(); },
       [this] { return std::make_unique<btree::TreeReader>(*tree_); });
-  mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations(),
+  mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations(), claims_,
                      executions_.get_volume());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
                     executions_.get_volume(), options_.capacity);
@@ -242,6 +248,9 @@ NodeStatus Master::get_status() {
   queries_->append_metrics(status.metrics);
   lease_checks_->append_metrics(status.metrics);
   barriers_->append_metrics(status.metrics);
+  claims_.append_metrics(status.metrics);
+  status.metrics.emplace_back("claims", executions_.get_volume().claim_count);
+  status.metrics.emplace_back("window_nodes", executions_.get_volume().window_node_count);
   capacity_->append_metrics(status.metrics);
   return status;
 }
@@ -449,6 +458,11 @@ void Master::propose_command(fs::CommandBody body) {
   if (log_) std::ignore = log_->propose(encode_to_buffer(fs::Command{.body = std::move(body)}));
 }
 
+void Master::register_window_node(const WindowNode& node) {
+  if (executions_.get_volume().semantics_version < fs::kClaimSemanticsVersion) return;
+  propose_command(fs::UpdateWindowNode{fs::UpdateWindowNode::Step::add, {node}});
+}
+
 // Each term starts with a transaction, so this sees every takeover.
 void Master::run_maintenance(const fs::AppliedEntry& entry) {
   renewals_.observe_entry(entry, runtime_.get_time());
@@ -459,6 +473,7 @@ void Master::run_maintenance(const fs::AppliedEntry& entry) {
         runtime_, fs::make_source_opener(*tree_), propose,
         [this] { return log_->get_cluster_time(); }, renewals_);
     compactor_.emplace(runtime_, *tree_, *chunks_, propose);
+    claim_maintenance_.emplace(runtime_, claims_, executions_.get_volume(), propose);
   }
   maintenance_->observe_entry(entry);
   compactor_->observe_changes(entry.changes.change_set, executions_.get_volume());
@@ -467,6 +482,7 @@ void Master::run_maintenance(const fs::AppliedEntry& entry) {
 void Master::stop_maintenance() {
   maintenance_.reset();
   compactor_.reset();
+  claim_maintenance_.reset();
 }
 
 Task<Status> Master::run_scrub(ScrubProgress& progress) {

@@ -48,11 +48,13 @@ std::vector<Voter> list_voters(const consensus::Membership& membership) {
 
 MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
                                  replication::MasterChunkReplica& chunks,
-                                 RevocationMonitor& revocations, const fs::Volume& volume)
+                                 RevocationMonitor& revocations, ClaimWaiter& claims,
+                                 const fs::Volume& volume)
     : runtime_(runtime),
       log_(log),
       chunks_(chunks),
       revocations_(revocations),
+      claims_(claims),
       volume_(volume),
       next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
@@ -63,7 +65,7 @@ MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus:
 void MutationService::send_tentative_results(const consensus::LogPosition& position,
                                              const consensus::Membership& membership,
                                              const std::vector<fs::CommandResult>& results) {
-  for (const auto& [tag, result] : results) {
+  for (const auto& [tag, result, claim_txid] : results) {
     const auto entry = commands_by_tag_.find(tag);
     if (entry == commands_by_tag_.end() || entry->second->responder == nullptr ||
         denies_effect(result)) {
@@ -86,10 +88,11 @@ void MutationService::add_routing_hints(Result<MutationResult>& result) {
 
 void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
   direct_path_budget_.record_commands(runtime_.get_time(), results.size());
-  for (auto& [tag, result] : results) {
+  for (auto& [tag, result, claim_txid] : results) {
     const auto entry = commands_by_tag_.find(tag);
     if (entry == commands_by_tag_.end() || entry->second->result) continue;
     entry->second->result = std::move(result);
+    entry->second->claim_txid = claim_txid;
     entry->second->state_changed.notify_all();
   }
 }
@@ -211,8 +214,23 @@ Task<> MutationService::wait_for_lower_capacity(uint64_t chunk_size) {
   }
 }
 
+// A command that lacks a ready claim has no effect, and is held here until it has one.
 Task<Result<MutationResult>> MutationService::commit_command(Submission& submission) {
-  auto& [command, deadline, subscriber, responder] = submission;
+  Txid& ready_txid = std::get<fs::ClientMutation>(submission.command.body).ready_txid;
+  if (volume_.window_node_count != 0) ready_txid = claims_.get_ready_txid();
+  while (true) {
+    Result<MutationResult> result = co_await propose_command(submission);
+    const Txid claim_txid = std::exchange(submission.claim_txid, 0);
+    if (claim_txid == 0 || !result.has_error(ErrorCode::retry) ||
+        !co_await claims_.wait_until_ready(claim_txid, submission.deadline)) {
+      co_return result;
+    }
+    ready_txid = claims_.get_ready_txid();
+  }
+}
+
+Task<Result<MutationResult>> MutationService::propose_command(Submission& submission) {
+  auto& [command, deadline, subscriber, responder, claim_txid] = submission;
   command.tag = next_tag_++;
   PendingCommand pending{.responder = subscriber == SubscriberId{} ? nullptr : &responder};
   const bool is_new = commands_by_tag_.emplace(command.tag, &pending).second;
@@ -235,6 +253,7 @@ Task<Result<MutationResult>> MutationService::commit_command(Submission& submiss
 
   if (pending.result && (proposal_count == 1 || !denies_effect(*pending.result))) {
     add_routing_hints(*pending.result);
+    claim_txid = pending.claim_txid;
     co_return std::move(*pending.result);
   }
   if (proposal_count > 0) {

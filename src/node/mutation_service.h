@@ -5,6 +5,7 @@
 #include "consensus/replicated_log.h"
 #include "fs/schema/records.h"
 #include "node/admission_queue.h"
+#include "node/claim_waiter.h"
 #include "node/direct_path_budget.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
@@ -21,7 +22,7 @@ class MutationService {
   // `volume` follows the applied state.
   MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
                   replication::MasterChunkReplica& chunks, RevocationMonitor& revocations,
-                  const fs::Volume& volume);
+                  ClaimWaiter& claims, const fs::Volume& volume);
 
   // Sends the results of an entry that may never commit to the clients that count its
   // acknowledgements. `membership` is the one in effect at that entry.
@@ -45,11 +46,13 @@ class MutationService {
     MonotonicTime deadline;
     SubscriberId subscriber{};
     Responder responder;
+    Txid claim_txid = 0;  // See CommandResult.
   };
 
   struct PendingCommand : AutoUnlinkHook {
     const Responder* responder = nullptr;  // Set if the client takes a tentative result.
     std::optional<Result<MutationResult>> result;
+    Txid claim_txid = 0;
     Notifier state_changed;
   };
 
@@ -63,6 +66,7 @@ class MutationService {
                                                         const LargeChunk& data);
   Task<> wait_for_lower_capacity(uint64_t chunk_size);
   Task<Result<MutationResult>> commit_command(Submission& submission);
+  Task<Result<MutationResult>> propose_command(Submission& submission);
   void add_routing_hints(Result<MutationResult>& result);
   Task<> forward_loss_notifications();
 
@@ -71,6 +75,7 @@ class MutationService {
   consensus::ReplicatedLog& log_;
   replication::MasterChunkReplica& chunks_;
   RevocationMonitor& revocations_;
+  ClaimWaiter& claims_;
   const fs::Volume& volume_;
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;

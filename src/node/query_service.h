@@ -20,6 +20,10 @@ class QueryService {
   // Also serves StrictQueryRequest, each after a call of `pass_barrier` has succeeded.
   void serve_strict_queries(RpcServer& server, std::function<Task<Status>()> pass_barrier);
 
+  void grant_windows(RpcServer& server, WindowService::Options options) {
+    subscriptions_.grant_windows(server, std::move(options));
+  }
+
   RevocationMonitor& get_revocations() { return revocations_; }
   void append_metrics(std::vector<Metric>& metrics) const;
 

@@ -136,6 +136,15 @@ Task<Status> ReadNode::wait_until_readable(const QueryRequest& request) {
   co_return make_error(ErrorCode::unavailable, "node is catching up");
 }
 
+void ReadNode::serve_strict_reads(
+    QueryService& queries, std::function<std::unique_ptr<btree::RecordSource>()> open_source) {
+  const auto barrier = std::bind_front(&ReadNode::pass_barrier, this);
+  queries.serve_strict_queries(server_, barrier);
+  queries.grant_windows(server_,
+                        {options_.self, std::move(open_source), barrier,
+                         std::bind_front(&BarrierClient::request_registration, &barriers_)});
+}
+
 // The digest shows that this node's transaction is the masters', and not that of a fork.
 Task<Status> ReadNode::pass_barrier() {
   if (!is_readable()) co_return make_error(ErrorCode::unavailable, "node is catching up");

@@ -3,6 +3,7 @@
 #include "base/semaphore.h"
 #include "node/barrier_client.h"
 #include "node/node.h"
+#include "node/query_service.h"
 #include "node/volume_marker.h"
 #include "protocol/client_messages.h"
 #include "replication/chunks/chunk_service.h"
@@ -50,6 +51,10 @@ class ReadNode : public Node {
 
   // Waits until the node has applied every transaction that was acknowledged before this call.
   Task<Status> pass_barrier();
+
+  // Adds barriers and windows to `queries`. `open_source` reads the newest transaction.
+  void serve_strict_reads(QueryService& queries,
+                          std::function<std::unique_ptr<btree::RecordSource>()> open_source);
 
   replication::ChunkEnvironment get_chunk_environment();
   replication::ChunkOptions get_chunk_options();

@@ -82,7 +82,7 @@ Task<Status> Slave::open_and_serve() {
                      return wait_until_readable_offline(request, get_feed(), tree_->get_txid(),
                                                         has_forked());
                    });
-  queries_->serve_strict_queries(get_server(), [this] { return pass_barrier(); });
+  serve_strict_reads(*queries_, [this] { return std::make_unique<btree::TreeReader>(*tree_); });
   scrubs_.emplace(runtime, get_server(), std::bind_front(&Slave::run_scrub, this));
   checkpoints_.spawn(checkpoint_after_quorum_loss());
   verification_.spawn(verify_tree());

@@ -24,7 +24,12 @@ SubscriptionService::SubscriptionService(Runtime& runtime, RpcServer& server,
       kAllRoles, std::bind_front(&SubscriptionService::handle_request, this));
 }
 
+void SubscriptionService::grant_windows(RpcServer& server, WindowService::Options options) {
+  windows_.emplace(runtime_, server, index_, std::move(options));
+}
+
 void SubscriptionService::append_metrics(std::vector<Metric>& metrics) const {
+  if (windows_) windows_->append_metrics(metrics);
   metrics.emplace_back("subscriptions", subscriptions_.size());
   metrics.emplace_back("watched_inodes", index_.get_watch_count());
   metrics.emplace_back("subscription_updates_total", update_count_);
@@ -38,11 +43,11 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
 
   const QueryRequest readiness{.minimum_txid = request.minimum_txid, .is_lagging = true};
   QFS_CO_TRY(co_await wait_until_readable_(readiness));
-  if (!request.added.empty()) {
-    QFS_CO_TRY(co_await add_watches(*subscription, std::move(request.added)));
-  }
+  const bool grants_window = request.requests_window && windows_;
+  if (grants_window) co_await windows_->prepare_window();
+  if (!request.added.empty()) QFS_CO_TRY(co_await add_watches(*subscription, request.added));
 
-  if (request.timeout > 0s && subscriber.get_change_count() == 0 && !subscription->is_dropped() &&
+  if (request.timeout > 0s && !has_news(subscriber) && !subscription->is_dropped() &&
       subscription->sequence == request.sequence) {
     co_await runtime_.wait_for(subscriber.get_notifier(),
                                std::min(request.timeout, kMaxSubscriptionWait));
@@ -56,6 +61,11 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   ++update_count_;
   update.txid = txid_;
   update.changes = subscriber.list_changes(peer.allows_root);
+  if (windows_) {
+    for (const Watch& watch : request.added) windows_->add_watch(subscriber, watch.inode);
+    if (grants_window) update.window = windows_->grant_window(subscriber, txid_);
+    update.claims = windows_->list_claims(subscriber);
+  }
   if (request.lists_all_changes) {
     update.changed_inodes = history_.list_changed_inodes(request.acknowledged_txid);
   }
@@ -84,6 +94,7 @@ Result<std::shared_ptr<SubscriptionService::Subscription>> SubscriptionService::
   expiry_order_.push_back(subscription);
   subscription.subscriber.get_notifier().notify_all();  // Ends the wait of the previous request.
   subscription.subscriber.acknowledge_changes(request.acknowledged_txid);
+  if (windows_) windows_->acknowledge_claims(subscription.subscriber, request.acknowledged_txid);
   for (const InodeId inode : request.removed) index_.remove_watch(subscription.subscriber, inode);
   return entry->second;
 }
@@ -147,6 +158,11 @@ void SubscriptionService::add_watch(Subscriber& subscriber, const Watch& watch,
   }
 }
 
+bool SubscriptionService::has_news(const Subscriber& subscriber) const {
+  return subscriber.get_change_count() > 0 ||
+         (windows_ && windows_->has_claims_to_report(subscriber));
+}
+
 // Drops `subscription` if it exceeds a limit.
 Status SubscriptionService::check_limits(Subscription& subscription, size_t added_count) {
   if (subscription.is_dropped()) return make_drop_error();
@@ -167,6 +183,7 @@ Status SubscriptionService::check_limits(Subscription& subscription, size_t adde
 
 void SubscriptionService::drop_subscription(Subscription& subscription) {
   subscription.unlink();
+  if (windows_) windows_->remove_subscriber(subscription.subscriber);
   subscription.subscriber.get_notifier().notify_all();
   tasks_.spawn(remove_watches(subscriptions_.extract(subscription.connection).mapped()));
 }
@@ -184,6 +201,7 @@ void SubscriptionService::apply_feed() {
   while (txid_ != feed_.get_txid() && !subscriptions_.empty()) {
     if (const btree::ChangeSet* change_set = feed_.find_changes(txid_ + 1)) {
       index_.apply_changes(*change_set);
+      if (windows_) windows_->apply_changes(*change_set);
       ++txid_;
     } else {
       drop_subscription(expiry_order_.front());

@@ -2,7 +2,7 @@
 
 #include "node/change_history.h"
 #include "node/query_executor.h"
-#include "node/watch_index.h"
+#include "node/window_service.h"
 #include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
@@ -21,6 +21,8 @@ class SubscriptionService {
 
   SubscriptionService(Runtime& runtime, RpcServer& server, QueryExecutor& executor,
                       replication::ChangeFeed& feed, WaitUntilReadable wait_until_readable);
+
+  void grant_windows(RpcServer& server, WindowService::Options options);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 
@@ -42,6 +44,7 @@ class SubscriptionService {
   Task<Status> add_watches(Subscription& subscription, std::vector<Watch> watches);
   void add_watch(Subscriber& subscriber, const Watch& watch, const std::optional<Attributes>& file,
                  Txid& replay_budget);
+  bool has_news(const Subscriber& subscriber) const;
   Status check_limits(Subscription& subscription, size_t added_count);
   void drop_subscription(Subscription& subscription);
   Task<> remove_watches(std::shared_ptr<Subscription> subscription);
@@ -56,7 +59,8 @@ class SubscriptionService {
   AutoUnlinkList<Subscription> expiry_order_;
   ChangeHistory history_{feed_};
   WatchIndex index_;
-  Txid txid_ = 0;  // The last transaction that `index_` has seen.
+  std::optional<WindowService> windows_;  // Only on a read node.
+  Txid txid_ = 0;                         // The last transaction that `index_` has seen.
   bool is_following_ = false;
   uint64_t update_count_ = 0;
   TaskScope tasks_;

@@ -104,6 +104,12 @@ void Subscriber::remove_change(InodeId inode) {
   if (const auto change = changes_.extract(inode)) bucket_count_ -= change.mapped().buckets.size();
 }
 
+std::span<Subscriber* const> WatchIndex::list_subscribers(InodeId inode) const {
+  const WatchedInode* watched = inodes_.find(inode);
+  if (watched == nullptr) return {};
+  return watched->subscribers;
+}
+
 void WatchIndex::add_watch(Subscriber& subscriber, const Watch& watch, Txid txid,
                            const std::optional<Attributes>& attributes) {
   WatchedInode& watched = inodes_.try_emplace(watch.inode).first;

@@ -18,6 +18,7 @@ namespace quorumfs::node {
 class Subscriber {
  public:
   size_t get_watch_count() const { return inodes_.size(); }
+  const absl::flat_hash_set<InodeId>& get_inodes() const { return inodes_; }
   size_t get_change_count() const { return changes_.size(); }
 
   // Omits the entries of the directories that the subscriber's credential may not list.
@@ -70,6 +71,7 @@ class Subscriber {
 class WatchIndex {
  public:
   size_t get_watch_count() const { return watch_count_; }
+  std::span<Subscriber* const> list_subscribers(InodeId inode) const;
 
   // `attributes` are those at `txid`, the last transaction that was passed to apply_changes.
   void add_watch(Subscriber& subscriber, const Watch& watch, Txid txid,

@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "protocol/client_messages.h"
+#include "protocol/window_messages.h"
 
 namespace quorumfs {
 
@@ -29,6 +30,8 @@ struct BarrierPosition {
 struct ReadBarrierRequest {
   static constexpr MessageType kType{13};
   using Response = BarrierPosition;
+
+  std::optional<WindowNode> registration;  // The master proposes it, and does not wait for it.
 };
 
 // A holder may check its leases for this long after it sent a RenewSession that succeeded.

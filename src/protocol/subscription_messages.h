@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "protocol/message_type.h"
 #include "protocol/queries.h"
+#include "protocol/window_messages.h"
 
 namespace quorumfs {
 
@@ -39,7 +40,14 @@ struct InodeChange {
   std::optional<EntryChanges> changed_entries;
 };
 
+struct InodeClaim {
+  InodeId inode{};
+  ClaimScope scope = ClaimScope::none;
+};
+
 struct SubscriptionUpdate {
+  static constexpr size_t kMinFieldCount = 4;
+
   Txid txid = 0;
   // The state at `txid` of each watched inode that changed after the acknowledged txid, or that
   // this request added with another fingerprint.
@@ -48,6 +56,12 @@ struct SubscriptionUpdate {
   // Sorted. See `lists_all_changes`. Unset if the node's feed lacks a transaction, or if there are
   // too many.
   std::optional<std::vector<InodeId>> changed_inodes;
+  // For this long after the request was sent, no watched inode changes beyond its claim, unless the
+  // client has acknowledged an update with a wider claim.
+  Duration window{};
+  // From the first window on: the claim at `txid` of each watched inode, if that has changed after
+  // the acknowledged txid. An inode that is new to the subscription is listed if it has a claim.
+  std::vector<InodeClaim> claims;
 };
 
 // Edits the set of inodes that the node watches for this connection, and returns their changes. Any
@@ -59,6 +73,7 @@ struct SubscriptionUpdate {
 struct UpdateSubscriptionRequest {
   static constexpr MessageType kType{15};
   using Response = SubscriptionUpdate;
+  static constexpr size_t kMinFieldCount = 8;
 
   uint64_t subscription = 0;  // Chosen at random.
   uint64_t sequence = 0;      // Counts the requests. The first, 1, replaces any other subscription.
@@ -71,6 +86,7 @@ struct UpdateSubscriptionRequest {
   // Requests every inode, watched or not, that may have changed after `acknowledged_txid`. That
   // covers the watches that the client has not added yet, such as those of an earlier subscription.
   bool lists_all_changes = false;
+  bool requests_window = false;  // With a `timeout` of zero. From kWindowWireVersion on.
 };
 
 }  // namespace quorumfs

@@ -273,7 +273,7 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     for (const auto& [operation, data] : requests) {
       commands.emplace_back(volume.root.make_mutation(operation, data));
     }
-    for (const auto& [index, result] : apply_commands(commands)) {
+    for (const auto& [index, result, claim_txid] : apply_commands(commands)) {
       if (result.has_error(ErrorCode::retry)) continue;  // It has had no effect.
       auto& [operation, data] = requests[index];
       if (auto* clone = std::get_if<operation::CloneRange>(&operation);

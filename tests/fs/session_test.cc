@@ -53,7 +53,7 @@ TEST_F(SessionTest, ReorderedCopiesRunOnceAndGetTheFirstResult) {
   std::ranges::shuffle(copies, simulation.get_random());
   std::map<uint64_t, std::string> first_results;
   for (auto batch = copies.begin(); batch != copies.end(); batch += 50) {
-    for (const auto& [index, result] : apply_commands({batch, batch + 50}).results) {
+    for (const auto& [index, result, claim_txid] : apply_commands({batch, batch + 50}).results) {
       const std::string encoded = encode_to_string(result);
       EXPECT_EQ(first_results.emplace(batch[index].id.sequence, encoded).first->second, encoded);
     }

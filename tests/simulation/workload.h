@@ -72,6 +72,8 @@ std::unique_ptr<Workload> create_open_file_workload();
 std::unique_ptr<Workload> create_path_workload(bool has_faults = true);
 // The view of lagging clients, in their own caches and in an ExternalCache: P4.
 std::unique_ptr<Workload> create_view_workload();
+// The lookups of lagging clients under windows, beside renames: P2.
+std::unique_ptr<Workload> create_window_workload();
 // Listings, names and data that are cached and fetched ahead during a walk: P3 and P4.
 std::unique_ptr<Workload> create_walk_workload();
 // A counter that is incremented under a lock: mutual exclusion, and the fencing of expired

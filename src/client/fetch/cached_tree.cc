@@ -107,6 +107,43 @@ Task<std::optional<Result<Attributes>>> CachedTree::query_covered_entry(
                            lookup.location.path);
 }
 
+Task<Result<Attributes>> CachedTree::look_up_current_name(Caller caller, Location location, CallBarrier* barrier) {
+  const Access access = begin_access(caller, CallerDetail::complete);
+  auto entry = find_stable_entry(access, location);
+  // One update after an own change serves all components of the path.
+  if (!entry && view_.check_window() && !view_.has_reached(access.minimum_txid)) {
+    QFS_CO_TRY(co_await view_.wait_for_txid(access.minimum_txid));
+    entry = find_stable_entry(access, location);
+  }
+  if (entry) co_return std::move(*entry);
+  auto response = co_await view_.send_query(
+      {.caller = std::move(caller), .query = query::GetAttributes{std::move(location)}},
+      Destination::strict_reader);
+  if (response && barrier != nullptr) barrier->is_passed = true;
+  co_return take_answer<Attributes>(std::move(response));
+}
+
+// A name belongs to the inode that it leads to, so it stays stable in a directory that changes.
+std::optional<Result<Attributes>> CachedTree::find_stable_entry(const Access& access,
+                                                                const Location& location) {
+  const auto& [parent, name] = location;
+  if (LeaseManager* leases = find_usable_leases()) {
+    if (auto entry = leases->lookup(access.caller, access.detail, parent, name)) return entry;
+  }
+  if (!view_.check_window() || !view_.is_stable(parent, ClaimScope::contents)) return std::nullopt;
+  const std::optional<InodeId> child = find_child(access, parent, name);
+  if (!child) return std::nullopt;
+  if (*child == InodeId{}) {
+    if (!view_.is_stable(parent, ClaimScope::none)) return std::nullopt;
+    return Result<Attributes>(ErrorCode::not_found);
+  }
+  // The call that follows may depend on a file's size or data.
+  const std::optional<Attributes> file = find_version(access, *child, F_OK);
+  const ClaimScope scope = file && S_ISDIR(file->mode) ? ClaimScope::contents : ClaimScope::none;
+  if (!view_.is_stable(*child, scope)) return std::nullopt;
+  return file;
+}
+
 Task<Result<Attributes>> CachedTree::get_attributes(Caller caller, InodeId inode,
                                                     uint32_t access_mask, CallBarrier* barrier) {
   if (const auto file = QFS_CO_TRY(co_await wait_for_attributes(caller, inode, access_mask))) {

@@ -38,6 +38,8 @@ class CachedTree final : private Prefetcher::Source {
   Task<Result<Attributes>> look_up_name(Caller caller, Location location, CallBarrier* barrier);
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                           CallBarrier* barrier);
+  // Unlike look_up_name, it shows every earlier change of the name on a lagging client too.
+  Task<Result<Attributes>> look_up_current_name(Caller caller, Location location, CallBarrier* barrier);
 
   // Like find_attributes for a complete `caller`, but waits for the view and for a pending watch.
   Task<Result<std::optional<Attributes>>> wait_for_attributes(const Caller& caller, InodeId inode,
@@ -78,6 +80,8 @@ class CachedTree final : private Prefetcher::Source {
   std::optional<InodeId> find_child(const Access& access, InodeId parent, std::string_view name);
   std::optional<Result<Attributes>> find_entry(const Access& access, InodeId parent,
                                                std::string_view name);
+  std::optional<Result<Attributes>> find_stable_entry(const Access& access,
+                                                      const Location& location);
   std::optional<DirectoryPage> find_listing(const Access& access,
                                             const query::ListDirectory& listing);
   Task<Result<std::optional<DirectoryPage>>> fetch_listing(const Access& access,

@@ -15,6 +15,8 @@ constexpr Duration kProbeInterval = 50ms;
 // A change of node sends the watches again.
 constexpr Duration kMinSubscriptionDuration = 5s;
 constexpr Duration kMaxRetryDelay = 200ms;
+// A node that has granted no window is asked again after this time.
+constexpr Duration kWindowRetryDelay = 20ms;
 // Each request carries twice as many watches as the last, up to 2 to this power. More would delay
 // the updates, and a node that takes over the clients of another.
 constexpr uint64_t kMaxCarriedCountExponent = 9;
@@ -52,8 +54,10 @@ bool Subscription::is_valid_at(InodeId inode, Txid txid) const {
 }
 
 Checksum Subscription::accept_change(const InodeChange& change) {
-  const WatchState next{compute_fingerprint(change.attributes), txid_, true, true, txid_};
-  return std::exchange(watches_.at(change.inode), next).fingerprint;
+  WatchState& watch = watches_.at(change.inode);
+  const WatchState next{
+      compute_fingerprint(change.attributes), txid_, true, true, txid_, watch.claim};
+  return std::exchange(watch, next).fingerprint;
 }
 
 bool Subscription::is_confirmed(InodeId inode) const {
@@ -72,6 +76,22 @@ bool Subscription::check_liveness() {
     router_.start_probe(*link_, now);
   }
   return now < update_time_ + kMaxUpdateAge;
+}
+
+bool Subscription::check_window() {
+  const MonotonicTime now = runtime_.get_time();
+  if (now >= window_renewal_time_ && link_ != nullptr && !link_->is_master() &&
+      link_->get_control_channel().rpc.get_peer_version() >= kWindowWireVersion) {
+    window_renewal_time_ = now + kWindowRetryDelay;
+    needs_window_ = true;
+    request_update();
+  }
+  return now < window_end_;
+}
+
+bool Subscription::is_claimed_at_most(InodeId inode, ClaimScope scope) const {
+  const WatchState* watch = watches_.find(inode);
+  return watch != nullptr && watch->claim && *watch->claim <= scope;
 }
 
 Task<> Subscription::wait_until_node_stalls() {
@@ -159,6 +179,8 @@ UpdateSubscriptionRequest Subscription::make_request() {
   request.lists_all_changes =
       !carried_inodes_.empty() ||
       (is_urgent && sequence_ > 1 && runtime_.get_time() < update_time_ + kMinRequestInterval);
+  request.requests_window = std::exchange(needs_window_, false);
+  request_time_ = runtime_.get_time();
   if (!is_urgent && request.added.empty() && sequence_ > 1) request.timeout = kPollWait;
   return request;
 }
@@ -202,10 +224,26 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
       removed_inodes_.insert(added.inode);
     } else {
       watch->is_confirmed = !unsent_inodes_.contains(added.inode);
+      if (watch->is_confirmed) watch->claim = ClaimScope::none;
     }
+  }
+  record_claims(update.claims);
+  if (update.window > 0s) {
+    window_end_ = request_time_ + update.window;
+    window_renewal_time_ = request_time_ + update.window / 2;
   }
   std::erase_if(update.changes,
                 [&](const InodeChange& change) { return !is_confirmed(change.inode); });
+}
+
+// A writer may be waiting for the acknowledgement.
+void Subscription::record_claims(const std::vector<InodeClaim>& claims) {
+  for (const auto& [inode, scope] : claims) {
+    WatchState* watch = watches_.find(inode);
+    if (watch == nullptr || !watch->claim) continue;
+    watch->claim = scope;
+  }
+  if (!claims.empty() && runtime_.get_time() < window_end_) request_update();
 }
 
 // Without this, a file that was opened during each update would make every move take two.
@@ -244,6 +282,7 @@ void Subscription::reset_subscription() {
   carried_inodes_.clear();
   watches_.visit_entries([this](InodeId inode, WatchState& watch) {
     watch.is_sent = false;
+    watch.claim.reset();
     if (watch.is_confirmed) {
       carried_inodes_.push_back(inode);
     } else {
@@ -253,6 +292,8 @@ void Subscription::reset_subscription() {
   std::ranges::make_heap(carried_inodes_);
   removed_inodes_.clear();
   link_ = nullptr;
+  window_end_ = window_renewal_time_ = {};
+  needs_window_ = false;
   sequence_ = 0;
   if (retry_delay_ > 0s) update_time_ = MonotonicTime::min();
   next_request_time_ = runtime_.get_time() + retry_delay_;

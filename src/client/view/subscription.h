@@ -48,6 +48,12 @@ class Subscription {
   // Requests an update without delay, even if nothing has changed.
   void request_update();
 
+  // Returns true if a window is open. Requests the next one if that is due.
+  bool check_window();
+  // Returns true if no change beyond `scope` can follow the last update while the window is open.
+  bool is_claimed_at_most(InodeId inode, ClaimScope scope) const;
+  Txid get_txid() const { return txid_; }
+
   // Returns the next update, with the changes of confirmed watches. Pass each to accept_change
   // before suspending. After an error, the next call subscribes again.
   // Calls must not overlap. Within a few seconds, it moves to the best node.
@@ -69,6 +75,7 @@ class Subscription {
     bool is_confirmed = false;
     bool is_sent = false;  // To the current subscription.
     Txid first_txid = 0;   // Set for a version that no call could show when it was watched.
+    std::optional<ClaimScope> claim;  // Set once the current subscription has the watch.
   };
 
   Status choose_node();
@@ -76,6 +83,7 @@ class Subscription {
   Task<std::optional<Result<SubscriptionUpdate>>> exchange_unless_superseded(
       const UpdateSubscriptionRequest& request);
   void record_update(const UpdateSubscriptionRequest& request, SubscriptionUpdate& update);
+  void record_claims(const std::vector<InodeClaim>& claims);
   void extend_unsent_watches(const SubscriptionUpdate& update);
   void suspend_watch(InodeId inode);
   void abandon_carried_watches();
@@ -90,6 +98,7 @@ class Subscription {
   absl::btree_set<InodeId> removed_inodes_;  // The node may still watch them.
   Txid minimum_txid_;
   bool is_urgent_ = false;
+  bool needs_window_ = false;
   Notifier state_changed_;
 
   NodeLink* link_ = nullptr;  // Null between two subscriptions.
@@ -97,6 +106,9 @@ class Subscription {
   uint64_t sequence_ = 0;
   Txid txid_ = 0;  // Of the last update, or zero before the first.
   MonotonicTime start_time_;
+  MonotonicTime request_time_;
+  MonotonicTime window_end_;
+  MonotonicTime window_renewal_time_;
   MonotonicTime update_time_ = MonotonicTime::min();  // Also after two failures in a row.
   MonotonicTime next_request_time_;
   MonotonicTime next_probe_time_;

@@ -3,6 +3,7 @@
 #include "client/routing/router.h"
 #include "client/view/inode_cache.h"
 #include "protocol/client_messages.h"
+#include "protocol/window_messages.h"
 
 namespace quorumfs::client {
 
@@ -28,6 +29,8 @@ class TreeView {
       QueryRequest request, Destination destination = Destination::reader) = 0;
 
   virtual const Attributes* find_version(InodeId inode, Txid minimum_txid) = 0;
+  virtual bool check_window() { return false; }
+  virtual bool is_stable(InodeId /*inode*/, ClaimScope /*scope*/) const { return false; }
   virtual bool is_watched(InodeId inode) = 0;
   virtual bool is_watch_pending(InodeId inode) = 0;
   virtual Task<> wait_for_watch(InodeId inode) = 0;

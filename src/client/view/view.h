@@ -75,6 +75,16 @@ class View final : public TreeView {
   // txid that was required when the call began. It is valid until the cache is next modified.
   const Attributes* find_version(InodeId inode, Txid minimum_txid) override;
 
+  // Returns true if a window is open, so that the stable inodes are current. Each call keeps the
+  // windows coming.
+  bool check_window() override { return is_caching() && subscription_->check_window(); }
+  // Returns true if, while the window is open, the version at the view misses no change beyond
+  // `scope`.
+  bool is_stable(InodeId inode, ClaimScope scope) const override {
+    return has_reached(subscription_->get_txid()) &&
+           subscription_->is_claimed_at_most(inode, scope);
+  }
+
   bool is_watched(InodeId inode) override;
 
   // True if `inode` is cached, and only lacks an update to show that it is the version at the view.

@@ -129,7 +129,7 @@ Task<Result<std::vector<CommandResult>>> run_commands(const Applier::Yield& yiel
       QFS_CO_TRY(co_await transaction.load_misses());
       continue;
     }
-    results.push_back({commands[0].tag, std::move(result)});
+    results.push_back({commands[0].tag, std::move(result), transaction.take_awaited_claim()});
     commands = commands.subspan(1);
     if (transaction.get_access_count() >= slice_end) {
       slice_end = transaction.get_access_count() + kSliceAccessCount;

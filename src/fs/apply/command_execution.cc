@@ -2,6 +2,7 @@
 
 #include "fs/operations/chunk_compaction.h"
 #include "fs/operations/chunk_references.h"
+#include "fs/operations/claim_check.h"
 #include "fs/operations/extent_changes.h"
 #include "fs/operations/lease_check.h"
 #include "fs/operations/link_attribution.h"
@@ -91,6 +92,10 @@ OperationResult run_mutation(Transaction& transaction, const ClientMutation& mut
       },
       mutation.operation);
   refuse_oversized_records(transaction, result);
+  if (result) {
+    const Status status = check_claims(transaction, mutation.id.session, mutation.ready_txid);
+    if (!status) result = status.error();
+  }
   if (result) result = check_leases(transaction, mutation.id.session, std::move(*result));
   if (result) {
     result->txid = transaction.get_txid();
@@ -157,6 +162,16 @@ struct CommandRunner {
 
   OperationResult operator()(const CompactChunk& compaction) const {
     return finish_command(compact_chunk(transaction, compaction));
+  }
+
+  OperationResult operator()(const ReleaseClaims&) const {
+    release_idle_claims(transaction);
+    return make_result();
+  }
+
+  OperationResult operator()(const UpdateWindowNode& update) const {
+    update_window_node(transaction, update);
+    return make_result();
   }
 
   OperationResult finish_command(const Status& status) const {

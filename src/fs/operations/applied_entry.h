@@ -11,6 +11,7 @@ namespace quorumfs::fs {
 struct CommandResult {
   uint64_t tag = 0;
   Result<MutationResult> result;
+  Txid claim_txid = 0;  // If set, the result is `retry` until the claims up to this txid are ready.
 };
 
 // Data that travelled in the log. Its only other copy is the log entry, so it must be durable

@@ -19,8 +19,7 @@ InodeId reserve_inodes(Transaction& transaction, SessionId session) {
   if (!record || !transaction.has_semantics(2)) return {};
   std::vector<InodeReservation>& reservations = record->inode_reservations;
   if (reservations.size() == kMaxReservationCount) reservations.erase(reservations.begin());
-  uint64_t& next_inode = transaction.get_volume().next_inode;
-  const uint64_t first_inode = std::exchange(next_inode, next_inode + kReservedInodeCount);
+  const uint64_t first_inode = transaction.get_volume().reserve_inodes(kReservedInodeCount);
   reservations.push_back({first_inode, UINT64_MAX});
   transaction.put_session(session, *record);
   return InodeId{first_inode};

@@ -22,8 +22,7 @@ InodeId take_inode_number(Volume& volume, DirectoryState& directory) {
   if (directory.reserved_inode_count == 0) {
     directory.reserved_inode_count =
         std::clamp(directory.entry_count, kMinReservationSize, kMaxReservationSize);
-    directory.next_inode = volume.next_inode;
-    volume.next_inode += directory.reserved_inode_count;
+    directory.next_inode = volume.reserve_inodes(directory.reserved_inode_count);
   }
   --directory.reserved_inode_count;
   return InodeId{directory.next_inode++};
@@ -31,7 +30,9 @@ InodeId take_inode_number(Volume& volume, DirectoryState& directory) {
 
 // Sets the change time, stores `inode`, and notes the change in its own totals or in those above
 // its secondary links. The caller accounts for the primary link.
-void store_changed_inode(Transaction& transaction, Inode& inode) {
+void store_changed_inode(Transaction& transaction, Inode& inode,
+                         ClaimScope scope = ClaimScope::all) {
+  transaction.add_changed_inode(inode, scope);
   inode.change_time = transaction.get_time();
   transaction.put_inode(inode);
   if (inode.is_orphan()) return;
@@ -95,6 +96,7 @@ Status count_entry(Transaction& transaction, const Link& link, const StoredEntry
   }
   parent.modify_time = parent.change_time = transaction.get_time();
   transaction.put_inode(parent);
+  transaction.add_changed_inode(parent, ClaimScope::contents);
   transaction.add_change({NotedChangeKind::directory, parent.id});
   return {};
 }
@@ -141,17 +143,16 @@ Result<Inode> allocate_inode(Transaction& transaction, InodeId parent, uint32_t 
   ++volume.inode_count;
   if (reserved_inode != InodeId{}) {
     inode.id = reserved_inode;
-    return inode;
-  }
-  if (S_ISDIR(mode)) {
+  } else if (S_ISDIR(mode)) {
     // The first number of its own reservation puts its entries next to its first files.
     inode.id = take_inode_number(volume, inode.directory.emplace());
     inode.size = kDirectorySize;
-    return inode;
+  } else {
+    Inode parent_inode = QFS_TRY(transaction.get_inode(parent));
+    inode.id = take_inode_number(volume, *parent_inode.directory);
+    transaction.put_inode(parent_inode);
   }
-  Inode parent_inode = QFS_TRY(transaction.get_inode(parent));
-  inode.id = take_inode_number(volume, *parent_inode.directory);
-  transaction.put_inode(parent_inode);
+  transaction.add_changed_inode(inode, ClaimScope::all, /*is_new=*/true);
   return inode;
 }
 
@@ -232,7 +233,8 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
 }
 
 Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
-  store_changed_inode(transaction, inode);
+  store_changed_inode(transaction, inode,
+                      may_change_access(previous, inode) ? ClaimScope::all : ClaimScope::contents);
   if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link, inode.id);
   if (inode.content_version != previous.content_version || inode.size != previous.size ||
       may_change_access(previous, inode)) {

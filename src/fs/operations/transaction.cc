@@ -144,12 +144,23 @@ Error Transaction::fail_with_changes(ErrorCode code) {
   return {code};
 }
 
+void Transaction::add_changed_inode(const Inode& inode, ClaimScope scope, bool is_new) {
+  if (volume_.window_node_count == 0) return;
+  auto* change = std::ranges::find(changed_inodes_, inode.id, &ChangedInode::inode);
+  if (change == changed_inodes_.end()) {
+    changed_inodes_.push_back({inode.id, scope, inode.is_directory(), is_new});
+  } else {
+    change->scope = std::max(change->scope, scope);
+  }
+}
+
 void Transaction::set_savepoint() {
   overlay_.set_savepoint();
   decoded_.directories.set_savepoint();
   decoded_.sessions.set_savepoint();
   decoded_.lease_summaries.set_savepoint();
   changes_.clear();
+  changed_inodes_.clear();
   ancestries_.clear();
   savepoint_ = {volume_, totals_deltas_.size(), embedded_chunks_.size(), recalled_sessions_.size()};
   keeps_changes_ = false;
@@ -161,6 +172,8 @@ void Transaction::roll_back() {
   decoded_.sessions.roll_back();
   decoded_.lease_summaries.roll_back();
   changes_.clear();
+  changed_inodes_.clear();
+  awaited_claim_txid_ = 0;
   ancestries_.clear();
   volume_ = savepoint_.volume;
   totals_deltas_.resize(savepoint_.totals_delta_count);

@@ -4,6 +4,7 @@
 
 #include "fs/operations/applied_entry.h"
 #include "fs/operations/overlay.h"
+#include "fs/schema/claims.h"
 #include "fs/schema/reader.h"
 #include "fs/schema/record_cache.h"
 #include "fs/schema/source_opener.h"
@@ -36,6 +37,16 @@ struct NotedChange {
 };
 
 using NotedChangeList = absl::InlinedVector<NotedChange, 8>;
+
+// The claim that a command needs on one inode.
+struct ChangedInode {
+  InodeId inode{};
+  ClaimScope scope = ClaimScope::none;
+  bool is_directory = false;
+  bool is_new = false;
+};
+
+using ChangedInodeList = absl::InlinedVector<ChangedInode, 4>;
 
 // The directories at or above one directory that affect a change in it, the highest last.
 struct Ancestry {
@@ -86,6 +97,12 @@ class Transaction final : public Reader {
   const NotedChangeList& get_changes() const { return changes_; }
   void add_ancestry(InodeId directory, const Ancestry& ancestry);
   const Ancestry* find_ancestry(InodeId directory) const;
+
+  // These four concern the current command too. See claim_check.h.
+  void add_changed_inode(const Inode& inode, ClaimScope scope, bool is_new = false);
+  const ChangedInodeList& get_changed_inodes() const { return changed_inodes_; }
+  void set_awaited_claim(Txid txid) { awaited_claim_txid_ = txid; }
+  Txid take_awaited_claim() { return std::exchange(awaited_claim_txid_, 0); }
 
   // Returns the inode of a directory that this transaction has written, or nullptr. It may be
   // changed in place only after the last command.
@@ -145,6 +162,8 @@ class Transaction final : public Reader {
   std::vector<EmbeddedChunk> embedded_chunks_;
   std::vector<SessionId> recalled_sessions_;
   NotedChangeList changes_;
+  ChangedInodeList changed_inodes_;
+  Txid awaited_claim_txid_ = 0;
   absl::InlinedVector<std::pair<InodeId, Ancestry>, 2> ancestries_;
   Savepoint savepoint_;
   bool keeps_changes_ = false;

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "fs/schema/claims.h"
 #include "fs/schema/semantics_version.h"
 #include "io/network.h"
 #include "protocol/client_messages.h"
@@ -35,6 +36,7 @@ struct ClientMutation {
   Operation operation;
   MutationData data;
   Preconditions preconditions;  // From kPreconditionSemanticsVersion on.
+  Txid ready_txid = 0;          // The claims up to it are ready. From kClaimSemanticsVersion on.
 };
 
 // Makes every later reference to a new chunk of `segment` fail with `retry`. Idempotent.
@@ -89,9 +91,20 @@ struct CompactChunk {
   StoredChunk copy;
 };
 
-using CommandBody =
-    std::variant<ClientMutation, SealSegment, ExpireLeases, ExpireSession, SetCapacity, RunFollowUp,
-                 RaiseSemanticsVersion, RunSnapshotAction, CompactChunk>;
+// Releases some of the idle claims. From kClaimSemanticsVersion on, like the next command.
+struct ReleaseClaims {};
+
+struct UpdateWindowNode {
+  // Propose `remove` only once the windows from before the retirement in `record` have ended.
+  enum class Step : uint8_t { add, retire, remove };
+
+  Step step{};
+  WindowNodeRecord record;
+};
+
+using CommandBody = std::variant<ClientMutation, SealSegment, ExpireLeases, ExpireSession,
+                                 SetCapacity, RunFollowUp, RaiseSemanticsVersion, RunSnapshotAction,
+                                 CompactChunk, ReleaseClaims, UpdateWindowNode>;
 
 struct Command {
   uint64_t tag = 0;  // Returned with the result, so that the proposer can recognize it.

@@ -23,6 +23,8 @@ enum class KeySpace : uint8_t {
   totals,               // directory -> Totals
   revocation,           // index -> serial number
   pending_attribution,  // inode -> a change of a file with many links
+  window_node,          // instance -> WindowNodeRecord
+  claim,                // first inode, whether it is a block -> Claim
   inode = 16,           // inode, InodePart, ...
 
   // Only full copies need these.

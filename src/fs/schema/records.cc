@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fs/schema/chunk_table.h"
+#include "fs/schema/claims.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -81,6 +82,12 @@ void decode_record(Decoder& decoder, Inode& inode) {
   decoder.read(inode);
   shift_time(inode.modify_time, to_nanoseconds(inode.change_time));
   shift_time(inode.access_time, to_nanoseconds(inode.modify_time));
+}
+
+// While changes need claims, no two writers create files in one block.
+uint64_t Volume::reserve_inodes(uint64_t count) {
+  if (window_node_count != 0) next_inode = align_up(next_inode, kClaimBlockSize);
+  return std::exchange(next_inode, next_inode + count);
 }
 
 uint64_t Volume::get_embedded_bytes() const {

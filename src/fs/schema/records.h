@@ -52,6 +52,12 @@ struct Volume {
   uint64_t subtree_lease_count = 0;   // Void ones included.
   uint64_t max_embedded_bytes = 0;    // See SetCapacity.
   uint64_t next_punched_inode = 0;    // The punch_extents jobs take turns, from this subject on.
+  uint64_t window_node_count = 0;     // Unless it is zero, changes need claims.
+  uint64_t claim_count = 0;
+  uint64_t next_released_inode = 0;  // ReleaseClaims continues here.
+
+  // Returns the first of `count` unused inode numbers.
+  uint64_t reserve_inodes(uint64_t count);
 
   uint64_t get_used_bytes() const {
     return live_chunk_bytes + dead_chunk_bytes + inline_bytes + inode_count * kRecordOverhead;
@@ -211,6 +217,8 @@ struct Session {
 
   Txid start_txid = 0;  // Set only if its credential does not allow root.
   std::vector<InodeReservation> inode_reservations;  // The oldest first.
+  WallTime claim_time;                               // Of the last command that lacked a claim.
+  uint64_t claimed_block_count = 0;                  // The most that this command could claim.
 
   // A client that renews but ignores its recalls is told the next epoch, so its renewals stop
   // extending its leases. They stay in force until ExpireLeases ends the current epoch.

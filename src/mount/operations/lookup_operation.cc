@@ -1,4 +1,3 @@
-#include "client/view/view.h"
 #include "mount/coherence/run_until.h"
 #include "mount/operations/node_aliases.h"
 #include "mount/operations/operations.h"
@@ -44,13 +43,8 @@ Task<LookupSource> choose_lookup_source(const Request& request) {
                                               : LookupSource::available_masters;
 }
 
-// It returns once the view shows the answer.
 Task<Result<Attributes>> look_up_strictly(Request& request, Caller caller, Location location) {
-  auto response = co_await request.mount.client.get_view().send_query(
-      {.caller = std::move(caller), .query = query::GetAttributes{std::move(location)}},
-      client::Destination::strict_reader);
-  request.upcall.barrier.is_passed |= response.has_value();
-  co_return client::take_answer<Attributes>(std::move(response));
+  return request.mount.client.look_up_current_name(std::move(caller), std::move(location), &request.upcall.barrier);
 }
 
 Task<Result<Attributes>> look_up_strictly_if_available(Request& request, Caller caller,

@@ -1,0 +1,202 @@
+#include "fs/operations/claim_check.h"
+
+#include "fs/schema/claims.h"
+
+namespace quorumfs::fs {
+namespace {
+
+constexpr Duration kIdleTime = 2s;
+constexpr Duration kUseTimeResolution = 500ms;
+// A session that claims again within this time claims blocks, twice as many each time.
+constexpr Duration kEscalationInterval = 1s;
+constexpr uint64_t kMaxClaimedBlockCount = 64;
+constexpr uint64_t kMaxWindowNodeCount = 1024;
+
+struct FoundClaim {
+  ClaimTarget target;
+  Claim claim;
+};
+
+std::optional<FoundClaim> find_claim(Transaction& transaction, InodeId inode) {
+  for (const ClaimTarget target : {ClaimTarget{inode}, ClaimTarget::for_block(inode)}) {
+    if (const auto claim = transaction.find_value<Claim>(target.to_key()))
+      return {{target, *claim}};
+  }
+  return std::nullopt;
+}
+
+bool is_usable_by(const Claim& claim, SessionId author) {
+  return claim.owner == author || claim.owner == SessionId{};
+}
+
+bool allows_change(const std::optional<FoundClaim>& found, SessionId author, ClaimScope scope) {
+  return found && is_usable_by(found->claim, author) && found->claim.scope >= scope;
+}
+
+void put_claim(Transaction& transaction, ClaimTarget target, SessionId owner, ClaimScope scope,
+               Txid txid) {
+  if (!transaction.has_record(target.to_key())) ++transaction.get_volume().claim_count;
+  transaction.put_value(target.to_key(), Claim{owner, scope, txid, transaction.get_time()});
+}
+
+// The directories that this transaction has created are not seen, but have claims of their own.
+bool is_alone_in_block(Transaction& transaction, InodeId inode) {
+  const uint64_t first_inode = to_underlying(ClaimTarget::for_block(inode).first_inode);
+  bool is_alone = true;
+  transaction.get_source().scan_records(
+      Key(KeySpace::inode, first_inode), Key(KeySpace::inode, first_inode + kClaimBlockSize),
+      [&](const btree::RecordView& record) {
+        return is_alone = parse_key(record.key).read_integer<InodeId>() == inode;
+      });
+  return is_alone;
+}
+
+// No client can have cached a new inode, so its claim is ready at once.
+void claim_new_inode(Transaction& transaction, SessionId author, InodeId inode) {
+  const std::optional<FoundClaim> found = find_claim(transaction, inode);
+  if (allows_change(found, author, ClaimScope::all)) return;
+  const bool takes_block = !found && is_alone_in_block(transaction, inode);
+  put_claim(transaction, takes_block ? ClaimTarget::for_block(inode) : ClaimTarget{inode}, author,
+            ClaimScope::all, /*txid=*/0);
+}
+
+// Returns the number of blocks that the session's next claim may cover.
+uint64_t escalate_claims(Transaction& transaction, SessionId author) {
+  std::optional<Session> session = transaction.find_session(author);
+  if (!session) return 0;
+  const bool is_repeated = transaction.get_time() < session->claim_time + kEscalationInterval;
+  session->claimed_block_count =
+      is_repeated ? std::clamp<uint64_t>(2 * session->claimed_block_count, 1, kMaxClaimedBlockCount)
+                  : 0;
+  session->claim_time = transaction.get_time();
+  transaction.put_session(author, *session);
+  return session->claimed_block_count;
+}
+
+// A walk may proceed in either direction, so the blocks lie on both sides of the change.
+void claim_free_blocks(Transaction& transaction, SessionId author, const ChangedInode& change,
+                       uint64_t block_count) {
+  const uint64_t index = to_underlying(change.inode) / kClaimBlockSize;
+  const uint64_t first_index = index - std::min(index, block_count / 2);
+  for (uint64_t each = first_index; each < first_index + block_count; ++each) {
+    const ClaimTarget target{InodeId{each * kClaimBlockSize}, true};
+    // The free numbers belong to other writers. The first block has the root.
+    if (each == 0 || each * kClaimBlockSize >= transaction.get_volume().next_inode ||
+        transaction.has_record(target.to_key())) {
+      continue;
+    }
+    put_claim(transaction, target, author, change.scope, transaction.get_txid());
+  }
+}
+
+// Two writers of one inode share its claim, so that they do not wait at each turn.
+void take_claim(Transaction& transaction, SessionId author, const ChangedInode& change,
+                uint64_t& block_count) {
+  std::optional<FoundClaim> found = find_claim(transaction, change.inode);
+  // A directory whose entries change leaves its block to the claim that those need.
+  if (!found && !(change.is_directory && change.scope == ClaimScope::contents)) {
+    claim_free_blocks(transaction, author, change, block_count);
+    block_count = std::min<uint64_t>(block_count, 1);  // Bounds the writes of one command.
+    found = find_claim(transaction, change.inode);
+  }
+  if (allows_change(found, author, change.scope)) return;
+  if (!found) {
+    return put_claim(transaction, {change.inode}, author, change.scope, transaction.get_txid());
+  }
+  const SessionId owner = found->claim.owner == author ? author : SessionId{};
+  put_claim(transaction, found->target, owner, std::max(found->claim.scope, change.scope),
+            transaction.get_txid());
+}
+
+}  // namespace
+
+Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid) {
+  if (transaction.get_volume().window_node_count == 0) return {};
+  const ChangedInodeList changes = transaction.get_changed_inodes();
+  const WallTime now = transaction.get_time();
+  bool is_claimed = true;
+  Txid claim_txid = 0;
+  for (const ChangedInode& change : changes) {
+    if (change.is_new) {
+      claim_new_inode(transaction, author, change.inode);
+      continue;
+    }
+    std::optional<FoundClaim> found = find_claim(transaction, change.inode);
+    is_claimed &= allows_change(found, author, change.scope);
+    if (!is_claimed) break;
+    claim_txid = std::max(claim_txid, found->claim.txid);
+    if (std::chrono::abs(now - found->claim.use_time) < kUseTimeResolution) continue;
+    found->claim.use_time = now;
+    transaction.put_value(found->target.to_key(), found->claim);
+  }
+  if (is_claimed && claim_txid <= ready_txid) return {};
+
+  transaction.roll_back();
+  transaction.get_volume().time = now;
+  if (!is_claimed) {
+    uint64_t block_count = escalate_claims(transaction, author);
+    for (const ChangedInode& change : changes) {
+      if (!change.is_new) take_claim(transaction, author, change, block_count);
+    }
+    claim_txid = transaction.get_txid();
+  }
+  transaction.set_awaited_claim(claim_txid);
+  return transaction.fail_with_changes(ErrorCode::retry);
+}
+
+void release_idle_claims(Transaction& transaction) {
+  Volume& volume = transaction.get_volume();
+  std::vector<ClaimTarget> idle_targets;
+  uint64_t examined_count = 0;
+  const Key prefix(KeySpace::claim);
+  transaction.scan_prefix(prefix, Key(prefix, std::exchange(volume.next_released_inode, 0)),
+                          [&](KeyParser key, std::string_view value) {
+                            const ClaimTarget target = ClaimTarget::parse(key);
+                            if (++examined_count > kClaimsPerRelease) {
+                              volume.next_released_inode = to_underlying(target.first_inode);
+                              return false;
+                            }
+                            const Claim claim =
+                                transaction.decode_value<Claim>(value).value_or(Claim());
+                            if (std::chrono::abs(volume.time - claim.use_time) >= kIdleTime) {
+                              idle_targets.push_back(target);
+                            }
+                            return true;
+                          });
+  for (const ClaimTarget target : idle_targets) transaction.erase_record(target.to_key());
+  volume.claim_count -= idle_targets.size();
+  // The claim of the block now covers the inode, possibly with a wider scope.
+  for (const ClaimTarget target : idle_targets) {
+    const Key key = ClaimTarget::for_block(target.first_inode).to_key();
+    if (std::optional<Claim> claim = transaction.find_value<Claim>(key)) {
+      claim->txid = transaction.get_txid();
+      transaction.put_value(key, *claim);
+    }
+  }
+}
+
+void update_window_node(Transaction& transaction, const UpdateWindowNode& update) {
+  if (!transaction.has_semantics(kClaimSemanticsVersion)) return;
+  const Key key(KeySpace::window_node, update.record.node.instance);
+  std::optional<WindowNodeRecord> record = transaction.find_value<WindowNodeRecord>(key);
+  uint64_t& node_count = transaction.get_volume().window_node_count;
+  switch (update.step) {
+    case UpdateWindowNode::Step::add:
+      if (record || node_count == kMaxWindowNodeCount) return;
+      ++node_count;
+      return transaction.put_value(key, WindowNodeRecord{update.record.node});
+    case UpdateWindowNode::Step::retire:
+      if (!record || record->retirement_txid != 0) return;
+      record->retirement_txid = transaction.get_txid();
+      return transaction.put_value(key, *record);
+    case UpdateWindowNode::Step::remove:
+      if (!record || record->retirement_txid == 0 ||
+          record->retirement_txid != update.record.retirement_txid) {
+        return;
+      }
+      --node_count;
+      return transaction.erase_record(key);
+  }
+}
+
+}  // namespace quorumfs::fs
