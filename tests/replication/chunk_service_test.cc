@@ -252,6 +252,7 @@ TEST_F(ChunkReads, CacheHitPassesQueuedMisses) {
   };
   TaskScope misses;
   for (const ChunkReference& chunk : missed_chunks) misses.spawn(read_missed_chunk(chunk));
+  simulation.run_for(10ms);
   EXPECT_TRUE(read_chunk(cache, cached_chunk));
   EXPECT_EQ(finished_count, 0);
 }
