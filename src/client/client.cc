@@ -215,7 +215,8 @@ Task<Result<Attributes>> Client::lookup(Caller caller, InodeId parent, std::stri
   return query(std::move(caller), query::GetAttributes{std::move(location)}, view_txid);
 }
 
-Task<Result<Attributes>> Client::look_up_current_name(Caller caller, Location location, CallBarrier* barrier) {
+Task<Result<Attributes>> Client::look_up_current_name(Caller caller, Location location,
+                                                      CallBarrier* barrier) {
   return components_->tree.look_up_current_name(std::move(caller), std::move(location), barrier);
 }
 

@@ -163,7 +163,8 @@ class Client {
 
   // Like lookup, but also on a lagging client it shows every earlier change of that name. It
   // returns once the view shows the answer.
-  Task<Result<Attributes>> look_up_current_name(Caller caller, Location location, CallBarrier* barrier = nullptr);
+  Task<Result<Attributes>> look_up_current_name(Caller caller, Location location,
+                                                CallBarrier* barrier = nullptr);
 
   // Returns the answer of lookup if leases or the view determine it. `caller` may omit any of its
   // groups.

@@ -107,7 +107,8 @@ Task<std::optional<Result<Attributes>>> CachedTree::query_covered_entry(
                            lookup.location.path);
 }
 
-Task<Result<Attributes>> CachedTree::look_up_current_name(Caller caller, Location location, CallBarrier* barrier) {
+Task<Result<Attributes>> CachedTree::look_up_current_name(Caller caller, Location location,
+                                                          CallBarrier* barrier) {
   const Access access = begin_access(caller, CallerDetail::complete);
   auto entry = find_stable_entry(access, location);
   // One update after an own change serves all components of the path.

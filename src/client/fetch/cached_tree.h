@@ -39,7 +39,8 @@ class CachedTree final : private Prefetcher::Source {
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                           CallBarrier* barrier);
   // Unlike look_up_name, it shows every earlier change of the name on a lagging client too.
-  Task<Result<Attributes>> look_up_current_name(Caller caller, Location location, CallBarrier* barrier);
+  Task<Result<Attributes>> look_up_current_name(Caller caller, Location location,
+                                                CallBarrier* barrier);
 
   // Like find_attributes for a complete `caller`, but waits for the view and for a pending watch.
   Task<Result<std::optional<Attributes>>> wait_for_attributes(const Caller& caller, InodeId inode,

@@ -11,6 +11,7 @@ constexpr Duration kUseTimeResolution = 500ms;
 constexpr Duration kEscalationInterval = 1s;
 constexpr uint64_t kMaxClaimedBlockCount = 64;
 constexpr uint64_t kMaxWindowNodeCount = 1024;
+static_assert(kClaimBlockSize == kReservedInodeCount, "reservations are aligned to blocks");
 
 struct FoundClaim {
   ClaimTarget target;

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "fs/schema/chunk_table.h"
-#include "fs/schema/claims.h"
+#include "protocol/operations.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -86,7 +86,7 @@ void decode_record(Decoder& decoder, Inode& inode) {
 
 // While changes need claims, no two writers create files in one block.
 uint64_t Volume::reserve_inodes(uint64_t count) {
-  if (window_node_count != 0) next_inode = align_up(next_inode, kClaimBlockSize);
+  if (window_node_count != 0) next_inode = align_up(next_inode, kReservedInodeCount);
   return std::exchange(next_inode, next_inode + count);
 }
 

@@ -44,7 +44,8 @@ Task<LookupSource> choose_lookup_source(const Request& request) {
 }
 
 Task<Result<Attributes>> look_up_strictly(Request& request, Caller caller, Location location) {
-  return request.mount.client.look_up_current_name(std::move(caller), std::move(location), &request.upcall.barrier);
+  return request.mount.client.look_up_current_name(std::move(caller), std::move(location),
+                                                   &request.upcall.barrier);
 }
 
 Task<Result<Attributes>> look_up_strictly_if_available(Request& request, Caller caller,
