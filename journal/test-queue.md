@@ -30,8 +30,10 @@ Of three more tests, one found broken links in the package, and two long ones we
 | Filesystem | ext4 without a journal in a sparse image on the disk, so that each fsync flushes the disk | An image in memory, which hides the latency of flushes from the fault tests |
 | Compilers | Cores of their own, by affinity | `nice`, which has no effect between sessions under `sched_autogroup_enabled` |
 
-On the loaded machine, an append of 64 KiB with `fdatasync` took 2.3 ms on average on the disk's own filesystem, and 3.8 ms in an image. It took 4.1 ms
-with a journal, and 4.5 ms with direct I/O to the image.
+The image costs latency on a busy machine, where the loop device's kernel thread waits for a core. At a load average of 110, five processes that each
+overwrote 4 KiB and called `fdatasync` took 1.3 to 2.1 ms for a call on the disk's own filesystem, 5.5 to 9.0 ms in an image, and 2.5 to 5.2 ms in an image
+with direct I/O, which the queue therefore uses. An earlier test with one process had shown no such gain. Without direct I/O, the test of crossing renames took 113 s
+in an image and 49 s outside, and Samba's 20,000 creates took 410 s of their 600 s timeout. So the longest such tests are marked `fsync_bound`, and get no image.
 
 ## Expected failures
 

@@ -35,6 +35,7 @@ def populate_volume(cluster: Cluster) -> None:
     )
 
 
+@pytest.mark.fsync_bound
 def test_memory_levels_off_under_repeated_find(cluster: Cluster, limited_mount: Mount) -> None:
     populate_volume(cluster)
     writer_root = cluster.mount_node("master-1").path

@@ -86,6 +86,7 @@ def test_listing_returns_each_entry_once_while_entries_are_removed(cluster: Clus
 
 
 @pytest.mark.slow
+@pytest.mark.fsync_bound
 def test_listing_offsets_are_valid_on_every_node_and_after_failover(cluster: Cluster) -> None:
     directory = cluster.mount_node("master-1").path / "directory"
     directory.mkdir()

@@ -34,6 +34,7 @@ def make_version(index: int) -> bytes:
 
 
 @pytest.mark.slow
+@pytest.mark.fsync_bound
 def test_crossing_renames_never_make_a_cycle(cluster: Cluster) -> None:
     first, second = mount_two_masters(cluster)
     round_names = [str(index) for index in range(1000)]

@@ -54,6 +54,7 @@ def run_with_failover(cluster: Cluster, trigger_path: Path, *command: Argument) 
         result.result()
 
 
+@pytest.mark.fsync_bound
 def test_git(cluster: Cluster, source_tree: Path) -> None:
     first, second = (root / "clone" for root in mount_two_masters(cluster))
     run_git(source_tree, "init")
@@ -124,6 +125,7 @@ def test_parallel_build_runs_on_another_mount(cluster: Cluster, kills_masters: b
 
 
 @pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+@pytest.mark.fsync_bound
 def test_sqlite(cluster: Cluster, journal_mode: str) -> None:
     paths = [root / "database" for root in mount_two_masters(cluster)]
     with contextlib.closing(sqlite3.connect(paths[0])) as database:

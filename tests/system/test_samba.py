@@ -182,6 +182,7 @@ def test_snapshots_are_previous_versions(cluster: Cluster, share: Share) -> None
 
 
 @pytest.mark.slow
+@pytest.mark.fsync_bound
 def test_cost_of_a_create_does_not_grow_with_the_directory(share: Share) -> None:
     batch_count, batch_size = 10, 2000
     reply_counts = [0]

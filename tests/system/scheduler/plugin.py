@@ -94,7 +94,10 @@ class Job:
         with (self.directory / "output.log").open("w") as output:
             os.dup2(output.fileno(), 1)
             os.dup2(output.fileno(), 2)
-        return run_in_sandbox(self._run_test, self.directory, self.group.cores, self.timeout)
+        uses_image = not self.item.get_closest_marker("fsync_bound")
+        return run_in_sandbox(
+            self._run_test, self.directory, self.group.cores, self.timeout, uses_image
+        )
 
     def _run_test(self) -> bool:
         config = self.item.config

@@ -18,6 +18,7 @@ from harness.isolation import (
     SANDBOX_VARIABLE,
     abort_mounts,
     enter_private_namespaces,
+    list_mounts,
     start_process,
     unshare_namespaces,
 )
@@ -48,6 +49,8 @@ def mount_new_filesystem(image_path: Path, mount_point: Path) -> None:
     options = ["-q", "-m0", "-O", "^has_journal", "-E", "lazy_itable_init,nodiscard"]
     run_command("mkfs.ext4", *options, image_path, IMAGE_SIZE)
     run_command("mount", "-o", "loop,noinit_itable", image_path, mount_point)
+    # This shortens an fsync. It fails if the filesystem of the image has no direct I/O.
+    run_command("losetup", "--direct-io=on", list_mounts()[0][0], check=False)
     image_path.unlink()  # Its space returns with the namespace, however the test ends.
 
 
@@ -58,13 +61,15 @@ def copy_files(source: Path, destination_descriptor: int) -> None:
     run_command("rsync", *options, f"{source}/", ".", check=False)
 
 
-def run_init(run_test: Callable[[], bool], scratch_root: Path, timeout: int) -> bool:
+def run_init(
+    run_test: Callable[[], bool], scratch_root: Path, timeout: int, uses_image: bool
+) -> bool:
     """Reaps orphans until the test has ended, and then ends all other processes."""
     assert os.getpid() == 1, "pid=-1 must select only the processes of this test"
     LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     run_command("mount", "-t", "proc", "proc", "/proc")
     covered_directory = os.open(scratch_root, os.O_RDONLY)
-    if Path("/dev/loop-control").exists():
+    if uses_image and Path("/dev/loop-control").exists():
         mount_new_filesystem(scratch_root.with_name("image"), scratch_root)
 
     def end_processes(*_: object) -> None:
@@ -88,11 +93,12 @@ def run_init(run_test: Callable[[], bool], scratch_root: Path, timeout: int) -> 
 
 
 def run_in_sandbox(
-    run_test: Callable[[], bool], directory: Path, cores: list[int], timeout: int
+    run_test: Callable[[], bool], directory: Path, cores: list[int], timeout: int, uses_image: bool
 ) -> bool:
     """Returns the result of `run_test`. If it is false, `directory`/files has the test's files.
 
-    Kills the test after `timeout` seconds, unless that is 0.
+    Kills the test after `timeout` seconds, unless that is 0. Without `uses_image`, its files are
+    on the filesystem of `directory`.
     """
     LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     os.sched_setaffinity(0, cores)
@@ -104,4 +110,5 @@ def run_in_sandbox(
         return run_test()
     enter_private_namespaces(directory)
     unshare_namespaces(CLONE_NEWPID)
-    return os.waitpid(start_process(lambda: run_init(run_test, scratch_root, timeout)), 0)[1] == 0
+    init_pid = start_process(lambda: run_init(run_test, scratch_root, timeout, uses_image))
+    return os.waitpid(init_pid, 0)[1] == 0
