@@ -231,6 +231,19 @@ TEST(UpstreamRankingTest, SpreadsReadNodesWithOrWithoutSlaves) {
   EXPECT_EQ(count_children(0), expected);
 }
 
+TEST(UpstreamRankingTest, SpreadsCachesOverTheSlavesOfTheirRack) {
+  std::vector<NodeDescriptor> nodes;
+  for (uint32_t index = 0; index < 40; ++index) {
+    const NodeRole role = index < 4 ? NodeRole::slave : NodeRole::cache;
+    nodes.push_back(make_node(index + 1, role, std::string(1, "abbcc"[index % 5])));
+  }
+  std::map<uint32_t, size_t> counts;
+  for (const NodeDescriptor& node : std::span(nodes).subspan(4)) {
+    ++counts[to_underlying(rank_upstreams(node, nodes, {}).front().id)];
+  }
+  EXPECT_EQ(counts, (std::map<uint32_t, size_t>{{1, 7}, {2, 7}, {3, 7}, {4, 15}}));
+}
+
 TEST(UpstreamRankingTest, PrefersConfiguredNodesThenOwnRack) {
   const std::vector nodes{make_node(1, NodeRole::master, "a"), make_node(2, NodeRole::master, "b"),
                           make_node(3, NodeRole::cache, "b"), make_node(4, NodeRole::cache, "a")};

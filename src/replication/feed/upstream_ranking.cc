@@ -16,6 +16,16 @@ std::vector<NodeDescriptor> select_role(std::span<const NodeDescriptor> nodes, N
   return selected;
 }
 
+std::vector<NodeDescriptor> select_rack(std::vector<NodeDescriptor> nodes, std::string_view rack) {
+  std::erase_if(nodes, [&](const NodeDescriptor& node) { return node.rack != rack; });
+  return nodes;
+}
+
+size_t count_predecessors(std::span<const NodeDescriptor> nodes, const NodeDescriptor& self) {
+  return std::ranges::count_if(nodes,
+                               [&](const NodeDescriptor& node) { return node.id < self.id; });
+}
+
 std::vector<NodeDescriptor> select_relays(std::span<const NodeDescriptor> nodes,
                                           size_t cache_index) {
   std::vector<NodeDescriptor> relays = select_role(nodes, NodeRole::slave);
@@ -31,20 +41,21 @@ std::vector<NodeDescriptor> select_relays(std::span<const NodeDescriptor> nodes,
 std::vector<NodeDescriptor> rank_upstreams(const NodeDescriptor& self,
                                            std::span<const NodeDescriptor> nodes,
                                            std::span<const std::string> preferred_names) {
-  const size_t index = std::ranges::count_if(nodes, [&](const NodeDescriptor& node) {
-    return node.role == self.role && node.id < self.id;
-  });
+  const std::vector<NodeDescriptor> peers = select_role(nodes, self.role);
+  const size_t index = count_predecessors(peers, self);
+  const size_t index_in_rack = count_predecessors(select_rack(peers, self.rack), self);
   std::vector<NodeDescriptor> ranking;
   const auto add_node = [&](const NodeDescriptor& node) {
     if (node.id != self.id && std::ranges::count(ranking, node) == 0) ranking.push_back(node);
   };
-  const auto add_tier = [&](std::vector<NodeDescriptor> tier) {
-    if (tier.empty()) return;
-    std::ranges::rotate(tier, tier.begin() + index % tier.size());
-    for (const NodeDescriptor& node : tier) {
-      if (node.rack == self.rack) add_node(node);
+  const auto add_rotated = [&](const std::vector<NodeDescriptor>& group, size_t first_index) {
+    for (size_t offset = 0; offset < group.size(); ++offset) {
+      add_node(group[(first_index + offset) % group.size()]);
     }
-    std::ranges::for_each(tier, add_node);
+  };
+  const auto add_tier = [&](const std::vector<NodeDescriptor>& tier) {
+    add_rotated(select_rack(tier, self.rack), index_in_rack);
+    add_rotated(tier, index);
   };
 
   for (const std::string& name : preferred_names) {
