@@ -17,6 +17,8 @@ struct PeerIdentity {
   bool allows_root = false;  // If false, servers map uid 0 and gid 0 to nobody.
   uint64_t serial_number = 0;
   std::string host;  // The remote IP address, for display only.
+  // Set by RpcServer, which never reuses one. The key for state that outlives a connection.
+  uint64_t connection_number = 0;
 };
 
 // What the sender of a frame says about itself, beyond its certificate.

@@ -3,8 +3,8 @@
 namespace quorumfs::node {
 
 AdmissionQueue::Ticket::Ticket(AdmissionQueue& queue, const PeerIdentity& peer, size_t size)
-    : queue_(queue), connection_(queue.connections_[&peer]), size_(size) {
-  connection_.peer = &peer;
+    : queue_(queue), connection_(queue.connections_[peer.connection_number]), size_(size) {
+  connection_.number = peer.connection_number;
   connection_.AutoUnlinkHook::unlink();
   if (connection_.waiting_tickets.empty()) {
     connection_.virtual_time = std::clamp(
@@ -51,7 +51,7 @@ Status AdmissionQueue::check_capacity(const PeerIdentity& peer, size_t size) con
   const size_t share =
       is_half_full ? 0 : kMaxRequestCount / 2 / std::max<size_t>(waiting_connections_.size(), 1);
   if (request_count_ < share) return {};
-  const auto entry = connections_.find(&peer);
+  const auto entry = connections_.find(peer.connection_number);
   const bool is_below_share = entry == connections_.end() ||
                               entry->second.request_count < std::max(share, kFairRequestCount);
   if (is_below_share && request_count_ < kMaxRequestCount && total_bytes <= kMaxRequestBytes) {
@@ -105,7 +105,7 @@ void AdmissionQueue::erase_idle_connections() {
   while (!idle_connections_.empty() &&
          (waiting_connections_.empty() ||
           idle_connections_.front().virtual_time + kBurstCount <= virtual_time_)) {
-    connections_.erase(connections_.find(idle_connections_.front().peer));
+    connections_.erase(connections_.find(idle_connections_.front().number));
   }
 }
 

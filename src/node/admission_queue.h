@@ -34,8 +34,7 @@ class AdmissionQueue {
   // A period of congestion ends after this long without a congested request.
   static constexpr Duration kMaxCongestionGap = 1s;
 
-  // One request, from its arrival until it is destroyed. Await it before running the request. The
-  // address of `peer` identifies the connection.
+  // One request, from its arrival until it is destroyed. Await it before running the request.
   class Ticket : public AutoUnlinkHook {
    public:
     Ticket(AdmissionQueue& queue, const PeerIdentity& peer, size_t size = 0);
@@ -80,7 +79,7 @@ class AdmissionQueue {
   struct ConnectionState : AutoUnlinkHook, SetHook {
     bool operator<(const ConnectionState& other) const { return virtual_time < other.virtual_time; }
 
-    const PeerIdentity* peer = nullptr;  // Only a key: the connection of an idle state may be gone.
+    uint64_t number = 0;
     uint64_t virtual_time = 0;  // Rises with each admitted request. The lowest is served first.
     size_t request_count = 0;
     size_t running_count = 0;
@@ -94,7 +93,7 @@ class AdmissionQueue {
   void erase_idle_connections();
 
   Runtime& runtime_;
-  absl::node_hash_map<const PeerIdentity*, ConnectionState> connections_;
+  absl::node_hash_map<uint64_t, ConnectionState> connections_;  // By number.
   boost::intrusive::multiset<ConnectionState> waiting_connections_;
   AutoUnlinkList<ConnectionState> idle_connections_;  // Kept while their virtual time matters.
   uint64_t virtual_time_ = kBurstCount;  // The highest at which a connection got a slot.

@@ -11,12 +11,12 @@ class ClientCounter {
  public:
   void record_request(const PeerIdentity& peer, MonotonicTime now) {
     advance_period(now);
-    peers_.insert(&peer);
+    connection_numbers_.insert(peer.connection_number);
   }
 
   size_t count_clients(MonotonicTime now) {
     advance_period(now);
-    return std::max(peers_.size(), previous_count_);
+    return std::max(connection_numbers_.size(), previous_count_);
   }
 
  private:
@@ -24,12 +24,12 @@ class ClientCounter {
 
   void advance_period(MonotonicTime now) {
     if (now < period_end_time_) return;
-    previous_count_ = now < period_end_time_ + kPeriod ? peers_.size() : 0;
-    peers_.clear();
+    previous_count_ = now < period_end_time_ + kPeriod ? connection_numbers_.size() : 0;
+    connection_numbers_.clear();
     period_end_time_ = now + kPeriod;
   }
 
-  absl::flat_hash_set<const PeerIdentity*> peers_;  // Only keys: a connection may be gone.
+  absl::flat_hash_set<uint64_t> connection_numbers_;
   size_t previous_count_ = 0;
   MonotonicTime period_end_time_;
 };

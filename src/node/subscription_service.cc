@@ -76,14 +76,15 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
 Result<std::shared_ptr<SubscriptionService::Subscription>> SubscriptionService::begin_request(
     const PeerIdentity& peer, const UpdateSubscriptionRequest& request) {
   apply_feed();
+  const uint64_t connection = peer.connection_number;
   if (request.sequence == 1) {
-    if (subscriptions_.contains(&peer)) drop_subscription(*subscriptions_.at(&peer));
-    Subscription& created = *(subscriptions_[&peer] = std::make_shared<Subscription>());
-    created.connection = &peer;
+    if (subscriptions_.contains(connection)) drop_subscription(*subscriptions_.at(connection));
+    Subscription& created = *(subscriptions_[connection] = std::make_shared<Subscription>());
+    created.connection_number = connection;
     created.id = request.subscription;
     if (!std::exchange(is_following_, true)) tasks_.spawn(follow_feed());
   }
-  const auto entry = subscriptions_.find(&peer);
+  const auto entry = subscriptions_.find(connection);
   if (entry == subscriptions_.end() || entry->second->id != request.subscription) {
     return make_drop_error();
   }
@@ -185,7 +186,7 @@ void SubscriptionService::drop_subscription(Subscription& subscription) {
   subscription.unlink();
   if (windows_) windows_->remove_subscriber(subscription.subscriber);
   subscription.subscriber.get_notifier().notify_all();
-  tasks_.spawn(remove_watches(subscriptions_.extract(subscription.connection).mapped()));
+  tasks_.spawn(remove_watches(subscriptions_.extract(subscription.connection_number).mapped()));
 }
 
 // All those of a busy mount would occupy the event loop for tens of milliseconds.

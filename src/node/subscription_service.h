@@ -30,7 +30,7 @@ class SubscriptionService {
   struct Subscription : AutoUnlinkHook {
     bool is_dropped() const { return !is_linked(); }
 
-    const PeerIdentity* connection = nullptr;  // Only a key, since the connection may have closed.
+    uint64_t connection_number = 0;
     uint64_t id = 0;
     uint64_t sequence = 0;  // Of the last request.
     MonotonicTime request_time;
@@ -55,7 +55,7 @@ class SubscriptionService {
   QueryExecutor& executor_;
   replication::ChangeFeed& feed_;
   const WaitUntilReadable wait_until_readable_;
-  absl::flat_hash_map<const PeerIdentity*, std::shared_ptr<Subscription>> subscriptions_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Subscription>> subscriptions_;  // By connection.
   AutoUnlinkList<Subscription> expiry_order_;
   ChangeHistory history_{feed_};
   WatchIndex index_;

@@ -166,7 +166,8 @@ void RpcServer::add_route(MessageType type, const std::type_info& cpp_type, Role
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
-  const PeerIdentity peer = transport->get_peer();
+  PeerIdentity peer = transport->get_peer();
+  peer.connection_number = ++last_connection_number_;
   const auto activity =
       peer_activity_.try_emplace({peer.name, peer.host}, peer.name, peer.host, peer.role).first;
   ServerConnection connection{.runtime = runtime_,

@@ -166,6 +166,7 @@ class RpcServer {
 
   Runtime& runtime_;
   Network& network_;
+  uint64_t last_connection_number_ = 0;
   // Routes keep their address, because a running handler refers to its captures.
   absl::flat_hash_map<MessageType, std::unique_ptr<Route>> routes_;
   // By credential and host, for the peers that have a connection.

@@ -24,8 +24,10 @@ struct TestConnection {
     return std::ranges::count_if(tickets, &AdmissionQueue::Ticket::await_ready);
   }
 
+  static inline uint64_t last_connection_number = 0;
+
   AdmissionQueue& queue;
-  PeerIdentity peer;
+  PeerIdentity peer{.connection_number = ++last_connection_number};
   std::list<AdmissionQueue::Ticket> tickets;
 };
 
