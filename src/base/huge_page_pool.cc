@@ -47,6 +47,11 @@ void HugePagePool::release_slot(const char* data) {
   }
 }
 
+size_t HugePagePool::count_free_slots() {
+  const std::lock_guard lock(mutex_);
+  return kSlotCount - used_slots_.count();
+}
+
 bool HugePagePool::contains_address(const char* address) const {
   const uintptr_t offset =
       reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(first_slot_);

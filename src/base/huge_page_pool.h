@@ -22,6 +22,7 @@ class HugePagePool {
   // Returns null if `size` is not in [kMinSize, kSlotSize], or no slot is free.
   char* allocate_slot(size_t size);
   void release_slot(const char* data);
+  size_t count_free_slots();
   bool contains_address(const char* address) const;
 
  private:

@@ -176,6 +176,9 @@ class Client {
   std::optional<Attributes> find_cached_attributes(const Caller& caller, const Location& location,
                                                    uint32_t access_mask, Txid view_txid);
 
+  // A hint: true if reading the nonempty live `file` would probably fetch nothing.
+  bool has_cached_data(const Attributes& file);
+
   // Returns true if the caches prove that `caller` has `access_mask`, whatever its other groups.
   bool is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask,
                          Txid view_txid = 0);

@@ -67,6 +67,10 @@ Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset,
   co_return co_await read_through_handle(file, offset, size, options);
 }
 
+bool Client::has_cached_data(const Attributes& file) {
+  return components_->reader.has_most_data(file);
+}
+
 Task<Result<FileData>> Client::read_version(FileHandle& file, FileVersion version, uint64_t offset,
                                             uint64_t size) {
   ReadOptions options{

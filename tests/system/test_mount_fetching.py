@@ -82,6 +82,20 @@ def test_open_keeps_the_pages_of_a_mapping_until_the_file_changes(
         assert mapping[:7] == b"changed"
 
 
+def test_block_size_is_small_until_the_data_is_cached(
+    cluster: Cluster, scratch_directory: Path
+) -> None:
+    (scratch_directory / "package").write_bytes(os.urandom(4 * MIB))
+    _, path = publish_path(cluster, scratch_directory / "package", "slave-1")
+    assert [path.stat().st_blksize for _ in range(5)] == [64 * KIB] * 5
+
+    def has_large_block_size_after_read() -> bool:
+        path.read_bytes()
+        return path.stat().st_blksize == MIB
+
+    wait_until(has_large_block_size_after_read, "cached data is read with large buffers")
+
+
 def test_members_of_an_archive_fetch_little_more_than_their_blocks(
     cluster: Cluster, scratch_directory: Path
 ) -> None:

@@ -145,6 +145,7 @@ Task<> ChunkCache::fill_entry(std::shared_ptr<Entry> entry) {
   const uint64_t queued_size = pending_size_;
   const MonotonicTime start_time = router_.get_runtime().get_time();
   const Semaphore::Permit permit = co_await fetch_memory_.acquire(charged_size);
+  free_pool_slots();
   entry->bytes = co_await fetch_range(entry->range);
   pending_size_ -= charged_size;
   update_read_ahead_limit(queued_size, router_.get_runtime().get_time() - start_time);
@@ -152,20 +153,40 @@ Task<> ChunkCache::fill_entry(std::shared_ptr<Entry> entry) {
   if (!*entry->bytes) {
     remove_entry(*entry);
   } else if (is_pooled(**entry->bytes)) {
+    tasks_.spawn(wait_until_movable(entry));
+  }
+}
+
+// An entry that has been read, or that nobody reads, gives up its slot to a fetch that needs it.
+Task<> ChunkCache::wait_until_movable(std::shared_ptr<Entry> entry) {
+  if (entry->is_linked() && entry->consumed_size < entry->range.size) {
+    co_await router_.get_runtime().wait_for(entry->state_changed, kMaxPooledTime);
+  }
+  if (!entry->is_linked()) co_return;
+  std::erase_if(movable_entries_, std::mem_fn(&std::weak_ptr<Entry>::expired));
+  movable_entries_.push_back(entry);
+  free_pool_slots();
+}
+
+// The pool's few slots make fetches fast, so each one in flight should find a slot.
+void ChunkCache::free_pool_slots() {
+  if (movable_entries_.empty()) return;
+  const size_t free_count = find_huge_page_pool()->count_free_slots();
+  const size_t needed_count = fetch_memory_.get_used_count() / HugePagePool::kMinSize;
+  while (!movable_entries_.empty() && free_count + moving_count_ < needed_count) {
+    const std::shared_ptr<Entry> entry = movable_entries_.front().lock();
+    movable_entries_.erase(movable_entries_.begin());
+    if (!entry || !entry->is_linked()) continue;
+    ++moving_count_;
     tasks_.spawn(move_out_of_pool(entry));
   }
 }
 
-// The pool's few buffers make fetches fast, so an entry that stays gives its buffer back once it
-// has been read. Another thread makes the copy, and so takes the page faults of the fresh memory.
+// Another thread makes the copy, and so takes the page faults of the fresh memory.
 Task<> ChunkCache::move_out_of_pool(std::shared_ptr<Entry> entry) {
-  Runtime& runtime = router_.get_runtime();
-  if (entry->is_linked() && entry->consumed_size < entry->range.size) {
-    co_await runtime.wait_for(entry->state_changed, kMaxPooledTime);
-  }
-  if (!entry->is_linked()) co_return;
-  entry->bytes = co_await runtime.offload(
+  entry->bytes = co_await router_.get_runtime().offload(
       [bytes = **entry->bytes] { return Result<Buffer>(Buffer::copy_from(bytes.view())); });
+  --moving_count_;
 }
 
 Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {

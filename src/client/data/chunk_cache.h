@@ -76,6 +76,8 @@ class ChunkCache {
   std::shared_ptr<Entry> add_entry(const ChunkRange& range);
   Task<> fill_entry(std::shared_ptr<Entry> entry);
   Task<Result<Buffer>> fetch_range(ChunkRange range);
+  Task<> wait_until_movable(std::shared_ptr<Entry> entry);
+  void free_pool_slots();
   Task<> move_out_of_pool(std::shared_ptr<Entry> entry);
   Task<> return_borrowed_memory();
   void update_read_ahead_limit(uint64_t queued_size, Duration latency);
@@ -89,6 +91,8 @@ class ChunkCache {
   bool is_borrowing_ = false;
   absl::btree_map<Key, std::shared_ptr<Entry>> entries_;
   AutoUnlinkList<Entry> eviction_order_;
+  std::vector<std::weak_ptr<Entry>> movable_entries_;  // In the HugePagePool. The oldest is first.
+  size_t moving_count_ = 0;
   Semaphore fetch_memory_;
   SmallChunkBatcher small_chunks_{router_};
   TaskScope tasks_;

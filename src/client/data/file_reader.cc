@@ -212,6 +212,19 @@ bool FileReader::needs_data(const Attributes& file) {
          !chunks_.has_range(contents->extents.front().range);
 }
 
+bool FileReader::has_most_data(const Attributes& file) {
+  constexpr uint64_t kSampleSize = 8;
+  const auto is_cached = [this](const FileExtent& extent) {
+    return !extent.inline_data.empty() || chunks_.has_range(extent.range);
+  };
+  for (uint64_t index = 0; index < kSampleSize; ++index) {
+    const uint64_t offset = file.size / kSampleSize * index;
+    const auto contents = view_.get_cache().find_extents(file, offset, offset + 1);
+    if (!contents || !std::ranges::all_of(contents->extents, is_cached)) return false;
+  }
+  return true;
+}
+
 // Returns false unless the version is cached, as it is if a watch or a lease can prove it current.
 bool FileReader::cache_contents(const FileContents& contents, uint64_t offset) {
   if (!view_.get_cache().add_extents(contents, offset)) return false;

@@ -36,6 +36,9 @@ class FileReader {
   // True if a read at the start of `file` would send a request that a FetchInodes could save.
   bool needs_data(const Attributes& file);
 
+  // True if a sample suggests that all the data of the nonempty `file` is cached.
+  bool has_most_data(const Attributes& file);
+
  private:
   struct RestartState {
     std::optional<Attributes> failed_version;

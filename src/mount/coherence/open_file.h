@@ -11,6 +11,8 @@ struct OpenFile {
   std::unique_ptr<client::FileHandle> handle;
   uint32_t access_mask = 0;
   bool is_program = false;  // The kernel or the dynamic linker reads it, through the page cache.
+  bool has_small_buffer = false;  // The result of needs_small_buffer at the open.
+  uint64_t read_size = 0;         // The sum of the reads that bypassed the page cache.
   // Those who took a lock through this file and have not closed it since.
   std::set<std::pair<LockFamily, uint64_t>> lock_owners;
   bool may_be_closed = false;  // It has had a FLUSH after which it still had locks.

@@ -29,9 +29,12 @@ Task<Result<BufferChain>> read_file(Request& request, size_t size, uint64_t offs
   CacheOwner& cache = request.mount.cache;
   const uint64_t node_id = request.upcall.node_id;
   cache.record_handle_use(node_id, info.fh);
-  if (info.lock_owner != 0) return cache.read_file(node_id, file, {offset, offset + size});
+  OpenFile& open_file = request.mount.files.get_object(info.fh);
+  if (info.lock_owner != 0) {
+    open_file.read_size += size;
+    return cache.read_file(node_id, file, {offset, offset + size});
+  }
   // A failed page fault is the only error that reaches a writer without a descriptor.
-  const OpenFile& open_file = request.mount.files.get_object(info.fh);
   const bool checks_space = open_file.was_flushed && (open_file.access_mask & W_OK) != 0;
   return cache.read_pages(request.upcall, file, {offset, offset + size}, checks_space);
 }

@@ -85,7 +85,9 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
       access_mask == X_OK ||
       (access_mask == R_OK && mount.cache.has_current_pages(request.upcall.node_id) &&
        co_await mount.cache.is_in_dynamic_linker(request.context.pid));
-  mount.files.get_object(reply.fh).is_program = is_program;
+  OpenFile& opened = mount.files.get_object(reply.fh);
+  opened.is_program = is_program;
+  opened.has_small_buffer = needs_small_buffer(mount, node, attributes);
   const bool keeps_pages = mount.cache.keep_pages(request.upcall.node_id, access_mask, is_program);
   if (is_program) reply.open_flags = 0;
   if (keeps_pages) reply.open_flags |= FOPEN_KEEP_CACHE;
@@ -98,6 +100,10 @@ Task<Status> flush_file(Request& request, fuse_file_info info) {
   request.mount.cache.record_handle_use(request.upcall.node_id, info.fh);
   OpenFile& file = request.mount.files.get_object(info.fh);
   file.was_flushed = true;
+  // The kernel caches st_blksize, which may have changed with the data that these reads fetched.
+  if (file.read_size >= kMaxChunkSize && std::exchange(file.has_small_buffer, false)) {
+    request.mount.cache.discard_replies(request.upcall.node_id);
+  }
   file.lock_owners.erase({LockFamily::fcntl, info.lock_owner});
   if (!file.lock_owners.empty() && !std::exchange(file.may_be_closed, true)) {
     request.mount.flushed_lock_inodes.insert(request.node.inode);

@@ -13,12 +13,10 @@ constexpr uint64_t kMinFileBlockSize = 128 * kKiB;  // cp and cat use no smaller
 
 // Programs size their buffers by st_blksize. Each write is a commit, so an empty file gets the
 // largest. But a read faults in and pins the whole buffer, however few bytes it returns.
-//
-// A program also refills its whole buffer after each seek. So where no read costs a query and
-// nothing is written, the size is the unit of a fetch. See journal/host-data-cache.md.
-uint64_t get_block_size(const Attributes& file, bool is_read_only) {
+// See journal/host-data-cache.md.
+uint64_t get_block_size(const MountState& mount, const Node& node, const Attributes& file) {
   if (!S_ISREG(file.mode)) return kDiskBlockSize;
-  if (is_read_only) return chunk::kBlockSize;
+  if (needs_small_buffer(mount, node, file)) return chunk::kBlockSize;
   if (file.size == 0 || file.size >= kMaxChunkSize) return kMaxChunkSize;
   return std::max(std::bit_ceil(file.size), kMinFileBlockSize);
 }
@@ -31,7 +29,6 @@ void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
 
 fuse_attr convert_attributes(const MountState& mount, const Node& node,
                              const Attributes& attributes) {
-  const bool is_read_only = !node.is_live() || !mount.client.is_writable();
   const uint64_t allocated_size =
       node.is_live() ? mount.cache.get_allocated_size(attributes) : attributes.allocated_size;
   fuse_attr result{.ino = node.get_inode_number(),
@@ -42,7 +39,7 @@ fuse_attr convert_attributes(const MountState& mount, const Node& node,
                    .uid = attributes.uid,
                    .gid = attributes.gid,
                    .rdev = static_cast<uint32_t>(attributes.device),
-                   .blksize = static_cast<uint32_t>(get_block_size(attributes, is_read_only))};
+                   .blksize = static_cast<uint32_t>(get_block_size(mount, node, attributes))};
   split_time(attributes.access_time, result.atime, result.atimensec);
   split_time(attributes.modify_time, result.mtime, result.mtimensec);
   split_time(attributes.change_time, result.ctime, result.ctimensec);
@@ -50,6 +47,11 @@ fuse_attr convert_attributes(const MountState& mount, const Node& node,
 }
 
 }  // namespace
+
+bool needs_small_buffer(const MountState& mount, const Node& node, const Attributes& file) {
+  if (file.size < kMaxChunkSize) return false;
+  return !node.is_live() || (!mount.client.is_writable() && !mount.client.has_cached_data(file));
+}
 
 Node make_node(const Node& relative, const Attributes& attributes) {
   Node node = relative.with_inode(attributes.inode);

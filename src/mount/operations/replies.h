@@ -6,6 +6,11 @@
 
 namespace quorumfs::mount {
 
+// True if st_blksize of the regular `file` is only the unit of a fetch, because a program refills
+// its whole buffer after each seek. A large buffer is better if the data is cached already, or if a
+// call may cost a round trip, as on a mount that can write.
+bool needs_small_buffer(const MountState& mount, const Node& node, const Attributes& file);
+
 // Returns the node of the file with `attributes` in the view of `relative`.
 Node make_node(const Node& relative, const Attributes& attributes);
 
