@@ -97,6 +97,7 @@ TEST_F(FileDataTest, StreamsThatShareADescriptorGetReadAhead) {
     for (uint64_t index = 0; index < 4; ++index)
       check_read(index * kStreamSize + offset, 64 * kKiB);
   }
+  EXPECT_GE(chunk_read_size, contents.size() - 4 * kMiB) << "the rest came with the queries";
   EXPECT_LE(chunk_read_count, 32 + 4 * 4);
   EXPECT_LE(chunk_read_size, contents.size());
 }
