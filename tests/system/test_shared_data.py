@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from copy_support import MIB, describe_tree, run_sync
-from harness import BINARY, Cluster, ClusterFactory, run_command
+from harness import BINARY, Cluster, ClusterFactory, run_command, run_quorumfs
 from mount_support import open_descriptor
 
 pytestmark = pytest.mark.needs_root
@@ -173,3 +173,31 @@ def test_promotion_by_symbolic_link_never_mixes_builds(
             assert contents in (["41"] * 100, ["42"] * 100)
             fetch_count += 1
         promotions.result()
+
+
+def test_du_unique_shows_what_a_deletion_frees(cluster: Cluster) -> None:
+    def measure_directory(path: str) -> tuple[int, int]:
+        output = cluster.run_client_command("du", "--unique", "--json", path).stdout
+        directory = json.loads(output)["directories"][0]
+        return directory["unique_bytes"] // MIB, directory["snapshot_bytes"] // MIB
+
+    root = cluster.mount_node().path
+    (root / "builds/1").mkdir(parents=True)
+    (root / "builds/1/shared").write_bytes(os.urandom(8 * MIB))
+    cluster.run_client_command("clone", "/builds/1", "/builds/2")
+    (root / "builds/2/data").mkdir()
+    for name, size in [("data/new", 4), ("linked-inside", 2), ("linked-outside", 1)]:
+        (root / "builds/2" / name).write_bytes(os.urandom(size * MIB))
+    cluster.run_client_command("clone", "/builds/2/data/new", "/builds/2/clone")
+    os.link(root / "builds/2/linked-inside", root / "builds/2/data/link")
+    os.link(root / "builds/2/linked-outside", root / "link")
+    paths = ["/builds/1", "/builds/2", "/builds", "/"]
+    assert list(map(measure_directory, paths)) == [(0, 0), (6, 0), (14, 0), (15, 0)]
+
+    cluster.run_client_command("snapshot", "create", "monday")
+    (root / "builds/2/newest").write_bytes(os.urandom(MIB))
+    assert measure_directory("/builds/2") == (1, 6)
+    assert "1 MiB" in cluster.run_client_command("du", "--unique", "/builds/2").stdout
+
+    config_option = f"--config={cluster.directory}/clients/read-write/client.toml"
+    assert "admin credential" in run_quorumfs("du", "--unique", config_option, check=False).stderr

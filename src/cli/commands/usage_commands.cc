@@ -4,6 +4,7 @@
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/output.h"
+#include "cli/unique_usage.h"
 #include "client/path_access.h"
 
 namespace quorumfs::cli {
@@ -13,6 +14,7 @@ struct UsageOptions {
   std::string config_path;
   std::vector<std::string> paths = {"/"};
   bool prints_json = false;
+  bool measures_unique = false;
 };
 
 struct QuotaOptions {
@@ -30,6 +32,13 @@ Task<Result<DirectoryTotals>> read_totals(client::Client& client, std::string pa
                                   directory.view_txid);
 }
 
+Task<Result<UniqueUsage>> read_unique_usage(client::Client& client, std::string path) {
+  const auto directory =
+      QFS_CO_TRY(co_await resolve_existing_operand(make_path_context(client, {}), path));
+  QFS_CO_TRY(directory.check_writable());  // Nothing in a snapshot can be deleted.
+  co_return co_await measure_unique_usage(client, directory.attributes->inode);
+}
+
 // Few JSON parsers accept an integer of more than 64 bits, so that is a string of digits.
 Json convert_byte_count(const DirectoryTotals& totals) {
   if (totals.byte_count_high == 0) return totals.byte_count;
@@ -45,6 +54,7 @@ Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
   Json objects = Json::array();
   std::vector<TableRow> rows = {
       {"SIZE", "FILES", "DIRECTORIES", "LAST CHANGE", "SIZE QUOTA", "FILE QUOTA", "PATH"}};
+  if (options.measures_unique) rows[0].insert(rows[0].begin(), {"UNIQUE", "IN SNAPSHOTS"});
   for (const std::string& path : options.paths) {
     const Result<DirectoryTotals> totals = co_await read_totals(client, path);
     if (!totals) co_return add_path_to_error(totals.error(), path);
@@ -61,6 +71,13 @@ Task<Status> report_usage(client::Client& client, const UsageOptions& options) {
                     totals->max_bytes == 0 ? "-" : format_size(totals->max_bytes),
                     totals->max_file_count == 0 ? "-" : std::to_string(totals->max_file_count),
                     escape_bytes(path)});
+    if (!options.measures_unique) continue;
+    const Result<UniqueUsage> usage = co_await read_unique_usage(client, path);
+    if (!usage) co_return add_path_to_error(usage.error(), path);
+    objects.back()["unique_bytes"] = usage->unique_bytes;
+    objects.back()["snapshot_bytes"] = usage->snapshot_bytes;
+    rows.back().insert(rows.back().begin(),
+                       {format_size(usage->unique_bytes), format_size(usage->snapshot_bytes)});
   }
   if (options.prints_json) {
     print_json({{"directories", objects}});
@@ -90,6 +107,8 @@ void add_usage_commands(CLI::App& program) {
   const auto usage = add_remote_command(
       program, "du", "Show the recursive totals of directories, without a walk", report_usage);
   usage.parser.add_option("PATH", usage.options.paths, "Directories in the cluster; default: /");
+  usage.parser.add_flag("--unique", usage.options.measures_unique,
+                        "Also walk each directory, and show the space that deleting it would free");
   usage.parser.add_flag("--json", usage.options.prints_json, "Print JSON");
 
   CLI::App& group = add_command_group(program, "quota", "Limit the totals of a directory");
