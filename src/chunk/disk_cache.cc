@@ -60,10 +60,10 @@ Task<Status> DiskCache::open_cache() {
   co_return {};
 }
 
-void DiskCache::insert_chunk(const ChunkReference& chunk, const Buffer& encoded) {
+void DiskCache::insert_bytes(ChunkId id, std::string_view bytes) {
   if (store_.get_buffer().is_full() || size_ >= limit_) return;
-  const ChunkId local_id = add_entry(current_segment_, {chunk.id, chunk.stored_size});
-  store_.get_buffer().append_chunk(local_id, encoded.view());
+  const ChunkId local_id = add_entry(current_segment_, {id, static_cast<uint32_t>(bytes.size())});
+  store_.get_buffer().append_chunk(local_id, bytes);
   if (segments_.at(current_segment_).charged_size >= get_segment_size()) {
     current_segment_ = get_successor(current_segment_);
   }
@@ -84,6 +84,22 @@ void DiskCache::record_read(const ChunkRange& range) {
 
 void DiskCache::suspend_protection() {
   protection_start_time_ = runtime_.get_time() + kProtectionSuspension;
+}
+
+Task<Result<Buffer>> DiskCache::read_bytes(ChunkId id, uint32_t offset, uint32_t size) {
+  ChunkReference part = QFS_CO_TRY(locate_chunk({.id = id, .stored_size = size}));
+  part.id.offset += offset;
+  if (auto bytes = store_.get_buffer().find_chunk(part)) co_return std::move(*bytes);
+  co_return co_await store_.get_files().read_range(part.id, size, ReadPath::cached);
+}
+
+std::vector<ChunkId> DiskCache::list_ids(ChunkId begin, ChunkId end) const {
+  std::vector<ChunkId> ids;
+  for (auto entry = locations_.lower_bound(begin); entry != locations_.end() && entry->first < end;
+       ++entry) {
+    ids.push_back(entry->first);
+  }
+  return ids;
 }
 
 Task<Status> DiskCache::wait_for_space(Duration timeout) {
@@ -289,6 +305,7 @@ Task<> DiskCache::remove_files(SegmentId id) {
 
 // Reads verify each chunk, so an index may safely become durable before its segment does.
 Task<> DiskCache::save_indexes() {
+  const Semaphore::Permit permit = co_await save_mutex_.acquire();
   std::vector<SegmentId> ids;
   for (const auto& [id, segment] : segments_) {
     if (segment.saved_entry_count < segment.entries.size()) ids.push_back(id);

@@ -1,12 +1,14 @@
 #pragma once
 
+#include "base/semaphore.h"
 #include "chunk/chunk_store.h"
 
 namespace quorumfs::chunk {
 
-// The chunks of a cache node. They are appended to local segments, each with an index file, and the
-// oldest segment is evicted whole. A chunk that is read shortly before its eviction is appended
-// again. It shrinks if its disk fills first. A crash loses about the last second of insertions.
+// The chunks of a cache node, or the entries of a SliceCache. They are appended to local segments,
+// each with an index file, and the oldest segment is evicted whole. A chunk that is read shortly
+// before its eviction is appended again. It shrinks if its disk fills first. A crash loses about
+// the last second of insertions.
 //
 // A segment is protected if at least half of it was read more than once. Eviction passes over such
 // segments while they fill at most half of the cache, so that one scan does not empty it.
@@ -18,7 +20,18 @@ class DiskCache : public ChunkSource {
   Task<Status> open_cache();
 
   // `encoded` has been verified against `chunk`. Does nothing if the disk is not keeping up.
-  void insert_chunk(const ChunkReference& chunk, const Buffer& encoded);
+  void insert_chunk(const ChunkReference& chunk, const Buffer& encoded) {
+    insert_bytes(chunk.id, encoded.view());
+  }
+
+  // For entries other than whole chunks, whose reader must verify them.
+  void insert_bytes(ChunkId id, std::string_view bytes);
+  Task<Result<Buffer>> read_bytes(ChunkId id, uint32_t offset, uint32_t size);
+  std::vector<ChunkId> list_ids(ChunkId begin, ChunkId end) const;
+  void forget_chunk(ChunkId id) { locations_.erase(id); }
+
+  // Makes the insertions so far durable. It also runs by itself.
+  Task<> save_indexes();
 
   // Counts a read toward the protection of the chunk's segment, also one that memory has answered.
   void record_read(const ChunkRange& range);
@@ -89,7 +102,6 @@ class DiskCache : public ChunkSource {
   SegmentId select_victim() const;
   Task<> evict_segment();
   Task<> remove_files(SegmentId id);
-  Task<> save_indexes();
 
   Runtime& runtime_;
   Disk& disk_;
@@ -103,6 +115,7 @@ class DiskCache : public ChunkSource {
   MonotonicTime protection_start_time_;
   uint64_t size_ = 0;
   std::optional<MonotonicTime> save_time_;  // Set while there are unsaved entries.
+  Semaphore save_mutex_{1};
   Notifier chunk_inserted_;
   TaskScope tasks_;
 };

@@ -54,6 +54,10 @@ bool apply_option(MountArguments& arguments, const std::string& option) {
     arguments.node_name = option.substr(key.size() + 1);
   } else if (option.starts_with("snapshot=")) {
     arguments.mount.snapshot_name = option.substr(key.size() + 1);
+  } else if (option.starts_with("disk_cache=")) {
+    arguments.disk_cache_directory = option.substr(key.size() + 1);
+  } else if (option.starts_with("disk_cache_size=")) {
+    arguments.disk_cache_size = option.substr(key.size() + 1);
   } else if (option == "soft") {
     arguments.mount.is_hard = false;
   } else if (option == "allow_suid" || option == "allow_dev") {
@@ -73,7 +77,13 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
   const mount::MountOptions& options = arguments.mount;
   std::vector<std::string> command = {"quorumfs", "mount", "--restart", "--config",
                                       arguments.config_path};
-  if (!arguments.node_name.empty()) command.push_back("--node=" + arguments.node_name);
+  const std::pair<const char*, const std::string&> values[] = {
+      {"--node=", arguments.node_name},
+      {"--disk-cache=", arguments.disk_cache_directory},
+      {"--disk-cache-size=", arguments.disk_cache_size}};
+  for (const auto& [prefix, value] : values) {
+    if (!value.empty()) command.push_back(prefix + value);
+  }
   const std::pair<const char*, bool> switches[] = {
       {"--foreground", options.logs_to_stderr},
       {"--hard", options.is_hard},
@@ -123,12 +133,29 @@ Result<MountArguments> resolve_mount_arguments(MountArguments arguments) {
   }
   std::error_code ignored_error;  // It leaves an empty path, whose use is then reported.
   arguments.config_path = std::filesystem::absolute(arguments.config_path, ignored_error);
+  arguments.disk_cache_directory =
+      std::filesystem::absolute(arguments.disk_cache_directory, ignored_error);
   mount::MountOptions& options = arguments.mount;
   options.mount_point = std::filesystem::absolute(options.mount_point, ignored_error);
   // `mount -a` compares the source with the first field in /etc/fstab to skip what is mounted.
   options.source_name = arguments.config_path;
   options.restart_command = make_restart_command(arguments);
   return arguments;
+}
+
+Status configure_disk_cache(const MountArguments& arguments, client::ClientConfig& config) {
+  if (!arguments.disk_cache_directory.empty())
+    config.disk_cache_directory = arguments.disk_cache_directory;
+  if (arguments.disk_cache_size.empty()) return {};
+  if (config.disk_cache_directory.empty()) {
+    return make_error(ErrorCode::invalid_argument, "--disk-cache-size needs --disk-cache");
+  }
+  config.disk_cache_size = parse_size(arguments.disk_cache_size).value_or(0);
+  if (config.disk_cache_size >= client::kMinDiskCacheSize) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    R"(--disk-cache-size must be a size of at least {}, such as 20GiB, not "{}")",
+                    format_size(client::kMinDiskCacheSize),
+                    escape_bytes(arguments.disk_cache_size));
 }
 
 Status check_outside_mount(const std::string& path, const std::string& mount_point) {

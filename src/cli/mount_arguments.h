@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "client/client_config.h"
 #include "mount/mount.h"
 
 namespace quorumfs::cli {
@@ -12,6 +13,8 @@ namespace quorumfs::cli {
 struct MountArguments {
   std::string config_path;
   std::string node_name;
+  std::string disk_cache_directory;  // These two override the configuration, unless they are empty.
+  std::string disk_cache_size;
   bool is_writable = false;
   bool is_strict = false;
   bool is_offline = false;
@@ -25,6 +28,9 @@ struct MountArguments {
 
 // Applies `option_lists` to the other fields, and makes the paths absolute.
 Result<MountArguments> resolve_mount_arguments(MountArguments arguments);
+
+// Applies the options of the disk cache to `config`.
+Status configure_disk_cache(const MountArguments& arguments, client::ClientConfig& config);
 
 // A mount's processes must not use its own files, for which they would wait when they start or end.
 // Call these before mounting, and the second before any thread starts.

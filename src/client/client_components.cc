@@ -67,7 +67,8 @@ ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
       readers(runtime, [this](InodeId inode) { release_file(inode); }),
       view(router, options, readers),
       write_memory(std::min(options.memory_limit / 4, RpcChannel::kMaxQueuedSize)),
-      chunks(router, options.memory_limit / 8 * 3, [this] { return compute_spare_size(); }),
+      chunks(router, options.disk_cache, options.memory_limit / 8 * 3,
+             [this] { return compute_spare_size(); }),
       reader(router, view, chunks, options),
       locks(router, view, *open_set) {
   view.get_sender().set_session_source(

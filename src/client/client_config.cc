@@ -36,6 +36,11 @@ Result<ClientConfig> load_client_config(const std::string& path) {
   options.timeout = root.find_duration("timeout", kMinTimeout).value_or(options.timeout);
   options.memory_limit =
       root.find_size("memory_limit", kMinMemoryLimit).value_or(options.memory_limit);
+  if (const auto directory = root.find_string("disk_cache")) {
+    config.disk_cache_directory = file.resolve_path(*directory);
+  }
+  config.disk_cache_size =
+      root.find_size("disk_cache_size", kMinDiskCacheSize).value_or(config.disk_cache_size);
   QFS_TRY(file.check_complete());
   // An unreadable credential is reported by whoever connects with it.
   if (const auto credential = load_credential(config.credential_directory)) {

@@ -8,10 +8,13 @@
 namespace quorumfs::client {
 
 constexpr Duration kMinTimeout = 100ms;
+constexpr uint64_t kMinDiskCacheSize = 16 * kMiB;
 
 struct ClientConfig {
   ClientOptions options;
   std::string credential_directory;  // Absolute.
+  std::string disk_cache_directory;  // Absolute, or empty. Only a mount uses it.
+  uint64_t disk_cache_size = 20 * kGiB;
 };
 
 // Reads a client.toml, as described in docs/configuration.md. An error names its line and cause.

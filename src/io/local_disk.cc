@@ -225,9 +225,10 @@ class LocalFile final : public File, public std::enable_shared_from_this<LocalFi
 
 class LocalDisk final : public Disk {
  public:
-  LocalDisk(EventLoop& loop, RootDirectory root, std::unique_ptr<IoRing> ring)
+  LocalDisk(EventLoop& loop, RootDirectory root, std::unique_ptr<IoRing> ring,
+            DirectoryRemoval removal)
       : loop_(loop), root_(std::move(root)), ring_(std::move(ring)) {
-    tasks_.spawn(check_names());
+    if (removal == DirectoryRemoval::aborts_process) tasks_.spawn(check_names());
   }
 
   Future<Result<std::shared_ptr<File>>> open_file(std::string path, OpenOptions options) override {
@@ -321,11 +322,13 @@ class LocalDisk final : public Disk {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop,
-                                              const std::filesystem::path& directory) {
+                                              const std::filesystem::path& directory,
+                                              DirectoryRemoval removal) {
   RootDirectory root = QFS_TRY(RootDirectory::open_and_lock(directory));
   auto ring = IoRing::create(loop);
   if (!ring) QFS_LOG(info, "using threads for direct I/O: {}", ring.error());
-  return std::make_unique<LocalDisk>(loop, std::move(root), ring ? ring.take_value() : nullptr);
+  return std::make_unique<LocalDisk>(loop, std::move(root), ring ? ring.take_value() : nullptr,
+                                     removal);
 }
 
 }  // namespace quorumfs

@@ -7,13 +7,17 @@
 
 namespace quorumfs {
 
+// What follows if the directory of a Disk comes to name another directory or none.
+enum class DirectoryRemoval : uint8_t { aborts_process, is_ignored };
+
 // Creates `directory` if it is missing and locks it, or fails with `busy` if it is already locked.
 // This call blocks. The Disk must outlive its files; its destructor waits for running operations.
-// The process aborts within a second if `directory` comes to name another directory or none.
+// A `removal` is noticed within a second.
 //
 // Each subdirectory of `directory` has its own threads, so a log flush never queues behind the
 // writes of another component.
-Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop,
-                                              const std::filesystem::path& directory);
+Result<std::unique_ptr<Disk>> open_local_disk(
+    EventLoop& loop, const std::filesystem::path& directory,
+    DirectoryRemoval removal = DirectoryRemoval::aborts_process);
 
 }  // namespace quorumfs

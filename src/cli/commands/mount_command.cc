@@ -3,9 +3,11 @@
 
 #include "base/log.h"
 #include "base/print.h"
+#include "chunk/slice_cache.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/daemon.h"
+#include "cli/disk_cache_directory.h"
 #include "cli/mount_arguments.h"
 #include "io/descriptor_table.h"
 #include "mount/kernel/fuse_mount.h"
@@ -24,6 +26,34 @@ void start_logging(bool logs_to_stderr) {
   set_log_sink(LogLevel::warning, write_to_syslog);
 }
 
+// Returns null if the mount can do without the cache: it is in use, or the daemon is restarting.
+Task<Result<std::unique_ptr<Disk>>> open_cache_disk(EventLoop& loop, std::string directory,
+                                                    bool is_restart) {
+  if (directory.empty()) co_return std::unique_ptr<Disk>();
+  auto disk = co_await open_cache_directory(loop, std::move(directory));
+  if (disk) co_return disk;
+  if (!is_restart && !disk.has_error(ErrorCode::busy)) {
+    co_return make_error(disk.error().code, "cannot use the disk cache: {}", disk.error());
+  }
+  print_to(stderr, "quorumfs: mounting without the disk cache: {}\n", disk.error());
+  co_return std::unique_ptr<Disk>();
+}
+
+Task<Status> serve_with_cache(EventLoop& loop, Network& network, client::ClientConfig config,
+                              const MountArguments& arguments,
+                              absl::AnyInvocable<void(Txid)> on_ready) {
+  const auto disk =
+      QFS_CO_TRY(co_await open_cache_disk(loop, config.disk_cache_directory, arguments.is_restart));
+  std::optional<chunk::SliceCache> cache;
+  if (disk) config.options.disk_cache = &cache.emplace(loop, *disk, config.disk_cache_size);
+  const Status status = co_await (
+      arguments.is_restart ? mount::resume_mount(loop, network, config.options, arguments.mount)
+                           : mount::serve_mount(loop, network, config.options, arguments.mount,
+                                                std::move(on_ready)));
+  if (cache) co_await cache->flush_cache();
+  co_return status;
+}
+
 Status run_daemon(const MountArguments& arguments, const std::function<void()>& report_ready) {
   reserve_descriptors();
   client::ClientConfig config = QFS_TRY(client::load_client_config(arguments.config_path));
@@ -31,12 +61,13 @@ Status run_daemon(const MountArguments& arguments, const std::function<void()>& 
   if (arguments.is_writable) config.options.is_writable = true;
   config.options.is_strict = arguments.is_strict || config.options.preferred_node.empty();
   config.options.is_offline = arguments.is_offline;
+  QFS_TRY(configure_disk_cache(arguments, config));
   EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
-  if (arguments.is_restart) {
-    return loop.run_task(mount::resume_mount(loop, *network, config.options, arguments.mount));
-  }
-  for (const std::string& path : {arguments.config_path, config.credential_directory}) {
+  if (arguments.is_restart)
+    return loop.run_task(serve_with_cache(loop, *network, config, arguments, {}));
+  for (const std::string& path :
+       {arguments.config_path, config.credential_directory, config.disk_cache_directory}) {
     QFS_TRY(check_outside_mount(path, arguments.mount.mount_point));
   }
   const auto on_ready = [&](Txid txid) {
@@ -46,8 +77,7 @@ Status run_daemon(const MountArguments& arguments, const std::function<void()>& 
     }
     report_ready();
   };
-  return loop.run_task(
-      mount::serve_mount(loop, *network, config.options, arguments.mount, on_ready));
+  return loop.run_task(serve_with_cache(loop, *network, config, arguments, on_ready));
 }
 
 Status restart_daemon(const MountArguments& arguments) {
@@ -99,6 +129,12 @@ void add_mount_command(CLI::App& program) {
                   "Retry until the cluster answers, as a mount from /etc/fstab does");
   parser.add_flag("--writeback", options.buffers_writes,
                   "Buffer small writes; they are durable and visible only after fsync or close");
+  parser
+      .add_option("--disk-cache", arguments.disk_cache_directory,
+                  "Keep file data in this local directory, across mounts and reboots")
+      ->type_name("DIRECTORY");
+  parser.add_option("--disk-cache-size", arguments.disk_cache_size, "Its limit; default: 20 GiB")
+      ->type_name("SIZE");
   parser.add_flag("--weak-coherence", options.allows_weak_coherence,
                   "Allow a strict mount without root, and callers in other PID namespaces; both "
                   "can get old data");

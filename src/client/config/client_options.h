@@ -8,6 +8,10 @@
 #include "base/units.h"
 #include "protocol/topology.h"
 
+namespace quorumfs::chunk {
+class SliceCache;
+}
+
 namespace quorumfs::client {
 
 struct ClientOptions {
@@ -38,6 +42,8 @@ struct ClientOptions {
       0;  // What an earlier process has shown, so that the view does not go backward.
   // If set, it learns the ID of each session before the session takes a lock or a lease.
   std::function<void(SessionId)> on_session_opened;
+  chunk::SliceCache* disk_cache =
+      nullptr;  // If set, it keeps fetched data and outlives the client.
 };
 
 }  // namespace quorumfs::client

@@ -2,6 +2,7 @@
 
 #include "base/huge_page_pool.h"
 #include "chunk/chunk_codec.h"
+#include "chunk/slice_cache.h"
 #include "client/routing/routed_call.h"
 #include "protocol/client_messages.h"
 
@@ -33,9 +34,10 @@ bool is_pooled(const Buffer& bytes) {
 
 }  // namespace
 
-ChunkCache::ChunkCache(Router& router, uint64_t reserved_capacity,
+ChunkCache::ChunkCache(Router& router, chunk::SliceCache* disk_cache, uint64_t reserved_capacity,
                        std::function<uint64_t()> get_spare_size)
     : router_(router),
+      disk_cache_(disk_cache),
       reserved_capacity_(reserved_capacity),
       get_spare_size_(std::move(get_spare_size)),
       fetch_memory_(reserved_capacity / 2) {}
@@ -190,6 +192,9 @@ Task<> ChunkCache::move_out_of_pool(std::shared_ptr<Entry> entry) {
 }
 
 Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
+  if (disk_cache_ != nullptr) {
+    if (auto bytes = co_await disk_cache_->read_range(range)) co_return std::move(*bytes);
+  }
   if (range.chunk.logical_size <= chunk::kBlockSize && range.size == range.chunk.logical_size) {
     Buffer bytes = QFS_CO_TRY(co_await small_chunks_.fetch_chunk(range.chunk));
     if (!bytes.empty()) co_return bytes;
@@ -208,7 +213,9 @@ Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
       // A small slice would keep a whole receive buffer alive.
       if (bytes) bytes = Buffer::copy_from(bytes->view());
     }
-    if (bytes) break;
+    if (!bytes) continue;
+    if (disk_cache_ != nullptr) disk_cache_->insert_slice(range, slice);
+    break;
   }
   co_return bytes;
 }

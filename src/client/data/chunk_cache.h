@@ -28,7 +28,8 @@ class ChunkCache {
 
   // The cache may always use `reserved_capacity`, which covers the fetches in flight too. It also
   // borrows the bytes that `get_spare_size` reports as unused by the rest of the client.
-  ChunkCache(Router& router, uint64_t reserved_capacity, std::function<uint64_t()> get_spare_size);
+  ChunkCache(Router& router, chunk::SliceCache* disk_cache, uint64_t reserved_capacity,
+             std::function<uint64_t()> get_spare_size);
 
   // Returns the consecutive entries that cover the valid `range`, and starts to fetch the missing
   // ones. Such a fetch extends toward the offset `fetch_end` of the chunk, if that is further.
@@ -83,6 +84,7 @@ class ChunkCache {
   void update_read_ahead_limit(uint64_t queued_size, Duration latency);
 
   Router& router_;
+  chunk::SliceCache* const disk_cache_;  // Null if there is none.
   const uint64_t reserved_capacity_;
   const std::function<uint64_t()> get_spare_size_;
   uint64_t size_ = 0;
@@ -94,7 +96,7 @@ class ChunkCache {
   std::vector<std::weak_ptr<Entry>> movable_entries_;  // In the HugePagePool. The oldest is first.
   size_t moving_count_ = 0;
   Semaphore fetch_memory_;
-  SmallChunkBatcher small_chunks_{router_};
+  SmallChunkBatcher small_chunks_{router_, disk_cache_};
   TaskScope tasks_;
 };
 

@@ -58,7 +58,9 @@ FileReader::FileReader(Router& router, TreeView& view, ChunkCache& chunks,
                        const ClientOptions& options)
     : router_(router),
       view_(view),
-      max_attached_size_(options.chunk_node.empty() ? kMaxAttachedFileSize : chunk::kBlockSize),
+      max_attached_size_(options.chunk_node.empty() && options.disk_cache == nullptr
+                             ? kMaxAttachedFileSize
+                             : chunk::kBlockSize),
       chunks_(chunks) {}
 
 Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read,
@@ -204,7 +206,7 @@ void FileReader::prefetch_chunks(const FetchedInode& file, uint64_t size) {
 
 bool FileReader::needs_data(const Attributes& file) {
   if (!S_ISREG(file.mode) || file.size == 0) return false;
-  // The data that a node would attach must come from the client's chunk_node instead.
+  // The data that a node would attach must come from the chunk_node or the disk cache instead.
   if (file.size > max_attached_size_ && file.size <= kMaxAttachedFileSize) return false;
   const auto contents = view_.get_cache().find_extents(file, 0, 1);
   if (!contents) return true;

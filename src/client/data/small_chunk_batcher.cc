@@ -1,6 +1,7 @@
 #include "client/data/small_chunk_batcher.h"
 
 #include "chunk/chunk_codec.h"
+#include "chunk/slice_cache.h"
 #include "client/routing/peer_version.h"
 
 namespace quorumfs::client {
@@ -36,6 +37,7 @@ Task<Result<Buffer>> SmallChunkBatcher::fetch_chunk(ChunkReference chunk) {
   const Result<ChunkSlice> slice = chunk::slice_chunk((*copies)[index], range);
   if (!slice) co_return Buffer();
   const Result<Buffer> bytes = chunk::decode_slice(*slice, range);
+  if (bytes && disk_cache_ != nullptr) disk_cache_->insert_slice(range, *slice);
   // A slice would keep the whole response alive.
   co_return bytes ? Buffer::copy_from(bytes->view()) : Buffer();
 }

@@ -8,7 +8,9 @@ namespace quorumfs::client {
 // Joins the fetches of small chunks that start at the same time into one request.
 class SmallChunkBatcher {
  public:
-  explicit SmallChunkBatcher(Router& router) : router_(router) {}
+  // `disk_cache` receives the fetched chunks, unless it is null.
+  SmallChunkBatcher(Router& router, chunk::SliceCache* disk_cache)
+      : router_(router), disk_cache_(disk_cache) {}
 
   // Returns the verified and decoded bytes of `chunk`, or an empty Buffer if the caller must fetch
   // it by itself: no other fetch has joined it, or the node has not supplied an intact copy.
@@ -26,6 +28,7 @@ class SmallChunkBatcher {
   Task<> send_batch(std::shared_ptr<Batch> batch);
 
   Router& router_;
+  chunk::SliceCache* const disk_cache_;
   std::shared_ptr<Batch> open_batch_;
   TaskScope tasks_;
 };
