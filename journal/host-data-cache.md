@@ -59,6 +59,9 @@ built: nothing could then refuse the `open` of a cached file, neither for a squa
 A reader that paused 0.5 ms between calls kept two threads polling. A shorter limit for all polling would also end it during commits. So the loop polls
 as before while a caller waits, and between calls only while their mean gap is below 200 µs.
 
+In builds that polled however busy the machine was, that reader cost 0.04 cores instead of 0.87 to 0.93. `rm -rf` of 1,123 entries took 2.95, 3.58 and 2.36 s,
+alternating with 4.02, 3.42 and 2.29 s without the rule.
+
 ## Figures
 
 Medians in seconds of seven or nine alternating runs, and three for the last two rows. The builds were unprofiled, the machine was overloaded, and so the
@@ -75,4 +78,5 @@ daemons did not poll. Both used nodes of 0.3.0 on the same four cores. The chang
 | `cp -r` of them in, strict | 4.07 | 4.38 |
 | `rm -rf` of them, strict | 2.28 | 1.88 |
 
+With a limit of 1.5 GiB, a second read of 1 GiB received under 200 KiB, on a strict and on a lagging mount.
 A strict `read` outside a leased directory still takes a query, so a stream there is limited to 1 MiB for each read barrier.
