@@ -29,6 +29,9 @@ committed for `timeout`.
 
 The rename of a directory commits all mapped files of the mount, since the daemon does not know where other hosts have moved them.
 
+A lagging mount had a second source of early answers: its view invalidates its own commits too, so each committed MiB began an update. Each write-back is conditional on the
+version that it was merged with, so their results form a chain. A new version within that chain now drops nothing. The feed can overtake a result, for which the view waits for up to 1 s.
+
 ## Reporting a failure
 
 | Means | Covers | Price |

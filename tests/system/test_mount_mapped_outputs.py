@@ -91,11 +91,15 @@ def test_new_name_shows_all_stores(cluster: Cluster, kind: str) -> None:
             check_contents(reader / name / new_path, data)
 
 
-def test_snapshot_after_munmap_and_evictions_is_complete(cluster: Cluster) -> None:
+@pytest.mark.parametrize(
+    ("kind", "size"),
+    [("strict", EVICTED_SIZE), ("lagging", 24 * MIB), ("lagging_no_fence", 24 * MIB)],
+)
+def test_snapshot_after_munmap_is_complete(cluster: Cluster, kind: str, size: int) -> None:
     if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 16):
         pytest.skip("munmap waits for the write-back only from Linux 6.16 on")
-    root, data = mount_writer(cluster, "strict").path, os.urandom(EVICTED_SIZE)
-    write_output(root / "file", data)
+    root, data = cluster.mount_node("master-2").path, os.urandom(size)
+    write_output(mount_writer(cluster, kind).path / "file", data)
     cluster.run_client_command("snapshot", "create", "build")
     check_contents(root / ".snapshots/build/file", data)
 
@@ -119,12 +123,14 @@ def test_terminated_daemon_commits_the_stores(cluster: Cluster, kind: str) -> No
 
 
 def test_unmounted_daemon_commits_the_stores_that_it_answered_early(cluster: Cluster) -> None:
-    """Without a fence, a lagging mount drops the pages after each of its own commits."""
-    mount, data = mount_writer(cluster, "lagging_no_fence"), os.urandom(32 * MIB)
-    write_output(mount.path / "file", data)
+    """Another host's append makes the mount drop its pages without waiting for their commits."""
+    mount, data = mount_writer(cluster, "strict"), os.urandom(32 * MIB)
+    other_path = cluster.mount_node("master-2").path / "file"
+    with store_output(mount.path / "file", data), other_path.open("ab") as file:
+        file.write(b"end")
     run_command("fusermount3", "-u", mount.path)
     assert mount.daemon.wait() == 0
-    check_contents(cluster.mount_node("master-2").path / "file", data)
+    check_contents(other_path, data + b"end")
 
 
 def test_rename_without_a_quorum_publishes_no_incomplete_file(

@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kSnapshotCacheSeconds = 3600;
 constexpr size_t kMaxConcurrentUpdateCount = 16;
 
+// The write-back may be waiting for another host, and that for this invalidation.
+constexpr Duration kOwnResultTimeout = 1s;
 constexpr Duration kReleaseCheckInterval = 1ms;
 constexpr size_t kReleaseCheckCount = 100;
 
@@ -404,13 +406,20 @@ Task<Result<BufferChain>> CacheOwner::read_pages(const Upcall& upcall, client::F
 // A lagging client reads nothing until all files are updated, so the kernel shows the old version
 // or nothing.
 Task<Status> CacheOwner::invalidate_files(std::span<const client::FileVersion> files) {
+  const MonotonicTime deadline = context_.runtime.get_time() + kOwnResultTimeout;
+  for (const client::FileVersion& version : files) {
+    for (const auto& inode : list_inodes(version.attributes.inode)) {
+      co_await inode->wait_for_own_version(version, deadline);
+    }
+  }
   Inodes inodes;
   std::vector<bool> is_partial;
   std::vector<Txid> txids;
   for (const client::FileVersion& version : files) {
     for (auto& inode : list_inodes(version.attributes.inode)) {
-      is_partial.push_back(inode->start_partial_invalidation(version));
-      if (!is_partial.back()) inode->record_invalidation(version);
+      const bool is_own = inode->record_own_version(version);
+      is_partial.push_back(!is_own && inode->start_partial_invalidation(version));
+      if (!is_own && !is_partial.back()) inode->record_invalidation(version);
       inodes.push_back(std::move(inode));
       txids.push_back(version.txid);
     }

@@ -246,6 +246,12 @@ class CachedInode : public std::enable_shared_from_this<CachedInode> {
 
   // cached_inode_mappings.cc
 
+  // A lagging client also invalidates the versions that the PageWriter has made. They make no page
+  // stale, and a drop would let munmap return before its commits. The second returns false and does
+  // nothing for any other `version`. The first must precede it.
+  Task<> wait_for_own_version(client::FileVersion version, MonotonicTime deadline);
+  bool record_own_version(const client::FileVersion& version);
+
   // Like record_invalidation, but returns false and does nothing unless pages of a writable mapping
   // may be kept. finish_invalidation must follow either, and `is_partial` is that result.
   bool start_partial_invalidation(const client::FileVersion& version);

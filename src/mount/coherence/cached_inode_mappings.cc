@@ -19,6 +19,20 @@ Task<> wait_for_comparison_timeout(Runtime& runtime) {
 
 }  // namespace
 
+Task<> CachedInode::wait_for_own_version(client::FileVersion version, MonotonicTime deadline) {
+  if (page_writer_)
+    co_await page_writer_->wait_for_result(version_.attributes, version.attributes, deadline);
+}
+
+bool CachedInode::record_own_version(const client::FileVersion& version) {
+  if (!page_writer_ || !is_mappable() || deferred_version_ || is_held_against(version) ||
+      !page_writer_->has_made_change(version_.attributes, version.attributes)) {
+    return false;
+  }
+  record_version(version);
+  return true;
+}
+
 // A drop also removes the pages that a read into a mapping has pinned, and so loses its data.
 bool CachedInode::start_partial_invalidation(const client::FileVersion& version) {
   const uint64_t size = version.attributes.size;

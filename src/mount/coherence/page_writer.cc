@@ -40,7 +40,7 @@ void PageWriter::add_page(client::FileHandle& file, DirtyPage page, bool is_over
                           bool follows_confirmation) {
   const client::ContentsLease lease = client_.get_contents_lease(file.get_inode());
   if (page.data == page.served_data) {
-    touched_file_ = &file;
+    equal_store_ = {&file, page.offset};
     if (lease.is_valid) return start_commits();
   }
   Block& block = blocks_[page.offset / kMaxChunkSize];
@@ -86,6 +86,7 @@ void PageWriter::apply_changes(uint64_t offset, std::span<char> bytes) const {
 
 void PageWriter::set_base_version(const client::FileVersion& version) {
   base_version_ = version;
+  chain_.remove_versions_before(version.attributes);
   std::erase_if(committed_blocks_,
                 [&](const Block& block) { return !is_newer(block.version, version); });
 }
@@ -93,6 +94,14 @@ void PageWriter::set_base_version(const client::FileVersion& version) {
 Task<> PageWriter::wait_for_commits() {
   const uint64_t batch_count = started_batch_count_ + (has_next_batch() ? 1 : 0);
   while (finished_batch_count_ < batch_count) co_await state_changed_.wait();
+}
+
+// The change feed can overtake the result. A write-back changes no size.
+Task<> PageWriter::wait_for_result(Attributes from, Attributes to, MonotonicTime deadline) {
+  if (is_extending_chain_ && from.size == to.size && chain_.has_version(from) &&
+      !chain_.has_version(to)) {
+    co_await client_.get_runtime().wait_until(chain_extended_, deadline);
+  }
 }
 
 Task<> PageWriter::wait_before_reply() {
@@ -108,7 +117,7 @@ Task<> PageWriter::commit_batches() {
       co_await state_changed_.wait();
     }
     ++started_batch_count_;
-    client::FileHandle* touched_file = std::exchange(touched_file_, nullptr);
+    std::optional<EqualStore> equal_store = std::exchange(equal_store_, std::nullopt);
     for (batch_ = std::exchange(blocks_, {}); !batch_.empty(); batch_.erase(batch_.begin())) {
       Block& block = batch_.begin()->second;
       const Status status = co_await commit_block(block);
@@ -120,23 +129,27 @@ Task<> PageWriter::commit_batches() {
                                "a mapped page was stale during a store: inode={} offset={}",
                                block.file->get_inode(), block.get_range().begin));
       }
-      if (block.version.txid != 0) touched_file = nullptr;
+      if (block.version.txid != 0) equal_store.reset();
       if (is_newer(block.version, base_version_)) committed_blocks_.push_back(std::move(block));
     }
-    if (touched_file != nullptr) co_await update_times(*touched_file);
+    if (equal_store) co_await update_times(*equal_store);
     ++finished_batch_count_;
     state_changed_.notify_all();
   }
   is_running_ = false;
 }
 
-// A caller other than the owner may set only both times. A failure loses no store.
-Task<> PageWriter::update_times(client::FileHandle& file) {
-  const operation::SetAttributes update{.location = file.get_location(),
-                                        .access_time = operation::CurrentTime{},
-                                        .modify_time = operation::CurrentTime{}};
-  const Result<MutationResult> result = co_await client_.mutate_file(file, update);
-  if (result) on_commit_(*result);
+// Writes one byte again, which any writer of the file may. A failure loses no store.
+Task<> PageWriter::update_times(EqualStore store) {
+  for (size_t count = 0; count < kMaxMergeAttemptCount; ++count) {
+    if (count > 0 && client_.is_lagging() && !co_await client_.require_newest_txid()) co_return;
+    const auto data = co_await client_.read_version(*store.file, {}, store.offset, 1);
+    const Buffer byte = data ? flatten_chain(data->bytes) : Buffer();
+    if (byte.size() == 0) co_return;
+    const auto result =
+        co_await write_bytes(*store.file, store.offset, byte, data->version.txid, &data->version);
+    if (!result.has_error(ErrorCode::would_block)) co_return;
+  }
 }
 
 Task<Status> PageWriter::commit_block(Block& block) {
@@ -149,7 +162,7 @@ Task<Status> PageWriter::commit_block(Block& block) {
     runs = block.list_runs();
     if (runs.empty() || count == kMaxMergeAttemptCount) break;
     const Status status = co_await commit_run(block, merged, {runs.front().begin, runs.back().end},
-                                              data.version.txid);
+                                              data.version.txid, &data.version);
     if (status && block.has_all_replacements)
       logged_change_time_ = block.version.attributes.change_time;
     if (status.has_error(ErrorCode::version_mismatch))
@@ -174,8 +187,8 @@ Task<Status> PageWriter::commit_runs(Block& block, const Buffer& merged,
     std::vector<ByteRange> failed_runs;
     const auto commit_unreplaced_run = [&](ByteRange run) -> Task<Status> {
       Preconditions preconditions{precondition::RangeUnreplaced{file, run.begin, run.end, txid}};
-      const Status status =
-          co_await commit_run(block, merged, run, unchanged_since_txid, std::move(preconditions));
+      const Status status = co_await commit_run(block, merged, run, unchanged_since_txid, nullptr,
+                                                std::move(preconditions));
       if (!status.has_error(ErrorCode::would_block)) co_return status;
       failed_runs.push_back(run);
       co_return {};
@@ -273,18 +286,36 @@ Task<Result<client::FileData>> PageWriter::merge_block(Block& block, bool is_ret
 }
 
 Task<Status> PageWriter::commit_run(Block& block, const Buffer& merged, ByteRange run,
-                                    Txid unchanged_since_txid, Preconditions preconditions) {
-  const operation::Write write{.location = block.file->get_location(),
-                               .offset = run.begin,
-                               .is_open = true,
-                               .unchanged_since_txid = unchanged_since_txid};
+                                    Txid unchanged_since_txid, const client::FileVersion* base,
+                                    Preconditions preconditions) {
   Buffer bytes = merged.slice(run.begin - block.get_range().begin, run.end - run.begin);
-  const MutationResult result = QFS_CO_TRY(
-      co_await client_.write_back(*block.file, write, std::move(bytes), std::move(preconditions)));
+  const MutationResult result =
+      QFS_CO_TRY(co_await write_bytes(*block.file, run.begin, std::move(bytes),
+                                      unchanged_since_txid, base, std::move(preconditions)));
   const client::FileVersion version{result.txid, result.attributes.value_or(Attributes())};
   if (is_newer(version, block.version)) block.version = version;
-  on_commit_(result);
   co_return {};
+}
+
+// Unless `base` is null, it is the version at `unchanged_since_txid`.
+Task<Result<MutationResult>> PageWriter::write_bytes(client::FileHandle& file, uint64_t offset,
+                                                     Buffer bytes, Txid unchanged_since_txid,
+                                                     const client::FileVersion* base,
+                                                     Preconditions preconditions) {
+  const operation::Write write{.location = file.get_location(),
+                               .offset = offset,
+                               .is_open = true,
+                               .unchanged_since_txid = unchanged_since_txid};
+  is_extending_chain_ = base != nullptr && client_.is_lagging();
+  if (is_extending_chain_) chain_.start_commit(base->attributes);
+  const Result<MutationResult> result =
+      co_await client_.write_back(file, write, std::move(bytes), std::move(preconditions));
+  if (std::exchange(is_extending_chain_, false)) {
+    if (result && result->attributes) chain_.finish_commit(*result->attributes);
+    chain_extended_.notify_all();
+  }
+  if (result) on_commit_(*result);
+  co_return result;
 }
 
 }  // namespace quorumfs::mount

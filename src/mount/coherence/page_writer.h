@@ -7,6 +7,7 @@
 
 #include "base/task_scope.h"
 #include "client/client.h"
+#include "mount/coherence/commit_chain.h"
 #include "mount/coherence/dirty_page.h"
 #include "mount/coherence/replacement_log.h"
 #include "mount/coherence/write_buffers.h"
@@ -66,6 +67,13 @@ class PageWriter {
   // The same, but only while the mode is `commit`.
   Task<> wait_before_reply();
 
+  // True if only own write-backs have changed the file from `from` to the later `to`. The second
+  // waits for a commit in flight that may show that.
+  bool has_made_change(const Attributes& from, const Attributes& to) const {
+    return chain_.has_version(from) && chain_.has_version(to);
+  }
+  Task<> wait_for_result(Attributes from, Attributes to, MonotonicTime deadline);
+
   bool is_idle() const { return !is_running_; }
 
   // Returns when the oldest page that has yet to commit was queued.
@@ -91,10 +99,16 @@ class PageWriter {
     client::FileVersion version;  // After its last commit.
   };
 
-  bool has_next_batch() const { return !blocks_.empty() || touched_file_ != nullptr; }
+  // A page that was written back with its served bytes.
+  struct EqualStore {
+    client::FileHandle* file = nullptr;
+    uint64_t offset = 0;
+  };
+
+  bool has_next_batch() const { return !blocks_.empty() || equal_store_; }
   void start_commits();
   Task<> commit_batches();
-  Task<> update_times(client::FileHandle& file);
+  Task<> update_times(EqualStore store);
   Task<Status> commit_block(Block& block);
   Task<Result<client::FileData>> merge_block(Block& block, bool is_retry);
   Task<Status> commit_runs(Block& block, const Buffer& merged, Txid unchanged_since_txid);
@@ -102,7 +116,12 @@ class PageWriter {
   void apply_replacements(Block& block) const;
   Task<> check_lease(Block& block);
   Task<Status> commit_run(Block& block, const Buffer& merged, ByteRange run,
-                          Txid unchanged_since_txid, Preconditions preconditions = {});
+                          Txid unchanged_since_txid, const client::FileVersion* base,
+                          Preconditions preconditions = {});
+  Task<Result<MutationResult>> write_bytes(client::FileHandle& file, uint64_t offset, Buffer bytes,
+                                           Txid unchanged_since_txid,
+                                           const client::FileVersion* base,
+                                           Preconditions preconditions = {});
 
   client::Client& client_;
   WriteBuffers& write_buffers_;
@@ -110,12 +129,14 @@ class PageWriter {
   ResultHandler on_commit_;
   FailureHandler on_failure_;
   std::map<uint64_t, Block, std::greater<>> blocks_;  // The next batch, by block index.
-  // Set by a store of the served bytes, for which the next batch must update the file's times.
-  client::FileHandle* touched_file_ = nullptr;
+  std::optional<EqualStore> equal_store_;  // The next batch must update the file's times for it.
   std::map<uint64_t, Block, std::greater<>> batch_;
   std::vector<Block> committed_blocks_;  // Those that are newer than `base_version_`.
   client::FileVersion base_version_;
   std::optional<WallTime> logged_change_time_;  // `replacements_` is complete up to that version.
+  CommitChain chain_;
+  bool is_extending_chain_ = false;
+  Notifier chain_extended_;
   Mode mode_ = Mode::commit;
   uint64_t started_batch_count_ = 0;
   uint64_t finished_batch_count_ = 0;
