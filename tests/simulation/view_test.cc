@@ -54,6 +54,26 @@ class ViewTest : public ClientFixture, public testing::WithParamInterface<std::s
   InodeId file{};
 };
 
+TEST_P(ViewTest, ListingContinuesOnTheNodeThatRetainsItsView) {
+  for (const char* holder_name : {"master-1", "master-2", "master-3"}) {
+    const auto holder =
+        cluster.create_client(cluster.add_client_machine(), {.preferred_node = holder_name});
+    create_file({directory, holder_name});
+    QueryRequest request{
+        .query = query::ListDirectory{.location = {directory}, .max_entry_count = 1},
+        .retains_view = true};
+    request.view_txid = run_task(holder->send_query(request)).value().txid;
+    for (int second = 0; second < 10; ++second) {
+      append_text(file, "x");
+      simulation.run_for(1s);
+      ASSERT_TRUE(run_task(holder->send_query(request)));
+    }
+    const Result<QueryResponse> response = run_task(reader->send_query(request));
+    ASSERT_TRUE(response) << holder_name;
+    EXPECT_EQ(response->txid, request.view_txid);
+  }
+}
+
 TEST_P(ViewTest, RepeatedCallsNeedNoQueryWhileOtherFilesChange) {
   const std::string data = make_random_bytes(100 * kKiB, 1);
   const InodeId large_file = create_file({directory, "large"}, data);

@@ -7,6 +7,8 @@
 namespace quorumfs::client {
 namespace {
 
+constexpr Duration kSearchTimeout = 1s;  // For each node. A retained view lasts 5 s.
+
 // A master that cannot decode the query has recorded no Replacement.
 Task<Result<QueryResponse>> request_replacements(RpcChannel& channel, const QueryRequest& request) {
   const uint32_t version = QFS_CO_TRY(co_await fetch_peer_version(channel));
@@ -33,6 +35,20 @@ Task<Result<QueryResponse>> request_answer_from_version(RpcChannel& channel,
       .answer = make_error(ErrorCode::not_supported,
                            "the node runs an older release: wire_version={} required_version={}",
                            version, min_version)};
+}
+
+// Load makes a client change its node, and a cache its upstream, while the first still has the
+// view.
+Task<std::optional<QueryResponse>> search_retained_view(Router& router,
+                                                        const QueryRequest& request) {
+  for (const std::vector<NodeLink*> links = router.get_links(Destination::reader);
+       NodeLink * link : links) {
+    if (link->is_silent() || link->get_node().role == NodeRole::cache) continue;
+    const NodeLink::ChannelUse channel(link->get_control_channel());
+    auto response = co_await channel.get_rpc().call(request, kSearchTimeout);
+    if (response) co_return std::move(*response);
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -64,6 +80,11 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
       });
   slot.record_result(response);
   if (response) router_.enable_read_nodes();
+  if (request.is_lagging && request.retains_view && request.view_txid != 0 &&
+      response.has_error(ErrorCode::txid_not_covered)) {
+    if (auto answer = co_await search_retained_view(router_, request))
+      response = std::move(*answer);
+  }
   if (request.is_offline && request.view_txid == 0 && response) {
     if (offline_txid_ == 0) offline_txid_ = response->txid;
     if (offline_txid_ != response->txid) co_return ErrorCode::txid_not_covered;
