@@ -9,7 +9,7 @@ from harness import ClusterFactory
 FILE_COUNT = 36_000  # The daemon holds 32,768 entries at once.
 
 
-def test_steady_listing_keeps_its_transaction(
+def test_slow_listing_keeps_its_transaction(
     start_cluster: ClusterFactory, scratch_directory: Path
 ) -> None:
     cluster = start_cluster(masters=3, slaves=0)
@@ -25,6 +25,5 @@ def test_steady_listing_keeps_its_transaction(
         listed_names.append(entry.name)
         if index == 5000:
             (strict / "shared/new").touch()
-        if index % 100 == 0:
-            time.sleep(0.03)
+            time.sleep(12)
     assert sorted(listed_names) == sorted(names)

@@ -12,19 +12,17 @@ constexpr Duration kRenewalInterval = 1s;
 
 void ListingRenewer::record_read(client::Client& client, const client::ListingView& view) {
   if (view.retained_txid == 0 || !client.is_lagging()) return;
-  read_time_ = client.get_runtime().get_time();
   if (!std::exchange(is_renewing_, true)) tasks_.spawn(renew_view(client, view));
 }
 
-// The last renewal follows the last READDIR. The next page reports a view that is gone.
+// The node limits the age of a view. The next page reports one that is gone.
 Task<> ListingRenewer::renew_view(client::Client& client, const client::ListingView& view) {
-  Runtime& runtime = client.get_runtime();
-  for (MonotonicTime renewal_time; read_time_ >= renewal_time;) {
-    co_await runtime.sleep_for(kRenewalInterval);
+  while (true) {
+    co_await client.get_runtime().sleep_for(kRenewalInterval);
     if (view.retained_txid == 0) break;
-    renewal_time = runtime.get_time();
-    std::ignore = co_await client.get_view().fetch_answer(
+    const auto response = co_await client.get_view().fetch_answer(
         {.query = query::GetAttributes{}, .view_txid = view.retained_txid, .retains_view = true});
+    if (response.has_error(ErrorCode::txid_not_covered)) break;
   }
   is_renewing_ = false;
 }

@@ -5,8 +5,8 @@
 
 namespace quorumfs::mount {
 
-// Keeps a node from releasing the transaction of a lagging listing while the program still reads a
-// page that the daemon holds.
+// Keeps a node from releasing the transaction of a lagging listing while its directory is open. One
+// getdents returns about 1,000 entries, so even a steady program can pause for long.
 class ListingRenewer {
  public:
   // Call it for each READDIR. `view` must outlive this object.
@@ -15,7 +15,6 @@ class ListingRenewer {
  private:
   Task<> renew_view(client::Client& client, const client::ListingView& view);
 
-  MonotonicTime read_time_;
   bool is_renewing_ = false;
   TaskScope tasks_;
 };
