@@ -27,6 +27,7 @@ constexpr Duration kMinScanInterval = 200ms;
 constexpr Duration kRetention = 10s;
 // Above this number the retention ends early. Twice as many are never exceeded.
 constexpr size_t kMaxRetainedCount = 2048;
+constexpr size_t kMaxAncestorCount = 32;    // Of those whose attributes outlast their removal.
 constexpr size_t kMaxWatchedCount = 16384;  // With their ancestors.
 
 }  // namespace
@@ -77,6 +78,7 @@ Task<Status> WorkingDirectories::add_directory(InodeId directory) {
   if (const auto entry = directories_.find(directory); entry != directories_.end()) {
     entry->second.use_time = runtime_.get_time();
     entry->second.is_shown = true;
+    record_ancestors(directory, entry->second);
   } else {
     request_scan();  // The wait outlasted the retention.
   }
@@ -88,6 +90,18 @@ void WorkingDirectories::record_attributes(const Attributes& directory) {
   if (entry != directories_.end()) entry->second.last_attributes = directory;
 }
 
+// The watcher forgets the ancestors of a directory that was removed.
+void WorkingDirectories::record_ancestors(InodeId inode, WorkingDirectory& directory) const {
+  std::vector<Attributes> ancestors;
+  for (const DirectoryPosition* position = watcher_.find_position(inode);
+       position != nullptr && position->parent != kRootInode &&
+       ancestors.size() < kMaxAncestorCount;) {
+    position = watcher_.find_position(position->parent);
+    if (position != nullptr) ancestors.push_back(position->attributes);
+  }
+  if (!ancestors.empty()) directory.last_ancestors = std::move(ancestors);
+}
+
 std::optional<Attributes> WorkingDirectories::find_reclaimed_directory(InodeId directory) const {
   std::optional<Attributes> attributes;
   if (const auto entry = removed_directories_.find(directory);
@@ -95,6 +109,11 @@ std::optional<Attributes> WorkingDirectories::find_reclaimed_directory(InodeId d
     attributes = entry->second.last_attributes;
   } else if (directories_.contains(directory)) {
     attributes = directories_.at(directory).last_attributes;
+  }
+  for (auto entry = directories_.begin(); !attributes && entry != directories_.end(); ++entry) {
+    const std::vector<Attributes>& ancestors = entry->second.last_ancestors;
+    const auto ancestor = std::ranges::find(ancestors, directory, &Attributes::inode);
+    if (ancestor != ancestors.end()) attributes = *ancestor;
   }
   if (attributes) attributes->link_count = 0;
   return attributes;
@@ -456,6 +475,7 @@ Task<> WorkingDirectories::scan_processes() {
   for (const InodeId inode : unused_directories) directories_.erase(inode);
   watcher_.remove_directories(unused_directories);
   if (!new_directories.empty()) std::ignore = co_await watcher_.add_directories(new_directories);
+  for (auto& [inode, directory] : directories_) record_ancestors(inode, directory);
   if (grants_ != nullptr) grants_->record_scan(start_time);
 }
 

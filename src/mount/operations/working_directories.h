@@ -96,6 +96,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
     bool is_shown = false;
     bool has_grants = false;  // See hold_path.
     std::optional<Attributes> last_attributes;
+    std::vector<Attributes> last_ancestors;  // The nearest ones.
   };
 
   // One that was not followed. It is kept until a later scan finds no process in it.
@@ -117,6 +118,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
     size_t obstruction_count = 0;
   };
 
+  void record_ancestors(InodeId inode, WorkingDirectory& directory) const;
   bool has_room() const;
   bool is_scan_urgent() const;
   Node choose_node(const EntryTable::Entry& entry, InodeId directory) const;

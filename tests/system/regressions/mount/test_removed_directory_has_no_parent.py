@@ -13,15 +13,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import create_directory, poll_until, try_call
 from regressions.support.programs import call_as_user
 from regressions.support.runner import Case, Context, check_behavior, run_case
 from regressions.support.strict_mounts import mount_strict, start_cluster
-
-pytestmark = mark_known_bug(
-    "removed_directory_has_no_parent", "removed_parent", is_deterministic=True
-)
 
 USER_ID = 1001
 
