@@ -41,8 +41,8 @@ Task<Result<QueryResponse>> request_answer_from_version(RpcChannel& channel,
 // view.
 Task<std::optional<QueryResponse>> search_retained_view(Router& router,
                                                         const QueryRequest& request) {
-  for (const std::vector<NodeLink*> links = router.get_links(Destination::reader);
-       NodeLink * link : links) {
+  // The ranking can change during a call.
+  for (NodeLink* link : std::vector(router.get_links(Destination::reader))) {
     if (link->is_silent() || link->get_node().role == NodeRole::cache) continue;
     const NodeLink::ChannelUse channel(link->get_control_channel());
     auto response = co_await channel.get_rpc().call(request, kSearchTimeout);

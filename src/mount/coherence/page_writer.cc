@@ -145,7 +145,7 @@ Task<> PageWriter::update_times(EqualStore store) {
     if (count > 0 && client_.is_lagging() && !co_await client_.require_newest_txid()) co_return;
     const auto data = co_await client_.read_version(*store.file, {}, store.offset, 1);
     const Buffer byte = data ? flatten_chain(data->bytes) : Buffer();
-    if (byte.size() == 0) co_return;
+    if (byte.empty()) co_return;
     const auto result =
         co_await write_bytes(*store.file, store.offset, byte, data->version.txid, &data->version);
     if (!result.has_error(ErrorCode::would_block)) co_return;
