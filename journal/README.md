@@ -19,6 +19,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Strict reads through read nodes](read-barriers.md)
 - [Fewer barriers in one system call](call-barriers.md)
 - [Extending leases without a commit](lease-checks.md)
+- [Timeouts that count from the last progress](progress-timeouts.md)
 - [Who a node is](identity.md)
 - [Reading a node that has no quorum](offline-reads.md)
 

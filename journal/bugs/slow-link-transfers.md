@@ -5,6 +5,5 @@
   too.
 - **Cause.** From reading, for writes: the client starts all pieces at once, and each timeout runs while its piece waits in the client's own queue. A
   master counts congestion from the arrival of the last part, so no response extends that timeout. The cause for reads was not established.
-- **Not fixed.** A fix must admit transfers by the link's rate, or restart a timeout while the peer acknowledges bytes. Only small writes have [such a
-  window](own-writes-expire-session.md). Raise `timeout`, or use a faster link.
-- **Test.** `regressions/client/test_slow_link_write_errors.py` and `regressions/core/test_slow_link_read_errors.py`, which are expected to fail.
+- **Fix.** Timeouts and hedges [count from the last progress](../progress-timeouts.md).
+- **Test.** `SlowLinkTest` in the simulator, `regressions/client/test_slow_link_write_errors.py` and `regressions/core/test_slow_link_read_errors.py`.

@@ -49,6 +49,8 @@ class FrameReader {
   }
   void mark_filled(size_t size, FrameHandler on_frame);
 
+  bool has_partial_frame() const { return header_size_ > 0; }
+
  private:
   uint64_t header_ = 0;
   uint32_t header_size_ = 0;

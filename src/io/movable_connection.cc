@@ -1,5 +1,6 @@
 #include "io/movable_connection.h"
 
+#include "io/tcp_socket.h"
 #include "io/tls_connection.h"
 
 namespace quorumfs {
@@ -61,6 +62,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   void call_owner(Function function);
   void receive_frame(Buffer frame);
   void relay_frames();
+  void relay_partial_frame(Duration time_per_mebibyte);
   void relay_close(Error reason);
 
   EventLoop& owner_loop_;
@@ -79,6 +81,7 @@ class MovableConnection final : public Connection {
         io_loop_(std::move(io_loop)),
         should_offload_(std::move(should_offload)),
         peer_(stream->get_peer()),
+        initial_round_trip_(get_min_round_trip(stream->get_descriptor())),
         endpoint_(std::make_shared<Endpoint>(*this, owner_loop, std::move(stream))),
         flush_(owner_loop, [this] { flush_requests(); }) {}
 
@@ -108,6 +111,7 @@ class MovableConnection final : public Connection {
 
   size_t get_queued_size() const override { return unflushed_size_ + endpoint_->queued_size; }
   const PeerIdentity& get_peer() const override { return peer_; }
+  Duration get_initial_round_trip() const override { return initial_round_trip_; }
 
   void deliver_frames(std::span<Buffer> frames) {
     size_t counted_size = 0;
@@ -118,6 +122,10 @@ class MovableConnection final : public Connection {
     if (endpoint_->undelivered_size.fetch_sub(counted_size) >= kMaxUndeliveredSize) {
       flush_.schedule();
     }
+  }
+
+  void deliver_partial_frame(Duration time_per_mebibyte) {
+    if (handlers_.on_partial_frame) handlers_.on_partial_frame(time_per_mebibyte);
   }
 
   void deliver_close(Error reason) { handlers_.on_close(std::move(reason)); }
@@ -164,6 +172,7 @@ class MovableConnection final : public Connection {
   const std::shared_ptr<EventLoop> io_loop_;
   absl::AnyInvocable<bool()> should_offload_;
   const PeerIdentity peer_;
+  const Duration initial_round_trip_;
   const std::shared_ptr<Endpoint> endpoint_;
   Holder holder_ = Holder::owner_loop;
   Handlers handlers_;
@@ -176,7 +185,8 @@ void Endpoint::apply_requests(std::vector<BufferChain>& frames) {
   update_pause();
   if (is_receiving && !std::exchange(has_handlers_, true)) {
     connection_->start_receiving({[this](Buffer frame) { receive_frame(std::move(frame)); },
-                                  [this](Error reason) { relay_close(std::move(reason)); }});
+                                  [this](Error reason) { relay_close(std::move(reason)); },
+                                  [this](Duration time) { relay_partial_frame(time); }});
   }
   for (BufferChain& frame : frames) {
     published_size_ += get_total_size(frame);
@@ -207,6 +217,12 @@ void Endpoint::relay_frames() {
   if (received_frames_.empty()) return;
   call_owner([frames = std::exchange(received_frames_, {})](MovableConnection& connection) mutable {
     connection.deliver_frames(frames);
+  });
+}
+
+void Endpoint::relay_partial_frame(Duration time_per_mebibyte) {
+  call_owner([time_per_mebibyte](MovableConnection& connection) {
+    connection.deliver_partial_frame(time_per_mebibyte);
   });
 }
 

@@ -30,6 +30,9 @@ class Connection {
   struct Handlers {
     absl::AnyInvocable<void(Buffer frame)> on_frame;
     absl::AnyInvocable<void(Error reason)> on_close;  // Called at most once, and last.
+    // Optional. Called every few milliseconds while bytes arrive and a frame remains incomplete,
+    // with the time that 1 MiB takes at their rate.
+    absl::AnyInvocable<void(Duration time_per_mebibyte)> on_partial_frame;
   };
 
   virtual ~Connection() = default;
@@ -49,6 +52,9 @@ class Connection {
   virtual size_t get_queued_size() const = 0;
 
   virtual const PeerIdentity& get_peer() const = 0;
+
+  // Returns the network's shortest round trip during the handshake.
+  virtual Duration get_initial_round_trip() const = 0;
 };
 
 // Accepts connections until it is destroyed.

@@ -1,8 +1,8 @@
 #include "io/tcp_socket.h"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <array>
 #include <cstring>
@@ -98,6 +98,14 @@ std::string get_peer_host(const FileDescriptor& socket) {
     getnameinfo(address.get(), address.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
   }
   return host.data();
+}
+
+Duration get_min_round_trip(int descriptor) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return {};
+  // Without a sample, the minimum is UINT32_MAX and the average is zero.
+  return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
 }
 
 void delay_acknowledgements(const FileDescriptor& socket) {

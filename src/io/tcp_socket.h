@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "io/file_descriptor.h"
 
 namespace quorumfs {
@@ -32,6 +33,9 @@ Status get_socket_status(const FileDescriptor& socket);
 
 // Returns the numeric address of the other end, or an empty string if the socket is disconnected.
 std::string get_peer_host(const FileDescriptor& socket);
+
+// Returns the shortest round trip that the kernel has measured, or zero.
+Duration get_min_round_trip(int descriptor);
 
 // On a connection that carries data one way, Linux answers each message with a packet of its own,
 // inside recv. This halves those packets. The kernel reverts it after an idle period, so call it

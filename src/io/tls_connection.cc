@@ -2,11 +2,16 @@
 
 #include <sys/socket.h>
 
+#include "io/tcp_socket.h"
+
 namespace quorumfs {
 
 TlsConnection::TlsConnection(EventLoop& loop, std::unique_ptr<TlsStream> stream,
                              EventLoop::Callback on_sent)
-    : peer_(stream->get_peer()), stream_(std::move(stream)), on_sent_(std::move(on_sent)) {
+    : peer_(stream->get_peer()),
+      initial_round_trip_(get_min_round_trip(stream->get_descriptor())),
+      stream_(std::move(stream)),
+      on_sent_(std::move(on_sent)) {
   attach_loop(loop);
 }
 
@@ -65,15 +70,27 @@ Status TlsConnection::receive_batch() {
   QFS_TRY(stream_->receive_records());
   const auto deliver_frame = [this](Buffer frame) { handlers_.on_frame(std::move(frame)); };
   std::array<char, TlsStream::kMaxRecordSize> scratch;
-  while (true) {
+  const size_t received_size = stream_->get_input_size();
+  for (bool has_record = false;; has_record = true) {
     const std::span<char> range = reader_.get_unfilled_range();
     const size_t size = QFS_TRY(stream_->decrypt_into(range.empty() ? scratch : range));
-    if (size == 0) return {};
+    if (size == 0) {
+      if (received_size > 0)
+        report_arrival(received_size, !has_record || reader_.has_partial_frame());
+      return {};
+    }
     if (range.empty()) {
       QFS_TRY(reader_.consume_bytes({scratch.data(), size}, deliver_frame));
     } else {
       reader_.mark_filled(size, deliver_frame);
     }
+  }
+}
+
+void TlsConnection::report_arrival(size_t size, bool is_incomplete) {
+  if (!is_incomplete || !handlers_.on_partial_frame) return arrival_meter_.record_complete_read();
+  if (const auto time = arrival_meter_.record_partial_read(loop_->get_time(), size)) {
+    handlers_.on_partial_frame(*time);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/arrival_meter.h"
 #include "io/event_loop.h"
 #include "io/frame_codec.h"
 #include "io/send_window.h"
@@ -24,22 +25,26 @@ class TlsConnection final : public Connection {
   void send_frame(BufferChain frame) override;
   size_t get_queued_size() const override;
   const PeerIdentity& get_peer() const override { return peer_; }
+  Duration get_initial_round_trip() const override { return initial_round_trip_; }
 
  private:
   void handle_events(uint32_t events);
   Status receive_batch();
+  void report_arrival(size_t size, bool is_incomplete);
   Status send_batch();
   void flush_queue();
   void update_watch();
 
   EventLoop* loop_ = nullptr;
   const PeerIdentity peer_;
+  const Duration initial_round_trip_;
   std::unique_ptr<TlsStream> stream_;  // Null once the connection has closed.
   EventLoop::Callback on_sent_;
   Handlers handlers_;
   bool is_paused_ = false;
   bool has_send_failed_ = false;
   FrameReader reader_;
+  ArrivalMeter arrival_meter_;
   FrameWriter writer_;
   SendWindow window_;  // Only for bulk connections.
   std::optional<DeferredCall> flush_;

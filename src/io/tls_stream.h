@@ -37,6 +37,7 @@ class TlsStream {
 
   // Reads from the socket once. The caller must then call decrypt_into until it returns zero.
   Status receive_records();
+  size_t get_input_size() const { return input_.size(); }  // Received, and not yet decrypted.
   Result<size_t> decrypt_into(std::span<char> output);
 
   // After encrypting, the caller must call send_records before the thread uses another stream.

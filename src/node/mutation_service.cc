@@ -159,7 +159,7 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
       .deadline = runtime_.get_time() + kRequestTimeout,
       .subscriber = request.subscriber,
       .responder = responder};
-  if (large_chunk) co_return co_await commit_with_stored_chunk(submission, large_chunk);
+  if (large_chunk) co_return co_await commit_with_stored_chunk(peer, submission, large_chunk);
   if (!request.encoded_chunk.empty()) {
     QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
   }
@@ -167,7 +167,8 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
   co_return co_await commit_command(submission);
 }
 
-Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submission& submission,
+Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(const PeerIdentity& peer,
+                                                                       Submission& submission,
                                                                        const LargeChunk& data) {
   fs::Command& command = submission.command;
   // A late refusal would miss the client's timeout, which turns EROFS into EIO.
@@ -184,6 +185,8 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(Submissio
   // The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
   Result<fs::StoredChunk> stored;
   const auto store_chunk = [&]() -> Task<> {
+    TaskScope reporter;
+    reporter.spawn(chunks_.report_store_progress(peer));
     stored = co_await chunks_.store_chunk(data, kRequestTimeout);
   };
   TaskScope transfer;

@@ -62,7 +62,8 @@ class MutationService {
                                              const LargeChunk& large_chunk, Responder responder);
   Task<Result<MutationResult>> commit_request(const PeerIdentity& peer, MutateRequest& request,
                                               const LargeChunk& large_chunk, Responder responder);
-  Task<Result<MutationResult>> commit_with_stored_chunk(Submission& submission,
+  Task<Result<MutationResult>> commit_with_stored_chunk(const PeerIdentity& peer,
+                                                        Submission& submission,
                                                         const LargeChunk& data);
   Task<> wait_for_lower_capacity(uint64_t chunk_size);
   Task<Result<MutationResult>> commit_command(Submission& submission);

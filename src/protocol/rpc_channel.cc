@@ -67,6 +67,11 @@ void RpcChannel::start_connecting() {
   tasks_.spawn(run_connection());
 }
 
+Task<> RpcChannel::wait_for_connection() {
+  start_connecting();
+  while (state_ == State::connecting) co_await state_changed_.wait();
+}
+
 void RpcChannel::reset_connection() {
   if (!is_connected()) return;
   close_connection(make_error(ErrorCode::disconnected, "connection reset after no response"));
@@ -95,6 +100,9 @@ Task<Result<Buffer>> RpcChannel::exchange_frames(uint64_t call_id, BufferChain f
 
   const uint64_t frame_count = received_frame_count_;
   co_await runtime_.wait_for(call.completed, timeout);
+  while (!call.response && runtime_.get_time() < progress_.get_progress_time() + timeout) {
+    co_await runtime_.wait_until(call.completed, progress_.get_progress_time() + timeout);
+  }
   if (call.response) co_return std::move(*call.response);
   if (timeout >= kMaxSilence && frame_count == received_frame_count_) reset_connection();
   co_return make_error(call.unsent_frame.empty() ? ErrorCode::timeout : ErrorCode::unreachable,
@@ -121,6 +129,8 @@ Task<> RpcChannel::run_connection() {
 
   connection_ = std::move(*connection);
   state_ = State::connected;
+  state_changed_.notify_all();
+  progress_ = ProgressTracker(connection_->get_initial_round_trip());
   connection_->start_receiving({
       .on_frame =
           [this, is_first = true](Buffer frame) mutable {
@@ -134,6 +144,12 @@ Task<> RpcChannel::run_connection() {
             backoff_ = {};
           },
       .on_close = [this](const Error& reason) { close_connection(reason); },
+      .on_partial_frame =
+          [this](Duration time_per_mebibyte) {
+            if (!is_connected()) return;
+            progress_.record_progress(runtime_.get_time(),
+                                      {ProgressKind::transfer, time_per_mebibyte});
+          },
   });
   connection_->send_frame({encode_to_buffer(kWireVersions)});
   for (const auto& [call_id, call] : pending_calls_) send_call(*call);
@@ -147,6 +163,7 @@ void RpcChannel::handle_frame(Buffer frame) {
   Decoder decoder(frame);
   const auto header = decoder.read_value<FrameHeader>();
   if (header.type == HistoryMessage::kType) return handle_history_message(header, decoder);
+  if (header.type == ProgressMessage::kType) return handle_progress_message(decoder);
   const auto iterator = pending_calls_.find(header.call_id);
   if (iterator == pending_calls_.end()) return;
   const size_t body_size = decoder.get_remaining_size();
@@ -183,10 +200,16 @@ void RpcChannel::handle_history_message(const FrameHeader& header, Decoder& deco
   close_connection(make_error(ErrorCode::disconnected, "it has another history of the volume"));
 }
 
+void RpcChannel::handle_progress_message(Decoder& decoder) {
+  const auto message = decoder.read_value<ProgressMessage>();
+  if (decoder.check_complete()) progress_.record_progress(runtime_.get_time(), message);
+}
+
 void RpcChannel::close_connection(const Error& reason) {
   if (state_ == State::disconnected) return;
   ++close_count_;
   peer_version_ = 0;
+  progress_ = ProgressTracker();
   sent_term_start_.reset();
   const bool is_refusal =
       reason.code == ErrorCode::unauthorized || reason.code == ErrorCode::version_mismatch;

@@ -8,6 +8,7 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "io/volume_history.h"
+#include "protocol/progress_tracker.h"
 #include "protocol/rpc_frame.h"
 #include "protocol/topology.h"
 
@@ -32,6 +33,7 @@ class RpcChannel {
   // - disconnected or timeout if it may have run;
   // - volume_mismatch or superseded if either process refuses the other (ProcessIdentity).
   // Waits for a connection attempt in progress, and fails at once during the back-off after one.
+  // `timeout` restarts whenever the connection shows progress: see ProgressMessage.
   template <typename Request>
   Task<Result<typename Request::Response>> call(const Request& request, Duration timeout) {
     const uint64_t call_id = next_call_id_++;
@@ -62,6 +64,8 @@ class RpcChannel {
 
   // Starts to connect, unless the channel is connected, connecting or backing off.
   void start_connecting();
+  // Also waits for the end of the attempt. The channel must outlive the call.
+  Task<> wait_for_connection();
 
   // Closes the connection, which discards its queue and fails the calls in progress. For a peer
   // that has long been silent: after a partition a new connection recovers sooner than TCP's
@@ -75,6 +79,7 @@ class RpcChannel {
   // Returns the peer's newest wire version, or zero until the current connection has shown it.
   uint32_t get_peer_version() const { return peer_version_; }
   const NodeDescriptor& get_node() const { return node_; }
+  const ProgressTracker& get_progress() const { return progress_; }  // Of the current connection.
 
  private:
   enum class State : uint8_t { disconnected, connecting, connected };
@@ -98,6 +103,7 @@ class RpcChannel {
   Task<> run_connection();
   void handle_frame(Buffer frame);
   void handle_history_message(const FrameHeader& header, Decoder& decoder);
+  void handle_progress_message(Decoder& decoder);
   void close_connection(const Error& reason);
 
   Runtime& runtime_;
@@ -110,6 +116,7 @@ class RpcChannel {
   Error connect_error_;
   uint32_t peer_version_ = 0;
   std::optional<TermStart> sent_term_start_;  // Of the connection's last HistoryMessage.
+  ProgressTracker progress_;
   uint64_t close_count_ = 0;
   uint64_t received_frame_count_ = 0;
   Duration backoff_{};

@@ -4,6 +4,7 @@
 #include "io/process_identity.h"
 #include "protocol/client_messages.h"
 #include "protocol/history_message.h"
+#include "protocol/progress_message.h"
 #include "protocol/subscription_messages.h"
 
 namespace quorumfs {
@@ -16,6 +17,11 @@ constexpr size_t kMaxUnsentBytes = 64 * kMiB;
 
 constexpr Duration kDrainPollInterval = 1ms;
 constexpr Duration kHistoryMessageInterval = 100ms;
+
+// The interval is a fraction of the request's wait, so it adds little to the latency after a stall.
+constexpr int kReportsPerWait = 8;
+constexpr Duration kMinReportInterval = 15ms;
+constexpr Duration kMaxReportInterval = 500ms;
 
 // An operator must reach every node, whichever history it has.
 bool is_independent_of_history(MessageType type) {
@@ -79,6 +85,11 @@ struct RpcServer::ServerConnection {
         encode_frame(network, HistoryMessage::kType, 0, HistoryMessage{position}));
   }
 
+  void send_progress(const ProgressMessage& progress) const {
+    if (is_closed || peer_version < kProgressWireVersion) return;
+    transport->send_frame(encode_frame(network, ProgressMessage::kType, 0, progress));
+  }
+
   void mark_closed() {
     is_closed = true;
     state_changed.notify_all();
@@ -90,6 +101,8 @@ struct RpcServer::ServerConnection {
   std::unique_ptr<Connection> transport;
   PeerActivity& activity;
   bool has_versions = false;
+  uint32_t peer_version = 0;
+  MonotonicTime next_report_time;  // The last report of a queue covers the time until then.
   bool is_closed = false;
   HistoryPosition peer_position;
   bool shares_history = false;  // This node's history includes `peer_position`.
@@ -123,6 +136,26 @@ void RpcServer::stop() {
   listener_.reset();
   tasks_.cancel_all();
   peer_activity_.clear();
+  open_connections_.clear();
+}
+
+Task<> RpcServer::report_queue_progress(const PeerIdentity& peer,
+                                        std::function<MonotonicTime()> get_stall_time) {
+  const MonotonicTime start_time = runtime_.get_time();
+  for (Duration interval = kMinReportInterval;;) {
+    const MonotonicTime previous_time = runtime_.get_time();
+    co_await runtime_.sleep_for(interval);
+    const auto entry = open_connections_.find(&peer);
+    if (entry == open_connections_.end()) co_return;
+    ServerConnection& connection = *entry->second;
+    const MonotonicTime now = runtime_.get_time();
+    interval =
+        std::clamp((now - start_time) / kReportsPerWait, kMinReportInterval, kMaxReportInterval);
+    if (now + interval / 2 < connection.next_report_time || get_stall_time() <= previous_time)
+      continue;
+    connection.next_report_time = now + interval;
+    connection.send_progress({ProgressKind::queue, 3 * interval});
+  }
 }
 
 const PeerIdentity& RpcServer::get_peer(const ServerConnection& connection) {
@@ -176,6 +209,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
                               .transport = std::move(transport),
                               .activity = activity->second};
   ++connection.activity.connection_count;
+  open_connections_.emplace(&connection.peer, &connection);
   connection.transport->start_receiving({
       .on_frame =
           [this, &connection](const Buffer& frame) {
@@ -189,6 +223,10 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
             }
           },
       .on_close = [&connection](const Error&) { connection.mark_closed(); },
+      .on_partial_frame =
+          [&connection](Duration time_per_mebibyte) {
+            connection.send_progress({ProgressKind::transfer, time_per_mebibyte});
+          },
   });
   connection.transport->send_frame({encode_to_buffer(kWireVersions)});
 
@@ -201,6 +239,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> transport) {
       co_await connection.state_changed.wait();
     }
   }
+  open_connections_.erase(&connection.peer);
   connection.transport.reset();
   while (connection.call_count > 0) co_await connection.state_changed.wait();
   if (--connection.activity.connection_count == 0) peer_activity_.erase(activity);
@@ -210,6 +249,7 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
   if (!std::exchange(connection.has_versions, true)) {
     // check_peer_versions has logged a mismatch, and the peer repeats its attempt.
     Status status = check_peer_versions(runtime_, network_, connection.peer, frame);
+    if (status) connection.peer_version = decode<VersionRange>(frame)->maximum;
     if (!status.has_error(ErrorCode::version_mismatch)) return status;
     connection.mark_closed();
     return {};

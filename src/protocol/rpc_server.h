@@ -125,6 +125,12 @@ class RpcServer {
               });
   }
 
+  // Spawn it in the handler of a request from `peer`, and cancel it when that request leaves its
+  // queue. It tells the client not to time out or resend for as long as the queue moves.
+  // `get_stall_time` returns the time from which the queue counts as stalled.
+  Task<> report_queue_progress(const PeerIdentity& peer,
+                               std::function<MonotonicTime()> get_stall_time);
+
   Network& get_network() const { return network_; }
 
   // A request that has no handler yet fails with `unavailable`.
@@ -171,6 +177,7 @@ class RpcServer {
   absl::flat_hash_map<MessageType, std::unique_ptr<Route>> routes_;
   // By credential and host, for the peers that have a connection.
   std::map<std::pair<std::string, std::string>, PeerActivity> peer_activity_;
+  absl::flat_hash_map<const PeerIdentity*, ServerConnection*> open_connections_;
   RecipientCheck check_recipient_;
   RequestCounts message_counts_;
   std::unique_ptr<Listener> listener_;

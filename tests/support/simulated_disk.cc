@@ -16,12 +16,15 @@ Error make_not_found_error(const std::string& path) {
 }  // namespace
 
 template <typename Operation>
-auto SimulatedDisk::submit_operation(Operation operation) -> Future<decltype(operation())> {
+auto SimulatedDisk::submit_operation(Operation operation, size_t size)
+    -> Future<decltype(operation())> {
   Future<decltype(operation())> future;
-  schedule_completion([this, future, operation = std::move(operation)]() mutable {
-    machine_.deliver_event(
-        [future, result = operation()]() mutable { future.set_value(std::move(result)); });
-  });
+  schedule_completion(
+      [this, future, operation = std::move(operation)]() mutable {
+        machine_.deliver_event(
+            [future, result = operation()]() mutable { future.set_value(std::move(result)); });
+      },
+      size);
   return future;
 }
 
@@ -31,7 +34,7 @@ class SimulatedDisk::OpenFile : public File {
       : disk_(disk), state_(std::move(state)), is_direct_(is_direct) {}
 
   Future<Result<Buffer>> read(uint64_t offset, size_t size) override {
-    return disk_.submit_operation(make_reader(offset, size));
+    return disk_.submit_operation(make_reader(offset, size), size);
   }
 
   Future<Status> read_block(uint64_t offset, size_t size, BlockFunction consume) override {
@@ -290,11 +293,17 @@ uint64_t SimulatedDisk::get_allocated_size() const {
   return size;
 }
 
-void SimulatedDisk::schedule_completion(absl::AnyInvocable<void()> completion) {
+void SimulatedDisk::schedule_completion(absl::AnyInvocable<void()> completion, size_t size) {
+  Duration delay = latency_.draw_latency(machine_.get_random());
+  if (transfer_rate_ > 0 && size >= 128 * kKiB) {
+    const MonotonicTime now = machine_.get_simulation().get_time();
+    idle_time_ = std::max(idle_time_, now) +
+                 Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(transfer_rate_);
+    delay += idle_time_ - now;
+  }
   machine_.get_simulation().schedule_event(
-      latency_.draw_latency(machine_.get_random()),
-      [this, process_number = machine_.get_process_number(),
-       completion = std::move(completion)]() mutable {
+      delay, [this, process_number = machine_.get_process_number(),
+              completion = std::move(completion)]() mutable {
         if (process_number != machine_.get_process_number()) return;
         if (is_stalled_) return stalled_completions_.push_back(std::move(completion));
         completion();
@@ -305,7 +314,8 @@ Future<Status> SimulatedDisk::submit_modification(std::shared_ptr<FileState> fil
                                                   Modification modification,
                                                   absl::AnyInvocable<void()> on_completion) {
   const uint64_t write_number = statistics_.write_count++;
-  statistics_.written_bytes += modification.data.size();
+  const size_t data_size = modification.data.size();
+  statistics_.written_bytes += data_size;
   pending_writes_[write_number] = {std::move(file), std::move(modification)};
   return submit_operation(
       [this, write_number, on_completion = std::move(on_completion)]() mutable -> Status {
@@ -322,7 +332,8 @@ Future<Status> SimulatedDisk::submit_modification(std::shared_ptr<FileState> fil
         QFS_TRY(write.file->replace_failed_sectors(write.modification));
         write.file->add_modification(std::move(write.modification));
         return {};
-      });
+      },
+      data_size);
 }
 
 Status SimulatedDisk::draw_io_error() {

@@ -44,6 +44,9 @@ class SimulatedDisk : public Disk {
 
   void set_latency(LatencyRange latency) { latency_ = latency; }
 
+  // Reads and writes of file data, recognized by their size, then run one at a time at this rate.
+  void set_transfer_rate(uint64_t bytes_per_second) { transfer_rate_ = bytes_per_second; }
+
   // No operation completes while the disk is stalled.
   void set_stalled(bool is_stalled);
   bool is_stalled() const { return is_stalled_; }
@@ -122,8 +125,8 @@ class SimulatedDisk : public Disk {
 
   // Runs `operation` after the disk's latency and any stall, unless the process crashes first.
   template <typename Operation>
-  auto submit_operation(Operation operation) -> Future<decltype(operation())>;
-  void schedule_completion(absl::AnyInvocable<void()> completion);
+  auto submit_operation(Operation operation, size_t size = 0) -> Future<decltype(operation())>;
+  void schedule_completion(absl::AnyInvocable<void()> completion, size_t size = 0);
 
   Future<Status> submit_modification(std::shared_ptr<FileState> file, Modification modification,
                                      absl::AnyInvocable<void()> on_completion = {});
@@ -133,6 +136,8 @@ class SimulatedDisk : public Disk {
 
   SimulatedMachine& machine_;
   LatencyRange latency_{50us, 500us};
+  uint64_t transfer_rate_ = 0;
+  MonotonicTime idle_time_;
   uint64_t capacity_ = 1024 * kGiB;
   double error_probability_ = 0;
   bool keeps_pages_ = false;

@@ -29,6 +29,11 @@ class SimulatedNetwork : public Network {
   // connections, as with fair queueing.
   void set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk = false);
 
+  // Puts this machine behind a link of its own, which adds `round_trip` and carries
+  // `bytes_per_second` each way. Its connections take turns in segments, so frames arrive
+  // gradually, as with TCP.
+  void set_access_link(uint64_t bytes_per_second, Duration round_trip);
+
   // Includes the frames that are on their way, and those that a reset discarded.
   uint64_t get_received_bytes() const { return received_bytes_; }
   uint64_t get_sent_bytes() const { return sent_bytes_; }
@@ -40,12 +45,13 @@ class SimulatedNetwork : public Network {
   class Socket;
   class SocketConnection;
   struct SocketListener;
+  class AccessLink;
   using ConnectFuture = Future<Result<std::unique_ptr<Connection>>>;
 
   void attempt_connection(const std::string& address, TrafficClass traffic_class,
-                          MonotonicTime deadline, const ConnectFuture& future);
+                          Duration round_trip, MonotonicTime deadline, const ConnectFuture& future);
   std::shared_ptr<Socket> create_socket(SimulatedMachine& remote_machine,
-                                        TrafficClass traffic_class);
+                                        TrafficClass traffic_class, Duration round_trip);
   // Returns when a frame that is sent to this machine now has passed its link.
   MonotonicTime reserve_link(size_t size, TrafficClass traffic_class);
   std::vector<std::shared_ptr<Socket>> list_sockets();
@@ -63,6 +69,8 @@ class SimulatedNetwork : public Network {
   uint64_t receive_rate_ = 0;
   bool limits_only_bulk_ = false;
   MonotonicTime link_idle_time_;
+  std::shared_ptr<AccessLink> uplink_;
+  std::shared_ptr<AccessLink> downlink_;
   uint64_t received_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t sent_frame_count_ = 0;

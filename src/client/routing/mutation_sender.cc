@@ -126,13 +126,21 @@ Task<Result<MutationResult>> MutationSender::send_large_write(RpcChannel& channe
   ++large_write_count_;
   const absl::Cleanup end_write = [this] { --large_write_count_; };
   chunk::ArrivingChunk data(runtime_, request.encoded_chunk);
-  TaskScope sender;
-  if (channel.is_connected() && large_write_count_ <= kMaxSplitCallCount) {
-    const ChunkReference chunk = QFS_CO_TRY(chunk::describe_chunk(request.encoded_chunk.view()));
+  Result<MutationResult> result;
+  const auto send_call = [&]() -> Task<> {
+    result = co_await channel.call(request, RoutedCall::kCopyTimeout, std::move(handler));
+  };
+  const ChunkReference chunk = QFS_CO_TRY(chunk::describe_chunk(request.encoded_chunk.view()));
+  // The two tasks run in sequence, so that no other write comes between the parts.
+  TaskScope senders;
+  senders.spawn(send_call());
+  // A new connection is in TCP's slow start, so its parts would be too late to forward.
+  if (channel.get_peer_version() != 0 && large_write_count_ <= kMaxSplitCallCount) {
     request.encoded_chunk = request.encoded_chunk.slice(0, chunk::kPartSize);
-    sender.spawn(chunk::send_remaining_parts(channel, chunk, data));
+    senders.spawn(chunk::send_remaining_parts(channel, chunk, data));
   }
-  co_return co_await channel.call(request, RoutedCall::kCopyTimeout, std::move(handler));
+  co_await senders.join_all();
+  co_return result;
 }
 
 Task<Result<MutationResult>> MutationSender::exchange_directly(RpcChannel& channel,

@@ -9,6 +9,8 @@ constexpr Duration kMaxSameNodeRetryTime = 5ms;
 constexpr Duration kMinConnectingHedgeTime = 250ms;
 constexpr size_t kMaxViableCopyCount = 3;
 constexpr size_t kMaxRejectionCount = 3;
+// In TCP's slow start, a transfer may need this many round trips to show progress.
+constexpr int kFirstProgressRoundTripCount = 4;
 // Beyond this many large writes or other requests on one master, the next master takes some.
 constexpr size_t kBusyMasterWriteCount = 4;
 constexpr size_t kBusyMasterCallCount = 16;
@@ -63,14 +65,19 @@ RoutedCall::RoutedCall(Router& router, Route route)
 }
 
 NodeLink* RoutedCall::plan_copy() {
-  const bool restarts_timeout = is_delayed_by_congestion();
+  const bool has_progress = get_progress_time() >= timer_.get_update_time() && !copies_.empty();
+  const bool restarts_timeout =
+      is_delayed_by_congestion() || (has_progress && remaining_failure_count_ > 0);
   const Duration elapsed = timer_.update_elapsed();
   const MonotonicTime now = timer_.get_update_time();
   wake_time_ = now + std::max(router_.get_hedge_delay(route_.request_class), elapsed / 2);
   if (restarts_timeout) max_elapsed_ = elapsed + router_.get_timeout();
   if (has_awaited_slot_) max_elapsed_ -= route_.slot->get_stalled_duration();
   if (route_.has_timeout && elapsed >= max_elapsed_) {
-    if (elapsed >= max_elapsed_ + kTimeoutGrace ||
+    const bool is_moving = std::ranges::any_of(copies_, [&](const Copy& copy) {
+      return copy.is_in_flight && now < copy.channel->get_progress().get_stall_time();
+    });
+    if ((elapsed >= max_elapsed_ + kTimeoutGrace && !is_moving) ||
         std::ranges::none_of(copies_, &Copy::is_in_flight)) {
       finish_without_result(false);
     }
@@ -101,11 +108,31 @@ bool RoutedCall::is_delayed_by_congestion() const {
           error_.code == ErrorCode::timeout);
 }
 
+MonotonicTime RoutedCall::get_progress_time() const {
+  MonotonicTime time;
+  for (const Copy& copy : copies_) {
+    if (copy.is_in_flight) time = std::max(time, copy.channel->get_progress().get_progress_time());
+  }
+  return time;
+}
+
+// A small request leaves a long queue, because its second copy costs little.
+MonotonicTime RoutedCall::get_earliest_hedge_time(const Copy& copy) const {
+  const ProgressTracker& progress = copy.channel->get_progress();
+  const Duration round_trip = copy.link->get_round_trip();
+  if (!is_bulk()) {
+    return std::max(copy.send_time + 2 * round_trip, progress.get_transfer_stall_time());
+  }
+  return std::max(copy.send_time + kFirstProgressRoundTripCount * round_trip,
+                  progress.get_stall_time());
+}
+
 // Each copy to a read node restarts the wait for a stall, so those waits can add up to the timeout.
 NodeLink* RoutedCall::plan_master_transfer(MonotonicTime now) {
   if (copies_.empty() || !std::ranges::all_of(copies_, &Copy::is_read_node_transfer))
     return nullptr;
-  const Duration delay = 2 * get_stall_period() - timer_.get_elapsed();
+  const Duration delay =
+      2 * get_stall_period() - std::min(timer_.get_elapsed(), now - get_progress_time());
   if (delay <= 0s) return select_link_from(router_.get_links(Destination::master), now, true);
   wake_time_ = std::min(wake_time_, now + delay);
   return nullptr;
@@ -120,6 +147,9 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
       {router_.get_hedge_delay(route_.request_class), route_.minimum_hedge_delay,
        last_copy.link->is_master() ? last_copy.link->get_congestion_delay(now) : Duration()});
   MonotonicTime hedge_time = std::max(next_send_time_, last_copy.send_time + delay);
+  for (const Copy& copy : copies_) {
+    if (copy.is_viable()) hedge_time = std::max(hedge_time, get_earliest_hedge_time(copy));
+  }
   // A read node hedges its own disk and sources, so if it answers probes, it is slow from load.
   if (last_copy.is_read_node_transfer) hedge_time = std::max(hedge_time, get_stall_time(last_copy));
   // A second copy of a large write doubles its traffic on every master.
@@ -147,8 +177,9 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
 MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
   const Duration period = get_stall_period();
   // Other transfers extend the wait only once, because they may be hits while this one is a miss.
-  return std::clamp(transfer.link->get_transfer_time(), transfer.send_time,
-                    transfer.send_time + period) +
+  return std::max(std::clamp(transfer.link->get_transfer_time(), transfer.plan_time,
+                             transfer.plan_time + period),
+                  transfer.channel->get_progress().get_progress_time()) +
          period;
 }
 
@@ -277,20 +308,36 @@ bool RoutedCall::reads_strictly_from_read_node(const NodeLink& link) const {
 // Returns by how many calls `link` would exceed its share if it took this one.
 size_t RoutedCall::get_excess_call_count(NodeLink& link) const {
   if (!route_.is_balanced || !link.is_master()) return 0;
-  const bool is_bulk = route_.request_class == RequestClass::bulk_write;
-  const size_t limit = is_bulk ? kBusyMasterWriteCount : kBusyMasterCallCount;
-  const size_t count = is_bulk ? link.get_bulk_call_count() : link.get_control_channel().call_count;
+  const bool is_write = route_.request_class == RequestClass::bulk_write;
+  const size_t limit = is_write ? kBusyMasterWriteCount : kBusyMasterCallCount;
+  const size_t count =
+      is_write ? link.get_bulk_call_count() : link.get_control_channel().call_count;
   return std::max(count + 1, limit) - limit;
 }
 
 NodeLink::ChannelUse RoutedCall::begin_copy(NodeLink& link) {
-  const bool is_bulk = route_.request_class == RequestClass::bulk_read ||
-                       route_.request_class == RequestClass::bulk_write;
   router_.start_monitoring(link, router_.get_hedge_delay(route_.request_class));
-  NodeLink::Channel& channel = is_bulk ? link.select_bulk_channel() : link.get_control_channel();
+  NodeLink::Channel& channel = is_bulk() ? link.select_bulk_channel() : link.get_control_channel();
   copies_.back().channel = &channel.rpc;
-  copies_.back().is_read_node_transfer = is_bulk && !link.is_master();
+  copies_.back().is_read_node_transfer = is_bulk() && !link.is_master();
+  copies_.back().has_left = channel.rpc.is_connected();
   return NodeLink::ChannelUse(channel);
+}
+
+bool RoutedCall::confirm_copy(NodeLink& link) {
+  Copy* copy = find_copy(link);
+  if (!copy->channel->is_connected()) return true;  // It fails with the reason.
+  const MonotonicTime now = router_.get_runtime().get_time();
+  router_.record_response(link, now, Duration::max());
+  if (std::ranges::any_of(copies_, [&](const Copy& other) {
+        return other.has_left && other.is_viable() && other.send_time > copy->plan_time;
+      })) {
+    copies_.erase(copy);
+    return false;
+  }
+  copy->has_left = true;
+  copy->send_time = now;
+  return true;
 }
 
 void RoutedCall::record_success(NodeLink& link) {
@@ -331,6 +378,8 @@ void RoutedCall::record_failure(NodeLink& link, Error error) {
   const MonotonicTime now = router_.get_runtime().get_time();
   Copy* copy = find_copy(link);
   copy->is_in_flight = false;
+  if (copy->has_left)
+    remaining_failure_count_ = kind == FailureKind::transport ? remaining_failure_count_ - 1 : 0;
   may_have_run_ |= error.code == ErrorCode::timeout || error.code == ErrorCode::disconnected;
   has_transient_failure_ |= kind == FailureKind::node || kind == FailureKind::back_off;
   if (kind == FailureKind::transport) router_.mark_silent(link, error);
@@ -397,6 +446,11 @@ void RoutedCall::finish_without_result(bool is_rejected) {
                         "no master with a quorum accepted the change, so nothing was changed: {}",
                         details);
   }
+}
+
+bool RoutedCall::is_bulk() const {
+  return route_.request_class == RequestClass::bulk_read ||
+         route_.request_class == RequestClass::bulk_write;
 }
 
 bool RoutedCall::is_mutation() const {

@@ -27,6 +27,7 @@ struct Route {
 // - after a back-off if a node asked for that, or every node has refused it.
 // A request that read nodes can serve goes to a master only if Router::admit_to_masters or,
 // if it is strict, the StrictReadPolicy agrees.
+// A copy whose connection shows progress is neither hedged nor timed out.
 class RoutedCall {
  public:
   // Bounds how long a node that answers probes can hold a copy without answering it.
@@ -45,6 +46,9 @@ class RoutedCall {
 
   // Selects the channel for the copy that plan_copy has just returned.
   NodeLink::ChannelUse begin_copy(NodeLink& link);
+  // Call it when a copy has waited for a handshake. Returns false, and forgets that copy, if
+  // another one has left meanwhile.
+  bool confirm_copy(NodeLink& link);
   void record_success(NodeLink& link);
   void record_failure(NodeLink& link, Error error);
 
@@ -65,9 +69,13 @@ class RoutedCall {
     bool is_in_flight = true;
     bool is_read_node_transfer = false;
     const RpcChannel* channel = nullptr;
+    MonotonicTime plan_time = send_time;
+    bool has_left = false;
   };
 
   bool is_delayed_by_congestion() const;
+  MonotonicTime get_progress_time() const;
+  MonotonicTime get_earliest_hedge_time(const Copy& copy) const;
   NodeLink* plan_master_transfer(MonotonicTime now);
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
@@ -88,6 +96,7 @@ class RoutedCall {
   void delay_next_copy(MonotonicTime now, Duration minimum_delay);
   void finish_without_result(bool is_rejected);
   bool is_mutation() const;
+  bool is_bulk() const;
 
   Router& router_;
   const Route route_;
@@ -107,6 +116,9 @@ class RoutedCall {
   bool has_overload_refusal_ = false;
   bool has_awaited_slot_ = route_.slot != nullptr;  // Since the last plan_copy.
 
+  // Progress restarts the timeout while this is positive, so a call that keeps failing still ends.
+  int remaining_failure_count_ = 3;
+
   bool is_finished_ = false;
   bool may_have_run_ = false;
   Error error_;
@@ -116,6 +128,10 @@ class RoutedCall {
 template <typename Response, typename Exchange>
 Task<> send_copy(RoutedCall& call, NodeLink& link, NodeLink::ChannelUse channel,
                  const Exchange& exchange, std::optional<Response>& response) {
+  if (!channel.get_rpc().is_connected()) {
+    co_await channel.get_rpc().wait_for_connection();
+    if (call.is_finished() || !call.confirm_copy(link)) co_return;
+  }
   Result<Response> result = co_await exchange(channel.get_rpc());
   if (call.is_finished()) co_return;
   if (!result) co_return call.record_failure(link, std::move(result.error()));

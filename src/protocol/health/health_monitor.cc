@@ -6,6 +6,12 @@
 #include "protocol/admin_messages.h"
 
 namespace quorumfs {
+namespace {
+
+// TCP, TLS and the traffic class take one each, then comes the probe, and one is slack.
+constexpr int kHandshakeRoundTripCount = 5;
+
+}  // namespace
 
 NodeLink& HealthMonitor::get_link(const NodeDescriptor& node) {
   const auto link = std::ranges::find(links_, node, &NodeLink::get_node);
@@ -71,7 +77,7 @@ Task<> HealthMonitor::probe_node(NodeLink& link, Task<Status> probe) {
   const Status status = co_await probe;
   const MonotonicTime now = runtime_.get_time();
   if (status.has_error(ErrorCode::timeout)) {
-    if (link.is_silent()) link.reset_connections();
+    if (link.is_silent() && now >= link.get_transfer_stall_time()) link.reset_connections();
   } else if (status.has_error(ErrorCode::unreachable) ||
              status.has_error(ErrorCode::disconnected)) {
     mark_silent(link, status.error());
@@ -94,10 +100,15 @@ Task<Status> HealthMonitor::send_ping(NodeLink& link) const {
 Task<> HealthMonitor::detect_silence(NodeLink& link) {
   while (true) {
     const uint64_t response_count = link.get_response_count();
-    Duration timeout = policy_.silence_timeout +
-                       std::max(3 * probe_latency_, link.get_probe_allowance(runtime_.get_time()));
+    Duration timeout =
+        policy_.silence_timeout + std::max(3 * std::max(probe_latency_, link.get_round_trip()),
+                                           link.get_probe_allowance(runtime_.get_time()));
     if (!link.is_connected()) timeout += get_handshake_allowance();
     co_await runtime_.sleep_for(timeout);
+    // On a saturated link the probe waits behind the transfers, or is lost.
+    while (runtime_.get_time() < link.get_transfer_stall_time()) {
+      co_await runtime_.sleep_until(link.get_transfer_stall_time());
+    }
     // If this process was the one that stalled, the probe may have left only now.
     co_await runtime_.sleep_for(1ms);
     if (link.is_silent() || link.get_response_count() != response_count) continue;
@@ -125,10 +136,21 @@ Duration HealthMonitor::get_handshake_allowance() const {
        --count) {
     allowance = std::min(4 * allowance, policy_.connection_reset_timeout);
   }
-  return allowance;
+  return allowance + kHandshakeRoundTripCount * get_min_round_trip();
+}
+
+// Returns zero if no connection is open.
+Duration HealthMonitor::get_min_round_trip() const {
+  Duration minimum{};
+  for (const NodeLink& link : links_) {
+    const Duration round_trip = link.get_round_trip();
+    if (round_trip > 0s && (minimum == 0s || round_trip < minimum)) minimum = round_trip;
+  }
+  return minimum;
 }
 
 void HealthMonitor::record_response(NodeLink& link, MonotonicTime now, Duration latency) {
+  link.record_latency(latency);
   // Probes are rare, but no request is faster than one, so any response can lower the average.
   if (latency < probe_latency_) probe_latency_ -= (probe_latency_ - latency) / 4;
   if (link.is_silent()) {

@@ -88,6 +88,7 @@ class HealthMonitor {
   Task<> detect_silence(NodeLink& link);
   Duration get_common_allowance(const NodeLink& link, MonotonicTime now) const;
   Duration get_handshake_allowance() const;
+  Duration get_min_round_trip() const;
   void notify_observers();
 
   Runtime& runtime_;

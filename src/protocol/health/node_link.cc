@@ -38,6 +38,20 @@ size_t NodeLink::get_bulk_call_count() const {
   return call_count;
 }
 
+MonotonicTime NodeLink::get_transfer_stall_time() const {
+  MonotonicTime time = control_.rpc.get_progress().get_transfer_stall_time();
+  for (const Channel& channel : bulk_channels_) {
+    time = std::max(time, channel.rpc.get_progress().get_transfer_stall_time());
+  }
+  return time;
+}
+
+Duration NodeLink::get_round_trip() const {
+  const Channel& channel =
+      is_connected() || bulk_channels_.empty() ? control_ : bulk_channels_.front();
+  return std::min(channel.rpc.get_progress().get_round_trip(), min_latency_);
+}
+
 void NodeLink::reset_connections() {
   control_.rpc.reset_connection();
   for (Channel& channel : bulk_channels_) channel.rpc.reset_connection();

@@ -53,6 +53,13 @@ class NodeLink {
   size_t get_bulk_call_count() const;
   bool has_calls() const { return control_.call_count > 0 || get_bulk_call_count() > 0; }
 
+  // Returns the time until which any connection counts as moving bytes.
+  MonotonicTime get_transfer_stall_time() const;
+
+  // Returns the network's round trip, or zero if no connection is open.
+  Duration get_round_trip() const;
+  void record_latency(Duration latency) { min_latency_ = std::min(min_latency_, latency); }
+
   void reset_connections();
 
   void record_response(MonotonicTime now);
@@ -124,6 +131,7 @@ class NodeLink {
   uint64_t demotion_count_ = 0;
   MonotonicTime demotion_end_time_;
   uint64_t response_count_ = 0;
+  Duration min_latency_ = Duration::max();  // Corrects a handshake that crossed a full queue.
   MonotonicTime next_probe_time_;
   bool was_probe_very_late_ = false;
   Duration probe_allowance_{};  // At probe_allowance_time_.

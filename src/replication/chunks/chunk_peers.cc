@@ -25,9 +25,13 @@ MonotonicTime RequestMonitor::begin_request(uint64_t size) {
   return now;
 }
 
-void RequestMonitor::finish_request(uint64_t size, MonotonicTime start_time, bool has_timed_out) {
+void RequestMonitor::finish_request(uint64_t size, MonotonicTime start_time, const Status& status) {
   pending_size_ -= size + kRequestOverhead;
-  if (has_timed_out) {
+  has_failed_ = !status;
+  if (status) {
+    success_time_ = runtime_.get_time();
+    success_timer_.record_latency(success_time_ - progress_time_);
+  } else if (status.has_error(ErrorCode::timeout)) {
     stalled_until_ = runtime_.get_time() + kTimeoutPenalty;
     return;
   }
@@ -55,6 +59,14 @@ std::vector<std::shared_ptr<ChunkPeer>> ChunkPeers::rank_peers(
     peers.insert(is_stalled ? peers.end() : peers.begin() + responsive_count++, std::move(peer));
   }
   return peers;
+}
+
+MonotonicTime ChunkPeers::get_stall_time() const {
+  MonotonicTime time;
+  for (const auto& [id, peer] : peers_) {
+    if (peer->get_monitor().get_pending_size() > 0) time = std::max(time, peer->get_stall_time());
+  }
+  return time;
 }
 
 }  // namespace quorumfs::replication

@@ -21,7 +21,7 @@ class RequestMonitor {
     if (!has_capacity()) co_return ErrorCode::overloaded;
     const MonotonicTime start_time = begin_request(size);
     Result<T> result = co_await request;
-    finish_request(size, start_time, result.has_error(ErrorCode::timeout));
+    finish_request(size, start_time, result ? Status() : result.error());
     co_return result;
   }
 
@@ -34,9 +34,14 @@ class RequestMonitor {
   // the target has stalled.
   Duration get_hedge_delay(Duration minimum) const;
 
+  // Returns the time from which the next success is overdue.
+  MonotonicTime get_stall_time() const { return success_time_ + success_timer_.get_delay(); }
+  // True if the last request has succeeded, and none is in progress.
+  bool is_idle() const { return pending_size_ == 0 && !has_failed_; }
+
  private:
   MonotonicTime begin_request(uint64_t size);
-  void finish_request(uint64_t size, MonotonicTime start_time, bool has_timed_out);
+  void finish_request(uint64_t size, MonotonicTime start_time, const Status& status);
 
   Runtime& runtime_;
   const uint64_t max_pending_size_;
@@ -44,6 +49,9 @@ class RequestMonitor {
   MonotonicTime progress_time_;
   MonotonicTime stalled_until_;
   HedgeTimer hedge_timer_;
+  bool has_failed_ = false;
+  MonotonicTime success_time_;
+  HedgeTimer success_timer_;  // Of the intervals between successes while requests are in progress.
 };
 
 // A bulk connection with a bounded queue.
@@ -75,8 +83,19 @@ class ChunkPeer {
   const RequestMonitor& get_monitor() const { return monitor_; }
 
   // As RequestMonitor::get_hedge_delay, and also zero if the node is silent.
+  // It is not zero while the connection shows progress.
   Duration get_hedge_delay(Duration minimum) const {
-    return link_.is_silent() ? Duration::zero() : monitor_.get_hedge_delay(minimum);
+    if (link_.is_silent()) return Duration::zero();
+    return std::max(monitor_.get_hedge_delay(minimum),
+                    get_connection_stall_time() - health_.get_runtime().get_time());
+  }
+
+  MonotonicTime get_connection_stall_time() const {
+    return channel_.rpc.get_progress().get_stall_time();
+  }
+  // Returns the time from which neither a success nor the connection shows progress.
+  MonotonicTime get_stall_time() const {
+    return std::max(monitor_.get_stall_time(), get_connection_stall_time());
   }
 
  private:
@@ -112,6 +131,9 @@ class ChunkPeers {
   // Returns the peers for `nodes` in the same order, except that stalled ones come last.
   std::vector<std::shared_ptr<ChunkPeer>> rank_peers(const std::vector<NodeDescriptor>& nodes,
                                                      Duration minimum_hedge_delay);
+
+  // Returns the latest ChunkPeer::get_stall_time of the peers with requests in progress.
+  MonotonicTime get_stall_time() const;
 
  private:
   HealthMonitor health_;

@@ -33,6 +33,7 @@ bool is_partial_read_cheaper(const ChunkRange& range) {
 ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local_source,
                          Options options)
     : runtime_(environment.runtime),
+      server_(environment.server),
       local_source_(local_source),
       options_(std::move(options)),
       memory_cache_(options_.memory_cache_size),
@@ -42,15 +43,30 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
       large_fetch_budget_(kMaxLoadingSize),
       small_fetch_budget_(kMaxSmallFetchingSize) {
   environment.server.add_data_handler<ReadChunkRequest>(
-      kAllRoles,
-      [this](const PeerIdentity&, ReadChunkRequest request) { return read_slice(request.range); });
+      kAllRoles, [this](const PeerIdentity& peer, ReadChunkRequest request) {
+        return serve_request(peer, read_slice(request.range));
+      });
   environment.server.add_data_handler<ReadSmallChunksRequest>(
-      kAllRoles, [this](const PeerIdentity&, ReadSmallChunksRequest request) {
-        return read_small_chunks(std::move(request));
+      kAllRoles, [this](const PeerIdentity& peer, ReadSmallChunksRequest request) {
+        return serve_request(peer, read_small_chunks(std::move(request)));
       });
   environment.server.add_data_handler<FetchChunkRequest>(
-      kNodeRoles,
-      [this](const PeerIdentity&, FetchChunkRequest request) { return handle_fetch(request); });
+      kNodeRoles, [this](const PeerIdentity& peer, FetchChunkRequest request) {
+        return serve_request(peer, handle_fetch(request));
+      });
+}
+
+template <typename T>
+Task<T> ChunkReader::serve_request(const PeerIdentity& peer, Task<T> read) {
+  TaskScope reporter;
+  reporter.spawn(server_.report_queue_progress(peer, [this] { return get_stall_time(); }));
+  co_return co_await read;
+}
+
+// An idle disk does not explain the wait of a read.
+MonotonicTime ChunkReader::get_stall_time() const {
+  if (disk_monitor_.get_pending_size() == 0) return peers_.get_stall_time();
+  return std::max(disk_monitor_.get_stall_time(), peers_.get_stall_time());
 }
 
 Task<Result<ChunkSlice>> ChunkReader::read_slice(ChunkRange range) {

@@ -67,6 +67,9 @@ class ChunkReader {
   Task<> read_run(std::shared_ptr<Batch> batch, size_t begin, size_t end);
   Task<> read_batch_member(std::shared_ptr<Batch> batch, size_t index);
 
+  template <typename T>
+  Task<T> serve_request(const PeerIdentity& peer, Task<T> read);
+  MonotonicTime get_stall_time() const;
   static LoadKey make_load_key(const FetchChunkRequest& request);
   Task<Result<ChunkSlice>> find_slice(ChunkRange range);
   bool should_fetch_slice(const ChunkReference& chunk);
@@ -78,6 +81,7 @@ class ChunkReader {
   Task<Result<Buffer>> fetch_copy(std::shared_ptr<ChunkPeer> peer, ChunkReference chunk);
 
   Runtime& runtime_;
+  RpcServer& server_;
   chunk::ChunkSource& local_source_;
   const Options options_;
   chunk::MemoryCache memory_cache_;

@@ -167,6 +167,11 @@ class FullChunkReplica final : public MasterChunkReplica {
     return replicator_->store_chunk(std::move(data), timeout);
   }
 
+  Task<> report_store_progress(const PeerIdentity& client) override {
+    return environment_.server.report_queue_progress(
+        client, [this] { return replicator_->get_stall_time(); });
+  }
+
   std::shared_ptr<chunk::ArrivingChunk> receive_chunk(const PeerIdentity& client,
                                                       Buffer prefix) override {
     return replicator_->get_receiver().receive_chunk(client, {}, std::move(prefix));

@@ -34,6 +34,7 @@ ChunkReplicator::ChunkReplicator(ChunkEnvironment environment, NodeId self,
                                  MasterChunkCallbacks callbacks, WriteChunk write_chunk)
     : runtime_(environment.runtime),
       network_(environment.network),
+      server_(environment.server),
       self_(self),
       callbacks_(std::move(callbacks)),
       write_chunk_(std::move(write_chunk)),
@@ -65,18 +66,31 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::store_chunk(
   };
   std::shared_ptr<Transfer> transfer = create_transfer(chunk, data);
   if (is_pipelined) QFS_CO_TRY(co_await run_pipeline(transfer));
-  // The wait for the window counts toward the timeout only while no other store succeeds.
-  const MonotonicTime deadline =
-      std::max({start_time, data->get_last_part_time(), last_store_time_}) + timeout;
   for (;; transfer = create_transfer(chunk, data)) {
-    auto stored = co_await replicate_chunk(transfer, deadline);
+    auto stored = co_await replicate_chunk(
+        transfer, std::max(start_time, data->get_last_part_time()), timeout);
     if (stored) {
-      last_store_time_ = runtime_.get_time();
+      progress_time_ = runtime_.get_time();
       window_.record_store(chunk.stored_size,
-                           last_store_time_ - std::max(admission_time, data->get_last_part_time()));
+                           progress_time_ - std::max(admission_time, data->get_last_part_time()));
     }
     if (!stored.has_error(ErrorCode::retry)) co_return stored;
   }
+}
+
+MonotonicTime ChunkReplicator::get_stall_time() {
+  absl::InlinedVector<MonotonicTime, 8> times;
+  for (const consensus::Member& member : callbacks_.get_membership().members) {
+    if (!member.is_voter) continue;
+    const auto peer = member.node.id == self_ ? nullptr : peers_.get_peer(member.node);
+    if ((peer ? peer->get_monitor() : disk_monitor_).is_idle()) {
+      times.push_back(runtime_.get_time());
+    } else {
+      times.push_back(peer ? peer->get_stall_time() : disk_monitor_.get_stall_time());
+    }
+  }
+  std::ranges::sort(times, std::greater());
+  return times.empty() ? MonotonicTime() : times[times.size() / 2];
 }
 
 bool ChunkReplicator::Transfer::has_majority(bool (*predicate)(const Copy&)) const {
@@ -132,9 +146,10 @@ std::shared_ptr<ChunkReplicator::Transfer> ChunkReplicator::create_transfer(
   return transfer;
 }
 
-// Fails with `retry` if the epoch changes.
+// Fails with `retry` if the epoch changes. `timeout` restarts while a majority stores other chunks.
 Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(std::shared_ptr<Transfer> transfer,
-                                                               MonotonicTime deadline) {
+                                                               MonotonicTime start_time,
+                                                               Duration timeout) {
   const auto has_space = [](const Copy& copy) { return !copy.is_disk_full; };
   const auto is_available = [](const Copy& copy) {
     return !copy.is_disk_full && copy.failure_count < kMaxFailureCount;
@@ -149,6 +164,10 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::replicate_chunk(std::shared_ptr<T
         copy.state = CopyState::absent;
       }
     }
+    if (now > start_time + timeout / 2) {
+      progress_time_ = std::max(progress_time_, std::min(now, get_stall_time()));
+    }
+    const MonotonicTime deadline = std::max(start_time, progress_time_) + timeout;
     const bool is_stored = transfer->has_majority(Copy::is_durable);
     if (!transfer->copies.empty() && !transfer->has_majority(has_space))
       co_return ErrorCode::no_space;
@@ -266,6 +285,9 @@ Task<Result<StoreChunkResponse>> ChunkReplicator::store_remote_copy(const Transf
 Task<Result<StoreChunkResponse>> ChunkReplicator::handle_store_request(const PeerIdentity& peer,
                                                                        StoreChunkRequest request) {
   const auto data = receiver_.receive_chunk(peer, request.chunk.id, std::move(request.encoded));
+  TaskScope reporter;
+  reporter.spawn(
+      server_.report_queue_progress(peer, [this] { return disk_monitor_.get_stall_time(); }));
   co_return co_await store_local_copy(request.chunk, *data);
 }
 

@@ -26,6 +26,9 @@ class ChunkReplicator {
   Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
                                             Duration timeout);
 
+  // Returns the time from which no majority of the voters counts as storing chunks.
+  MonotonicTime get_stall_time();
+
   PartReceiver& get_receiver() { return receiver_; }
 
   // Returns the segment that takes the next chunk, or zero if that chunk opens a new one.
@@ -85,7 +88,7 @@ class ChunkReplicator {
   std::shared_ptr<Transfer> create_transfer(const ChunkReference& chunk,
                                             std::shared_ptr<chunk::ArrivingChunk> data);
   Task<Result<fs::StoredChunk>> replicate_chunk(std::shared_ptr<Transfer> transfer,
-                                                MonotonicTime deadline);
+                                                MonotonicTime start_time, Duration timeout);
   Task<Status> run_pipeline(const std::shared_ptr<Transfer>& transfer);
   const RequestMonitor& get_monitor(const Copy& copy) const;
   std::shared_ptr<PriorityChannel> acquire_priority_channel(const ChunkPeer& peer, uint64_t size);
@@ -100,6 +103,7 @@ class ChunkReplicator {
 
   Runtime& runtime_;
   Network& network_;
+  RpcServer& server_;
   const NodeId self_;
   const MasterChunkCallbacks callbacks_;
   const WriteChunk write_chunk_;
@@ -108,7 +112,7 @@ class ChunkReplicator {
   absl::btree_map<NodeId, std::shared_ptr<PriorityChannel>> priority_channels_;
   RequestMonitor disk_monitor_;
   StoreWindow window_;
-  MonotonicTime last_store_time_;  // When a majority last stored a chunk.
+  MonotonicTime progress_time_;  // When a majority last stored a chunk, or was seen storing others.
   size_t active_store_count_ = 0;
   std::shared_ptr<Segment> open_segment_;
   std::vector<std::shared_ptr<Segment>> unsealed_segments_;

@@ -113,11 +113,14 @@ class MasterChunkReplica : public ChunkReplica {
                                                               Buffer prefix) = 0;
 
   // Names `data`, and returns once a majority of the voters holds it durably. Fails with no_quorum
-  // after `timeout`, which restarts with each part, and with no_space if the disks of a majority
-  // are full. The chunk must pass chunk::validate_chunk before it is proposed. If apply answers
-  // `retry`, call it again.
+  // after `timeout`, which restarts with each part and while a majority stores other chunks, and
+  // with no_space if the disks of a majority are full. The chunk must pass chunk::validate_chunk
+  // before it is proposed. If apply answers `retry`, call it again.
   virtual Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
                                                     Duration timeout) = 0;
+
+  // Spawn it beside store_chunk for a request from `client`. See RpcServer::report_queue_progress.
+  virtual Task<> report_store_progress(const PeerIdentity& client) = 0;
 
   // See consensus::StateMachine.
   virtual Task<> wait_for_acknowledged_data(Txid txid) = 0;

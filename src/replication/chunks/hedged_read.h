@@ -14,14 +14,19 @@ class HedgedRead {
   HedgedRead(Runtime& runtime, TaskScope& scope) : runtime_(runtime), scope_(scope) {}
 
   // Does nothing after a success. Otherwise starts `attempt`, and returns when any attempt finishes
-  // or `hedge_delay` has passed. `peer` is the source, unless that is local.
+  // or `hedge_delay` has passed and the connection to `peer` shows no progress. `peer` is the
+  // source, unless that is local.
   Task<> try_source(Task<Result<T>> attempt, Duration hedge_delay,
                     std::shared_ptr<ChunkPeer> peer = nullptr) {
     if (has_succeeded()) co_return;
     ++attempt_count_;
     state_->pending_peers.push_back(peer);
-    scope_.spawn(run_attempt(std::move(attempt), state_, std::move(peer)));
-    co_await runtime_.wait_for(state_->attempt_finished, hedge_delay);
+    scope_.spawn(run_attempt(std::move(attempt), state_, peer));
+    bool is_notified = co_await runtime_.wait_for(state_->attempt_finished, hedge_delay);
+    while (!is_notified && peer && !peer->is_silent() &&
+           runtime_.get_time() < peer->get_connection_stall_time()) {
+      is_notified = co_await runtime_.wait_for(state_->attempt_finished, kPollInterval);
+    }
   }
 
   // Returns `attempt`, a read of `size` bytes from `peer`, limited by that peer's hedge permits if
@@ -40,7 +45,6 @@ class HedgedRead {
   // have yet to answer.
   template <typename Predicate>
   Task<bool> wait_for_result(Predicate may_give_up) {
-    constexpr Duration kPollInterval = 20ms;
     const auto is_silent = [](const auto& peer) { return peer && peer->is_silent(); };
     while (!has_succeeded() && !state_->pending_peers.empty()) {
       if (!may_give_up()) {
@@ -72,6 +76,8 @@ class HedgedRead {
   }
 
  private:
+  static constexpr Duration kPollInterval = 20ms;
+
   struct State {
     std::optional<T> value;
     size_t failure_count = 0;

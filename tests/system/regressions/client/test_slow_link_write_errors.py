@@ -10,12 +10,9 @@ import os
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import MIB, run_command, start_call
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
 from regressions.support.routed_cluster import RoutedCluster
-
-pytestmark = mark_known_bug("3.30")
 
 HOST, PIECE_COUNT = "host-a", 24
 

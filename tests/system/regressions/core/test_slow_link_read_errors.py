@@ -18,13 +18,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.links import THREE_MASTERS, get_host_prefix, limit_link
 from regressions.support.routed_cluster import RoutedCluster
 from regressions.support.cluster import MIB, create_directory, run_command, start_call
 from regressions.support.runner import BINARY, Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("slow_link_read_errors")
 
 PIECE_COUNT = 24
 
