@@ -16,7 +16,7 @@ class ProgressTracker {
     if (progress.kind == ProgressKind::transfer) {
       // One late sample shows a pause of either process, and not a slow link.
       if (now - progress_time_ > kMaxValidity) transfer_validity_ = {};
-      validity = transfer_validity_ = std::min(validity, 2 * transfer_validity_ + kValidityStep);
+      validity = transfer_validity_ = std::min(validity, 4 * transfer_validity_ + kValidityStep);
     }
     progress_time_ = now;
     const MonotonicTime stall_time = now + validity + kSlack + get_round_trip_allowance();

@@ -156,6 +156,10 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   if (route_.request_class == RequestClass::bulk_write && route_.slot != nullptr) {
     hedge_time = std::max(hedge_time, route_.slot->get_congestion_time() + kCongestedHedgeDelay);
   }
+  if (is_bulk() && now >= hedge_time) {
+    hedge_time =
+        std::max(last_copy.send_time, get_progress_time()) + router_.get_saturation_allowance(now);
+  }
   if (now < hedge_time) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;

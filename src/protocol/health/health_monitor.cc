@@ -104,8 +104,13 @@ Task<> HealthMonitor::detect_silence(NodeLink& link) {
         policy_.silence_timeout + std::max(3 * std::max(probe_latency_, link.get_round_trip()),
                                            link.get_probe_allowance(runtime_.get_time()));
     if (!link.is_connected()) timeout += get_handshake_allowance();
+    const MonotonicTime start_time = runtime_.get_time();
     co_await runtime_.sleep_for(timeout);
     // On a saturated link the probe waits behind the transfers, or is lost.
+    if (const Duration allowance = get_saturation_allowance(runtime_.get_time());
+        allowance > timeout) {
+      co_await runtime_.sleep_until(start_time + allowance);
+    }
     while (runtime_.get_time() < link.get_transfer_stall_time()) {
       co_await runtime_.sleep_until(link.get_transfer_stall_time());
     }
@@ -137,6 +142,13 @@ Duration HealthMonitor::get_handshake_allowance() const {
     allowance = std::min(4 * allowance, policy_.connection_reset_timeout);
   }
   return allowance + kHandshakeRoundTripCount * get_min_round_trip();
+}
+
+Duration HealthMonitor::get_saturation_allowance(MonotonicTime now) const {
+  MonotonicTime stall_time = now;
+  for (const NodeLink& link : links_)
+    stall_time = std::max(stall_time, link.get_transfer_stall_time());
+  return stall_time - now;
 }
 
 // Returns zero if no connection is open.

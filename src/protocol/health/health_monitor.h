@@ -40,6 +40,10 @@ class HealthMonitor {
   void start_probe(NodeLink& link, MonotonicTime now);
   void start_probe(NodeLink& link, MonotonicTime now, Task<Status> probe);
 
+  // Returns how long a connection may show no progress because the transfers of the others, which
+  // do, saturate this process's link.
+  Duration get_saturation_allowance(MonotonicTime now) const;
+
   void record_response(NodeLink& link, MonotonicTime now, Duration latency);
   void demote_node(NodeLink& link);
   void mark_silent(NodeLink& link, Error reason);
