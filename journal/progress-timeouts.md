@@ -39,9 +39,12 @@ need 22 and 26 s. The kernel had no `netem`, so the long round trip was only sim
 
 | Build | Transfers at 10 to 1,000 Mbit/s | With repeated pieces |
 | --- | --- | --- |
-| Each connection judged by itself | 14 | 4, at 1.09 to 1.28 |
+| Each connection judged by itself | 46 | 15, at up to 1.38 |
 | A connection also gets the validity of the others, which may be starving it | 16 | 1, at 1.40 |
-RESULT_ROW
+| The validity also grows fourfold with each sample, not twofold | 16 | None |
+
+Adding the round trip to a handshake's allowance made a client that is cut off from three masters miss the limit of `FailoverTest`. 0.3.0 misses it too, in 8 of 40 seeds, because
+it quadruples that allowance after the first overdue handshake. It now grows only after the second, and the round trip is a lower bound.
 
 ## What remains
 

@@ -141,7 +141,7 @@ Duration HealthMonitor::get_handshake_allowance() const {
        --count) {
     allowance = std::min(4 * allowance, policy_.connection_reset_timeout);
   }
-  return allowance + kHandshakeRoundTripCount * get_min_round_trip();
+  return std::max(allowance, kHandshakeRoundTripCount * get_min_round_trip());
 }
 
 Duration HealthMonitor::get_saturation_allowance(MonotonicTime now) const {
