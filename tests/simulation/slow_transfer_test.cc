@@ -49,6 +49,7 @@ class SlowTransferTest : public testing::Test {
 
   Task<Status> read_file(client::Client& client, std::string name, size_t piece_count) {
     std::vector<Task<Status>> reads;
+    reads.reserve(piece_count);
     for (uint64_t index = 0; index < piece_count; ++index)
       reads.push_back(read_piece(client, name, index));
     return run_concurrently(std::move(reads));
