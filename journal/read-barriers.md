@@ -36,6 +36,19 @@ arrived before it began.
 In the simulator, 240 clients that each sample four of 12 nodes leave 16 to 24 on every node. When a rack with five of those nodes and two masters
 is cut off, no query reaches a master and none takes 300 ms.
 
+## At full size
+
+With 1,800 default mounts and only the changes above, no query reached a master, and the fetch took 14.9 s. At 15,000 ops/s reads had a p50 of 52 ms and
+a p99 of 381 ms, and 50,000 ops/s saturated at 32,000. Besides [barriers in sequence](call-barriers.md) and [renewals](lease-checks.md), that run showed:
+
+| Observation | Change |
+| --- | --- |
+| Nodes whose master had lost a third of its CPU made 13 to 22 rounds per second, and the others 50 to 59. The hedge delay had adapted to that master | While rounds take over 5 ms, every eighth sends its hedge at once. A master that answers it in half of the usual time gets the next rounds |
+| Read nodes received a ping for every two queries. After two responses, the probe interval fell to 5 ms, far below a normal reply | It returns to the hedge delay. Doing so for masters too raised the copies of 10,000 simulated queries under overload above 11,000, so they keep their probes |
+| 150 edits of scattered files per second removed the subtree leases: 104,000 queries and 11,700 lease requests per second, and a read p50 of 1.8 s | None. That needs claims in place of leases |
+
+## Mistakes
+
 Wrong guess: a strict client may contact its read node first. After the masters were restored from a backup, it could adopt the history of a stale cache, and
 all masters then refused it. It now uses read nodes only after a master has answered.
 

@@ -6,6 +6,9 @@ namespace quorumfs::node {
 namespace {
 
 constexpr size_t kMaxPendingRequestCount = 2;
+// The hedge delay adapts to a master that is always slow. So while rounds are slow, one in this
+// many sends its hedge at once, to each master in turn.
+constexpr uint64_t kTrialInterval = 8;
 // A master that answers probes ends its own wait for a quorum sooner.
 constexpr Duration kRequestTimeout = 3s;
 // Overdue handshakes delay the detection of silence for longer than queries should wait.
@@ -18,16 +21,11 @@ BarrierClient::BarrierClient(Runtime& runtime, Network& network)
   tasks_.spawn(run_rounds());
 }
 
-// The second master is in another rack, so that a hedge hides the loss of the first one's rack.
 void BarrierClient::set_masters(const std::vector<NodeDescriptor>& nodes) {
   masters_.clear();
   for (const NodeDescriptor& node : nodes) {
     if (node.role == NodeRole::master) masters_.push_back(&health_.get_link(node));
   }
-  const auto second = std::ranges::find_if(masters_, [this](const NodeLink* master) {
-    return master->get_node().rack != masters_.front()->get_node().rack;
-  });
-  if (second != masters_.end()) std::iter_swap(masters_.begin() + 1, second);
 }
 
 Task<Result<BarrierPosition>> BarrierClient::fetch_barrier() {
@@ -55,16 +53,27 @@ Task<Result<BarrierPosition>> BarrierClient::run_round() {
   Round round;
   TaskScope requests;
   MonotonicTime hedge_time;
+  NodeLink* trial_master = nullptr;
+  if (started_round_ % kTrialInterval == 0 && !masters_.empty() &&
+      hedge_timer_.get_mean_latency() > HedgeTimer::kMinDelay) {
+    trial_master = masters_[started_round_ / kTrialInterval % masters_.size()];
+  }
   while (!round.position) {
     const MonotonicTime now = runtime_.get_time();
     const size_t pending_count = round.pending_masters.size();
     const bool may_ask =
         pending_count == 0 || (pending_count < kMaxPendingRequestCount && now >= hedge_time);
-    if (NodeLink* master = may_ask ? select_master(round) : nullptr) {
+    if (NodeLink* master =
+            may_ask ? select_master(round, pending_count == 0 ? fastest_master_ : trial_master)
+                    : nullptr) {
       round.asked_masters.push_back(master);
       round.pending_masters.push_back(master);
       hedge_time = now + hedge_timer_.get_delay();
       requests.spawn(ask_master(round, *master));
+      if (trial_master != nullptr && round.asked_masters.size() == 1) {
+        hedge_time = now;
+        continue;
+      }
     } else if (pending_count == 0) {
       co_return make_error(ErrorCode::unavailable, "no read barrier: {}", round.error);
     }
@@ -74,15 +83,21 @@ Task<Result<BarrierPosition>> BarrierClient::run_round() {
   co_return *round.position;
 }
 
-// It also connects to all masters, so that no later hedge waits for a handshake.
-NodeLink* BarrierClient::select_master(const Round& round) {
+// A hedge goes to another rack, so that it hides the loss of one. This also connects to all
+// masters, so that no later hedge waits for a handshake.
+NodeLink* BarrierClient::select_master(const Round& round, NodeLink* preferred) {
   const MonotonicTime now = runtime_.get_time();
+  const auto get_rank = [&](const NodeLink* master) {
+    const bool shares_rack = !round.asked_masters.empty() &&
+                             master->get_node().rack == round.asked_masters[0]->get_node().rack;
+    return std::tuple(master->is_demoted(now), master != preferred, shares_rack);
+  };
   NodeLink* best = nullptr;
   for (NodeLink* master : masters_) {
     master->get_control_channel().rpc.start_connecting();
     if (master->is_silent()) health_.start_probe(*master, now);
     if (master->is_silent() || std::ranges::count(round.asked_masters, master) > 0) continue;
-    if (best == nullptr || (best->is_demoted(now) && !master->is_demoted(now))) best = master;
+    if (best == nullptr || get_rank(master) < get_rank(best)) best = master;
   }
   return best;
 }
@@ -97,8 +112,11 @@ Task<> BarrierClient::ask_master(Round& round, NodeLink& master) {
   const MonotonicTime now = runtime_.get_time();
   if (position) {
     round.position = *position;
-    hedge_timer_.record_latency(now - send_time);
     NodeLink& oldest = *round.pending_masters.front();
+    if (&oldest != &master && 2 * (now - send_time) < hedge_timer_.get_mean_latency()) {
+      fastest_master_ = &master;
+    }
+    hedge_timer_.record_latency(now - send_time);
     if (&oldest != &master && oldest.record_lost_hedge(now)) health_.demote_node(oldest);
   } else {
     round.error = std::move(position.error());

@@ -37,12 +37,13 @@ class BarrierClient {
 
   Task<> run_rounds();
   Task<Result<BarrierPosition>> run_round();
-  NodeLink* select_master(const Round& round);
+  NodeLink* select_master(const Round& round, NodeLink* preferred);
   Task<> ask_master(Round& round, NodeLink& master);
 
   Runtime& runtime_;
   HealthMonitor health_;
   std::vector<NodeLink*> masters_;
+  NodeLink* fastest_master_ = nullptr;  // The last to answer a hedge in half of the usual time.
   HedgeTimer hedge_timer_;
   ReadBarrierRequest next_request_;
   uint64_t requested_round_ = 0;

@@ -187,6 +187,19 @@ TEST_F(OverloadTest, SaturatedMastersGetFewCopies) {
   EXPECT_LT(query_count, 10 * 1000 * 11 / 10);
 }
 
+TEST_F(OverloadTest, RequestsOfTheUsualLatencyCauseFewProbesOfAReadNode) {
+  options.preferred_node = "cache-1";
+  start_client();
+  query_delay = 20ms;
+  const auto run_in_sequence = [&](int count) {
+    for (; count > 0; --count) ASSERT_TRUE(run_task(stat_root()));
+  };
+  run_in_sequence(50);
+  const uint64_t frame_count = client_machine.get_network().get_sent_frame_count();
+  run_in_sequence(200);
+  EXPECT_LT(client_machine.get_network().get_sent_frame_count() - frame_count, 220);
+}
+
 TEST_F(OverloadTest, MastersServeChunksAtOnceIfAllCachesAreKilled) {
   start_clients(4);
   for (const size_t index : kCacheIndexes) kill_node(index);

@@ -116,6 +116,25 @@ TEST_P(ReadBarrierTest, AHedgeHidesEachStoppedMaster) {
   }
 }
 
+TEST_P(ReadBarrierTest, ANodeLeavesAMasterThatIsAlwaysSlow) {
+  ASSERT_TRUE(run_task(query_size(*reader)));
+  const auto count_requests = [&](const SimulatedNode* master) {
+    return get_metric(*master, "read_barriers_total");
+  };
+  const SimulatedNode* master = std::ranges::max(cluster.get_masters(), {}, count_requests);
+  SimulatedMachine& machine = get_node(GetParam()).get_machine();
+  // The delay rises so slowly that no hedge is due.
+  Duration delay = 1ms;
+  for (int count = 0; count < 300; ++count) {
+    simulation.block_link(master->get_machine(), machine);
+    simulation.schedule_event(delay, [&] { simulation.unblock_all_links(); });
+    ASSERT_TRUE(run_task(query_size(*reader)));
+    simulation.run_for(100ms);  // Lost hedges are then too rare to demote the master.
+    delay = std::min(delay + 100us, Duration(15ms));
+  }
+  EXPECT_LT(count_requests(master), 150);
+}
+
 TEST_P(ReadBarrierTest, TheStrictQueriesOfALaggingClientStayOnItsNode) {
   start_reader({.preferred_node = GetParam(), .is_writable = true});
   for (uint64_t size = 1; size <= 50; ++size) {

@@ -43,10 +43,14 @@ Task<> HealthMonitor::monitor_call(NodeLink& link, NodeLink::Channel& channel,
   co_await std::suspend_always();
 }
 
-Task<> HealthMonitor::monitor_node(NodeLink& link, Duration hedge_delay) {
-  // A single request of the usual latency gets no probe, or a busy node would get twice the load.
-  Duration interval =
-      std::clamp(hedge_delay, policy_.min_probe_interval, policy_.max_first_probe_interval);
+Task<> HealthMonitor::monitor_node(NodeLink& link) {
+  // A request of the usual latency gets no probe, or a busy node would get twice the load.
+  Duration hedge_delay{};
+  const auto get_first_interval = [&] {
+    hedge_delay = link.take_hedge_delay().value_or(hedge_delay);
+    return std::clamp(hedge_delay, policy_.min_probe_interval, policy_.max_first_probe_interval);
+  };
+  Duration interval = get_first_interval();
   while (true) {
     const uint64_t previous_count = link.get_response_count();
     co_await runtime_.sleep_for(std::min(interval + link.get_congestion_delay(runtime_.get_time()),
@@ -54,7 +58,10 @@ Task<> HealthMonitor::monitor_node(NodeLink& link, Duration hedge_delay) {
     if (!link.has_calls()) break;
     // One response may be that of the last probe. A node that answers only probes gets fewer.
     const uint64_t response_count = link.get_response_count() - previous_count;
-    if (response_count > 1) interval = policy_.min_probe_interval;
+    if (response_count > 1) {
+      // Late probes are what keeps hedges away from an overloaded master.
+      interval = link.is_master() ? policy_.min_probe_interval : get_first_interval();
+    }
     if (response_count > 0) continue;
     start_probe(link, runtime_.get_time());
     interval = std::min(2 * interval, policy_.max_probe_interval);

@@ -33,7 +33,8 @@ class HealthMonitor {
   // Probes the node whenever it stops responding, for as long as it has calls in progress. The
   // first of them is unusually slow after `hedge_delay`.
   void start_monitoring(NodeLink& link, Duration hedge_delay) {
-    if (link.begin_monitoring()) tasks_.spawn(monitor_node(link, hedge_delay));
+    link.record_hedge_delay(hedge_delay);
+    if (link.begin_monitoring()) tasks_.spawn(monitor_node(link));
   }
 
   // Both do nothing if a probe is in progress. The first sends a ping.
@@ -86,7 +87,7 @@ class HealthMonitor {
   virtual void handle_silence(const NodeLink& /*link*/, MonotonicTime /*now*/) {}
 
   Task<> monitor_call(NodeLink& link, NodeLink::Channel& channel, MonotonicTime due_time);
-  Task<> monitor_node(NodeLink& link, Duration hedge_delay);
+  Task<> monitor_node(NodeLink& link);
   Task<> probe_node(NodeLink& link, Task<Status> probe);
   Task<Status> send_ping(NodeLink& link) const;
   Task<> detect_silence(NodeLink& link);

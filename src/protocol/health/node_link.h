@@ -106,6 +106,12 @@ class NodeLink {
   bool begin_probe(MonotonicTime now);
   void end_probe(MonotonicTime now);
 
+  // Returns the shortest of the delays that were recorded since its last call, if any was.
+  void record_hedge_delay(Duration delay) {
+    hedge_delay_ = std::min(hedge_delay_.value_or(delay), delay);
+  }
+  std::optional<Duration> take_hedge_delay() { return std::exchange(hedge_delay_, std::nullopt); }
+
   // Returns false if the link is already monitored.
   bool begin_monitoring() { return !std::exchange(is_monitored_, true); }
   void end_monitoring() { is_monitored_ = false; }
@@ -123,6 +129,7 @@ class NodeLink {
   size_t total_bulk_call_count_ = 0;
 
   bool is_monitored_ = false;
+  std::optional<Duration> hedge_delay_;
   bool is_silent_ = false;
   bool is_handshake_overdue_ = false;
   Error silence_reason_;
