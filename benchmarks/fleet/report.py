@@ -136,7 +136,7 @@ def describe_waits(phase: Phase, outcomes: list[Outcome]) -> str:
         return f"round trip {format_spread(round_trips)}"
     waits = []
     for name, plural_name in (("mutation", "mutations"), ("query", "queries")):
-        if rate := phase.sum_rates(outcomes, f"{plural_name}_total"):
+        if (rate := phase.sum_rates(outcomes, f"{plural_name}_total")) >= MIN_LISTED_RATE:
             mean_ms = 1000 * phase.sum_rates(outcomes, f"{name}_seconds_total") / rate
             waits.append(f"{name} {format_number(mean_ms)}")
     return ", ".join(waits)

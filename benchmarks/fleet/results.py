@@ -61,7 +61,7 @@ class Phase:
 
     def compute_rate(self, outcome: Outcome, name: str) -> float:
         last = interpolate_counter(outcome, name, self.start_time + self.seconds)
-        return (last - interpolate_counter(outcome, name, self.start_time)) / self.seconds
+        return max(0, last - interpolate_counter(outcome, name, self.start_time)) / self.seconds
 
     def sum_rates(self, outcomes: list[Outcome], name: str) -> float:
         return sum(self.compute_rate(outcome, name) for outcome in outcomes)
