@@ -35,6 +35,11 @@ overwrote 4 KiB and called `fdatasync` took 1.3 to 2.1 ms for a call on the disk
 with direct I/O, which the queue therefore uses. An earlier test with one process had shown no such gain. Without direct I/O, the test of crossing renames took 113 s
 in an image and 49 s outside, and Samba's 20,000 creates took 410 s of their 600 s timeout. So the longest such tests are marked `fsync_bound`, and get no image.
 
+## The first full run
+
+With the optimized build on 20 cores, beside cold builds on four more and a busy rest of the machine, 1,531 tests took 17.8 minutes. That is more than the
+estimate of 16. 64 of them had no record, and so took a whole group each. One failed: it measured a copy by the free blocks, which also follow the capacity.
+
 ## Expected failures
 
 With `QUORUMFS_BINARY=/bin/false`, 113 of 117 known issues counted as expected failures. Now only `WrongBehavior` does, and none counts.

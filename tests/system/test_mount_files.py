@@ -183,4 +183,7 @@ def test_copy_file_range_uses_no_space(cluster: Cluster) -> None:
             pass
     assert (root / "copy").read_bytes() == data
     assert (before.f_blocks - before.f_bfree) * before.f_frsize >= len(data)
-    assert (before.f_bfree - os.statvfs(root).f_bfree) * before.f_frsize < MIB
+    # Not f_bfree alone: the capacity follows the free space of the nodes' disks.
+    after = os.statvfs(root)
+    added_block_count = (after.f_blocks - after.f_bfree) - (before.f_blocks - before.f_bfree)
+    assert added_block_count * before.f_frsize < MIB
