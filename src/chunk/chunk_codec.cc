@@ -3,6 +3,7 @@
 #include <lz4.h>
 
 #include <algorithm>
+#include <cstring>
 #include <span>
 
 #include "base/codec.h"
@@ -139,35 +140,53 @@ size_t store_block(std::string_view block, bool may_compress, char* output) {
   return block.copy(output, block.size());
 }
 
-Buffer encode_blocks(std::string_view bytes, bool may_compress) {
-  QFS_ASSERT(bytes.size() <= kMaxChunkSize, "size={}", bytes.size());
-  if (bytes.empty()) return {};
-  Encoder encoder;
-  encoder.write_bytes(kFormatTag);
-  encoder.write_varint(bytes.size());
-  // The header's size is known only at the end, so the blocks start after the largest one.
-  Buffer buffer = Buffer::allocate(kMaxHeaderSize + bytes.size());
-  size_t end = kMaxHeaderSize;
-  for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
-    const std::string_view block = bytes.substr(offset, kBlockSize);
-    const size_t stored_size = store_block(block, may_compress, buffer.mutable_data() + end);
-    const Checksum checksum = compute_checksum(buffer.view().substr(end, stored_size));
-    encoder.write_varint(block.size() - stored_size);
-    encoder.write_bytes({reinterpret_cast<const char*>(&checksum), sizeof checksum});
-    end += stored_size;
-  }
-  const std::string header = encoder.take_string();
-  const size_t begin = kMaxHeaderSize - header.size();
-  header.copy(buffer.mutable_data() + begin, header.size());
-  return buffer.slice(begin, end - begin);
-}
-
 }  // namespace
 
-Buffer encode_chunk(std::string_view bytes) { return encode_blocks(bytes, /*may_compress=*/true); }
+ChunkEncoder::ChunkEncoder(std::string_view bytes, bool may_compress)
+    : bytes_(bytes),
+      may_compress_(may_compress),
+      block_count_(align_up(bytes.size(), kBlockSize) / kBlockSize),
+      output_(Buffer::allocate(kMaxHeaderSize + bytes.size())) {
+  QFS_ASSERT(!bytes.empty() && bytes.size() <= kMaxChunkSize, "size={}", bytes.size());
+}
+
+Buffer ChunkEncoder::encode_blocks() {
+  for (size_t index = started_count_++; index < block_count_; index = started_count_++) {
+    char* const output = output_.mutable_data() + kMaxHeaderSize + index * kBlockSize;
+    const size_t size =
+        store_block(bytes_.substr(index * kBlockSize, kBlockSize), may_compress_, output);
+    blocks_[index] = {size, compute_checksum({output, size})};
+    if (++finished_count_ == block_count_) return join_blocks();
+  }
+  return {};
+}
+
+// Closes the gaps that compression has left, and prepends the header.
+Buffer ChunkEncoder::join_blocks() {
+  Encoder encoder;
+  encoder.write_bytes(kFormatTag);
+  encoder.write_varint(bytes_.size());
+  char* const blocks = output_.mutable_data() + kMaxHeaderSize;
+  size_t stored_size = 0;
+  for (size_t index = 0; index < block_count_; ++index) {
+    const auto& [size, checksum] = blocks_[index];
+    const size_t offset = index * kBlockSize;
+    if (stored_size != offset) std::memmove(blocks + stored_size, blocks + offset, size);
+    encoder.write_varint(std::min(kBlockSize, bytes_.size() - offset) - size);
+    encoder.write_bytes({reinterpret_cast<const char*>(&checksum), sizeof checksum});
+    stored_size += size;
+  }
+  const std::string header = encoder.take_string();
+  header.copy(blocks - header.size(), header.size());
+  return output_.slice(kMaxHeaderSize - header.size(), header.size() + stored_size);
+}
+
+Buffer encode_chunk(std::string_view bytes) {
+  return bytes.empty() ? Buffer() : ChunkEncoder(bytes).encode_blocks();
+}
 
 Buffer encode_uncompressed_chunk(std::string_view bytes) {
-  return encode_blocks(bytes, /*may_compress=*/false);
+  return bytes.empty() ? Buffer() : ChunkEncoder(bytes, /*may_compress=*/false).encode_blocks();
 }
 
 Result<ChunkReference> describe_chunk(std::string_view encoded) {

@@ -3,6 +3,8 @@
 // end to end. Every function is thread-safe and fails with `corruption` on malformed input.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <span>
 
 #include "base/result.h"
@@ -18,6 +20,34 @@ constexpr uint64_t kMaxChunkOffset = 1024 * kGiB;  // In a segment.
 
 // Encodes at most kMaxChunkSize bytes. The encoding of no bytes is an empty Buffer.
 Buffer encode_chunk(std::string_view bytes);
+
+// Lets several threads share the work of encode_chunk.
+class ChunkEncoder {
+ public:
+  // `bytes` is not empty, and outlives the calls of encode_blocks.
+  explicit ChunkEncoder(std::string_view bytes, bool may_compress = true);
+
+  // Encodes blocks until each has been taken by this call or another. The call that completes the
+  // last one returns the chunk, and the others an empty Buffer.
+  Buffer encode_blocks();
+
+ private:
+  struct StoredBlock {
+    size_t size = 0;
+    Checksum checksum = 0;
+  };
+
+  Buffer join_blocks();
+
+  const std::string_view bytes_;
+  const bool may_compress_;
+  const size_t block_count_;
+  // The header's size is known only at the end, so the blocks start after the largest one.
+  Buffer output_;
+  std::array<StoredBlock, kMaxChunkSize / kBlockSize> blocks_;
+  std::atomic<size_t> started_count_ = 0;
+  std::atomic<size_t> finished_count_ = 0;
+};
 
 // Like encode_chunk, but the result does not depend on the version of the compression library.
 Buffer encode_uncompressed_chunk(std::string_view bytes);

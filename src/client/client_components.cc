@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
-#include "chunk/chunk_codec.h"
 #include "client/routing/query_answer.h"
 #include "client/routing/wait_timer.h"
 #include "protocol/plain_name.h"
@@ -12,8 +11,6 @@
 namespace quorumfs::client {
 namespace {
 
-// Up to this size, encoding takes less time than the hand-off to another thread.
-constexpr size_t kMaxInlineEncodeSize = 128 * kKiB;
 // How long the open of a lagging reader waits for masters that respond, but do not commit.
 constexpr Duration kMaxSessionWait = 2s;
 constexpr Duration kMasterCheckInterval = 10ms;
@@ -170,14 +167,11 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
                          kMaxChunkSize);
   }
   std::optional<Semaphore::Permit> permit;
-  if (data.size() > kMaxInlineEncodeSize) {
+  if (data.size() > WriteEncoder::kMaxInlineSize) {
     permit.emplace(co_await write_memory.acquire(data.size()));
     chunks.evict_entries();  // They may have borrowed that memory.
-    request.encoded_chunk = co_await runtime.offload(
-        [bytes = std::move(data)] { return chunk::encode_chunk(bytes.view()); });
-  } else {
-    request.encoded_chunk = chunk::encode_chunk(data.view());
   }
+  if (!data.empty()) request.encoded_chunk = co_await encoder.encode_data(std::move(data));
 
   std::shared_ptr<Session> owner;
   Result<MutationResult> result;

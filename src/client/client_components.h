@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/data/file_reader.h"
+#include "client/data/write_encoder.h"
 #include "client/fetch/cached_tree.h"
 #include "client/session/directory_watcher.h"
 #include "client/session/inode_pool.h"
@@ -65,6 +66,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   ReaderTable readers;
   View view;
   Semaphore write_memory;
+  WriteEncoder encoder{runtime};
   ChunkCache chunks;
   FileReader reader;
   const std::shared_ptr<OpenSet> open_set = std::make_shared<OpenSet>();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "support/random_chunks.h"
 
 namespace quorumfs::chunk {
@@ -16,6 +18,24 @@ std::string make_mixed_bytes(Random& random, size_t size) {
     }
   }
   return bytes;
+}
+
+TEST(ChunkCodec, OneOfSeveralThreadsReturnsTheSameEncoding) {
+  Random random(1);
+  for (int round = 0; round < 20; ++round) {
+    const std::string bytes = make_mixed_bytes(random, kMaxChunkSize - round * 1000);
+    ChunkEncoder encoder(bytes);
+    std::array<Buffer, 4> results;
+    {
+      std::array<std::jthread, 4> threads;
+      for (size_t index = 0; index < threads.size(); ++index) {
+        threads[index] = std::jthread([&, index] { results[index] = encoder.encode_blocks(); });
+      }
+    }
+    ASSERT_EQ(std::ranges::count_if(results, &Buffer::empty), 3);
+    EXPECT_TRUE(std::ranges::find_if_not(results, &Buffer::empty)->view() ==
+                encode_chunk(bytes).view());
+  }
 }
 
 TEST(ChunkCodec, DecodesEveryRangeOfMixedData) {
