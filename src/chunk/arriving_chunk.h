@@ -43,6 +43,11 @@ class ArrivingChunk {
   Buffer get_prefix() const { return bytes_.slice(0, arrived_size_); }
   MonotonicTime get_last_part_time() const { return last_part_time_; }
 
+  // Set if this process runs validate_chunk before it refers to the chunk, so its write need not
+  // verify the checksums too.
+  bool is_validated_separately() const { return is_validated_separately_; }
+  void set_validated_separately() { is_validated_separately_ = true; }
+
   // Abandons the chunk unless `part` is its next one.
   void append_part(size_t offset, const Buffer& part);
 
@@ -56,6 +61,7 @@ class ArrivingChunk {
   size_t arrived_size_;
   bool is_split_ = false;
   bool is_abandoned_ = false;
+  bool is_validated_separately_ = false;
   MonotonicTime last_part_time_;
   Notifier part_arrived_;
 };

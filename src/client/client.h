@@ -14,6 +14,11 @@
 
 namespace quorumfs::client {
 
+struct StagedData {
+  Buffer encoded_chunk;
+  std::optional<StagingTicket> ticket;
+};
+
 struct ClientComponents;
 class DirectoryWatcher;
 struct ReadOptions;
@@ -137,6 +142,13 @@ class Client {
   Task<Result<MutationResult>> mutate_file(FileHandle& file, Operation operation, Buffer data = {},
                                            Preconditions preconditions = {});
 
+  // Sends `data`, of at most kMaxChunkSize bytes, to the masters ahead of its write. If that fails,
+  // write_staged_data sends it. So several transfers can overlap, and their writes still be
+  // ordered.
+  Task<StagedData> stage_data(Buffer data);
+  Task<Result<MutationResult>> write_staged_data(FileHandle& file, operation::Write write,
+                                                 StagedData data);
+
   // Like mutate_file, for the stores to the shared mappings of a file. They can be of any of its
   // handles, so it fails if one was fenced.
   Task<Result<MutationResult>> write_back(FileHandle& file, operation::Write write, Buffer data,
@@ -234,6 +246,9 @@ class Client {
 
   // Like the first read_file. A read of up to kMaxChunkSize shows one version of the file.
   Task<Result<FileData>> read_file_data(FileHandle& file, uint64_t offset, uint64_t size);
+
+  // Fails as a read through `file` would if the locks that it relies on may have been lost.
+  Task<Status> check_file_locks(FileHandle& file, bool may_wait = true);
 
   // Like read_file_data, but never waits for the ExternalCache. Returns the bytes of `version`, the
   // one that this cache holds, for as long as the nodes keep it and the cache may show it.

@@ -8,6 +8,8 @@ namespace quorumfs::client {
 namespace {
 
 constexpr size_t kMaxConcurrentPieceCount = 16;
+// A smaller chunk adds little to the time of its commit.
+constexpr size_t kMinStagedSize = 66 * kKiB;
 
 Buffer get_piece(const Buffer& data, uint64_t offset) {
   return data.slice(offset, std::min(kMaxChunkSize, data.size() - offset));
@@ -110,21 +112,26 @@ Task<Result<FileData>> Client::read_through_handle(FileHandle& file, uint64_t of
       {.location = file.get_location(), .offset = offset, .size = size, .is_open = true}, options);
   if (!file.reference_) co_return data;
   // The check comes last: it proves that the session's locks were still held during the read.
-  const std::shared_ptr<Session> session = components_->session;
-  if (!data.has_error(ErrorCode::timeout) && !session->is_confirmed() &&
-      components_->locks.has_locks(*session, file.get_inode())) {
-    Status status = co_await session->wait_until_confirmed();
-    // A read is never refused with EROFS.
-    if (status.has_error(ErrorCode::no_quorum)) status.error().code = ErrorCode::timeout;
-    if (!session->has_ended()) QFS_CO_TRY(status);
-  }
-  QFS_CO_TRY(LockManager::check_fence(*file.reference_));
+  QFS_CO_TRY(co_await check_file_locks(file, /*may_wait=*/!data.has_error(ErrorCode::timeout)));
   if (data && file.reader_ && components_->readers.find_file(file.get_inode())->is_lease_lost) {
     co_return make_error(ErrorCode::session_expired,
                          "the lease of the open file could not be restored: inode={}",
                          file.get_inode());
   }
   co_return data;
+}
+
+Task<Status> Client::check_file_locks(FileHandle& file, bool may_wait) {
+  if (!file.reference_) co_return {};
+  const std::shared_ptr<Session> session = components_->session;
+  if (may_wait && !session->is_confirmed() &&
+      components_->locks.has_locks(*session, file.get_inode())) {
+    Status status = co_await session->wait_until_confirmed();
+    // A read is never refused with EROFS.
+    if (status.has_error(ErrorCode::no_quorum)) status.error().code = ErrorCode::timeout;
+    if (!session->has_ended()) QFS_CO_TRY(status);
+  }
+  co_return LockManager::check_fence(*file.reference_);
 }
 
 Task<Result<BufferChain>> Client::read_file(Caller caller, Location location, uint64_t offset,
@@ -146,6 +153,28 @@ Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation ope
                                                 .operation = std::move(operation),
                                                 .preconditions = std::move(preconditions)},
                                                std::move(data));
+}
+
+Task<StagedData> Client::stage_data(Buffer data) {
+  const Semaphore::Permit permit = co_await components_->write_memory.acquire(data.size());
+  components_->chunks.evict_entries();  // They may have borrowed that memory.
+  StagedData staged{co_await components_->encoder.encode_data(std::move(data))};
+  if (staged.encoded_chunk.size() < kMinStagedSize) co_return staged;
+  auto ticket = co_await stage_chunk(components_->router, staged.encoded_chunk);
+  if (ticket) staged.ticket = ticket.take_value();
+  co_return staged;
+}
+
+Task<Result<MutationResult>> Client::write_staged_data(FileHandle& file, operation::Write write,
+                                                       StagedData data) {
+  if (!file.reference_) co_return ErrorCode::read_only;
+  QFS_CO_TRY(check_access_mode(*components_, file.access_mask_, W_OK));
+  co_return co_await components_->run_mutation(&*file.reference_,
+                                               {.caller = file.caller_,
+                                                .operation = std::move(write),
+                                                .encoded_chunk = std::move(data.encoded_chunk),
+                                                .ticket = std::move(data.ticket)},
+                                               {});
 }
 
 Task<Result<MutationResult>> Client::write_back(FileHandle& file, operation::Write write,

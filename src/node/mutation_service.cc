@@ -35,6 +35,12 @@ bool denies_effect(const Result<MutationResult>& result) {
   return result.has_error(ErrorCode::retry) || result.has_error(ErrorCode::session_expired);
 }
 
+// A late refusal would miss the client's timeout, which turns EROFS into EIO.
+Status check_quorum(const consensus::ReplicatedLog& log) {
+  if (log.get_availability() != consensus::Availability::no_quorum) return {};
+  return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
+}
+
 std::vector<Voter> list_voters(const consensus::Membership& membership) {
   std::vector<Voter> voters;
   voters.reserve(membership.members.size());
@@ -59,6 +65,8 @@ MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus:
       next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
       kAllRoles, std::bind_front(&MutationService::handle_request, this));
+  server.add_request_handler<StageChunkRequest>(
+      kAllRoles, std::bind_front(&MutationService::stage_chunk, this));
   tasks_.spawn(forward_loss_notifications());
 }
 
@@ -129,7 +137,11 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
                                                             Responder responder) {
   const size_t data_size = large_chunk ? large_chunk->get_size() : request.encoded_chunk.size();
   QFS_CO_TRY(fs::authorize_operation(peer.role, request.operation));
-  QFS_CO_TRY(fs::validate_mutation(request.caller, request.operation, data_size > 0));
+  QFS_CO_TRY(
+      fs::validate_mutation(request.caller, request.operation, data_size > 0 || request.ticket));
+  if (data_size > 0 && request.ticket) {
+    co_return make_error(ErrorCode::invalid_argument, "the request has both data and a ticket");
+  }
   QFS_CO_TRY(fs::validate_preconditions(request.preconditions));
   // A master of an older release could not decode the command.
   if (volume_.semantics_version < kPreconditionSemanticsVersion) request.preconditions.clear();
@@ -160,6 +172,15 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
       .subscriber = request.subscriber,
       .responder = responder};
   if (large_chunk) co_return co_await commit_with_stored_chunk(peer, submission, large_chunk);
+  if (request.ticket) {
+    auto& mutation = std::get<fs::ClientMutation>(submission.command.body);
+    const auto chunk = staged_chunks_.take_chunk(mutation.owner, request.ticket->id);
+    if (!chunk)
+      co_return make_error(ErrorCode::retry, "unknown or expired ticket: id={}",
+                           request.ticket->id);
+    mutation.data = *chunk;
+    co_return co_await commit_command(submission);
+  }
   if (!request.encoded_chunk.empty()) {
     QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
   }
@@ -171,10 +192,7 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(const Pee
                                                                        Submission& submission,
                                                                        const LargeChunk& data) {
   fs::Command& command = submission.command;
-  // A late refusal would miss the client's timeout, which turns EROFS into EIO.
-  if (log_.get_availability() == consensus::Availability::no_quorum) {
-    co_return make_error(ErrorCode::no_quorum, "the master cannot reach a quorum");
-  }
+  QFS_CO_TRY(check_quorum(log_));
   // Full disks would refuse the chunk, and only apply may answer ENOSPC.
   if (!volume_.check_space(data->get_size())) {
     std::get<fs::ClientMutation>(command.body).data =
@@ -182,19 +200,7 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(const Pee
     auto result = co_await commit_command(submission);
     if (!result.has_error(ErrorCode::retry)) co_return result;
   }
-  // The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
-  Result<fs::StoredChunk> stored;
-  const auto store_chunk = [&]() -> Task<> {
-    TaskScope reporter;
-    reporter.spawn(chunks_.report_store_progress(peer));
-    stored = co_await chunks_.store_chunk(data, kRequestTimeout);
-  };
-  TaskScope transfer;
-  transfer.spawn(store_chunk());
-  const Buffer encoded = QFS_CO_TRY(co_await data->wait_for_all_parts());
-  QFS_CO_TRY(co_await chunk::process_bytes(
-      runtime_, encoded.size(), [encoded] { return chunk::validate_chunk(encoded.view()); }));
-  co_await transfer.join_all();
+  const Result<fs::StoredChunk> stored = co_await store_valid_chunk(peer, data);
   if (stored.has_error(ErrorCode::no_space)) {
     co_await wait_for_lower_capacity(data->get_size());
     co_return make_error(ErrorCode::retry, "the disks of a majority of the masters are full");
@@ -206,6 +212,44 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(const Pee
   Result<MutationResult> result = co_await commit_command(submission);
   if (result) result->is_congested = is_congested;
   co_return result;
+}
+
+Task<Result<uint64_t>> MutationService::stage_chunk(const PeerIdentity& peer,
+                                                    StageChunkRequest request) {
+  const LargeChunk data = chunks_.receive_chunk(peer, std::move(request.encoded_chunk));
+  QFS_CO_TRY(fs::authorize_operation(peer.role, operation::Write{}));
+  if (data->get_size() <= kMaxEmbeddedChunkSize) {
+    co_return make_error(ErrorCode::invalid_argument, "the chunk is too small to stage: size={}",
+                         data->get_size());
+  }
+  QFS_CO_TRY(admission_.check_capacity(peer, data->get_size()));
+  AdmissionQueue::Ticket admission(admission_, peer, data->get_size());
+  co_await admission;
+  QFS_CO_TRY(co_await revocations_.check_peer(peer));
+  QFS_CO_TRY(check_quorum(log_));
+  QFS_CO_TRY(volume_.check_space(data->get_size()));
+  const fs::StoredChunk chunk = QFS_CO_TRY(co_await store_valid_chunk(peer, data));
+  written_bytes_ += data->get_size();
+  co_return staged_chunks_.add_chunk(fs::compute_owner(peer.name), chunk);
+}
+
+// The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
+Task<Result<fs::StoredChunk>> MutationService::store_valid_chunk(const PeerIdentity& peer,
+                                                                 const LargeChunk& data) {
+  Result<fs::StoredChunk> stored;
+  const auto store_chunk = [&]() -> Task<> {
+    TaskScope reporter;
+    reporter.spawn(chunks_.report_store_progress(peer));
+    stored = co_await chunks_.store_chunk(data, kRequestTimeout);
+  };
+  data->set_validated_separately();
+  TaskScope transfer;
+  transfer.spawn(store_chunk());
+  const Buffer encoded = QFS_CO_TRY(co_await data->wait_for_all_parts());
+  QFS_CO_TRY(co_await chunk::process_bytes(
+      runtime_, encoded.size(), [encoded] { return chunk::validate_chunk(encoded.view()); }));
+  co_await transfer.join_all();
+  co_return stored;
 }
 
 // The disks can fill before the replicated capacity shows it. Another attempt before then would

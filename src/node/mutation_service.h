@@ -9,6 +9,7 @@
 #include "node/direct_path_budget.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
+#include "node/staged_chunks.h"
 #include "protocol/client_messages.h"
 #include "protocol/rpc_server.h"
 #include "replication/chunks/chunk_service.h"
@@ -16,7 +17,7 @@
 namespace quorumfs::node {
 
 // Serves MutateRequest on a master: checks the request, stores its data, proposes it until it is
-// committed, and replies with the result of its execution here.
+// committed, and replies with the result of its execution here. Also serves StageChunkRequest.
 class MutationService {
  public:
   // `volume` follows the applied state.
@@ -65,6 +66,8 @@ class MutationService {
   Task<Result<MutationResult>> commit_with_stored_chunk(const PeerIdentity& peer,
                                                         Submission& submission,
                                                         const LargeChunk& data);
+  Task<Result<uint64_t>> stage_chunk(const PeerIdentity& peer, StageChunkRequest request);
+  Task<Result<fs::StoredChunk>> store_valid_chunk(const PeerIdentity& peer, const LargeChunk& data);
   Task<> wait_for_lower_capacity(uint64_t chunk_size);
   Task<Result<MutationResult>> commit_command(Submission& submission);
   Task<Result<MutationResult>> propose_command(Submission& submission);
@@ -82,6 +85,7 @@ class MutationService {
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;
   AdmissionQueue admission_{runtime_};
+  StagedChunks staged_chunks_{runtime_, next_tag_ / 2};
   DirectPathBudget direct_path_budget_;
   RequestMetrics metrics_{runtime_, "mutation", "mutations"};
   uint64_t written_bytes_ = 0;

@@ -55,6 +55,24 @@ struct SubscribeAcknowledgementsRequest {
   SubscriberId subscriber{};
 };
 
+constexpr uint32_t kStagingWireVersion = 4;
+
+// Stands for a chunk that a majority holds, and that no file refers to yet. Only the master that
+// issued it accepts it, once, from the same credential and for a few seconds.
+struct StagingTicket {
+  std::string master_name;
+  uint64_t id = 0;
+};
+
+// Masters only. Stores a chunk ahead of its MutateRequest, so that a client can transfer several
+// at once and still commit them in order. It changes no file.
+struct StageChunkRequest {
+  static constexpr MessageType kType{18};
+  using Response = uint64_t;  // The ID of a StagingTicket.
+
+  Buffer encoded_chunk;
+};
+
 // Masters only. These errors are not the operation's result, and the client may send it again:
 // - no_quorum, unavailable, overloaded: this copy was refused before it was forwarded;
 // - retry: this copy had no effect, for example because a lease is being recalled;
@@ -71,6 +89,7 @@ struct MutateRequest {
   Buffer encoded_chunk;       // The data of a Write or Create, from chunk::encode_chunk.
   SubscriberId subscriber{};  // Requests a TentativeResult and direct acknowledgements.
   Preconditions preconditions;
+  std::optional<StagingTicket> ticket;  // Replaces `encoded_chunk`. An invalid one gives `retry`.
 };
 
 // Who holds the descriptor through which a query reads.

@@ -1,9 +1,11 @@
 """Leases on files, and the switches that trade promises for speed."""
 
 import errno
+import fcntl
 import os
 import random
 import signal
+import struct
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -182,6 +184,45 @@ def test_reads_show_scattered_buffered_writes(cluster: Cluster, options: tuple[s
             max_mutation_count += count_buffered_ranges(writes, 1)
             max_mutation_count -= count_buffered_ranges(writes, float("inf"))
     assert sum_metrics(cluster, "mutations_total") < max_mutation_count
+
+
+@pytest.mark.parametrize("options", [("master-1",), ("cache-1", "--writable")])
+@pytest.mark.parametrize("append_flag", [0, os.O_APPEND])
+def test_large_buffered_writes_keep_their_order(
+    cluster: Cluster, options: tuple[str, ...], append_flag: int
+) -> None:
+    path = cluster.mount_node(*options, "--writeback").path / "file"
+    remote_path = cluster.mount_node("master-2").path / "file"
+    generator = random.Random(1)
+    expected = bytearray()
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT | append_flag) as descriptor:
+        for index in range(60):
+            data = generator.randbytes(generator.choice([100, 200_000, 700_000, 1_500_000]))
+            assert os.write(descriptor, data) == len(data)
+            expected += data
+            if index % 20 == 9:
+                assert expected.startswith(remote_path.read_bytes())
+            if index % 20 == 19:
+                assert os.pread(descriptor, len(expected) + 1, 0) == expected
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == len(expected)
+    assert remote_path.read_bytes() == expected
+
+
+def test_lock_tests_do_not_write_the_buffer(cluster: Cluster) -> None:
+    """Samba sends F_GETLK before each write."""
+    path = cluster.mount_node("master-1", "--writeback").path / "file"
+    lock = struct.pack("hhqqi", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+    write_count = 200
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+        initial_count = sum_metrics(cluster, "mutations_total")
+        start_time = time.monotonic()
+        for index in range(write_count):
+            fcntl.fcntl(descriptor, fcntl.F_GETLK, lock)
+            os.write(descriptor, b"x" * 10)
+            assert os.pread(descriptor, 10, index * 10) == b"x" * 10
+        mutation_count = sum_metrics(cluster, "mutations_total") - initial_count
+    # The sessions' renewals and the buffer's age cause a few mutations in each second.
+    assert mutation_count < write_count / 2 + 10 * (time.monotonic() - start_time)
 
 
 def test_fsync_and_close_report_a_failed_buffered_write(cluster: Cluster) -> None:

@@ -21,6 +21,19 @@ constexpr Duration kSubscriptionRetryDelay = 500ms;
 
 }  // namespace
 
+Task<Result<StagingTicket>> stage_chunk(Router& router, Buffer encoded_chunk) {
+  const StageChunkRequest request{std::move(encoded_chunk)};
+  co_return co_await route_call<StagingTicket>(
+      router, {.request_class = RequestClass::bulk_write, .is_balanced = true},
+      [&request](RpcChannel& channel) -> Task<Result<StagingTicket>> {
+        if (QFS_CO_TRY(co_await fetch_peer_version(channel)) < kStagingWireVersion) {
+          co_return ErrorCode::not_supported;
+        }
+        const uint64_t id = QFS_CO_TRY(co_await channel.call(request, RoutedCall::kCopyTimeout));
+        co_return StagingTicket{channel.get_node().name, id};
+      });
+}
+
 MutationSender::MutationSender(Router& router)
     : router_(router), runtime_(router.get_runtime()), subscriber_{runtime_.get_random()() | 1} {}
 
@@ -30,6 +43,17 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
   }
   const MonotonicTime start_time = runtime_.get_time();
   const bool is_bulk = route.request_class == RequestClass::bulk_write;
+  const uint64_t ticket_id = request.ticket ? request.ticket->id : 0;
+  const absl::Cleanup forget_ticket = [&] { unused_ticket_ids_.erase(ticket_id); };
+  if (request.ticket) {
+    unused_ticket_ids_.insert(ticket_id);
+    // On a bulk connection, it would wait behind the chunks that are being staged.
+    route.request_class = RequestClass::mutation;
+    route.minimum_hedge_delay = router_.get_hedge_delay(RequestClass::bulk_write);
+    for (NodeLink* link : router_.get_links(Destination::master)) {
+      if (link->get_node().name == request.ticket->master_name) route.first_link = link;
+    }
+  }
   NodeLink* sequencer = find_sequencer(start_time);
   bool is_measured = sequencer != nullptr && !is_bulk;
   CommitPath path = is_measured ? policy_.select_path() : policy_.get_preferred_path();
@@ -115,9 +139,22 @@ Task<Result<MutationResult>> MutationSender::send_compatible_request(RpcChannel&
 Task<Result<MutationResult>> MutationSender::send_request(RpcChannel& channel,
                                                           const MutateRequest& request,
                                                           const TentativeHandler& handler) {
+  if (request.ticket) return send_staged_write(channel, request, handler);
   const size_t size = request.encoded_chunk.size();
   if (chunk::get_part_size(size, 0) < size) return send_large_write(channel, request, handler);
   return channel.call(request, RoutedCall::kCopyTimeout, handler);
+}
+
+Task<Result<MutationResult>> MutationSender::send_staged_write(RpcChannel& channel,
+                                                               MutateRequest request,
+                                                               TentativeHandler handler) {
+  if (channel.get_node().name == request.ticket->master_name &&
+      unused_ticket_ids_.erase(request.ticket->id) > 0) {
+    request.encoded_chunk = {};
+  } else {
+    request.ticket.reset();
+  }
+  co_return co_await channel.call(request, RoutedCall::kCopyTimeout, std::move(handler));
 }
 
 Task<Result<MutationResult>> MutationSender::send_large_write(RpcChannel& channel,

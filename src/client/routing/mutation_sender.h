@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/routing/acknowledgement_table.h"
 #include "client/routing/commit_path_policy.h"
@@ -8,13 +9,17 @@
 
 namespace quorumfs::client {
 
+// Stores `encoded_chunk` on a majority. Fails with not_supported if the master is too old for that.
+Task<Result<StagingTicket>> stage_chunk(Router& router, Buffer encoded_chunk);
+
 // Sends mutations along the faster CommitPath. The direct one is only a shortcut: the master's
 // reply still follows, and completes the call if acknowledgements are missing.
 class MutationSender {
  public:
   explicit MutationSender(Router& router);
 
-  // As call_cluster. Sets the subscriber of `request`.
+  // As call_cluster. Sets the subscriber of `request`. One with a ticket also holds its data,
+  // which each copy but the first carries instead.
   Task<Result<MutationResult>> send_mutation(MutateRequest& request, Route route);
 
  private:
@@ -34,6 +39,8 @@ class MutationSender {
                                                        TentativeHandler handler);
   Task<Result<MutationResult>> send_request(RpcChannel& channel, const MutateRequest& request,
                                             const TentativeHandler& handler);
+  Task<Result<MutationResult>> send_staged_write(RpcChannel& channel, MutateRequest request,
+                                                 TentativeHandler handler);
   Task<Result<MutationResult>> send_large_write(RpcChannel& channel, MutateRequest request,
                                                 TentativeHandler handler);
   Task<Result<MutationResult>> exchange_directly(RpcChannel& channel, const MutateRequest& request);
@@ -47,6 +54,7 @@ class MutationSender {
   size_t direct_call_count_ = 0;
   size_t large_write_count_ = 0;
   std::map<const NodeLink*, Subscription> subscriptions_;
+  std::set<uint64_t> unused_ticket_ids_;
   AcknowledgementTable acknowledgements_;
   Notifier message_received_;
   TaskScope tasks_;

@@ -377,6 +377,10 @@ Task<Result<Attributes>> CacheOwner::prepare_seek(Upcall& upcall, CachedInode& i
 Task<Result<BufferChain>> CacheOwner::read_file(uint64_t node_id, client::FileHandle& file,
                                                 ByteRange range) {
   if (has_page_writes(file.get_inode())) co_await flush_writes(file.get_inode());
+  if (auto bytes = write_buffers_.find_buffered_bytes(file, range.begin, range.end - range.begin)) {
+    QFS_CO_TRY(co_await context_.client.check_file_locks(file));
+    co_return BufferChain{std::move(*bytes)};
+  }
   client::FileData data =
       QFS_CO_TRY(co_await write_buffers_.read_file(file, range.begin, range.end - range.begin));
   const auto inode = find_inode(node_id);

@@ -113,7 +113,7 @@ Task<Status> CacheOwner::run_write(Upcall& upcall, OpenFile& file, uint64_t offs
   if (!may_buffer || inode->is_refreshing_under_lock()) {
     co_await write_buffers_.flush_buffer(file.handle->get_inode());
   } else if (co_await write_buffers_.buffer_write(
-                 file, appends ? std::nullopt : std::optional(offset), data.view())) {
+                 file, appends ? std::nullopt : std::optional(offset), data)) {
     co_await inode->wait_for_fetches(end_offset);
     inode->expect_size(end_offset);
     co_return {};

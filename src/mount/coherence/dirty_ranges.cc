@@ -44,6 +44,16 @@ bool DirtyRanges::has_gaps() const {
   return !ranges_.empty() && ranges_.begin()->first + byte_count_ < get_end_offset();
 }
 
+bool DirtyRanges::covers_range(uint64_t offset, uint64_t size) const {
+  uint64_t covered_end = offset;
+  for (auto range = find_first_range(ranges_, offset);
+       covered_end < offset + size && range != ranges_.end() && range->first <= covered_end;
+       ++range) {
+    covered_end = get_range_end(*range);
+  }
+  return covered_end >= offset + size;
+}
+
 Buffer DirtyRanges::overlay_bytes(const BufferChain& stored_bytes, uint64_t offset,
                                   uint64_t size) const {
   const uint64_t end_offset =

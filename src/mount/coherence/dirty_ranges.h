@@ -21,6 +21,7 @@ class DirtyRanges {
   uint64_t get_byte_count() const { return byte_count_; }
   uint64_t get_end_offset() const;
   bool has_gaps() const;
+  bool covers_range(uint64_t offset, uint64_t size) const;
 
   // Returns what a read of `size` bytes at `offset` shows if the file has `stored_bytes` there.
   Buffer overlay_bytes(const BufferChain& stored_bytes, uint64_t offset, uint64_t size) const;

@@ -66,7 +66,7 @@ RequestRunner::RequestRunner(EventLoop& loop, FuseDevice& device)
 bool RequestRunner::must_flush_writes(const Request& request) {
   const uint32_t opcode = request.get_header().opcode;
   return opcode != FUSE_READ && opcode != FUSE_WRITE && opcode != FUSE_SETATTR &&
-         request.mount.cache.has_early_writes(request.node.inode);
+         opcode != FUSE_GETLK && request.mount.cache.has_early_writes(request.node.inode);
 }
 
 bool RequestRunner::is_cluster_failure(const Error& error) {
