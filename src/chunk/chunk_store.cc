@@ -106,6 +106,7 @@ Task<Status> ChunkStore::write_new_chunk(ChunkReference chunk, ArrivingChunk& da
     co_await files_.sync_segment(chunk.id.segment);
     co_return {};
   };
+  if (data.is_validated_separately()) co_return co_await write_durably();
   const auto verify_bytes = [&]() -> Task<Status> {
     const Buffer encoded = QFS_CO_TRY(co_await data.wait_for_all_parts());
     co_return co_await process_bytes(runtime_, encoded.size(),
