@@ -33,3 +33,9 @@ A model that had written none of these changes reviewed them.
 | `prefetch_test.cc` | A pause after the first four reads | The same limit, but no read races the first lease. That race made the count depend on the seed, in 0.2.0 too |
 | `test_mount_kernel_cache.py` | Without the fence, `umount` is repeated for 5 s | As strict. The daemon holds its mount point until it has started |
 | The two Samba cases `outage` | They mount with `--hard` | Weaker, since no call times out any more. The cases `outage_without_hard` have the original trigger, and are expected to fail |
+
+## Lookups of a writer whose feed is slow
+
+`AWriterDoesNotWaitForTheFeedAfterEachChange` allowed 3 of 200 lookups over 5 ms while the read node got its feed in bursts. The mount achieved that by moving its watches to a master, which
+[overloaded the masters](fleet-collapse.md) of a large fleet and was removed. The replacement checks that no watch reaches a master, and allows each lookup one burst, 40 ms. An independent review
+judged it weaker. The old limit needs a view that can show an own change before its node has it.

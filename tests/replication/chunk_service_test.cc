@@ -211,8 +211,10 @@ TEST_F(ChunkReads, CacheFetchesChunkOnceAndKeepsItAcrossRestart) {
   }
   ASSERT_TRUE(simulation.run_task(run_concurrently(std::move(reads))));
   // The first three reads fetch one block each, with its header.
-  EXPECT_LT(get_metric(cache, "chunk_fetched_bytes_total"),
-            chunk.stored_size + 3 * (chunk::kBlockSize + kKiB));
+  const ChunkSlice slice =
+      simulation.run_task(nodes[0].service->read_slice({chunk, 0, 4096})).value();
+  EXPECT_EQ(get_metric(cache, "chunk_fetched_bytes_total"),
+            chunk.stored_size + 3 * (slice.header.size() + slice.blocks.size()));
   simulation.run_for(2s);
   restart_node(cache);
   simulation.isolate_machines({&cache.machine});

@@ -491,11 +491,13 @@ TEST_P(LateCallerTest, AppendThatBeginsInAnOutageHasTheRightOffset) {
   simulation.run_for(2s);
   // If the append commits before the lease is renewed, the file has grown during the outage. The
   // fence then denies anonymous reads until it is opened again.
-  if (GetParam() == std::tuple(true, false) && splice_text(file) == "not_permitted") {
+  std::string text = splice_text(file);
+  if (GetParam() == std::tuple(true, false) && text == "not_permitted") {
     run_task(mount->close_file(file));
     file = run_task(mount->open_file(InodeId{file.node_id})).value();
+    text = splice_text(file);
   }
-  EXPECT_EQ(splice_text(file), "oldnew");
+  EXPECT_EQ(text, "oldnew");
 }
 
 // Without a fence, the reply has the inflated size.

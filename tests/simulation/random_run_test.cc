@@ -15,7 +15,7 @@ TEST_P(RandomFaults, KeepEveryPromise) {
   EXPECT_GT(result.step_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::ValuesIn(list_seeds(0, 64)));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::ValuesIn(list_seeds(0, 96)));
 
 TEST(RandomRun, ReplaysExactly) {
   const uint64_t trace_hash = run_random_simulation(7).trace_hash;

@@ -1,4 +1,4 @@
-"""A cluster of the previous release upgrades one node at a time, without an error."""
+"""A cluster of an earlier release upgrades one node at a time, without an error."""
 
 import contextlib
 import mmap
@@ -11,21 +11,20 @@ from harness.load import run_checked_load
 from harness.release import use_release
 from mount_support import mount_two_masters, open_descriptor
 
-PREVIOUS_VERSION = "0.3.0"
-
 pytestmark = [pytest.mark.needs_release, pytest.mark.needs_root, pytest.mark.slow]
 
 
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
 @pytest.mark.parametrize("has_old_mounts", [True, False], ids=["old-mounts", "new-mounts"])
 @pytest.mark.parametrize("starts_with_masters", [True, False], ids=["masters", "read-nodes"])
 def test_upgrade_rolls_under_load(
-    start_cluster: ClusterFactory, has_old_mounts: bool, starts_with_masters: bool
+    start_cluster: ClusterFactory, version: str, has_old_mounts: bool, starts_with_masters: bool
 ) -> None:
-    with use_release(PREVIOUS_VERSION):
+    with use_release(version):
         cluster = start_cluster()
     names = [*cluster.rank_masters(), "slave-1", "cache-1"]
     with contextlib.ExitStack() as stack:
-        with use_release(PREVIOUS_VERSION) if has_old_mounts else contextlib.nullcontext():
+        with use_release(version) if has_old_mounts else contextlib.nullcontext():
             load = stack.enter_context(run_checked_load(cluster))
         for name in names if starts_with_masters else reversed(names):
             cluster.stop_node(name)
