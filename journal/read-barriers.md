@@ -54,3 +54,7 @@ all masters then refused it. It now uses read nodes only after a master has answ
 
 Wrong guess: a node that is cut off finds all masters silent within 200 ms. One that had not yet connected to all of them took 3 s, because overdue
 handshakes extend each other's allowance. A barrier request now waits at most 100 ms for a connection.
+
+Wrong guess: a node that lacks barriers still serves chunks. One that was cut off from the other nodes stalled a read for 3.4 s, and five for up to 14.6 s.
+A strict client now ranks a node last for chunks after a refusal. The first query usually ends by a hedge before any refusal, and load causes lost hedges
+too, so those leave the ranking alone and only shorten the wait for a stalled transfer to 200 ms.

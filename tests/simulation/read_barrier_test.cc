@@ -2,6 +2,7 @@
 #include "client/view/view.h"
 #include "protocol/barrier_messages.h"
 #include "simulation/client_fixture.h"
+#include "support/random_bytes.h"
 
 namespace quorumfs {
 namespace {
@@ -29,7 +30,18 @@ class BarrierFixture : public ClientFixture {
     }
   }
 
+  // Returns the latency of a read whose data is not attached to the answer of its query.
+  Duration measure_new_file_read(client::Client& client) {
+    const std::string data = make_random_bytes(simulation.get_random(), kMaxAttachedFileSize + 1);
+    const InodeId inode = create_file({.path = std::to_string(++new_file_count)}, data);
+    const MonotonicTime start_time = simulation.get_time();
+    const auto bytes = run_task(client.read_file({}, {inode}, 0, data.size()));
+    EXPECT_TRUE(bytes && flatten_chain(*bytes).view() == data);
+    return simulation.get_time() - start_time;
+  }
+
   InodeId file{};
+  int new_file_count = 0;
 };
 
 // The parameter is the reader's node.
@@ -93,6 +105,32 @@ TEST_P(ReadBarrierTest, ANodeThatIsCutOffFromTheMastersGivesNoOldAnswer) {
   ASSERT_EQ(run_task(query_size(*reader)).value(), 0);
   cut_off_from_nodes(get_node(GetParam()));
   expect_each_append(100);
+}
+
+TEST_P(ReadBarrierTest, ANodeThatIsCutOffDelaysOnlyTheFirstTransfer) {
+  measure_new_file_read(*reader);
+  cut_off_from_nodes(get_node(GetParam()));
+  EXPECT_LT(measure_new_file_read(*reader), 300ms);
+  for (int count = 0; count < 20; ++count) {
+    simulation.run_for(2s);
+    EXPECT_LT(measure_new_file_read(*reader), 100ms);
+  }
+}
+
+TEST_P(ReadBarrierTest, TransfersReturnToANodeThatGetsBarriersAgain) {
+  cut_off_from_nodes(get_node(GetParam()));
+  measure_new_file_read(*reader);
+  simulation.run_for(2s);
+  measure_new_file_read(*reader);
+  simulation.unblock_all_links();
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  simulation.run_for(2s);
+  const auto count_requests = [&] {
+    return get_metric(get_node(GetParam()), "messages_read_chunk_total");
+  };
+  const double request_count = count_requests();
+  measure_new_file_read(*reader);
+  EXPECT_GT(count_requests(), request_count);
 }
 
 TEST_P(ReadBarrierTest, AStrictQueryFailsWithoutAQuorum) {
@@ -308,6 +346,18 @@ TEST_F(ReadFleetTest, TheMastersAnswerOnceAllReadNodesHaveFailed) {
   query_on_all_clients(30);
   EXPECT_LT(max_latency, 1500ms);
   EXPECT_GT(sum_over_masters("queries_total"), 0);
+}
+
+TEST_F(ReadFleetTest, TheMastersServeChunksOnceAllReadNodesAreCutOff) {
+  add_clients(1);
+  for (const SimulatedNode* node : list_read_nodes()) cut_off_from_nodes(*node);
+  // The first query waits for min_query_outage, as in the previous test.
+  ASSERT_TRUE(run_task(query_size(*clients[0])));
+  EXPECT_LT(measure_new_file_read(*clients[0]), 300ms);
+  for (int count = 0; count < 20; ++count) {
+    simulation.run_for(2s);
+    EXPECT_LT(measure_new_file_read(*clients[0]), 300ms);
+  }
 }
 
 }  // namespace

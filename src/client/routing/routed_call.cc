@@ -17,6 +17,8 @@ constexpr size_t kBusyMasterCallCount = 16;
 
 constexpr Duration kCongestedHedgeDelay = 2s;  // From the last report of congestion.
 constexpr Duration kMaxBulkFailoverDelay = 1s;
+// Replaces the stall period for a read node that has missed a barrier.
+constexpr Duration kMissedBarrierStallPeriod = 200ms;
 constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMinOverloadDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 200ms;
@@ -151,7 +153,14 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
     if (copy.is_viable()) hedge_time = std::max(hedge_time, get_earliest_hedge_time(copy));
   }
   // A read node hedges its own disk and sources, so if it answers probes, it is slow from load.
-  if (last_copy.is_read_node_transfer) hedge_time = std::max(hedge_time, get_stall_time(last_copy));
+  if (last_copy.is_read_node_transfer) {
+    Duration period = get_stall_period();
+    if (reads_chunk_for_strict_client(*last_copy.link) &&
+        router_.get_strict_policy().has_missed_barrier(*last_copy.link, now)) {
+      period = std::min(period, kMissedBarrierStallPeriod);
+    }
+    hedge_time = std::max(hedge_time, get_stall_time(last_copy, period));
+  }
   // A second copy of a large write doubles its traffic on every master.
   if (route_.request_class == RequestClass::bulk_write && route_.slot != nullptr) {
     hedge_time = std::max(hedge_time, route_.slot->get_congestion_time() + kCongestedHedgeDelay);
@@ -164,7 +173,7 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
     wake_time_ = std::min(wake_time_, hedge_time);
     return nullptr;
   }
-  if (last_copy.is_read_node_transfer) {
+  if (last_copy.is_read_node_transfer && now >= get_stall_time(last_copy, get_stall_period())) {
     last_copy.link->suspend_transfers(now);
     prefers_masters_ = copies_.size() > 1;
   }
@@ -178,8 +187,7 @@ NodeLink* RoutedCall::plan_hedge(MonotonicTime now) {
   return router_.get_hedge_budget().take_token(now) ? link : nullptr;
 }
 
-MonotonicTime RoutedCall::get_stall_time(const Copy& transfer) const {
-  const Duration period = get_stall_period();
+MonotonicTime RoutedCall::get_stall_time(const Copy& transfer, Duration period) const {
   // Other transfers extend the wait only once, because they may be hits while this one is a miss.
   return std::max(std::clamp(transfer.link->get_transfer_time(), transfer.plan_time,
                              transfer.plan_time + period),
@@ -298,7 +306,15 @@ NodeLink* RoutedCall::select_link_from(std::span<NodeLink* const> links, Monoton
 
 // A read node that is behind or loses hedges still serves chunks.
 bool RoutedCall::is_avoided(const NodeLink& link, MonotonicTime now) const {
-  return reads_chunk_from_read_node(link) ? link.has_transfer_outage(now) : link.is_demoted(now);
+  if (!reads_chunk_from_read_node(link)) return link.is_demoted(now);
+  return link.has_transfer_outage(now) ||
+         (reads_chunk_for_strict_client(link) &&
+          router_.get_strict_policy().has_refused_barrier(link, now));
+}
+
+// A lagging client keeps its node when the masters are down, since that node may have the chunk.
+bool RoutedCall::reads_chunk_for_strict_client(const NodeLink& link) const {
+  return reads_chunk_from_read_node(link) && !router_.is_lagging();
 }
 
 bool RoutedCall::reads_chunk_from_read_node(const NodeLink& link) const {
@@ -357,6 +373,10 @@ void RoutedCall::record_success(NodeLink& link) {
   for (const Copy& copy : copies_) {
     // After a takeover all copies finish together, which says nothing about their nodes.
     const bool is_much_slower = copy.is_viable() && now - copy.send_time > 3 * latency;
+    if (copy.is_in_flight && copy.send_time < now - latency &&
+        reads_strictly_from_read_node(*copy.link)) {
+      router_.get_strict_policy().record_lost_hedge(*copy.link, now);
+    }
     // In an overload the slower master only has the longer queue, and none may be left idle.
     const bool is_queued = copy.link->is_master() && route_.slot != nullptr &&
                            route_.slot->get_congestion_time() >= copy.send_time;

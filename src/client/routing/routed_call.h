@@ -87,9 +87,10 @@ class RoutedCall {
   bool has_used_half_of_timeout() const;
   MonotonicTime get_earliest_failover_time() const;
   Duration get_stall_period() const { return router_.get_configured_timeout() / 3; }
-  MonotonicTime get_stall_time(const Copy& transfer) const;
+  MonotonicTime get_stall_time(const Copy& transfer, Duration period) const;
   bool is_avoided(const NodeLink& link, MonotonicTime now) const;
   bool reads_chunk_from_read_node(const NodeLink& link) const;
+  bool reads_chunk_for_strict_client(const NodeLink& link) const;
   bool reads_strictly_from_read_node(const NodeLink& link) const;
   size_t get_excess_call_count(NodeLink& link) const;
   Copy* find_copy(const NodeLink& link);

@@ -141,6 +141,9 @@ bool Router::admit_to_masters(Destination destination, MonotonicTime now) {
   auto read_nodes =
       get_links(destination) | std::views::take_while(std::not_fn(&NodeLink::is_master));
   if (destination == Destination::chunk_holder) {
+    if (!is_lagging_ && chunk_node_.empty()) {
+      return strict_policy_.allows_master_transfers(get_preferred_read_nodes(), now);
+    }
     return std::ranges::all_of(read_nodes,
                                [&](NodeLink* link) { return link->has_transfer_outage(now); });
   }

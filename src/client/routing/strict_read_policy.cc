@@ -8,6 +8,9 @@
 namespace quorumfs::client {
 namespace {
 
+// Exceeds the interval between the lease checks of a client that sends no other strict query.
+constexpr Duration kMissedBarrierLifetime = kLeaseCheckPeriod + 2s;
+
 bool is_too_old(NodeLink& link) {
   const uint32_t version = link.get_control_channel().rpc.get_peer_version();
   return version != 0 && version < kBarrierWireVersion;
@@ -44,6 +47,37 @@ StrictReadPolicy::Choice StrictReadPolicy::choose_node(
 
 void StrictReadPolicy::record_refusal(const NodeLink& link, MonotonicTime now) {
   refusals_.try_emplace(&link, Refusals{.first_time = now}).first->second.last_time = now;
+}
+
+void StrictReadPolicy::record_lost_hedge(const NodeLink& link, MonotonicTime now) {
+  lost_hedge_times_[&link] = now;
+}
+
+void StrictReadPolicy::record_answer(const NodeLink& link) {
+  refusals_.erase(&link);
+  lost_hedge_times_.erase(&link);
+}
+
+bool StrictReadPolicy::has_refused_barrier(const NodeLink& link, MonotonicTime now) const {
+  const auto entry = refusals_.find(&link);
+  return entry != refusals_.end() && now < entry->second.last_time + kMissedBarrierLifetime;
+}
+
+bool StrictReadPolicy::has_missed_barrier(const NodeLink& link, MonotonicTime now) const {
+  const auto entry = lost_hedge_times_.find(&link);
+  return has_refused_barrier(link, now) ||
+         (entry != lost_hedge_times_.end() && now < entry->second + kMissedBarrierLifetime &&
+          link.get_transfer_time() < entry->second);
+}
+
+// As in choose_node, the failure of many nodes must last before the masters take their load.
+bool StrictReadPolicy::allows_master_transfers(std::span<NodeLink* const> read_nodes,
+                                               MonotonicTime now) const {
+  return std::ranges::all_of(read_nodes, [&](NodeLink* link) {
+    return link->has_transfer_outage(now) ||
+           (has_missed_barrier(*link, now) &&
+            (read_nodes.size() < kPreferredReadNodeCount || has_outage(*link, now)));
+  });
 }
 
 bool StrictReadPolicy::is_refusing(const NodeLink& link, MonotonicTime now) const {

@@ -26,7 +26,17 @@ class StrictReadPolicy {
                      absl::FunctionRef<bool(const NodeLink&)> has_copy);
 
   void record_refusal(const NodeLink& link, MonotonicTime now);
-  void record_answer(const NodeLink& link) { refusals_.erase(&link); }
+  void record_lost_hedge(const NodeLink& link, MonotonicTime now);
+  void record_answer(const NodeLink& link);
+
+  // A node that gets no barriers may be cut off from its sources of chunks too. These consider only
+  // the last few seconds, and only the time since the node's last answer.
+  bool has_refused_barrier(const NodeLink& link, MonotonicTime now) const;
+  // Also true after a lost hedge, which hides a refusal, unless a transfer has completed since.
+  bool has_missed_barrier(const NodeLink& link, MonotonicTime now) const;
+
+  // True if none of `read_nodes` is expected to get a chunk, so that the masters must serve it.
+  bool allows_master_transfers(std::span<NodeLink* const> read_nodes, MonotonicTime now) const;
 
  private:
   // Since the node's last answer.
@@ -40,6 +50,7 @@ class StrictReadPolicy {
 
   HealthMonitor& health_;
   absl::flat_hash_map<const NodeLink*, Refusals> refusals_;
+  absl::flat_hash_map<const NodeLink*, MonotonicTime> lost_hedge_times_;
 };
 
 }  // namespace quorumfs::client
