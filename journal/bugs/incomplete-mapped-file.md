@@ -36,8 +36,11 @@ version that it was merged with, so their results form a chain. A new version wi
 
 | Means | Covers | Price |
 | --- | --- | --- |
-| The next rename or link of the file, or rename of an ancestor, fails once | Any cause, also a quota or a lost quorum | The ancestors are those of the directory in which this mount last saw the file |
+| The next rename or link of the file, or rename of an ancestor, fails once | Any cause, also a quota or a lost quorum | While a loss is unreported, each rename of a directory lists up to 64 pages of its subtree |
 | The page fault of a hole fails, which gives `SIGBUS` as on ext4 | A full volume, for a program that never renames | The daemon cannot tell a load from a store |
+
+The first version used only the directory in which the mount last saw the file. That missed hard links and other hosts' moves, and a restarted daemon knows none, so any
+directory's rename consumed the loss. That directory is now the fallback of an incomplete search, which keeps the loss for the file's own rename.
 
 Comparing all of a file's holes with the free space would refuse a sparse database that is larger than the volume. So only the holes that were served
 count. That takes one query per second while holes are served. The first version refused them for each writable handle, which killed programs that would have got the error from `msync` or `close`.

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, ClusterFactory, mark_known_bug, run_command, wait_until
-from harness.known_bug import report_wrong_behavior
+from harness.known_bug import check_behavior, report_wrong_behavior
 from harness.mount import Mount
 from kernel_cache_support import mount_reader, supports_shared_mappings
 from mount_support import expect_errno, open_descriptor, run_in_processes
@@ -22,6 +22,7 @@ pytestmark = pytest.mark.skipif(not supports_shared_mappings(), reason="needs Li
 
 MIB = 1 << 20
 EVICTED_SIZE = 160 * MIB  # The daemon keeps copies of 128 MiB of pages.
+MAX_SEARCHED_PAGE_COUNT = 64  # As in mapped_stores.cc.
 RENAME_EXCHANGE = 2
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_void_p
@@ -170,6 +171,54 @@ def test_rename_reports_the_stores_that_a_restart_has_lost(cluster: Cluster) -> 
         mount.kill_daemon()
         wait_until(lambda: os.path.exists(mount.path / "file"), "the next daemon answers")
     check_published_output(mount.path, data)
+
+
+def create_large_subtree(root: Path) -> None:
+    for index in range(MAX_SEARCHED_PAGE_COUNT + 1):
+        (root / str(index)).mkdir(parents=True)
+
+
+@pytest.mark.parametrize("size", ["small", "large"])
+def test_unrelated_rename_keeps_the_loss_of_a_restart(cluster: Cluster, size: str) -> None:
+    mount, data = mount_writer(cluster, "strict"), os.urandom(mmap.PAGESIZE)
+    (mount.path / "other").mkdir()
+    if size == "large":
+        create_large_subtree(mount.path / "other")
+    with store_output(mount.path / "file", data):
+        mount.kill_daemon()
+        wait_until(lambda: os.path.exists(mount.path / "file"), "the next daemon answers")
+    if size == "large":
+        with contextlib.suppress(OSError):  # An incomplete search reports the loss once.
+            os.rename(mount.path / "other", mount.path / "unrelated")
+    if (mount.path / "other").exists():
+        os.rename(mount.path / "other", mount.path / "unrelated")
+    check_published_output(mount.path, data)
+
+
+@mark_known_bug("large_rename_misses_lost_stores", "large_subtree")
+@pytest.mark.parametrize("case", ["hard_link", "remote_move", "large_subtree"])
+def test_rename_reports_a_loss_in_another_directory(
+    start_cluster: ClusterFactory, case: str
+) -> None:
+    cluster = start_cluster(masters=3, slaves=0, caches=0, capacity="32MiB")
+    root, other_root = mount_writer(cluster, "strict").path, cluster.mount_node("master-2").path
+    depth = MAX_SEARCHED_PAGE_COUNT if case == "large_subtree" else 1
+    new_path = Path("staging", *["bin"] * depth, "file")
+    (root / new_path).parent.mkdir(parents=True)
+    (root / "work").mkdir()
+    (root / "work/file").write_bytes(os.urandom(20 * MIB))
+    if case == "hard_link":
+        os.link(root / "work/file", root / new_path)
+    cluster.run_client_command("snapshot", "create", "old")
+    write_output(root / "work/file", os.urandom(20 * MIB))
+    if case != "hard_link":
+        os.rename(other_root / "work/file", other_root / new_path)
+    try:
+        os.rename(root / "staging", root / "new")
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+    check_behavior(not (root / "new").exists(), "the rename has published an incomplete file")
+    os.rename(root / "staging", root / "new")
 
 
 def test_holes_that_exceed_the_free_space_are_refused(start_cluster: ClusterFactory) -> None:
