@@ -16,7 +16,8 @@ constexpr Duration kLockRetryInterval = 20ms;
 // The cache holds the files of all users of the mount.
 Status create_private_directory(const std::filesystem::path& path) {
   QFS_TRY(create_durable_directory(path.parent_path()));
-  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+  // On a frozen filesystem, mkdir blocks even if `path` exists.
+  if (access(path.c_str(), F_OK) != 0 && mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return check_system_call(-1, "mkdir", path.native());
   }
   struct stat status{};

@@ -1,5 +1,6 @@
 """`quorumfs mount --disk-cache`."""
 
+import contextlib
 import os
 import shutil
 import stat
@@ -8,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from copy_support import MIB, run_sync
-from harness import Cluster, ClusterFactory, wait_until
+from harness import Cluster, ClusterFactory, run_command, wait_until
+from harness.disk import LoopDisk
 from mount_support import sum_metrics
 
 pytestmark = pytest.mark.needs_root
@@ -97,6 +99,32 @@ def test_restarted_daemon_keeps_the_cache_and_a_second_mount_does_without(
     second_mount = cluster.mount_node(None, f"--disk-cache={directory}")
     assert "mounting without the disk cache" in second_mount.log_path.read_text()
     assert_equal_files(build, second_mount.path / "1")
+
+
+@pytest.mark.parametrize("tmpfs_option", ["nr_inodes=1", "ro"])
+def test_first_mount_runs_without_a_cache_that_it_cannot_create(
+    cluster: Cluster, build: Path, tmpfs_option: str
+) -> None:
+    directory = build.with_name("disk")
+    directory.mkdir()
+    run_command("mount", "-t", "tmpfs", "-o", tmpfs_option, "tmpfs", directory)
+    try:
+        mount = cluster.mount_node(None, f"--disk-cache={directory}/cache")
+        assert "mounting without the disk cache" in mount.log_path.read_text()
+        assert_equal_files(build, mount.path / "1")
+    finally:
+        run_command("umount", "--lazy", directory)
+
+
+@pytest.mark.skipif(not Path("/dev/loop-control").exists(), reason="needs loop devices")
+def test_mount_opens_an_existing_cache_on_a_frozen_disk(cluster: Cluster, build: Path) -> None:
+    directory = build.with_name("disk")
+    (directory / f"uid-{os.geteuid()}").mkdir(mode=0o700, parents=True)
+    with contextlib.closing(LoopDisk(directory, 128 * MIB)) as disk:
+        with disk.stall_writes():
+            mount = cluster.mount_node(None, f"--disk-cache={directory}")
+            assert_equal_files(build, mount.path / "1")
+        mount.unmount()
 
 
 def test_bad_options_are_refused(cluster: Cluster, scratch_directory: Path) -> None:

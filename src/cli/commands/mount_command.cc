@@ -26,13 +26,20 @@ void start_logging(bool logs_to_stderr) {
   set_log_sink(LogLevel::warning, write_to_syslog);
 }
 
-// Returns null if the mount can do without the cache: it is in use, or the daemon is restarting.
+// True if the cache is in use, or its disk is full or has failed. ext4 turns read-only on errors.
+bool is_cache_unavailable(ErrorCode code) {
+  return code == ErrorCode::busy || code == ErrorCode::no_space ||
+         code == ErrorCode::quota_exceeded || code == ErrorCode::read_only ||
+         code == ErrorCode::io_error;
+}
+
+// Returns null if the cache is unavailable, and after any error if the daemon is restarting.
 Task<Result<std::unique_ptr<Disk>>> open_cache_disk(EventLoop& loop, std::string directory,
                                                     bool is_restart) {
   if (directory.empty()) co_return std::unique_ptr<Disk>();
   auto disk = co_await open_cache_directory(loop, std::move(directory));
   if (disk) co_return disk;
-  if (!is_restart && !disk.has_error(ErrorCode::busy)) {
+  if (!is_restart && !is_cache_unavailable(disk.error().code)) {
     co_return make_error(disk.error().code, "cannot use the disk cache: {}", disk.error());
   }
   print_to(stderr, "quorumfs: mounting without the disk cache: {}\n", disk.error());
