@@ -39,3 +39,7 @@ A model that had written none of these changes reviewed them.
 `AWriterDoesNotWaitForTheFeedAfterEachChange` allowed 3 of 200 lookups over 5 ms while the read node got its feed in bursts. The mount achieved that by moving its watches to a master, which
 [overloaded the masters](fleet-collapse.md) of a large fleet and was removed. The replacement checks that no watch reaches a master, and allows each lookup one burst, 40 ms. An independent review
 judged it weaker. The old limit needs a view that can show an own change before its node has it.
+
+## The seed of a refused file lease
+
+`RefusedFileLease` replays seed 206847. The strict clients of read nodes and the workload of windows have changed what that seed does, so it probably no longer reaches its bug. It needs a directed test.
