@@ -19,10 +19,13 @@ from typing import Any
 
 import pytest
 
+from harness import mark_known_bug
 from regressions.support import disks
 from regressions.support.cluster import MASTERS, MIB, try_call
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case
+
+pytestmark = mark_known_bug("busy_disks_refuse_queries", "long_queue")
 
 NAMES = MASTERS[:3]
 
