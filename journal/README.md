@@ -146,6 +146,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [What the rewrite for correctness cost the jobs of users](user-jobs.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [What bends at scale](scale.md)
+- [Jobs on one machine after barriers and windows](jobs-after-barriers.md)
 - [Runs at scale](scale-runs.md)
 - [Why 1,800 mounts collapsed in 0.3.0](fleet-collapse.md)
 - [The main job at full size: 0.4.0](fleet-runs.md)
