@@ -41,12 +41,7 @@ class FaultLog:
         """The calls are drawn at random, so a slow machine may not have made the rare ones yet."""
 
         def has_successes(node: str) -> bool:
-            counts = collections.Counter(
-                f"{operation.kind}:{operation.call}"
-                for workload in ("mount", *load.file_workloads)
-                for operation in load.recorders[f"{workload}-{node}"].read_operations(0)
-                if operation.has_result
-            )
+            counts = count_successes(load, node)
             reads, others = list_expected_calls(is_read_only=node == "slave-1")
             return all(counts[name] >= MIN_SUCCESS_COUNT for name in reads + others)
 
@@ -85,10 +80,31 @@ def list_expected_calls(is_read_only: bool) -> tuple[list[str], list[str]]:
     return reads, others
 
 
+def count_successes(load: Load, node: str) -> collections.Counter[str]:
+    return collections.Counter(
+        f"{operation.kind}:{operation.call}"
+        for workload in ("mount", *load.file_workloads)
+        for operation in load.recorders[f"{workload}-{node}"].read_operations(0)
+        if operation.has_result
+    )
+
+
+def wait_for_each_read(load: Load, node: str) -> None:
+    """A reader makes no copy, which a fault could meet, until it has created the destinations."""
+    reads, _ = list_expected_calls(is_read_only=node == "slave-1")
+    wait_until(
+        lambda: count_successes(load, node).keys() >= set(reads),
+        f"each kind of read has begun on {node}",
+        timeout=180,
+    )
+
+
 @contextlib.contextmanager
 def run_covered_load(cluster: Cluster, allows_errors: bool) -> Iterator[tuple[Load, FaultLog]]:
     faults = FaultLog()
     with run_checked_load(cluster, allows_errors, uses_open_files=True) as load:
+        for node in VICTIMS:
+            wait_for_each_read(load, node)
         yield load, faults
         faults.wait_for_successes(load)
     faults.check_coverage(load)
