@@ -23,7 +23,7 @@ Of three more tests, one found broken links in the package, and two long ones we
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | How a test starts | A fork of the pytest process that collected it | pytest-xdist, whose workers keep their cores and namespaces. A new pytest for each test, which repeats the imports |
-| Cores | Groups of four, in which each test reserves 1.5 times its average use | One pool for the light tests, whose size would have to follow the mix |
+| Cores | Groups of four, in which each test reserves three times its average use | One pool for the light tests, whose size would have to follow the mix |
 | Order | Larger reservations first, then longest first. A test never waits for a group to drain | Longest first alone, under which a test that needs a whole group starves or idles it |
 | Tests that select cores | Detected while their cost is recorded | Markers, which new tests would lack |
 | A test without a record | A whole group, and an early start | An average cost, which is wrong for just the tests that matter |
@@ -39,6 +39,12 @@ in an image and 49 s outside, and Samba's 20,000 creates took 410 s of their 600
 
 With the optimized build on 20 cores, beside cold builds on four more and a busy rest of the machine, 1,531 tests took 17.8 minutes. That is more than the
 estimate of 16. 64 of them had no record, and so took a whole group each. One failed: it measured a copy by the free blocks, which also follow the capacity.
+
+## Headroom
+
+With a factor of 1.5, the queue took 15 minutes on 24 cores, at a load average of 150 to 200. Each of three runs failed one other test. In one of them a mount took 8 s to create eight
+files, so a fault began before its load was complete. The costs had been recorded under load, which lengthens the durations and so understates each test's use. The factor is now 3. By the recorded costs, that lengthens the
+queue to about 25 minutes; no whole run has measured it.
 
 ## Expected failures
 

@@ -8,8 +8,9 @@ HEADER = "duration\tcpu_time\tsets_affinity\ttest"
 # Each test sees this many cores, because a node starts its threads only from four.
 GROUP_SIZE = 4
 RESERVATIONS = (0.5, 1, 2, GROUP_SIZE)
-# A test reserves at least this multiple of the cores that it uses on average.
-HEADROOM = 1.5
+# A test reserves at least this multiple of the cores that it used on average. A loaded machine
+# records less than the test needs. See journal/test-queue.md.
+HEADROOM = 3
 
 
 @dataclasses.dataclass(frozen=True)
