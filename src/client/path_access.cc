@@ -1,5 +1,6 @@
 #include "client/path_access.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 namespace quorumfs::client {
@@ -11,6 +12,12 @@ Caller get_process_caller() {
   caller.groups.resize(std::min(
       {static_cast<size_t>(std::max(group_count, 0)), caller.groups.size(), kMaxGroupCount}));
   return caller;
+}
+
+uint32_t get_process_umask() {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mask;
 }
 
 Location make_location(std::string_view path) {

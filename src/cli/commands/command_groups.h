@@ -15,6 +15,7 @@ void add_wait_command(CLI::App& program);
 void add_copy_commands(CLI::App& program);
 void add_sync_command(CLI::App& program);
 void add_rm_command(CLI::App& program);
+void add_directory_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);
 void add_snapshot_commands(CLI::App& program);

@@ -24,6 +24,7 @@ void add_all_commands(CLI::App& program) {
   add_copy_commands(program);
   add_sync_command(program);
   add_rm_command(program);
+  add_directory_commands(program);
   add_status_command(program);
   add_top_command(program);
   add_snapshot_commands(program);

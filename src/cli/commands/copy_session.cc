@@ -5,6 +5,7 @@
 #include "base/print.h"
 #include "base/task_scope.h"
 #include "cli/commands/remote_command.h"
+#include "cli/copy/dry_run_tree.h"
 #include "cli/output.h"
 #include "cli/progress_line.h"
 #include "io/termination_signal.h"
@@ -62,23 +63,33 @@ Task<Status> run_with_trees(client::Client& client, const client::TreePin* pin,
   const auto local_tree = make_local_tree(client);
   const auto live_tree = make_cluster_tree(client, nullptr);
   const auto pinned_tree = make_cluster_tree(client, pin);
+  FileTree& destination =
+      parse_operand(arguments.destination).is_in_cluster ? *live_tree : *local_tree;
+  const auto dry_run_tree = make_dry_run_tree(destination);
   CopyContext context{client, pin != nullptr ? *pinned_tree : *local_tree,
-                      parse_operand(arguments.destination).is_in_cluster ? *live_tree : *local_tree,
-                      *local_tree, *live_tree};
+                      arguments.is_dry_run ? *dry_run_tree : destination, *local_tree, *live_tree};
   if (context.destination.is_cluster()) {
     context.has_lost_chunks = QFS_CO_TRY(co_await client.fetch_master_metric("lost_chunks")) > 0;
   }
   const MonotonicTime start_time = runtime.get_time();
   TaskScope tasks;
   tasks.spawn(stop_on_signal(signal, context));
-  tasks.spawn(show_progress(runtime, [&] {
-    return "Copying: " + format_totals(context, runtime.get_time() - start_time);
-  }));
+  if (!arguments.is_dry_run) {
+    tasks.spawn(show_progress(runtime, [&] {
+      return "Copying: " + format_totals(context, runtime.get_time() - start_time);
+    }));
+  }
   const Status status = co_await copy(context);
   tasks.cancel_all();
   QFS_CO_TRY(status);
+  const CopyTotals& totals = context.totals;
   if (arguments.prints_json) {
-    print_json_totals(context.totals);
+    print_json_totals(totals);
+  } else if (arguments.is_dry_run) {
+    print_to(stdout, "Would copy {} files, {}; {} unchanged, {} deleted\n",
+             totals.copied_file_count + totals.cloned_file_count,
+             format_size(totals.copied_byte_count), totals.unchanged_file_count,
+             totals.deleted.file_count);
   } else {
     print_to(stdout, "Copied {}\n", format_totals(context, runtime.get_time() - start_time));
   }

@@ -12,6 +12,7 @@ struct CopyArguments {
   std::string source;
   std::string destination;
   bool is_offline = false;
+  bool is_dry_run = false;
   bool prints_json = false;
 };
 

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
+#include "cli/copy/dry_run_tree.h"
 #include "cli/copy/placement.h"
 #include "cli/progress_line.h"
 #include "client/path_access.h"
@@ -18,6 +19,7 @@ struct RemoveOptions {
   std::vector<std::string> paths;
   bool is_recursive = false;
   bool ignores_missing = false;
+  bool is_dry_run = false;
 };
 
 // The refusals of rm(1). Resolving the path first would hide them.
@@ -40,6 +42,11 @@ Task<Status> remove_path(client::Client& client, const RemoveOptions& options, s
   if (resolved.has_trailing_slash && !S_ISDIR(file.mode)) co_return ErrorCode::not_directory;
   if (S_ISDIR(file.mode) && !options.is_recursive) {
     co_return make_error(ErrorCode::is_directory, "it is a directory; add --recursive");
+  }
+  if (options.is_dry_run) {
+    const auto tree = make_cluster_tree(client, nullptr);
+    const auto dry_run_tree = make_dry_run_tree(*tree);
+    co_return co_await dry_run_tree->remove_tree({}, {resolved.path, file}, totals);
   }
   // The removal takes many transactions, and a copy must not take one of them for the whole tree.
   Result<MutationResult> marker = ErrorCode::not_directory;
@@ -73,7 +80,8 @@ Task<Status> run_remove(client::Client& client, const RemoveOptions& options) {
                        totals.directory_count, format_duration(runtime.get_time() - start_time));
   };
   TaskScope progress;
-  progress.spawn(show_progress(runtime, [&] { return "Removing: " + format_totals(); }));
+  if (!options.is_dry_run)
+    progress.spawn(show_progress(runtime, [&] { return "Removing: " + format_totals(); }));
   for (const std::string& path : options.paths) {
     const Status status =
         co_await remove_path(client, options, remove_cluster_prefix(path), totals);
@@ -82,7 +90,7 @@ Task<Status> run_remove(client::Client& client, const RemoveOptions& options) {
     ++totals.failure_count;
   }
   progress.cancel_all();
-  print_to(stdout, "Removed {}\n", format_totals());
+  print_to(stdout, "{} {}\n", options.is_dry_run ? "Would remove" : "Removed", format_totals());
   if (totals.failure_count == 0) co_return {};
   co_return make_error(ErrorCode::io_error, "the removal is incomplete: failure_count={}",
                        totals.failure_count);
@@ -96,6 +104,8 @@ void add_rm_command(CLI::App& program) {
   parser.add_option("PATH", options.paths, "A path in the cluster")->required();
   parser.add_flag("-r,--recursive", options.is_recursive, "Remove directories and their contents");
   parser.add_flag("-f,--force", options.ignores_missing, "Ignore a PATH that does not exist");
+  parser.add_flag("--dry-run", options.is_dry_run,
+                  "Print what is to be removed, and remove nothing");
 }
 
 }  // namespace quorumfs::cli

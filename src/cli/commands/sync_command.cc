@@ -51,13 +51,15 @@ class SyncCommand {
   SyncCommand(const SyncOptions& options, CopyContext& context)
       : options_(options),
         context_(context),
+        is_atomic_(options.is_atomic && !options.arguments.is_dry_run),
         tree_(context.destination),
         live_tree_(context.live_tree) {
     context.policy = {.is_sync = true,
                       .compares_contents = options.compares_contents,
                       .compares_base_contents = options.compares_contents || !options.base.empty(),
-                      .deletes = options.deletes && !options.is_atomic,
-                      .needs_stable_source = options.is_atomic,
+                      .deletes = options.deletes && !is_atomic_,
+                      .needs_stable_source = is_atomic_,
+                      .is_dry_run = options.arguments.is_dry_run,
                       .excludes = ExcludeRules(options.exclude_patterns)};
   }
 
@@ -70,7 +72,7 @@ class SyncCommand {
     QFS_CO_TRY(co_await check_overlap(destination));
     if (destination.missing_names.empty()) existing_ = destination.directory;
     const Status status =
-        co_await (options_.is_atomic ? sync_atomically(destination) : sync_in_place(destination));
+        co_await (is_atomic_ ? sync_atomically(destination) : sync_in_place(destination));
     if (base_pin_) co_await base_pin_->release();
     co_return status;
   }
@@ -189,7 +191,8 @@ class SyncCommand {
 
   const SyncOptions& options_;
   CopyContext& context_;
-  FileTree& tree_;  // The destination's.
+  const bool is_atomic_;  // A dry run compares the trees as a run in place does.
+  FileTree& tree_;        // The destination's.
   FileTree& live_tree_;
   TreeFile source_;
   std::optional<TreeFile> existing_;  // The destination.
@@ -241,7 +244,9 @@ void add_sync_command(CLI::App& program) {
       ->type_name("quorumfs:/PATH");
   parser.add_flag("--checksum", options.compares_contents,
                   "Compare the contents of files, not their sizes and times");
-  parser.add_flag("--json", arguments.prints_json, "Print the totals as JSON");
+  parser.add_flag("--dry-run", arguments.is_dry_run, "Print what would change, and change nothing");
+  parser.add_flag("--json", arguments.prints_json, "Print the totals as JSON")
+      ->excludes("--dry-run");
 }
 
 }  // namespace quorumfs::cli

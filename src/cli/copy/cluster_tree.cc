@@ -126,10 +126,9 @@ class ClusterTree final : public FileTree {
   }
 
   Task<Status> create_directory(const TreeFile& directory, const std::string& name) override {
-    const mode_t mask = umask(0);
-    umask(mask);
-    return run_mutation(operation::Create{
-        .location = locate_file(directory, name), .mode = S_IFDIR | ACCESSPERMS, .umask = mask});
+    return run_mutation(operation::Create{.location = locate_file(directory, name),
+                                          .mode = S_IFDIR | ACCESSPERMS,
+                                          .umask = client::get_process_umask()});
   }
 
   Task<Result<TreeFile>> create_unnamed_file(const TreeFile& directory, const std::string& name,

@@ -2,6 +2,7 @@
 
 #include "base/print.h"
 #include "base/text.h"
+#include "cli/copy/dry_run_tree.h"
 #include "cli/copy/metadata_copier.h"
 
 namespace quorumfs::cli {
@@ -32,6 +33,10 @@ void CopyContext::stop_copy(Error error) {
 
 Task<Status> CopyContext::copy_and_report_metadata(const TreeFile& original, const TreeFile& copy,
                                                    std::vector<Xattr> xattrs) {
+  if (policy.is_dry_run) {
+    report_planned_change("update", copy);
+    co_return {};
+  }
   const MetadataLosses losses =
       QFS_CO_TRY(co_await copy_metadata(destination, copy, original.attributes, std::move(xattrs)));
   record_losses(original, losses.descriptions);

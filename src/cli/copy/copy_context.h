@@ -16,6 +16,7 @@ struct CopyPolicy {
   bool deletes = false;                 // Removes what the source lacks.
   bool needs_stable_source = false;     // A directory that changes during the copy is a failure.
   bool is_offline = false;
+  bool is_dry_run = false;  // The destination is from make_dry_run_tree.
   ExcludeRules excludes;
 };
 

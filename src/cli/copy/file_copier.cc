@@ -4,6 +4,7 @@
 
 #include "base/task_scope.h"
 #include "cli/copy/content_comparison.h"
+#include "cli/copy/dry_run_tree.h"
 #include "cli/copy/metadata_copier.h"
 #include "client/path_access.h"
 
@@ -118,6 +119,10 @@ Task<Result<TreeFile>> FileCopier::link_file(const FileJob& job, const TreeFile&
     ++totals_.unchanged_file_count;
     co_return file;
   }
+  if (context_.policy.is_dry_run) {
+    ++totals_.cloned_file_count;
+    co_return plan_copy(job);
+  }
   StagedFile staged(destination_, context_.client.get_runtime().get_random(), job.directory,
                     job.name);
   auto link = co_await staged.publish(file);
@@ -131,6 +136,12 @@ Task<Result<TreeFile>> FileCopier::update_file(const FileJob& job) {
   if (context_.policy.is_sync && job.existing && QFS_CO_TRY(co_await keep_existing_file(job))) {
     ++totals_.unchanged_file_count;
     co_return *job.existing;
+  }
+  if (context_.policy.is_dry_run) {
+    ++totals_.copied_file_count;
+    if (S_ISREG(job.source.attributes.mode))
+      totals_.copied_byte_count += job.source.attributes.size;
+    co_return plan_copy(job);
   }
   const TreeFile* clone_source = QFS_CO_TRY(co_await find_equal_base(job));
   if (clone_source != nullptr && !destination_.is_cluster()) {
@@ -149,6 +160,12 @@ Task<Result<TreeFile>> FileCopier::update_file(const FileJob& job) {
   co_await staged.discard();
   if (copy) ++(clone_source != nullptr ? totals_.cloned_file_count : totals_.copied_file_count);
   co_return copy;
+}
+
+TreeFile FileCopier::plan_copy(const FileJob& job) {
+  TreeFile copy{.path = join_path(job.directory.path, job.name)};
+  report_planned_change("copy", copy);
+  return copy;
 }
 
 // Returns true if the existing file equals the source, possibly after a change of its attributes.

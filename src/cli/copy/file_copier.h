@@ -49,6 +49,7 @@ class FileCopier {
   Task<Result<TreeFile>> copy_linked_file(const FileJob& job);
   Task<Result<TreeFile>> link_file(const FileJob& job, const TreeFile& file);
   Task<Result<TreeFile>> update_file(const FileJob& job);
+  static TreeFile plan_copy(const FileJob& job);
   Task<Result<bool>> keep_existing_file(const FileJob& job);
   Task<Result<const TreeFile*>> find_equal_base(const FileJob& job);
   Task<Result<bool>> is_equal_file(const TreeFile& source, const TreeFile& other,

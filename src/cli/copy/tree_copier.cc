@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/task_scope.h"
+#include "cli/copy/dry_run_tree.h"
 #include "cli/copy/metadata_copier.h"
 #include "client/path_access.h"
 #include "mount/coherence/node_table.h"
@@ -106,7 +107,7 @@ Task<> TreeCopier::finish_copy() {
     const Job& job = replacement.job;
     const Status status = may_delete() ? co_await replace_directory(replacement) : Status();
     if (!status) context_.record_failure(job.source->path, status.error());
-    if (!may_delete()) {
+    if (!may_delete() && !context_.policy.is_dry_run) {
       std::ignore = co_await context_.destination.unlink_file(job.directory->copy.get_directory(),
                                                               replacement.temporary_name);
     }
@@ -226,8 +227,9 @@ Task<Status> TreeCopier::defer_replacement(const Job& job, const TreeFile& exist
   QFS_CO_TRY(co_await file_copier_.check_link_target(*job.source, existing));
   job.directory->is_modified = true;
   ++job.directory->unfinished_count;
+  Random& random = context_.client.get_runtime().get_random();
   replacements_.push_back(
-      {job, existing, generate_temporary_name(context_.client.get_runtime().get_random())});
+      {job, existing, context_.policy.is_dry_run ? job.name : generate_temporary_name(random)});
   co_return {};
 }
 
@@ -467,7 +469,10 @@ Task<Status> TreeCopier::finish_directory(const Directory& directory) {
     if (directory.is_modified) QFS_CO_TRY(co_await tree.set_mode_and_times(copy, copy.attributes));
     co_return {};
   }
-  if (is_sync && !directory.is_modified && has_attributes_of(copy.attributes, source.attributes) &&
+  const bool is_dry_run = context_.policy.is_dry_run;
+  if (is_dry_run && is_planned_directory(copy)) co_return {};
+  if (is_sync && (is_dry_run || !directory.is_modified) &&
+      has_attributes_of(copy.attributes, source.attributes) &&
       QFS_CO_TRY(co_await have_equal_xattrs(context_.source, source, tree, copy))) {
     co_return {};
   }
