@@ -14,6 +14,7 @@
 // their defaults, so its bytes, and the digests over them, do not change until the field is used.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <concepts>
@@ -182,7 +183,12 @@ class Decoder {
     } else if constexpr (Sequence<T>) {
       value.clear();
       // Every element takes at least one byte, so the input size bounds the allocation.
-      for (uint64_t count = read_bounded(input_.size()); count > 0 && !has_failed_; --count) {
+      uint64_t max_count = input_.size();
+      // A large element type declares a lower bound.
+      if constexpr (requires { T::value_type::kMaxSequenceSize; }) {
+        max_count = std::min<uint64_t>(max_count, T::value_type::kMaxSequenceSize);
+      }
+      for (uint64_t count = read_bounded(max_count); count > 0 && !has_failed_; --count) {
         read(value.emplace_back());
       }
     } else {

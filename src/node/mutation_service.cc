@@ -29,6 +29,15 @@ bool is_urgent(const Operation& operation) {
          std::holds_alternative<operation::ConfirmContents>(operation);
 }
 
+void visit_callers(MutateRequest& request, absl::FunctionRef<void(Caller&)> visitor) {
+  visitor(request.caller);
+  auto* batch = std::get_if<operation::Batch>(&request.operation);
+  if (batch == nullptr) return;
+  for (operation::BatchStep& step : batch->steps) {
+    if (step.caller) visitor(*step.caller);
+  }
+}
+
 // These errors and the refusals promise that the request had no effect, so no copy may be
 // unresolved.
 bool denies_effect(const Result<MutationResult>& result) {
@@ -145,8 +154,13 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
   QFS_CO_TRY(fs::validate_preconditions(request.preconditions));
   // A master of an older release could not decode the command.
   if (volume_.semantics_version < kPreconditionSemanticsVersion) request.preconditions.clear();
+  if (volume_.semantics_version < kExclusiveLeaseSemanticsVersion &&
+      uses_exclusive_lease(request.operation)) {
+    co_return make_error(ErrorCode::not_supported,
+                         "exclusive leases need `quorumfs upgrade finalize`");
+  }
   if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
-  if (!peer.allows_root) squash_root(request.caller);
+  if (!peer.allows_root) visit_callers(request, squash_root);
 
   AdmissionQueue::Ticket ticket(admission_, peer, data_size);
   if (is_urgent(request.operation)) ticket.skip_queue();

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/exclusive_lease.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::operation {
@@ -276,6 +277,49 @@ struct RemoveTree {
   uint64_t after_offset = 0;
 };
 
+// Acquires the exclusive lease on `directory`, which the caller must be able to change. Fails with
+// would_block if the directory is the root, is under such a lease, or was contended recently, and
+// with not_supported unless the volume has exactly `semantics_version`. The result has
+// subtree_state and binding_entry.
+struct AcquireSubtree {
+  InodeId directory{};
+  uint32_t semantics_version = 0;
+  bool reserves_inodes = false;
+};
+
+using StepOperation = std::variant<Create, Link, Unlink, RemoveDirectory, Rename, SetAttributes,
+                                   Write, Allocate, SetXattr, RemoveXattr>;
+
+// A change whose result the client has already computed and reported.
+struct BatchStep {
+  static constexpr size_t kMaxSequenceSize = 512;
+
+  StepOperation operation;
+  WallTime time;                 // Replaces that of the transaction.
+  InodeId new_inode{};           // Of a Create. Above all that the session has used before.
+  Checksum result_checksum = 0;  // From fs::compute_result_checksum.
+  std::optional<Caller> caller;  // Replaces the request's caller, from this step on.
+  Buffer encoded_chunk;          // The data of a Write.
+
+  // At most one step of a batch may.
+  bool uses_request_data() const {
+    return std::holds_alternative<Write>(operation) && encoded_chunk.empty();
+  }
+};
+
+// Runs the first steps in order, or changes nothing. The result's `size` is their number, and is
+// below that of `steps` only if one has left follow-up work or the batch has written too much.
+// Fails with no_locks unless the session holds the exclusive lease on each of `roots`, and with
+// stale_inode if a step has another result than the client's. The result has subtree_state.
+struct Batch {
+  static constexpr size_t kMaxRootCount = 16;
+  static constexpr size_t kMaxEncodedSize = 240 * kKiB;
+
+  std::vector<InodeId> roots;
+  std::vector<BatchStep> steps;
+  bool reserves_inodes = false;
+};
+
 }  // namespace quorumfs::operation
 
 namespace quorumfs {
@@ -299,7 +343,13 @@ using Operation =
                  operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule,
                  operation::ConfirmContents, operation::CheckConfirmations, operation::PinTree,
                  operation::RenewPins, operation::RevokeCredentials, operation::RestoreLeases,
-                 operation::InstallFile, operation::RemoveTree>;
+                 operation::InstallFile, operation::RemoveTree, operation::AcquireSubtree,
+                 operation::Batch>;
+
+inline bool uses_exclusive_lease(const Operation& operation) {
+  return std::holds_alternative<operation::AcquireSubtree>(operation) ||
+         std::holds_alternative<operation::Batch>(operation);
+}
 
 constexpr uint64_t kReservedInodeCount = 64;
 
@@ -335,6 +385,7 @@ struct MutationResult {
   std::vector<Attributes> leased_directories;
   std::optional<Location> binding_entry;  // AcquireLease: the parent and name of the directory.
   InodeId first_reserved_inode{};  // Create: the first of kReservedInodeCount numbers, or zero.
+  std::optional<SubtreeState> subtree_state;
 };
 
 }  // namespace quorumfs

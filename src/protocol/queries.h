@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/chunk_queries.h"
+#include "protocol/exclusive_lease.h"
 #include "protocol/file_types.h"
 #include "protocol/path_changes.h"
 #include "protocol/replacement.h"
@@ -287,7 +288,7 @@ using Query =
                  query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
                  query::ListRevocations, query::ListAttributes, query::ListPositions,
                  query::FetchInodes, query::ListReplacements, query::CountChunkReferences,
-                 query::ListSegmentUsers, query::DigestExtents>;
+                 query::ListSegmentUsers, query::DigestExtents, query::ReadSubtree>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
@@ -295,7 +296,7 @@ using QueryAnswer =
                  DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>,
                  std::vector<std::optional<Attributes>>, std::vector<DirectoryPosition>,
                  std::vector<FetchedInode>, std::vector<Replacement>, SegmentUserPage,
-                 std::vector<std::optional<Digest>>>;
+                 std::vector<std::optional<Digest>>, SubtreeRecords>;
 
 // True if `query` shows all files regardless of permissions.
 inline bool is_admin_query(const Query& query) {
@@ -307,7 +308,8 @@ inline bool is_admin_query(const Query& query) {
 // True if a cache must forward `query`.
 inline bool needs_full_copy(const Query& query) {
   const auto* usage = std::get_if<query::GetVolumeUsage>(&query);
-  return is_admin_query(query) || (usage != nullptr && usage->measures_orphans);
+  return is_admin_query(query) || (usage != nullptr && usage->measures_orphans) ||
+         std::holds_alternative<query::ReadSubtree>(query);
 }
 
 // A node with an older wire version cannot decode `query`, and would close the connection.

@@ -67,6 +67,8 @@ inline std::vector<Operation> list_example_operations() {
           RestoreLeases{{InodeId{2}}},
           InstallFile{.location = {.path = "d/i"}, .mode = S_IFREG | 0644, .replaces = true},
           RemoveTree{directory, InodeId{65}, directory},
+          AcquireSubtree{InodeId{65}, kExclusiveLeaseSemanticsVersion, true},
+          Batch{{InodeId{65}}, {{.operation = Create{{InodeId{65}, "b"}, S_IFREG | 0644}}}, true},
           RenewSession{{kRootInode}}};
 }
 
@@ -94,6 +96,7 @@ inline std::vector<Query> list_example_queries() {
           ListReplacements{InodeId{2}},
           GetVolumeUsage{true},
           DigestExtents{{InodeId{2}}},
+          ReadSubtree{InodeId{65}},
           CountChunkReferences{{{SegmentId{1}, 0}}},
           ListSegmentUsers{.end_inode = InodeId{1000}}};
 }

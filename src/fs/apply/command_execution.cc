@@ -96,7 +96,10 @@ OperationResult run_mutation(Transaction& transaction, const ClientMutation& mut
     const Status status = check_claims(transaction, mutation.id.session, mutation.ready_txid);
     if (!status) result = status.error();
   }
-  if (result) result = check_leases(transaction, mutation.id.session, std::move(*result));
+  if (result) {
+    result = check_leases(transaction, mutation.id.session, std::move(*result),
+                          std::holds_alternative<operation::Batch>(mutation.operation));
+  }
   if (result) {
     result->txid = transaction.get_txid();
   } else {

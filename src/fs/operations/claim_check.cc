@@ -41,22 +41,25 @@ void put_claim(Transaction& transaction, ClaimTarget target, SessionId owner, Cl
 }
 
 // The directories that this transaction has created are not seen, but have claims of their own.
-bool is_alone_in_block(Transaction& transaction, InodeId inode) {
+bool has_only_new_inodes(Transaction& transaction, InodeId inode) {
   const uint64_t first_inode = to_underlying(ClaimTarget::for_block(inode).first_inode);
-  bool is_alone = true;
+  const ChangedInodeList& changes = transaction.get_changed_inodes();
+  bool is_new = true;
   transaction.get_source().scan_records(
       Key(KeySpace::inode, first_inode), Key(KeySpace::inode, first_inode + kClaimBlockSize),
       [&](const btree::RecordView& record) {
-        return is_alone = parse_key(record.key).read_integer<InodeId>() == inode;
+        const auto* change = std::ranges::find(
+            changes, parse_key(record.key).read_integer<InodeId>(), &ChangedInode::inode);
+        return is_new = change != changes.end() && change->is_new;
       });
-  return is_alone;
+  return is_new;
 }
 
 // No client can have cached a new inode, so its claim is ready at once.
 void claim_new_inode(Transaction& transaction, SessionId author, InodeId inode) {
   const std::optional<FoundClaim> found = find_claim(transaction, inode);
   if (allows_change(found, author, ClaimScope::all)) return;
-  const bool takes_block = !found && is_alone_in_block(transaction, inode);
+  const bool takes_block = !found && has_only_new_inodes(transaction, inode);
   put_claim(transaction, takes_block ? ClaimTarget::for_block(inode) : ClaimTarget{inode}, author,
             ClaimScope::all, /*txid=*/0);
 }

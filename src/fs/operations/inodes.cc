@@ -33,6 +33,7 @@ InodeId take_inode_number(Volume& volume, DirectoryState& directory) {
 void store_changed_inode(Transaction& transaction, Inode& inode,
                          ClaimScope scope = ClaimScope::all) {
   transaction.add_changed_inode(inode, scope);
+  transaction.add_member_change(inode);
   inode.change_time = transaction.get_time();
   transaction.put_inode(inode);
   if (inode.is_orphan()) return;
@@ -141,12 +142,15 @@ Result<Inode> allocate_inode(Transaction& transaction, InodeId parent, uint32_t 
   Inode inode{.mode = mode, .access_time = now, .modify_time = now, .change_time = now};
   Volume& volume = transaction.get_volume();
   ++volume.inode_count;
+  if (S_ISDIR(mode)) {
+    inode.directory.emplace();
+    inode.size = kDirectorySize;
+  }
   if (reserved_inode != InodeId{}) {
     inode.id = reserved_inode;
   } else if (S_ISDIR(mode)) {
     // The first number of its own reservation puts its entries next to its first files.
-    inode.id = take_inode_number(volume, inode.directory.emplace());
-    inode.size = kDirectorySize;
+    inode.id = take_inode_number(volume, *inode.directory);
   } else {
     Inode parent_inode = QFS_TRY(transaction.get_inode(parent));
     inode.id = take_inode_number(volume, *parent_inode.directory);

@@ -1,6 +1,7 @@
 #include "fs/operations/lease_check.h"
 
 #include "fs/operations/ancestry.h"
+#include "fs/operations/exclusive_leases.h"
 #include "fs/operations/lease_records.h"
 #include "fs/operations/lease_suspensions.h"
 #include "protocol/position_lease.h"
@@ -31,6 +32,8 @@ LeaseScope get_first_conflicting_scope(NotedChangeKind kind) {
     case NotedChangeKind::binding:
     case NotedChangeKind::removal:
       return LeaseScope::binding;
+    case NotedChangeKind::member:
+      return LeaseScope::subtree;
     case NotedChangeKind::contents:
     case NotedChangeKind::position:
       return LeaseScope::none;
@@ -41,7 +44,7 @@ LeaseScope get_first_conflicting_scope(NotedChangeKind kind) {
 Result<LeaseGroupList> list_covering_leases(Transaction& transaction, const NotedChange& change) {
   LeaseGroupList groups;
   const LeaseScope first_scope = get_first_conflicting_scope(change.kind);
-  if (first_scope == LeaseScope::none) return groups;
+  if (first_scope == LeaseScope::none || change.kind == NotedChangeKind::member) return groups;
   if (first_scope == LeaseScope::binding) groups.push_back({change.inode, first_scope});
   LeaseSummary summary = transaction.read_lease_summary(change.inode);
   for (const LeaseScope scope :
@@ -84,21 +87,29 @@ void suspend_conflicting_grants(Transaction& transaction, SessionId author,
   }
 }
 
-Error recall_blocking_leases(Transaction& transaction, SessionId author,
+// `exempt_holder` keeps its exclusive leases.
+Error recall_blocking_leases(Transaction& transaction, SessionId author, SessionId exempt_holder,
                              const LeaseGroupList& groups) {
   const NotedChangeList changes = transaction.get_changes();
   const WallTime now = transaction.get_time();
   transaction.roll_back();
   transaction.get_volume().time = now;
   for (const LeaseGroup& group : groups) {
-    recall_other_holders(transaction, author, group.directory, group.scope);
+    recall_other_holders(transaction, is_exclusive_id(group.directory) ? exempt_holder : author,
+                         group.directory, group.scope);
   }
   for (const NotedChange& change : changes) suspend_conflicting_grants(transaction, author, change);
   return transaction.fail_with_changes(ErrorCode::retry);
 }
 
-Status check_directory_leases(Transaction& transaction, SessionId author, MutationResult& result) {
+Status check_directory_leases(Transaction& transaction, SessionId author, bool is_batch,
+                              MutationResult& result) {
   LeaseGroupList blocking_groups;
+  const SessionId exempt_holder = is_batch ? author : SessionId{};
+  for (const InodeId root : list_changed_subtrees(transaction)) {
+    const LeaseGroup group{to_exclusive_id(root), LeaseScope::subtree};
+    if (is_blocking(transaction, exempt_holder, group)) blocking_groups.push_back(group);
+  }
   for (const NotedChange& change : transaction.get_changes()) {
     const LeaseGroupList groups = QFS_TRY(list_covering_leases(transaction, change));
     for (const LeaseGroup& group : groups) {
@@ -108,20 +119,21 @@ Status check_directory_leases(Transaction& transaction, SessionId author, Mutati
       }
     }
     // Unless the command is blocked, these leases are the author's own.
-    if (change.kind == NotedChangeKind::directory && !groups.empty()) {
+    if (change.kind == NotedChangeKind::directory && !groups.empty() && !is_batch) {
       result.leased_directories.push_back(
           QFS_TRY(transaction.get_inode(change.inode)).get_attributes());
     }
   }
   if (blocking_groups.empty()) return {};
-  return recall_blocking_leases(transaction, author, blocking_groups);
+  return recall_blocking_leases(transaction, author, exempt_holder, blocking_groups);
 }
 
 }  // namespace
 
-OperationResult check_leases(Transaction& transaction, SessionId author, MutationResult result) {
+OperationResult check_leases(Transaction& transaction, SessionId author, MutationResult result,
+                             bool is_batch) {
   const bool has_semantics_2 = transaction.has_semantics(2);
-  if (has_semantics_2) QFS_TRY(check_directory_leases(transaction, author, result));
+  if (has_semantics_2) QFS_TRY(check_directory_leases(transaction, author, is_batch, result));
   const auto recall_contents = [&](InodeId id) {
     result.needs_confirmations |=
         recall_other_holders(transaction, author, id, LeaseScope::contents, transaction.get_txid());

@@ -45,7 +45,12 @@ void count_lease(Transaction& transaction, const Lease& lease, int change, bool 
     holders.count += change;
     holders.session_sum += change * to_underlying(lease.session);
     transaction.put_lease_summary(lease.inode, summary);
-    if (lease.scope == LeaseScope::subtree) transaction.get_volume().subtree_lease_count += change;
+    Volume& volume = transaction.get_volume();
+    if (is_exclusive_id(lease.inode)) {
+      volume.exclusive_lease_count += change;
+    } else if (lease.scope == LeaseScope::subtree) {
+      volume.subtree_lease_count += change;
+    }
   } else if (lease.scope != LeaseScope::contents && !transaction.has_semantics(2)) {
     count_version1_lease(transaction, lease, change);
   }

@@ -13,10 +13,6 @@ namespace {
 
 constexpr uint32_t kMaxSessionLeaseCount = 1 << 18;
 
-bool accepts_more_leases(const Session& session) {
-  return session.lease_count < kMaxSessionLeaseCount && !session.is_revoking_leases();
-}
-
 // Like a binding, a position may be leased without any access. Returns false for a refusal.
 bool grant_position_lease(const OperationContext& context, InodeId position_id) {
   Transaction& transaction = context.transaction;
@@ -44,7 +40,12 @@ LeaseScope get_grantable_scope(const OperationContext& context, const Inode& ino
   return find_unsuspended_scope(transaction, context.session, inode.id, scope);
 }
 
-// The name of a directory is shown only to a credential that may search it, as in ListPositions.
+}  // namespace
+
+bool accepts_more_leases(const Session& session) {
+  return session.lease_count < kMaxSessionLeaseCount && !session.is_revoking_leases();
+}
+
 std::optional<Location> find_binding_entry(const OperationContext& context,
                                            const Inode& directory) {
   Transaction& transaction = context.transaction;
@@ -56,8 +57,6 @@ std::optional<Location> find_binding_entry(const OperationContext& context,
   if (!entry) return std::nullopt;
   return Location{directory.get_parent(), std::string(entry->name)};
 }
-
-}  // namespace
 
 MutationResult grant_lease(const OperationContext& context, const Inode& inode, LeaseScope scope) {
   MutationResult result{.attributes = inode.get_attributes()};

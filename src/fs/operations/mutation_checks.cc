@@ -1,6 +1,7 @@
 #include "fs/operations/mutation_checks.h"
 
 #include "base/text.h"
+#include "chunk/chunk_codec.h"
 #include "fs/operations/xattrs.h"
 
 namespace quorumfs::fs {
@@ -150,7 +151,51 @@ Status check_operation(const operation::OpenSession& open) {
   return check_limit("client_name_size", open.client_name.size(), kMaxNameSize);
 }
 
+template <typename T>
+Status check_operation_and_fields(const T& operation);
+
+Status check_step(const operation::BatchStep& step) {
+  if (step.caller) QFS_TRY(validate_caller(*step.caller));
+  const auto* create = std::get_if<operation::Create>(&step.operation);
+  const bool has_unexpected_data =
+      !step.encoded_chunk.empty() && !std::holds_alternative<operation::Write>(step.operation);
+  const bool has_request =
+      create != nullptr && (create->lease_scope != LeaseScope::none || create->is_unnamed ||
+                            create->reserves_inodes || create->reserved_inode != InodeId{});
+  if (has_unexpected_data || has_request || step.time == WallTime::max()) {
+    return make_error(ErrorCode::invalid_argument, "invalid step in a batch: index={}",
+                      step.operation.index());
+  }
+  if (!step.encoded_chunk.empty()) QFS_TRY(chunk::validate_chunk(step.encoded_chunk.view()));
+  return std::visit([](const auto& operation) { return check_operation_and_fields(operation); },
+                    step.operation);
+}
+
+Status check_operation(const operation::Batch& batch) {
+  if (batch.roots.empty()) return make_error(ErrorCode::invalid_argument, "a batch has no root");
+  QFS_TRY(check_limit("root_count", batch.roots.size(), operation::Batch::kMaxRootCount));
+  QFS_TRY(check_limit("step_count", batch.steps.size(), operation::BatchStep::kMaxSequenceSize));
+  QFS_TRY(
+      check_limit("batch_size", encode_to_buffer(batch).size(), operation::Batch::kMaxEncodedSize));
+  for (const operation::BatchStep& step : batch.steps) QFS_TRY(check_step(step));
+  return check_limit("request_data_step_count",
+                     std::ranges::count_if(batch.steps, &operation::BatchStep::uses_request_data),
+                     1);
+}
+
+template <typename T>
+Status check_operation_and_fields(const T& operation) {
+  Status status = check_operation(operation);
+  boost::pfr::for_each_field(operation, [&](const auto& field) {
+    if (status) status = check_field(field);
+  });
+  return status;
+}
+
 bool accepts_data(const Operation& operation) {
+  if (const auto* batch = std::get_if<operation::Batch>(&operation)) {
+    return std::ranges::any_of(batch->steps, &operation::BatchStep::uses_request_data);
+  }
   if (const auto* install = std::get_if<operation::InstallFile>(&operation)) {
     return S_ISREG(install->mode) && install->clone_size == 0;
   }
@@ -200,15 +245,8 @@ Status validate_mutation(const Caller& caller, const Operation& operation, bool 
     return make_error(ErrorCode::invalid_argument, "operation takes no data: index={}",
                       operation.index());
   }
-  return std::visit(
-      [](const auto& alternative) {
-        Status status = check_operation(alternative);
-        boost::pfr::for_each_field(alternative, [&](const auto& field) {
-          if (status) status = check_field(field);
-        });
-        return status;
-      },
-      operation);
+  return std::visit([](const auto& alternative) { return check_operation_and_fields(alternative); },
+                    operation);
 }
 
 Status validate_preconditions(const Preconditions& preconditions) {

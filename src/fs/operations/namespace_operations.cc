@@ -125,7 +125,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
       S_ISREG(create.mode) &&
       claim_reserved_inode(transaction, context.session, create.reserved_inode);
   Inode inode = QFS_TRY(allocate_inode(transaction, name.parent.id, create.mode,
-                                       is_reserved ? create.reserved_inode : InodeId{}));
+                                       is_reserved ? create.reserved_inode : context.new_inode));
   assign_owner(context.caller, name.parent, inode);
   QFS_TRY(inherit_permissions(transaction, name.parent, create.umask, inode));
   if (create.is_unnamed) inode.primary_link.directory = name.parent.id;  // As in any orphan.

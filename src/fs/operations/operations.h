@@ -12,6 +12,7 @@ struct OperationContext {
   SessionId session{};  // Exists, except in OpenSession.
   uint64_t owner = 0;
   const MutationData& data;
+  InodeId new_inode{};  // Unless it is zero, the number of the file that a Create makes.
 
   // Returns the last argument of check_data_access.
   std::optional<SessionId> get_open_session(bool is_open) const {
@@ -38,6 +39,13 @@ OperationResult run_operation(const OperationContext& context,
 // tree_removal.cc
 OperationResult run_operation(const OperationContext& context,
                               const operation::RemoveTree& removal);
+
+// exclusive_leases.cc
+OperationResult run_operation(const OperationContext& context,
+                              const operation::AcquireSubtree& acquire);
+
+// batch.cc
+OperationResult run_operation(const OperationContext& context, const operation::Batch& batch);
 
 // attribute_operation.cc
 OperationResult run_operation(const OperationContext& context,

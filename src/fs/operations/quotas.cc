@@ -65,6 +65,14 @@ Quota read_quota(Reader& reader, InodeId directory) {
   return reader.find_value<Quota>(make_key(directory, InodePart::quota)).value_or(Quota());
 }
 
+Result<std::vector<Quota>> read_quotas(Transaction& transaction, InodeId directory) {
+  std::vector<Quota> quotas;
+  for (const InodeId limited : QFS_TRY(list_quotas(transaction, directory))) {
+    quotas.push_back(read_quota(transaction, limited));
+  }
+  return quotas;
+}
+
 Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change) {
   const bool changes_usage = change.byte_count != 0 || change.file_count != 0;
   if (transaction.get_volume().quota_count == 0 || !changes_usage) return {};
@@ -140,6 +148,7 @@ OperationResult run_operation(const OperationContext& context, const operation::
     ++transaction.get_volume().quota_count;
   }
   transaction.put_inode(inode);
+  transaction.add_member_change(inode);
   return MutationResult{.attributes = inode.get_attributes()};
 }
 

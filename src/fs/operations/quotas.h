@@ -15,6 +15,9 @@ struct Quota {
 // Returns no limits for a directory without a quota.
 Quota read_quota(Reader& reader, InodeId directory);
 
+// Returns each quota at or above `directory`.
+Result<std::vector<Quota>> read_quotas(Transaction& transaction, InodeId directory);
+
 // Adds `change` to each quota at or above `directory`. Fails with quota_exceeded if a count rises
 // and ends above its limit.
 Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change);

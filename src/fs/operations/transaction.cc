@@ -100,6 +100,11 @@ void Transaction::add_change(NotedChange change) {
   if (std::ranges::count(changes_, change) == 0) changes_.push_back(change);
 }
 
+void Transaction::add_member_change(const Inode& inode) {
+  if (volume_.exclusive_lease_count == 0) return;
+  add_change({NotedChangeKind::member, inode.is_directory() ? inode.id : inode.get_parent()});
+}
+
 void Transaction::add_ancestry(InodeId directory, const Ancestry& ancestry) {
   ancestries_.emplace_back(directory, ancestry);
 }

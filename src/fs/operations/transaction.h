@@ -27,6 +27,9 @@ enum class NotedChangeKind : uint8_t {
   removal,       // Of a directory.
   contents,      // The size or data of a file.
   position,      // The parent or name of a directory.
+  // Anything of the given directory, which may be gone, or of a file whose primary link is or was
+  // in it. Noted only while the volume has an exclusive lease.
+  member,
 };
 
 struct NotedChange {
@@ -92,8 +95,9 @@ class Transaction final : public Reader {
   LeaseSummary read_lease_summary(InodeId directory);
   void put_lease_summary(InodeId directory, const LeaseSummary& summary);
 
-  // These four concern the current command. See lease_check.h and ancestry.h.
+  // These five concern the current command. See lease_check.h and ancestry.h.
   void add_change(NotedChange change);
+  void add_member_change(const Inode& inode);
   const NotedChangeList& get_changes() const { return changes_; }
   void add_ancestry(InodeId directory, const Ancestry& ancestry);
   const Ancestry* find_ancestry(InodeId directory) const;

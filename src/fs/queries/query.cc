@@ -13,6 +13,7 @@
 #include "fs/operations/xattrs.h"
 #include "fs/queries/chunk_sharing.h"
 #include "fs/queries/fetched_inodes.h"
+#include "fs/queries/subtree_records.h"
 #include "fs/schema/extents.h"
 #include "fs/schema/path_resolution.h"
 #include "fs/schema/permissions.h"
@@ -188,6 +189,10 @@ class QueryRunner {
 
   Result<std::vector<std::optional<Digest>>> operator()(const query::DigestExtents& query) {
     return digest_extents(reader_, caller_, query);
+  }
+
+  Result<SubtreeRecords> operator()(const query::ReadSubtree& query) {
+    return read_subtree(reader_, caller_, claim_, query);
   }
 
   Result<std::vector<uint64_t>> operator()(const query::CountChunkReferences& query) {

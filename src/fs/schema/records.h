@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "consensus/log_entry.h"
+#include "protocol/exclusive_lease.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::fs {
@@ -54,7 +55,8 @@ struct Volume {
   uint64_t next_punched_inode = 0;    // The punch_extents jobs take turns, from this subject on.
   uint64_t window_node_count = 0;     // Unless it is zero, changes need claims.
   uint64_t claim_count = 0;
-  uint64_t next_released_inode = 0;  // ReleaseClaims continues here.
+  uint64_t next_released_inode = 0;    // ReleaseClaims continues here.
+  uint64_t exclusive_lease_count = 0;  // Void ones included.
 
   // Returns the first of `count` unused inode numbers.
   uint64_t reserve_inodes(uint64_t count);
@@ -219,6 +221,7 @@ struct Session {
   std::vector<InodeReservation> inode_reservations;  // The oldest first.
   WallTime claim_time;                               // Of the last command that lacked a claim.
   uint64_t claimed_block_count = 0;                  // The most that this command could claim.
+  std::vector<InodeRange> batch_inodes;  // The unused numbers for its batches, ascending.
 
   // A client that renews but ignores its recalls is told the next epoch, so its renewals stop
   // extending its leases. They stay in force until ExpireLeases ends the current epoch.
