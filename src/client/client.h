@@ -49,6 +49,8 @@ struct ContentsLease {
 // Destroying a Task cancels the call; a cancelled mutation may or may not run. If the session
 // expires, the handles that relied on a lock fail with session_expired, and all else continues in a
 // new session. A `view_txid` is zero for the live tree, or the txid of a snapshot.
+//
+// StagingClient overrides each call that shows or changes the live tree.
 class Client {
  public:
   // Does no I/O. Fails with invalid_argument if `options` has no master or names an unknown node.
@@ -56,14 +58,14 @@ class Client {
                                                 ClientOptions options);
 
   // Without close_session, this is equivalent to a crash: the session is left to expire.
-  ~Client();
+  virtual ~Client();
 
   // Waits until a node answers and, on a strict client, the session is open. Optional: every call
   // connects on demand.
   Task<Status> connect();
 
   // Releases the session's locks, leases and open files. Gives up after at most a second.
-  Task<> close_session();
+  virtual Task<> close_session();
 
   // Does the same for a dead process that had this client's credential. Nothing may rely on its
   // leases any more. Fails with session_expired if the session has already ended.
@@ -86,7 +88,7 @@ class Client {
   // Makes the client keep `cache` current for each live file that is opened with R_OK. A strict
   // client then leases those files, which takes a transaction unless the file's directory is
   // leased. Call it before the first open, and with null before `cache` is destroyed.
-  void set_external_cache(ExternalCache* cache);
+  virtual void set_external_cache(ExternalCache* cache);
 
   // Makes the client cache the snapshot at `txid` and fetch ahead in it, with the memory that is
   // meant for the live tree. Call it at most once, on a client that reads only that snapshot.
@@ -112,13 +114,13 @@ class Client {
   Task<Result<double>> fetch_master_metric(std::string name);
 
   // Like wait_for_newest_txid, but only makes the reads that start later show that txid.
-  Task<Result<Txid>> require_newest_txid();
+  virtual Task<Result<Txid>> require_newest_txid();
 
   // A lagging client leases an open file between these calls, unless the request fails or the lease
   // is revoked. Other sessions' changes of the file then wait for its view. A strict client needs
   // the call only while a directory's lease covers the file, since that records no Replacements.
-  bool needs_mapping_lease(InodeId file) const;
-  Task<> acquire_mapping_lease(InodeId file);
+  virtual bool needs_mapping_lease(InodeId file) const;
+  virtual Task<> acquire_mapping_lease(InodeId file);
   void release_mapping_lease(InodeId file);
 
   // A release takes effect after a delay, during which this call cancels it.
@@ -135,19 +137,20 @@ class Client {
   // Runs `operation` exactly once. `data` is the plain contents for a Write or Create, of at most
   // kMaxChunkSize bytes. Sessions, leases and locks are not managed through this call.
   // `preconditions` are ignored until the upgrade to semantics version 3 is finalized.
-  Task<Result<MutationResult>> mutate(Caller caller, Operation operation, Buffer data = {},
-                                      Preconditions preconditions = {});
+  virtual Task<Result<MutationResult>> mutate(Caller caller, Operation operation, Buffer data = {},
+                                              Preconditions preconditions = {});
 
   // Like mutate, for an operation through a descriptor, which must fail if `file` was fenced.
-  Task<Result<MutationResult>> mutate_file(FileHandle& file, Operation operation, Buffer data = {},
-                                           Preconditions preconditions = {});
+  virtual Task<Result<MutationResult>> mutate_file(FileHandle& file, Operation operation,
+                                                   Buffer data = {},
+                                                   Preconditions preconditions = {});
 
   // Sends `data`, of at most kMaxChunkSize bytes, to the masters ahead of its write. If that fails,
   // write_staged_data sends it. So several transfers can overlap, and their writes still be
   // ordered.
   Task<StagedData> stage_data(Buffer data);
-  Task<Result<MutationResult>> write_staged_data(FileHandle& file, operation::Write write,
-                                                 StagedData data);
+  virtual Task<Result<MutationResult>> write_staged_data(FileHandle& file, operation::Write write,
+                                                         StagedData data);
 
   // Like mutate_file, for the stores to the shared mappings of a file. They can be of any of its
   // handles, so it fails if one was fenced.
@@ -155,8 +158,8 @@ class Client {
                                           Preconditions preconditions);
 
   // Like mutate_file of `destination`, but also fails if `source` was fenced.
-  Task<Result<MutationResult>> clone_range(FileHandle& source, FileHandle& destination,
-                                           operation::CloneRange clone);
+  virtual Task<Result<MutationResult>> clone_range(FileHandle& source, FileHandle& destination,
+                                                   operation::CloneRange clone);
 
   template <typename TypedQuery>
   Task<Result<typename TypedQuery::Answer>> query(Caller caller, TypedQuery typed_query,
@@ -166,57 +169,60 @@ class Client {
   }
 
   // The untyped form of query, which also returns the txid. It raises `request.minimum_txid`.
-  Task<Result<QueryResponse>> send_query(QueryRequest request);
+  virtual Task<Result<QueryResponse>> send_query(QueryRequest request);
 
   // Resolves one name, with no round trip if it is cached. For a directory, only `inode`,
   // `mode`, `uid` and `gid` are certain to be current.
-  Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
-                                  Txid view_txid = 0, CallBarrier* barrier = nullptr);
+  virtual Task<Result<Attributes>> lookup(Caller caller, InodeId parent, std::string name,
+                                          Txid view_txid = 0, CallBarrier* barrier = nullptr);
 
   // Like lookup, but also on a lagging client it shows every earlier change of that name. It
   // returns once the view shows the answer.
-  Task<Result<Attributes>> look_up_current_name(Caller caller, Location location,
-                                                CallBarrier* barrier = nullptr);
+  virtual Task<Result<Attributes>> look_up_current_name(Caller caller, Location location,
+                                                        CallBarrier* barrier = nullptr);
 
   // Returns the answer of lookup if leases or the view determine it. `caller` may omit any of its
   // groups.
-  std::optional<Result<Attributes>> find_cached_entry(const Caller& caller, InodeId parent,
-                                                      std::string_view name);
+  virtual std::optional<Result<Attributes>> find_cached_entry(const Caller& caller, InodeId parent,
+                                                              std::string_view name);
 
   // Likewise for the attributes of `location.base`, if the path is empty and `access_mask` is
   // granted.
-  std::optional<Attributes> find_cached_attributes(const Caller& caller, const Location& location,
-                                                   uint32_t access_mask, Txid view_txid);
+  virtual std::optional<Attributes> find_cached_attributes(const Caller& caller,
+                                                           const Location& location,
+                                                           uint32_t access_mask, Txid view_txid);
 
   // A hint: true if reading the nonempty live `file` would probably fetch nothing.
   bool has_cached_data(const Attributes& file);
 
   // Returns true if the caches prove that `caller` has `access_mask`, whatever its other groups.
-  bool is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask,
-                         Txid view_txid = 0);
+  virtual bool is_access_certain(const Caller& caller, InodeId inode, uint32_t access_mask,
+                                 Txid view_txid = 0);
 
   // For a strict client, and a directory that is changing too often for a lease on all its
   // attributes, or a renamed file in one: returns attributes of which only the Permissions and the
   // size are certain to be current, if a lease determines those.
-  std::optional<Attributes> find_only_permissions(InodeId inode);
+  virtual std::optional<Attributes> find_only_permissions(InodeId inode);
 
   // Returns true if a lease proves that `caller` may create a file in `directory`. The caller then
   // omits the lookup before that, which still counts toward a lease on the names.
-  bool skip_lookup(const Caller& caller, InodeId directory);
+  virtual bool skip_lookup(const Caller& caller, InodeId directory);
 
   // Returns current attributes after checking `access_mask`, with no round trip if they are cached.
-  Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask = 0,
-                                          Txid view_txid = 0, CallBarrier* barrier = nullptr);
+  virtual Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode,
+                                                  uint32_t access_mask = 0, Txid view_txid = 0,
+                                                  CallBarrier* barrier = nullptr);
 
   // The same check, for which a lease on a directory's binding suffices too.
-  Task<Status> check_access(Caller caller, InodeId inode, uint32_t access_mask, Txid view_txid = 0);
+  virtual Task<Status> check_access(Caller caller, InodeId inode, uint32_t access_mask,
+                                    Txid view_txid = 0);
 
   // Returns one page. A listing starts at `after_offset` zero and stays on that page's transaction
   // while the node retains it. Otherwise a strict client continues on the newest, where each entry
   // that was neither added nor removed still appears exactly once. A lagging client does so only if
   // the directory is unchanged, and else fails with txid_not_covered.
-  Task<Result<DirectoryPage>> read_directory(Caller caller, query::ListDirectory page_query,
-                                             ListingView& view);
+  virtual Task<Result<DirectoryPage>> read_directory(Caller caller, query::ListDirectory page_query,
+                                                     ListingView& view);
 
   // Returns all entries, always from one transaction.
   Task<Result<std::vector<DirectoryEntry>>> list_directory(Caller caller, Location location,
@@ -229,14 +235,16 @@ class Client {
 
   // Checks `access_mask` (R_OK, W_OK, X_OK) with at most one query. Any other access through the
   // handle fails with bad_descriptor. See also set_external_cache.
-  Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
-                                                      uint32_t access_mask, Txid view_txid = 0);
+  virtual Task<Result<std::unique_ptr<FileHandle>>> open_file(Caller caller, Location location,
+                                                              uint32_t access_mask,
+                                                              Txid view_txid = 0);
 
   // Returns a number for Create::reserved_inode, if an earlier create_file has reserved enough.
   std::optional<InodeId> take_reserved_inode();
 
   // Runs `create` and opens the resulting file. It `reserves_inodes` only while few are left.
-  Task<Result<std::unique_ptr<FileHandle>>> create_file(Caller caller, operation::Create create);
+  virtual Task<Result<std::unique_ptr<FileHandle>>> create_file(Caller caller,
+                                                                operation::Create create);
 
   // Both return verified bytes, fewer than `size` only at the end of the file. The first reads
   // ahead. The second needs no open, and takes one round trip for up to 256 KiB.
@@ -245,7 +253,7 @@ class Client {
                                       uint64_t size, Txid view_txid = 0);
 
   // Like the first read_file. A read of up to kMaxChunkSize shows one version of the file.
-  Task<Result<FileData>> read_file_data(FileHandle& file, uint64_t offset, uint64_t size);
+  virtual Task<Result<FileData>> read_file_data(FileHandle& file, uint64_t offset, uint64_t size);
 
   // Fails as a read through `file` would if the locks that it relies on may have been lost.
   Task<Status> check_file_locks(FileHandle& file, bool may_wait = true);
@@ -253,13 +261,13 @@ class Client {
   // Like read_file_data, but never waits for the ExternalCache. Returns the bytes of `version`, the
   // one that this cache holds, for as long as the nodes keep it and the cache may show it.
   // Otherwise, or if its txid is zero, returns the newest, of which the cache then learns.
-  Task<Result<FileData>> read_version(FileHandle& file, FileVersion version, uint64_t offset,
-                                      uint64_t size);
+  virtual Task<Result<FileData>> read_version(FileHandle& file, FileVersion version,
+                                              uint64_t offset, uint64_t size);
 
   // Reads a file that `caller` has opened, without its handle and with no wait for the
   // ExternalCache.
-  Task<Result<BufferChain>> read_open_file(Caller caller, InodeId file, uint64_t offset,
-                                           uint64_t size, Txid view_txid);
+  virtual Task<Result<BufferChain>> read_open_file(Caller caller, InodeId file, uint64_t offset,
+                                                   uint64_t size, Txid view_txid);
 
   // Both return once all of `data` is durable, and may have written parts of it if they fail. Each
   // piece of kMaxChunkSize bytes is atomic. append_file returns the offset of the first piece.
@@ -268,15 +276,15 @@ class Client {
 
   // Acquires, changes or releases a lock. On a conflict it fails with would_block or, if `waits`,
   // waits without a time limit. A cancelled call leaves no new lock behind.
-  Task<Status> set_lock(FileHandle& file, FileLock lock, bool waits);
+  virtual Task<Status> set_lock(FileHandle& file, FileLock lock, bool waits);
 
   // Returns a lock that conflicts with `lock`, or one of type `unlocked`.
-  Task<Result<FileLock>> test_lock(FileHandle& file, FileLock lock);
+  virtual Task<Result<FileLock>> test_lock(FileHandle& file, FileLock lock);
 
   // Releases all locks of `owner` on the file, as close(2) must. Sends nothing if there are none.
   Task<Status> release_locks(FileHandle& file, LockFamily family, uint64_t owner);
 
- private:
+ protected:
   explicit Client(std::unique_ptr<ClientComponents> components);
 
   template <typename Answer>

@@ -121,7 +121,9 @@ Task<> MutationSender::run_subscription(NodeLink& link, Subscription& subscripti
 Task<Result<MutationResult>> MutationSender::call_master(RpcChannel& channel,
                                                          const MutateRequest& request,
                                                          const TentativeHandler& handler) {
-  if (!request.preconditions.empty() && channel.get_peer_version() < kPreconditionWireVersion) {
+  if ((!request.preconditions.empty() && channel.get_peer_version() < kPreconditionWireVersion) ||
+      (uses_exclusive_lease(request.operation) &&
+       channel.get_peer_version() < kExclusiveLeaseWireVersion)) {
     return send_compatible_request(channel, request, handler);
   }
   return send_request(channel, request, handler);
@@ -132,6 +134,10 @@ Task<Result<MutationResult>> MutationSender::send_compatible_request(RpcChannel&
                                                                      MutateRequest request,
                                                                      TentativeHandler handler) {
   const uint32_t version = QFS_CO_TRY(co_await fetch_peer_version(channel));
+  if (version < kExclusiveLeaseWireVersion && uses_exclusive_lease(request.operation)) {
+    co_return make_error(ErrorCode::not_supported,
+                         "the master runs an older release: wire_version={}", version);
+  }
   if (version < kPreconditionWireVersion) request.preconditions.clear();
   co_return co_await send_request(channel, request, handler);
 }

@@ -34,6 +34,7 @@ class FileHandle {
 
  private:
   friend class Client;
+  friend class StagingClient;
 
   // `open_set` is null in a snapshot, and for an offline client.
   FileHandle(std::shared_ptr<OpenSet> open_set, Caller caller, const FileVersion& version)
