@@ -51,6 +51,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Streaming writes, and small writes beside them](streaming-writes.md)
 - [Pacing bulk connections](bulk-pacing.md)
 - [Backfill over a slow link](slow-link-backfill.md)
+- [Backfill beside clients](backfill-rate.md)
 - [Deleting on a full disk](disk-reserve.md)
 - [Space and memory under overwriting](space-use.md)
 - [A disk cache on clients](client-disk-cache.md)

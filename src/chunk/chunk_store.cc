@@ -8,6 +8,9 @@
 namespace quorumfs::chunk {
 namespace {
 
+constexpr size_t kConcurrentOperationCount = 8;  // For the scattered chunks of one call.
+constexpr uint64_t kMaxReadGapSize = 64 * kKiB;
+
 struct Extent {
   ChunkId begin;
   Buffer data;
@@ -24,6 +27,29 @@ Status check_location(const ChunkReference& chunk) {
   }
   return make_error(ErrorCode::invalid_argument, "invalid chunk location: {} stored_size={}",
                     format_chunk_id(chunk.id), chunk.stored_size);
+}
+
+// Reading a short gap, which is usually a hole, takes less time than another read.
+bool can_share_read(const ChunkReference& previous, const ChunkReference& chunk) {
+  const ChunkId gap = get_next_id(previous);
+  return chunk.id.segment == gap.segment && chunk.id.offset >= gap.offset &&
+         chunk.id.offset - gap.offset <=
+             std::min<uint64_t>(2 * chunk.stored_size + kDiskBlockSize, kMaxReadGapSize);
+}
+
+// Calls `operation` for each index below `count`, with a bounded number in progress.
+template <typename Operation>
+Task<> run_operations(size_t count, Operation operation) {
+  size_t next_index = 0;
+  const auto run_next_operations = [&]() -> Task<> {
+    while (next_index < count) co_await operation(next_index++);
+  };
+  TaskScope workers;
+  for (size_t index = 1; index < std::min(count, kConcurrentOperationCount); ++index) {
+    workers.spawn(run_next_operations());
+  }
+  co_await run_next_operations();
+  co_await workers.join_all();
 }
 
 Extent concatenate_chunks(std::span<const EncodedChunk> chunks) {
@@ -75,13 +101,17 @@ Task<Status> ChunkStore::write_chunks(std::vector<EncodedChunk> chunks) {
   for (const EncodedChunk& chunk : chunks) size += chunk.encoded.size();
   const auto extents = QFS_CO_TRY(co_await process_bytes(
       runtime_, size, [input = std::move(chunks)] { return build_extents(input); }));
-  for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
-    const SegmentId segment = extent->begin.segment;
-    co_await files_.write_range(extent->begin, {extent->data});
-    if (extent + 1 == extents.end() || extent[1].begin.segment != segment) {
-      co_await files_.sync_segment(segment);
+  co_await run_operations(extents.size(), [&](size_t index) {
+    return files_.write_range(extents[index].begin, {extents[index].data});
+  });
+  std::vector<SegmentId> segments;
+  for (const Extent& extent : extents) {
+    if (segments.empty() || segments.back() != extent.begin.segment) {
+      segments.push_back(extent.begin.segment);
     }
   }
+  co_await run_operations(segments.size(),
+                          [&](size_t index) { return files_.sync_segment(segments[index]); });
   co_return {};
 }
 
@@ -146,13 +176,19 @@ Task<std::vector<Result<Buffer>>> ChunkStore::read_chunks(std::span<const ChunkR
                                                           ReadPath path) {
   std::vector<Result<Buffer>> copies(chunks.size());
   size_t size = 0;
-  for (size_t begin = 0, end = 1; end <= chunks.size(); ++end) {
+  absl::InlinedVector<size_t, 2> run_bounds{0};
+  for (size_t end = 1; end <= chunks.size(); ++end) {
     size += chunks[end - 1].stored_size;
-    if (end < chunks.size() && chunks[end].id == get_next_id(chunks[end - 1])) continue;
-    co_await read_adjacent_chunks(chunks.subspan(begin, end - begin),
-                                  std::span(copies).subspan(begin, end - begin), path);
-    begin = end;
+    if (end == chunks.size() || !can_share_read(chunks[end - 1], chunks[end])) {
+      run_bounds.push_back(end);
+    }
   }
+  co_await run_operations(run_bounds.size() - 1, [&](size_t index) {
+    const size_t begin = run_bounds[index];
+    const size_t count = run_bounds[index + 1] - begin;
+    return read_nearby_chunks(chunks.subspan(begin, count), std::span(copies).subspan(begin, count),
+                              path);
+  });
   co_return co_await process_bytes(
       runtime_, size,
       [results = std::move(copies),
@@ -191,8 +227,8 @@ Task<Result<Buffer>> ChunkStore::read_prefix(const ChunkReference& chunk) {
                            ReadPath::cached);
 }
 
-Task<> ChunkStore::read_adjacent_chunks(std::span<const ChunkReference> chunks,
-                                        std::span<Result<Buffer>> copies, ReadPath path) {
+Task<> ChunkStore::read_nearby_chunks(std::span<const ChunkReference> chunks,
+                                      std::span<Result<Buffer>> copies, ReadPath path) {
   const ChunkId begin = chunks.front().id;
   const uint32_t size = chunks.back().id.offset + chunks.back().stored_size - begin.offset;
   Result<Buffer> data = ErrorCode::not_found;
@@ -213,8 +249,8 @@ Task<> ChunkStore::read_adjacent_chunks(std::span<const ChunkReference> chunks,
   } else {
     // A part is buffered, unreadable or beyond the end of the file. The rest may be good.
     const size_t middle = chunks.size() / 2;
-    co_await read_adjacent_chunks(chunks.first(middle), copies.first(middle), path);
-    co_await read_adjacent_chunks(chunks.subspan(middle), copies.subspan(middle), path);
+    co_await read_nearby_chunks(chunks.first(middle), copies.first(middle), path);
+    co_await read_nearby_chunks(chunks.subspan(middle), copies.subspan(middle), path);
   }
 }
 

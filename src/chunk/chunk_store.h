@@ -42,7 +42,7 @@ class ChunkStore : public ChunkSource {
     co_return co_await read_chunks(chunks);
   }
 
-  // Like read_chunk for each of `chunks`, with one disk read for adjacent ones.
+  // Like read_chunk for each of `chunks`, with one disk read for those that are close together.
   Task<std::vector<Result<Buffer>>> read_chunks(std::span<const ChunkReference> chunks,
                                                 ReadPath path = ReadPath::cached);
 
@@ -57,8 +57,8 @@ class ChunkStore : public ChunkSource {
 
  private:
   Task<Result<Buffer>> read_prefix(const ChunkReference& chunk);
-  Task<> read_adjacent_chunks(std::span<const ChunkReference> chunks,
-                              std::span<Result<Buffer>> copies, ReadPath path);
+  Task<> read_nearby_chunks(std::span<const ChunkReference> chunks,
+                            std::span<Result<Buffer>> copies, ReadPath path);
 
   Runtime& runtime_;
   SegmentFiles files_;

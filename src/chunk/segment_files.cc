@@ -373,7 +373,7 @@ Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_existing_file(SegmentId 
 Task<Result<SegmentFiles::OpenFile>> SegmentFiles::create_file(SegmentId id) {
   auto file = QFS_CO_TRY(
       co_await disk_.open_file(get_path(id), {.create = true, .direct = is_aligned_segment(id)}));
-  Segment segment{layout_};
+  Segment segment{.layout = layout_, .is_new = true};
   if (layout_ == SegmentLayout::framed) {
     QFS_CO_TRY(co_await write_segment_stamp(*file, id, layout_, segment.stamp.emplace()));
   }

@@ -37,6 +37,7 @@ class SegmentFiles {
     std::optional<SegmentStamp> stamp;
     bool is_map_lost = false;   // The last read of a compacted file's map found no valid copy.
     bool is_modified = false;   // It may have received chunks since directory version 2.
+    bool is_new = false;        // This process has created it.
     Txid provisional_txid = 0;  // Of the stamp that load_segments has disregarded.
   };
 

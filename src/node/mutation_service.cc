@@ -136,6 +136,7 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
   const size_t data_size = large_chunk ? large_chunk->get_size() : request.encoded_chunk.size();
   Result<MutationResult> result = co_await admit_request(peer, request, large_chunk, responder);
   metrics_.record_request(start_time, result);
+  if (result) chunks_.record_client_latency(runtime_.get_time() - start_time);
   if (result) written_bytes_ += data_size;
   co_return result;
 }

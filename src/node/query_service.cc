@@ -106,6 +106,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
     response = make_error(ErrorCode::unavailable, "a fork was detected during the query");
   }
   metrics_.record_request(start_time, response);
+  if (response) chunks_.record_client_latency(runtime_.get_time() - start_time);
   co_return response;
 }
 

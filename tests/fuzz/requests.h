@@ -14,17 +14,16 @@
 
 namespace quorumfs {
 
-using AnyRequest =
-    std::variant<MutateRequest, QueryRequest, ReadChunkRequest, WaitForRecallsRequest,
-                 GetTopologyRequest, GetStatusRequest, AddMasterRequest, RemoveMasterRequest,
-                 TrustDiskRequest, ScrubRequest, GetPeerActivityRequest,
-                 replication::StoreChunkRequest, replication::FetchChunkRequest,
-                 replication::FetchChunkBatchRequest, replication::ProbeChunksRequest,
-                 replication::GetFeedPositionRequest, replication::PollFeedRequest,
-                 replication::FillRequest, replication::PinRootRequest, replication::DiffRequest,
-                 replication::SplitRangeRequest, PingRequest, replication::GetProvenTxidRequest,
-                 chunk::ChunkPartMessage, replication::FetchRangeRequest,
-                 replication::InspectChunksRequest, ReadSmallChunksRequest, StageChunkRequest>;
+using AnyRequest = std::variant<
+    MutateRequest, QueryRequest, ReadChunkRequest, WaitForRecallsRequest, GetTopologyRequest,
+    GetStatusRequest, AddMasterRequest, RemoveMasterRequest, TrustDiskRequest, ScrubRequest,
+    GetPeerActivityRequest, replication::StoreChunkRequest, replication::FetchChunkRequest,
+    replication::FetchChunkBatchRequest, replication::ProbeChunksRequest,
+    replication::GetFeedPositionRequest, replication::PollFeedRequest, replication::FillRequest,
+    replication::PinRootRequest, replication::DiffRequest, replication::SplitRangeRequest,
+    PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage,
+    replication::FetchRangeRequest, replication::InspectChunksRequest, ReadSmallChunksRequest,
+    StageChunkRequest, replication::GetClientLatencyRequest>;
 
 // In this order they succeed on an empty volume, apart from those that name an inode number.
 inline std::vector<Operation> list_example_operations() {

@@ -17,14 +17,20 @@ struct LostChunk {
 
 // Bounds what a restart reads again.
 constexpr Duration kStampInterval = 2s;
+constexpr size_t kConcurrentStampCount = 8;
 
 // Finds files that change under a running node: about 400 of them in a minute.
 constexpr Duration kAuditInterval = 5s;
 constexpr size_t kAuditSegmentCount = 32;
 
-constexpr size_t kMaxRecentIdCount = 28'000;
+constexpr size_t kMaxHeldRangeCount = 28'000;
 
 }  // namespace
+
+void ChunkInventory::HeldChunks::add_chunk(const ChunkReference& chunk) {
+  if (newer_.get_range_count() == kMaxHeldRangeCount) older_ = std::exchange(newer_, {});
+  newer_.add_range(chunk.id, chunk::get_next_id(chunk));
+}
 
 ChunkInventory::ChunkInventory(ChunkEnvironment environment, ChunkTableReader& table,
                                chunk::ChunkStore& store)
@@ -55,10 +61,11 @@ Task<> ChunkInventory::open_inventory(std::function<void()> on_reset) {
 
 Txid ChunkInventory::get_examined_txid(SegmentId id) const {
   const auto segment = examined_segments_.find(id);
-  return std::max(
+  const Txid txid = std::max(
       {examined_txid_, get_stamped_txid(id),
        segment == examined_segments_.end() ? 0 : segment->second,
        unproven_segments_.contains(id) && files_.get_segments().contains(id) ? legacy_txid_ : 0});
+  return txid == chunk::SegmentStamp::kFinalTxid ? txid : examined_txids_.find_gap(txid + 1) - 1;
 }
 
 Txid ChunkInventory::get_complete_txid() const {
@@ -89,20 +96,28 @@ void ChunkInventory::record_damaged(ChunkId id, uint64_t reset_count) {
 bool ChunkInventory::is_held(const fs::ChunkRecord& record) const {
   const ChunkId id = record.chunk.id;
   if (unavailable_.contains(id)) return false;
-  return recent_ids_.contains(id) || older_recent_ids_.contains(id) ||
-         (record.birth_txid <= get_examined_txid(id.segment) &&
-          !unproven_segments_.contains(id.segment));
+  if (std::ranges::any_of(held_chunks_, [id](const auto& chunks) { return chunks.contains(id); })) {
+    return true;
+  }
+  return (examined_txids_.contains(record.birth_txid) ||
+          record.birth_txid <= get_examined_txid(id.segment)) &&
+         !unproven_segments_.contains(id.segment);
 }
 
-void ChunkInventory::record_examined(Txid txid) {
-  if (is_reset_) return;
-  examined_txid_ = std::max(examined_txid_, txid);
+void ChunkInventory::record_examined(TxidRange txids, uint64_t reset_count) {
+  if (reset_count != get_reset_count()) return;
+  examined_txids_.add_range(txids.base + 1, txids.last + 1);
+  const Txid txid = examined_txids_.find_gap(1) - 1;
+  if (std::exchange(examined_txid_, txid) == txid) return;
   absl::erase_if(examined_segments_, [&](const auto& entry) { return entry.second <= txid; });
   progress_made_.notify_all();
 }
 
-void ChunkInventory::record_examined(SegmentId id, Txid txid) {
-  if (!is_reset_) examined_segments_[id] = std::max(examined_segments_[id], txid);
+void ChunkInventory::record_examined(SegmentId id, TxidRange txids, uint64_t reset_count) {
+  const Txid txid = get_examined_txid(id);
+  if (reset_count == get_reset_count() && txids.base <= txid && txid < txids.last) {
+    examined_segments_[id] = txids.last;
+  }
 }
 
 void ChunkInventory::record_segment_change(SegmentId id, Txid txid) {
@@ -110,11 +125,10 @@ void ChunkInventory::record_segment_change(SegmentId id, Txid txid) {
   unstamped_segments_[id] = std::max(unstamped_segments_[id], txid);
 }
 
-void ChunkInventory::record_held(ChunkId id, uint64_t reset_count) {
+void ChunkInventory::record_held(const ChunkReference& chunk, Age age, uint64_t reset_count) {
   if (reset_count != get_reset_count()) return;
-  forget_unavailable(id);
-  if (recent_ids_.size() == kMaxRecentIdCount) older_recent_ids_ = std::exchange(recent_ids_, {});
-  recent_ids_.insert(id);
+  forget_unavailable(chunk.id);
+  held_chunks_[to_underlying(age)].add_chunk(chunk);
 }
 
 void ChunkInventory::record_unavailable(const fs::ChunkRecord& record, bool is_denied_by_all) {
@@ -198,11 +212,10 @@ Txid ChunkInventory::compute_stamp_txid(SegmentId id) const {
 }
 
 void ChunkInventory::reset_to_stamps() {
-  is_reset_ = true;
+  examined_txids_ = {};
   examined_txid_ = 0;
   examined_segments_.clear();
-  recent_ids_.clear();
-  older_recent_ids_.clear();
+  held_chunks_ = {};
   damaged_ids_.clear();
   on_reset_();
 }
@@ -222,12 +235,20 @@ Task<> ChunkInventory::save_stamps() {
     });
     if (stamps.empty()) continue;
     co_await store_.sync_buffered_chunks();
-    for (const auto [id, txid] : stamps) {
-      const Status status = co_await save_stamp(id, txid, loss_count);
-      if (status || status.has_error(ErrorCode::not_found)) continue;
-      QFS_LOG(debug, "cannot stamp {}: {}", files_.get_path(id), status.error());
-      unstamped_segments_.try_emplace(id);
-    }
+    auto next = stamps.begin();
+    const auto save_next_stamps = [&]() -> Task<> {
+      while (next != stamps.end()) {
+        const auto [id, txid] = *next++;
+        const Status status = co_await save_stamp(id, txid, loss_count);
+        if (status || status.has_error(ErrorCode::not_found)) continue;
+        QFS_LOG(debug, "cannot stamp {}: {}", files_.get_path(id), status.error());
+        unstamped_segments_.try_emplace(id);
+      }
+    };
+    TaskScope writers;
+    for (size_t index = 0; index < kConcurrentStampCount; ++index)
+      writers.spawn(save_next_stamps());
+    co_await writers.join_all();
   }
 }
 

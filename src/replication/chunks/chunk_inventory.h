@@ -2,12 +2,21 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
+
 #include "chunk/chunk_store.h"
 #include "io/process_identity.h"
 #include "replication/chunks/chunk_service.h"
 #include "replication/chunks/chunk_table_reader.h"
+#include "replication/chunks/range_set.h"
 
 namespace quorumfs::replication {
+
+// The transactions after `base`, up to and including `last`.
+struct TxidRange {
+  Txid base = 0;
+  Txid last = 0;
+};
 
 // The one place that knows which of the listed chunks this node holds.
 //
@@ -19,8 +28,7 @@ class ChunkInventory {
  public:
   ChunkInventory(ChunkEnvironment environment, ChunkTableReader& table, chunk::ChunkStore& store);
 
-  // Call it first, with the store open and the tree at its checkpoint. After `on_reset`, reports of
-  // examined chunks are ignored until begin_examination.
+  // Call it first, with the store open and the tree at its checkpoint.
   Task<> open_inventory(std::function<void()> on_reset);
 
   // Every chunk that was born at or before the result is examined: in any segment, or in that one.
@@ -46,17 +54,21 @@ class ChunkInventory {
   // Notified when one of the txids rises, or a chunk stops being unavailable or unproven.
   Notifier& get_progress_notifier() { return progress_made_; }
 
-  void begin_examination() { is_reset_ = false; }
-  bool is_reset() const { return is_reset_; }
+  // A report is ignored unless its `reset_count`, from before the work began, is still current.
   uint64_t get_reset_count() const { return files_.get_loss_count(); }
-  void record_examined(Txid txid);
-  void record_examined(SegmentId id, Txid txid);
+
+  // The chunks that were born in `txids` are examined: in all segments, or in that one.
+  void record_examined(TxidRange txids, uint64_t reset_count);
+  void record_examined(SegmentId id, TxidRange txids, uint64_t reset_count);
 
   // The segment needs a new stamp once it is examined up to `txid`.
   void record_segment_change(SegmentId id, Txid txid);
 
-  // The chunk is durable. `reset_count` is from before it was read or written.
-  void record_held(ChunkId id, uint64_t reset_count);
+  // Both are remembered separately, so that a backlog cannot displace the pushes.
+  enum class Age : uint8_t { recent, old };
+
+  // The chunk is durable.
+  void record_held(const ChunkReference& chunk, Age age, uint64_t reset_count);
 
   // The chunk is neither here nor on a source that answered. It is lost once every master has
   // denied having it twice, which a transient read error does not cause. That verdict outlasts a
@@ -95,6 +107,17 @@ class ChunkInventory {
   Task<> check_all_stamps();
 
  private:
+  // The chunks that were added last. Adjacent ones take the memory of one.
+  class HeldChunks {
+   public:
+    void add_chunk(const ChunkReference& chunk);
+    bool contains(ChunkId id) const { return newer_.contains(id) || older_.contains(id); }
+
+   private:
+    RangeSet<ChunkId> newer_;
+    RangeSet<ChunkId> older_;
+  };
+
   const chunk::SegmentFiles::Segment* find_stamped_segment(SegmentId id) const;
   Txid get_stamped_txid(SegmentId id) const;
   Txid compute_stamp_txid(SegmentId id) const;
@@ -112,11 +135,10 @@ class ChunkInventory {
   const ProcessIdentity& identity_;
   std::function<void()> on_reset_;
 
-  bool is_reset_ = true;
-  Txid examined_txid_ = 0;
+  RangeSet<Txid> examined_txids_;                       // Of the births.
+  Txid examined_txid_ = 0;                              // The last before the first gap in them.
   absl::btree_map<SegmentId, Txid> examined_segments_;  // Those that are ahead of examined_txid_.
-  absl::flat_hash_set<ChunkId> recent_ids_;             // Held, whether or not they are listed yet.
-  absl::flat_hash_set<ChunkId> older_recent_ids_;
+  std::array<HeldChunks, 2> held_chunks_;  // By their Age, whether or not they are listed yet.
   Notifier progress_made_;
 
   absl::btree_map<ChunkId, UnavailableChunk> unavailable_;

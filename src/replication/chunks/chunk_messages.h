@@ -76,4 +76,16 @@ struct GetProvenTxidRequest {
   using Response = Txid;
 };
 
+// The requests of clients that a node has served, and the sum of their latencies.
+struct LatencyTotals {
+  uint64_t request_count = 0;
+  Duration latency{};
+};
+
+// Masters and slaves only. Returns the totals since the node started. From wire version 4 on.
+struct GetClientLatencyRequest {
+  static constexpr MessageType kType{74};
+  using Response = LatencyTotals;
+};
+
 }  // namespace quorumfs::replication

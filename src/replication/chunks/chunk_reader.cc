@@ -60,7 +60,10 @@ template <typename T>
 Task<T> ChunkReader::serve_request(const PeerIdentity& peer, Task<T> read) {
   TaskScope reporter;
   reporter.spawn(server_.report_queue_progress(peer, [this] { return get_stall_time(); }));
-  co_return co_await read;
+  const MonotonicTime start_time = runtime_.get_time();
+  T result = co_await read;
+  if (result) options_.on_served(runtime_.get_time() - start_time);
+  co_return result;
 }
 
 // An idle disk does not explain the wait of a read.

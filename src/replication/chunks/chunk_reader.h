@@ -38,6 +38,7 @@ class ChunkReader {
     std::function<void(ChunkId)> on_local_failure = [](ChunkId) {};
     std::function<void(const chunk::EncodedChunk&)> on_fetch = [](const chunk::EncodedChunk&) {};
     std::function<void(const ChunkRange&)> on_read = [](const ChunkRange&) {};
+    std::function<void(Duration latency)> on_served = [](Duration) {};
   };
 
   ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local_source, Options options);
@@ -49,7 +50,6 @@ class ChunkReader {
   Task<Result<Buffer>> read_chunk(FetchChunkRequest request);
 
   chunk::MemoryCache& get_memory_cache() { return memory_cache_; }
-  uint64_t get_read_count() const { return read_count_; }
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:

@@ -41,7 +41,8 @@ class FullChunkReplica final : public MasterChunkReplica {
                  .minimum_hedge_delay = kMinHedgeDelay,
                  .get_local_state = std::bind_front(&FullChunkReplica::get_local_state, this),
                  .merge_copies = std::bind_front(&FullChunkReplica::merge_copies, this),
-                 .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
+                 .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); },
+                 .on_served = [this](Duration latency) { record_client_latency(latency); }}),
         reclaimer_(environment, table_, store_, std::move(propose_seal)),
         remote_reclaimer_(
             environment, tree, store_, reclaimer_, [this] { return list_sources(); },
@@ -51,10 +52,9 @@ class FullChunkReplica final : public MasterChunkReplica {
                  {.list_sources = [this] { return list_backfill_sources(); },
                   .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         copy_counter_(environment, store_, inventory_, fetcher_),
-        restorer_(
-            environment.runtime, store_, inventory_, fetcher_,
-            {.get_client_request_count = [this] { return reader_.get_read_count() + write_count_; },
-             .write_chunks = std::bind_front(&ChunkReclaimer::write_chunks, &reclaimer_)}),
+        pacer_(environment, [this] { return list_sources(); }),
+        restorer_(environment.runtime, store_, inventory_, fetcher_, pacer_,
+                  std::bind_front(&ChunkReclaimer::write_chunks, &reclaimer_)),
         backfiller_(environment.runtime, {table_, store_, inventory_, restorer_, copy_counter_},
                     options_.is_live),
         repairer_(environment.runtime, table_, inventory_, restorer_,
@@ -62,7 +62,7 @@ class FullChunkReplica final : public MasterChunkReplica {
 
   Task<Status> open_replica() {
     QFS_CO_TRY(co_await store_.open_store());
-    co_await inventory_.open_inventory([this] { backfiller_.request_diff(); });
+    co_await inventory_.open_inventory([this] { backfiller_.restart_backfill(); });
     co_await reclaimer_.start_reclaiming();
     backfiller_.start_backfill();
     repairer_.start_repairs();
@@ -89,18 +89,22 @@ class FullChunkReplica final : public MasterChunkReplica {
                          backlog.chunk_count + inventory_.get_unavailable_chunks().size());
     metrics.emplace_back("missing_bytes", backlog.size + inventory_.get_unavailable_bytes());
     metrics.emplace_back("backfill_remaining_seconds",
-                         to_seconds(backlog.remaining_time.value_or(0s)));
+                         to_seconds(backfiller_.estimate_remaining_time().value_or(0s)));
+    metrics.emplace_back("background_limit_bytes", pacer_.get_limit());
     // To a node that is behind, a chunk that the others have freed looks the same.
     metrics.emplace_back("lost_chunks", options_.is_live() ? inventory_.get_lost_count() : 0);
     metrics.emplace_back("unreleased_chunks", reclaimer_.get_backlog_count());
     metrics.emplace_back("unproven_segments", inventory_.get_unproven_segments().size());
   }
 
+  void record_client_latency(Duration latency) override { pacer_.record_client_latency(latency); }
+
   void record_transaction(const btree::ChangeSet& changes,
                           std::span<const fs::EmbeddedChunk> embedded_chunks) override {
     if (changes.txid == omitted_txid_) embedded_chunks = {};
     store_embedded_chunks(embedded_chunks);
-    if (!record_chunk_changes(changes, embedded_chunks) || !record_segment_changes(changes)) {
+    const Result<BirthCounts> birth_counts = record_chunk_changes(changes, embedded_chunks);
+    if (!birth_counts || !record_segment_changes(changes, *birth_counts)) {
       // The scans read the malformed record from the tree and report it.
       record_resync();
     }
@@ -178,6 +182,8 @@ class FullChunkReplica final : public MasterChunkReplica {
   }
 
  private:
+  using BirthCounts = absl::flat_hash_map<SegmentId, uint64_t>;
+
   Task<> wait_until_secured(Txid txid) {
     while (inventory_.get_secured_txid() < txid) co_await inventory_.get_progress_notifier().wait();
   }
@@ -225,7 +231,7 @@ class FullChunkReplica final : public MasterChunkReplica {
 
   Task<Status> write_pushed_chunk(ChunkReference chunk, chunk::ArrivingChunk& data) {
     ++write_count_;
-    QFS_CO_TRY(co_await backfiller_.track_push(chunk.id, reclaimer_.write_new_chunk(chunk, data)));
+    QFS_CO_TRY(co_await backfiller_.track_push(chunk, reclaimer_.write_new_chunk(chunk, data)));
     // The write bypassed the kernel's cache, and slaves are about to fetch the chunk.
     reader_.get_memory_cache().insert_chunk(chunk, data.get_prefix());
     co_return {};
@@ -242,26 +248,37 @@ class FullChunkReplica final : public MasterChunkReplica {
     }
   }
 
-  Status record_chunk_changes(const btree::ChangeSet& changes,
-                              std::span<const fs::EmbeddedChunk> embedded_chunks) {
+  Result<BirthCounts> record_chunk_changes(const btree::ChangeSet& changes,
+                                           std::span<const fs::EmbeddedChunk> embedded_chunks) {
+    BirthCounts birth_counts;
     const auto get_id = [](const fs::EmbeddedChunk& embedded) { return embedded.chunk.id; };
     for (const auto& [key, value] : fs::select_changes(changes, fs::KeySpace::chunk)) {
       const ChunkId id = QFS_TRY(fs::decode_chunk_key(key));
       if (!value) {
         reclaimer_.record_free(id);
         inventory_.forget_unavailable(id);
-      } else if (!std::ranges::binary_search(embedded_chunks, id, {}, get_id)) {
-        const fs::ChunkRecord record = QFS_TRY(fs::decode_chunk_record(key, *value));
-        if (record.birth_txid == changes.txid) backfiller_.record_birth(record);
+        continue;
       }
+      if (!std::ranges::binary_search(embedded_chunks, id, {}, get_id)) {
+        const fs::ChunkRecord record = QFS_TRY(fs::decode_chunk_record(key, *value));
+        if (record.birth_txid != changes.txid) continue;
+        backfiller_.record_birth(record);
+      }
+      ++birth_counts[id.segment];
     }
-    return {};
+    return birth_counts;
   }
 
-  Status record_segment_changes(const btree::ChangeSet& changes) {
+  Status record_segment_changes(const btree::ChangeSet& changes, const BirthCounts& birth_counts) {
     for (const auto& [key, value] : fs::select_changes(changes, fs::KeySpace::segment)) {
       const fs::SegmentRecord segment = QFS_TRY(fs::decode_segment_record(value.value_or("")));
       inventory_.record_segment_change(segment.id, changes.txid);
+      backfiller_.record_segment_change(segment);
+      // A segment without older chunks gets its stamps while an earlier gap is still open.
+      const auto births = birth_counts.find(segment.id);
+      if (births != birth_counts.end() && births->second == segment.chunk_count) {
+        inventory_.record_examined(segment.id, {0, changes.txid - 1}, inventory_.get_reset_count());
+      }
       if (!segment.is_sealed) continue;
       reclaimer_.record_sealed_segment(segment.id);
       if (replicator_ && replicator_->get_open_segment() == segment.id) {
@@ -285,6 +302,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   ChunkInventory inventory_;
   ChunkFetcher fetcher_;
   ChunkCopyCounter copy_counter_;
+  BackgroundPacer pacer_;
   ChunkRestorer restorer_;
   ChunkBackfiller backfiller_;
   ChunkRepairer repairer_;

@@ -12,10 +12,6 @@ using RecordSpan = ChunkRestorer::RecordSpan;
 
 constexpr size_t kConcurrentBatchCount = 8;
 
-// While clients are active, a pause this many times as long follows each background batch.
-constexpr int kPauseFactor = 2;
-constexpr Duration kMaxPause = 500ms;
-
 RecordSpan take_batch(RecordSpan& records, uint64_t max_size) {
   size_t count = 0;
   for (size_t size = 0; count < std::min(records.size(), kMaxFetchChunkCount); ++count) {
@@ -27,15 +23,33 @@ RecordSpan take_batch(RecordSpan& records, uint64_t max_size) {
 
 }  // namespace
 
-Task<ChunkRestorer::Outcome> ChunkRestorer::restore_chunks(RecordSpan records, Priority priority,
-                                                           OnExamined on_examined) {
-  if (!on_examined) on_examined = [](const fs::ChunkRecord&) {};
+Task<ChunkRestorer::Outcome> ChunkRestorer::restore_chunks(RecordSpan records, Priority priority) {
+  Job job{records, priority};
+  co_return co_await run_job(job);
+}
+
+// A copy that is overlooked costs only a fetch, and a read by the repairer if no source has one.
+Task<ChunkRestorer::Outcome> ChunkRestorer::backfill_chunks(RecordSpan records, Priority priority,
+                                                            OnExamined on_examined) {
   Job job{records, priority, std::move(on_examined)};
+  job.trusts_inventory = true;
+  const auto& segments = store_.get_files().get_segments();
+  std::optional<SegmentId> previous_id;
+  for (const fs::ChunkRecord& record : records) {
+    const SegmentId id = record.chunk.id.segment;
+    if (std::exchange(previous_id, id) == id || store_.get_buffer().has_segment(id)) continue;
+    const auto segment = segments.find(id);
+    // The inventory records each write to an aligned segment, but no embedded chunk.
+    if (segment == segments.end() || (segment->second.is_new && chunk::is_aligned_segment(id) &&
+                                      inventory_.get_reset_count() == 0)) {
+      job.empty_segments.insert(id);
+    }
+  }
   co_return co_await run_job(job);
 }
 
 Task<ChunkRestorer::Records> ChunkRestorer::verify_chunks(RecordSpan records) {
-  Job job{records, Priority::background, [](const fs::ChunkRecord&) {}, /*is_read_only=*/true};
+  Job job{.remaining = records, .priority = Priority::background, .is_read_only = true};
   Outcome outcome = co_await run_job(job);
   co_return std::move(outcome.unavailable);
 }
@@ -50,22 +64,49 @@ Task<ChunkRestorer::Outcome> ChunkRestorer::run_job(Job& job) {
 }
 
 Task<> ChunkRestorer::restore_batches(Job& job) {
+  using enum BackgroundPacer::Work;
+  const BackgroundPacer::Work work = job.is_read_only ? verification : restoration;
   while (!job.remaining.empty()) {
-    const MonotonicTime start_time = runtime_.get_time();
-    const uint64_t request_count = callbacks_.get_client_request_count();
-    const Records missing =
-        co_await find_missing_chunks(take_batch(job.remaining, kMaxFetchSize), job);
-    if (job.is_read_only) {
-      std::ranges::copy(missing, std::back_inserter(job.outcome.unavailable));
-    } else if (!missing.empty()) {
-      co_await fetch_in_order(missing, job);
+    if (job.priority == Priority::foreground) {
+      co_await restore_batch(take_batch(job.remaining, kMaxFetchSize), job);
+      continue;
     }
-    if (job.priority == Priority::background &&
-        callbacks_.get_client_request_count() > request_count) {
-      co_await runtime_.sleep_for(
-          std::min((runtime_.get_time() - start_time) * kPauseFactor, kMaxPause));
+    const uint64_t max_size = co_await pacer_.wait_for_space(work);
+    const RecordSpan batch = take_batch(job.remaining, max_size);
+    const uint64_t size = sum_stored_sizes(batch);
+    pacer_.start_batch(work, size);
+    const absl::Cleanup finish_batch = [&] { pacer_.finish_batch(work, size); };
+    co_await restore_batch(batch, job);
+  }
+}
+
+Task<> ChunkRestorer::restore_batch(RecordSpan records, Job& job) {
+  Records missing;
+  Records uncertain;
+  for (const fs::ChunkRecord& record : records) {
+    if (job.trusts_inventory && inventory_.is_held(record)) {
+      job.on_examined(record);
+    } else {
+      (job.empty_segments.contains(record.chunk.id.segment) ? missing : uncertain)
+          .push_back(record);
     }
   }
+  if (!uncertain.empty()) {
+    std::ranges::copy(co_await find_missing_chunks(uncertain, job), std::back_inserter(missing));
+    std::ranges::sort(missing, {}, [](const fs::ChunkRecord& record) { return record.chunk.id; });
+  }
+  if (job.is_read_only) {
+    std::ranges::copy(missing, std::back_inserter(job.outcome.unavailable));
+  } else if (!missing.empty()) {
+    co_await fetch_in_order(missing, job);
+  }
+}
+
+void ChunkRestorer::record_held(const fs::ChunkRecord& record, const Job& job,
+                                uint64_t reset_count) {
+  using enum ChunkInventory::Age;
+  inventory_.record_held(record.chunk, job.priority == Priority::foreground ? recent : old,
+                         reset_count);
 }
 
 Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan records, Job& job) {
@@ -86,7 +127,7 @@ Task<ChunkRestorer::Records> ChunkRestorer::find_missing_chunks(RecordSpan recor
       // A readable copy need not be durable: its writer may have crashed before the sync.
       if (std::exchange(synced_segment, id.segment) != id.segment)
         co_await files.sync_segment(id.segment);
-      inventory_.record_held(id, reset_count);
+      record_held(record, job, reset_count);
     } else if (!copies[index] && was_held) {
       damaged_indexes.push_back(index);
       inventory_.record_unavailable(record, /*is_denied_by_all=*/false);
@@ -153,7 +194,7 @@ Task<Result<ChunkRestorer::Records>> ChunkRestorer::write_copies(const Records& 
   const uint64_t write_size = sum_stored_sizes(records) + records.size() * kDiskBlockSize;
   pending_write_size_ += write_size;
   const absl::Cleanup finish_write = [&] { pending_write_size_ -= write_size; };
-  QFS_CO_TRY(co_await callbacks_.write_chunks(std::move(fetched)));
+  QFS_CO_TRY(co_await write_chunks_(std::move(fetched)));
   Records remaining;
   for (size_t index = 0; index < records.size(); ++index) {
     if (copies[index].empty()) {
@@ -162,7 +203,7 @@ Task<Result<ChunkRestorer::Records>> ChunkRestorer::write_copies(const Records& 
     }
     ++fetched_count_;
     ++job.outcome.fetched_count;
-    inventory_.record_held(records[index].chunk.id, reset_count);
+    record_held(records[index], job, reset_count);
     job.on_examined(records[index]);
   }
   co_return remaining;

@@ -58,6 +58,9 @@ class ChunkService {
 
   virtual void append_metrics(std::vector<Metric>& metrics) const = 0;
 
+  // Reports a served mutation or query. Backfill and scrub slow down when they delay those.
+  virtual void record_client_latency(Duration /*latency*/) {}
+
   // Verifies every chunk and repairs bad copies. Adds to the chunk counts, `repaired_count` and
   // `problems` of `progress` as it runs.
   virtual Task<> scrub_chunks(ScrubProgress& progress) = 0;
