@@ -99,7 +99,9 @@ def build_parser() -> argparse.ArgumentParser:
     jobs = argparse.ArgumentParser(add_help=False)
     jobs.add_argument("jobs", type=parse_job, nargs="+", metavar="JOB")
     jobs.add_argument("--mounts", type=parse_count, required=True, help="of all clients together")
-    jobs.add_argument("--mount-options", default="", help="as for `mount -o`")
+    jobs.add_argument(
+        "--mount-options", default="", help="as for `mount -o`; %%m is the mount point"
+    )
     settings = argparse.ArgumentParser(add_help=False)
     settings.add_argument(
         "--setting",

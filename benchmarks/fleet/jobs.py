@@ -10,6 +10,7 @@ from fleet.copy_jobs import BuildJob, PublishersJob, StreamsJob
 from fleet.fault_job import FaultsJob
 from fleet.load_jobs import FarmJob, StudioJob
 from fleet.machine import Machine, Outcome
+from fleet.next_build_job import NextBuildJob
 
 UPLOADER_COUNT = 10
 
@@ -74,6 +75,7 @@ JOB_TYPES: dict[str, Any] = {
     "hardware": HardwareJob,
     "idle": IdleJob,
     "build": BuildJob,
+    "next_build": NextBuildJob,
     "publishers": PublishersJob,
     "streams": StreamsJob,
     "studio": StudioJob,

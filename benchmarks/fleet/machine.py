@@ -186,7 +186,8 @@ class Machine:
         if self.is_client:
             for number in range(self.host.index, self.mount_count, self.client_count):
                 path = self.state_directory / f"mount-{number + 1}"
-                self.mounts.append(Mount(path, self.config_path, ["--wait", *options]))
+                own_options = [option.replace("%m", str(path)) for option in options]
+                self.mounts.append(Mount(path, self.config_path, ["--wait", *own_options]))
         return {"commands": map_in_parallel(wait_for_mount, self.mounts)}
 
     def _remove_mount(self, mount: Mount) -> None:
