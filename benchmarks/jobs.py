@@ -249,10 +249,12 @@ def main() -> None:
             cluster = cleanup.enter_context(open_cluster(scratch / "cluster"))
             filesystem = mount_cluster(cluster, arguments.mount_options)
         for tree_name in dict.fromkeys(arguments.trees):
-            tree = create_tree(scratch / tree_name, arguments)
             for name in dict.fromkeys(arguments.jobs):
                 if tree_name != "large" or name in LARGE_FILE_JOBS:
+                    # The masters would match an earlier job's data instead of storing it.
+                    tree = create_tree(scratch / tree_name, arguments)
                     JOBS[name](Job(name, tree, filesystem))
+                    shutil.rmtree(tree.path)
 
 
 if __name__ == "__main__":

@@ -55,6 +55,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Deleting on a full disk](disk-reserve.md)
 - [Space and memory under overwriting](space-use.md)
 - [A disk cache on clients](client-disk-cache.md)
+- [Matching repeated data](matching.md)
 
 ## Slaves and caches
 

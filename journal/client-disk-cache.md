@@ -34,9 +34,8 @@ loaded machine. The cache's files were in the kernel's page cache.
 The first read is about 30% slower where the link costs nothing, since it copies each slice twice on the event loop and writes it. So the cache is an option.
 
 In the simulator, each of 40 generations of a file of 16 MiB is a clone with 2% overwritten. A client with the cache receives 1.40 times the new
-bytes. A cold read of the last generation receives 1.25 times the file, because reads take whole blocks of 64 KiB. Nothing bounds that ratio yet.
+bytes. A cold read of the last generation receives 1.25 times the file, because reads take whole blocks of 64 KiB. Only [matching](matching.md) bounds that ratio, for the files that it writes.
 
 ## What remains
 
-- A build that is uploaded again has new chunks, and gains nothing. That needs the masters to match its bytes with the old ones.
 - A node attaches a small file's data to its metadata, so that data is always transferred.

@@ -148,7 +148,7 @@ class Client {
   // Sends `data`, of at most kMaxChunkSize bytes, to the masters ahead of its write. If that fails,
   // write_staged_data sends it. So several transfers can overlap, and their writes still be
   // ordered.
-  Task<StagedData> stage_data(Buffer data);
+  Task<StagedData> stage_data(const FileHandle& file, const operation::Write& write, Buffer data);
   virtual Task<Result<MutationResult>> write_staged_data(FileHandle& file, operation::Write write,
                                                          StagedData data);
 

@@ -155,12 +155,15 @@ Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation ope
                                                std::move(data));
 }
 
-Task<StagedData> Client::stage_data(Buffer data) {
+Task<StagedData> Client::stage_data(const FileHandle& file, const operation::Write& write,
+                                    Buffer data) {
   const Semaphore::Permit permit = co_await components_->write_memory.acquire(data.size());
   components_->chunks.evict_entries();  // They may have borrowed that memory.
   StagedData staged{co_await components_->encoder.encode_data(std::move(data))};
   if (staged.encoded_chunk.size() < kMinStagedSize) co_return staged;
-  auto ticket = co_await stage_chunk(components_->router, staged.encoded_chunk);
+  StageChunkRequest request{staged.encoded_chunk, file.caller_, file.get_inode()};
+  if (!write.appends) request.offset = write.offset;
+  auto ticket = co_await stage_chunk(components_->router, std::move(request));
   if (ticket) staged.ticket = ticket.take_value();
   co_return staged;
 }

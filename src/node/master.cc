@@ -25,6 +25,7 @@
 #include "node/upgrade_service.h"
 #include "node/volume_marker.h"
 #include "replication/chunks/chunk_compactor.h"
+#include "replication/matching/write_matcher.h"
 #include "replication/resync/history_check.h"
 
 namespace quorumfs::node {
@@ -111,6 +112,7 @@ class Master final : public Node, private consensus::StateMachine {
   RecallService recalls_;
   std::unique_ptr<replication::MasterChunkReplica> chunks_;
   std::optional<FullCopy> full_copy_;
+  std::unique_ptr<replication::WriteMatcher> matcher_;  // Null if matching is disabled.
   ClaimWaiter claims_{runtime_, environment_.network, fs::make_source_opener(*tree_), feed_};
   std::optional<ClaimMaintenance> claim_maintenance_;
   fs::RenewalTracker renewals_;
@@ -160,6 +162,10 @@ Task<Status> Master::open_and_serve() {
   }
   QFS_CO_TRY(co_await volume_marker_.load_volume());
   QFS_CO_TRY(co_await open_full_copy());
+  if (options_.match_index_size != 0) {
+    matcher_ = std::make_unique<replication::WriteMatcher>(runtime_, environment_.data_disk, *tree_,
+                                                           *chunks_, options_.match_index_size);
+  }
   QFS_CO_TRY(co_await open_log());
 
   queries_.emplace(runtime_, server_, full_copy_->get_executor(), *chunks_, feed_,
@@ -170,8 +176,8 @@ Task<Status> Master::open_and_serve() {
   lease_checks_.emplace(
       server_, [this] { return pass_barrier(); },
       [this] { return std::make_unique<btree::TreeReader>(*tree_); });
-  mutations_.emplace(runtime_, server_, *log_, *chunks_, queries_->get_revocations(), claims_,
-                     executions_.get_volume());
+  mutations_.emplace(runtime_, server_, *log_, *chunks_, matcher_.get(),
+                     queries_->get_revocations(), claims_, executions_.get_volume());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
                     executions_.get_volume(), options_.capacity);
   upgrades_.emplace(runtime_, server_, *log_, executions_.get_volume().semantics_version);
@@ -245,6 +251,7 @@ NodeStatus Master::get_status() {
   full_copy_->append_metrics(status.metrics);
   feed_.append_metrics(status.metrics);
   mutations_->append_metrics(status.metrics);
+  if (matcher_) matcher_->append_metrics(status.metrics);
   queries_->append_metrics(status.metrics);
   lease_checks_->append_metrics(status.metrics);
   barriers_->append_metrics(status.metrics);
@@ -268,6 +275,7 @@ Task<> Master::shut_down() {
   stop_maintenance();
   leaf_rebuilder_.reset();
   log_.reset();
+  if (matcher_) co_await matcher_->get_index().save_entries();
   co_await full_copy_->wait_for_checkpoint();
 }
 
@@ -306,6 +314,9 @@ Task<Status> Master::apply_entry(const consensus::LogEntry& entry) {
   if (entry.membership) applied_state_.membership = *entry.membership;
   digests_.record_digest(tree_->get_txid(), tree_->get_digest());
   recalls_.notify_sessions(applied.recalled_sessions);
+  for (const fs::WrittenAnchors& anchors : applied.anchors) {
+    if (matcher_) matcher_->get_index().add_anchors(anchors);
+  }
   run_maintenance(applied);
   feed_.publish_entry(
       {std::move(applied.changes), tree_->get_digest(), std::move(applied.embedded_chunks)});

@@ -3,15 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "chunk/chunk_codec.h"
-#include "chunk/chunk_source.h"
 #include "fs/operations/mutation_checks.h"
 #include "protocol/permissions.h"
 
 namespace quorumfs::node {
 namespace {
-
-// Data up to this size travels in the log entry and commits in one round.
-constexpr size_t kMaxEmbeddedChunkSize = 33 * kKiB;
 
 // A client that needs longer sends the request again.
 constexpr Duration kRequestTimeout = 5s;
@@ -63,14 +59,15 @@ std::vector<Voter> list_voters(const consensus::Membership& membership) {
 
 MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
                                  replication::MasterChunkReplica& chunks,
-                                 RevocationMonitor& revocations, ClaimWaiter& claims,
-                                 const fs::Volume& volume)
+                                 replication::WriteMatcher* matcher, RevocationMonitor& revocations,
+                                 ClaimWaiter& claims, const fs::Volume& volume)
     : runtime_(runtime),
       log_(log),
       chunks_(chunks),
       revocations_(revocations),
       claims_(claims),
       volume_(volume),
+      large_writes_(runtime, chunks, matcher, volume),
       next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
       kAllRoles, std::bind_front(&MutationService::handle_request, this));
@@ -118,6 +115,7 @@ void MutationService::append_metrics(std::vector<Metric>& metrics) const {
   metrics_.append_metrics(metrics);
   metrics.emplace_back("uptime_seconds", to_seconds(runtime_.get_time() - start_time_));
   metrics.emplace_back("written_bytes_total", written_bytes_);
+  metrics.emplace_back("matched_bytes_total", matched_bytes_);
   metrics.emplace_back("tentative_results_total", tentative_result_count_);
   metrics.emplace_back("pending_mutations", admission_.get_request_count());
   metrics.emplace_back("mutation_congestion_seconds",
@@ -189,12 +187,11 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
   if (large_chunk) co_return co_await commit_with_stored_chunk(peer, submission, large_chunk);
   if (request.ticket) {
     auto& mutation = std::get<fs::ClientMutation>(submission.command.body);
-    const auto chunk = staged_chunks_.take_chunk(mutation.owner, request.ticket->id);
-    if (!chunk)
+    auto write = staged_chunks_.take_chunk(mutation.owner, request.ticket->id);
+    if (!write)
       co_return make_error(ErrorCode::retry, "unknown or expired ticket: id={}",
                            request.ticket->id);
-    mutation.data = *chunk;
-    co_return co_await commit_command(submission);
+    co_return co_await commit_stored_write(submission, std::move(*write));
   }
   if (!request.encoded_chunk.empty()) {
     QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
@@ -215,17 +212,36 @@ Task<Result<MutationResult>> MutationService::commit_with_stored_chunk(const Pee
     auto result = co_await commit_command(submission);
     if (!result.has_error(ErrorCode::retry)) co_return result;
   }
-  const Result<fs::StoredChunk> stored = co_await store_valid_chunk(peer, data);
-  if (stored.has_error(ErrorCode::no_space)) {
-    co_await wait_for_lower_capacity(data->get_size());
-    co_return make_error(ErrorCode::retry, "the disks of a majority of the masters are full");
+  const auto& mutation = std::get<fs::ClientMutation>(command.body);
+  const replication::WriteOrigin origin{fs::get_data_destination(mutation), mutation.owner};
+  // If apply refuses the references, the bytes are stored.
+  for (bool may_match = true;; may_match = false) {
+    auto write = co_await large_writes_.store_write(peer, data, origin, may_match);
+    if (write.has_error(ErrorCode::no_space)) {
+      co_await wait_for_lower_capacity(data->get_size());
+      co_return make_error(ErrorCode::retry, "the disks of a majority of the masters are full");
+    }
+    if (!write) co_return write.error();
+    const bool is_matched = std::holds_alternative<fs::MatchedData>(write->data);
+    submission.deadline = runtime_.get_time() + kRequestTimeout;
+    const bool is_congested =
+        runtime_.get_time() > data->get_last_part_time() + kCongestedStoreTime;
+    if (is_congested) submission.subscriber = {};  // Only the reply reports congestion.
+    Result<MutationResult> result = co_await commit_stored_write(submission, write.take_value());
+    if (result) result->is_congested = is_congested;
+    if (!is_matched || !result.has_error(ErrorCode::retry)) co_return result;
   }
-  std::get<fs::ClientMutation>(command.body).data = QFS_CO_TRY(stored);
-  submission.deadline = runtime_.get_time() + kRequestTimeout;
-  const bool is_congested = runtime_.get_time() > data->get_last_part_time() + kCongestedStoreTime;
-  if (is_congested) submission.subscriber = {};  // Only the reply reports congestion.
+}
+
+Task<Result<MutationResult>> MutationService::commit_stored_write(Submission& submission,
+                                                                  StoredWrite write) {
+  auto& mutation = std::get<fs::ClientMutation>(submission.command.body);
+  mutation.data = std::move(write.data);
+  mutation.anchors = std::move(write.anchors);
   Result<MutationResult> result = co_await commit_command(submission);
-  if (result) result->is_congested = is_congested;
+  if (const auto* matched = std::get_if<fs::MatchedData>(&mutation.data); matched && result) {
+    for (const fs::MatchedRange& match : matched->ranges) matched_bytes_ += match.range.size;
+  }
   co_return result;
 }
 
@@ -233,6 +249,8 @@ Task<Result<uint64_t>> MutationService::stage_chunk(const PeerIdentity& peer,
                                                     StageChunkRequest request) {
   const LargeChunk data = chunks_.receive_chunk(peer, std::move(request.encoded_chunk));
   QFS_CO_TRY(fs::authorize_operation(peer.role, operation::Write{}));
+  QFS_CO_TRY(fs::validate_caller(request.caller));
+  if (!peer.allows_root) squash_root(request.caller);
   if (data->get_size() <= kMaxEmbeddedChunkSize) {
     co_return make_error(ErrorCode::invalid_argument, "the chunk is too small to stage: size={}",
                          data->get_size());
@@ -243,28 +261,12 @@ Task<Result<uint64_t>> MutationService::stage_chunk(const PeerIdentity& peer,
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
   QFS_CO_TRY(check_quorum(log_));
   QFS_CO_TRY(volume_.check_space(data->get_size()));
-  const fs::StoredChunk chunk = QFS_CO_TRY(co_await store_valid_chunk(peer, data));
+  const replication::WriteOrigin origin{{std::move(request.caller), request.file, request.offset},
+                                        fs::compute_owner(peer.name)};
+  StoredWrite write =
+      QFS_CO_TRY(co_await large_writes_.store_write(peer, data, origin, /*may_match=*/true));
   written_bytes_ += data->get_size();
-  co_return staged_chunks_.add_chunk(fs::compute_owner(peer.name), chunk);
-}
-
-// The validation overlaps the transfer. An invalid chunk gets no reference, so it is reclaimed.
-Task<Result<fs::StoredChunk>> MutationService::store_valid_chunk(const PeerIdentity& peer,
-                                                                 const LargeChunk& data) {
-  Result<fs::StoredChunk> stored;
-  const auto store_chunk = [&]() -> Task<> {
-    TaskScope reporter;
-    reporter.spawn(chunks_.report_store_progress(peer));
-    stored = co_await chunks_.store_chunk(data, kRequestTimeout);
-  };
-  data->set_validated_separately();
-  TaskScope transfer;
-  transfer.spawn(store_chunk());
-  const Buffer encoded = QFS_CO_TRY(co_await data->wait_for_all_parts());
-  QFS_CO_TRY(co_await chunk::process_bytes(
-      runtime_, encoded.size(), [encoded] { return chunk::validate_chunk(encoded.view()); }));
-  co_await transfer.join_all();
-  co_return stored;
+  co_return staged_chunks_.add_chunk(origin.owner, std::move(write));
 }
 
 // The disks can fill before the replicated capacity shows it. Another attempt before then would

@@ -20,10 +20,10 @@ namespace quorumfs::node {
 // committed, and replies with the result of its execution here. Also serves StageChunkRequest.
 class MutationService {
  public:
-  // `volume` follows the applied state.
+  // `volume` follows the applied state. `matcher` is null if matching is disabled.
   MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
-                  replication::MasterChunkReplica& chunks, RevocationMonitor& revocations,
-                  ClaimWaiter& claims, const fs::Volume& volume);
+                  replication::MasterChunkReplica& chunks, replication::WriteMatcher* matcher,
+                  RevocationMonitor& revocations, ClaimWaiter& claims, const fs::Volume& volume);
 
   // Sends the results of an entry that may never commit to the clients that count its
   // acknowledgements. `membership` is the one in effect at that entry.
@@ -67,7 +67,7 @@ class MutationService {
                                                         Submission& submission,
                                                         const LargeChunk& data);
   Task<Result<uint64_t>> stage_chunk(const PeerIdentity& peer, StageChunkRequest request);
-  Task<Result<fs::StoredChunk>> store_valid_chunk(const PeerIdentity& peer, const LargeChunk& data);
+  Task<Result<MutationResult>> commit_stored_write(Submission& submission, StoredWrite write);
   Task<> wait_for_lower_capacity(uint64_t chunk_size);
   Task<Result<MutationResult>> commit_command(Submission& submission);
   Task<Result<MutationResult>> propose_command(Submission& submission);
@@ -81,6 +81,7 @@ class MutationService {
   RevocationMonitor& revocations_;
   ClaimWaiter& claims_;
   const fs::Volume& volume_;
+  LargeWriteStore large_writes_;
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_by_tag_;
   AutoUnlinkList<PendingCommand> pending_commands_;
@@ -89,6 +90,7 @@ class MutationService {
   DirectPathBudget direct_path_budget_;
   RequestMetrics metrics_{runtime_, "mutation", "mutations"};
   uint64_t written_bytes_ = 0;
+  uint64_t matched_bytes_ = 0;
   uint64_t tentative_result_count_ = 0;
   TaskScope tasks_;
 };

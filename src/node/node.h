@@ -41,6 +41,7 @@ struct NodeOptions {
   uint64_t log_size = 256 * kMiB;   // Masters.
   uint64_t capacity = 0;            // Masters: the volume's size. Zero derives it from the disks.
   uint64_t cache_size = 10 * kGiB;  // Caches: the limit of records and chunks on disk.
+  uint64_t match_index_size = 256 * kMiB;  // Masters: memory. Zero disables matching.
   Duration checkpoint_interval = 5s;
 };
 

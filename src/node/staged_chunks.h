@@ -2,8 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "fs/schema/command.h"
 #include "io/runtime.h"
+#include "node/large_write_store.h"
 
 namespace quorumfs::node {
 
@@ -17,23 +17,23 @@ class StagedChunks {
   StagedChunks(Runtime& runtime, uint64_t initial_id) : runtime_(runtime), last_id_(initial_id) {}
 
   // Returns the ticket's ID.
-  uint64_t add_chunk(uint64_t owner, const fs::StoredChunk& chunk) {
+  uint64_t add_chunk(uint64_t owner, StoredWrite write) {
     erase_expired_entries();
-    entries_.emplace(++last_id_, Entry{owner, chunk, runtime_.get_time() + kLifetime});
+    entries_.emplace(++last_id_, Entry{owner, std::move(write), runtime_.get_time() + kLifetime});
     return last_id_;
   }
 
-  std::optional<fs::StoredChunk> take_chunk(uint64_t owner, uint64_t id) {
+  std::optional<StoredWrite> take_chunk(uint64_t owner, uint64_t id) {
     erase_expired_entries();
     const auto entry = entries_.find(id);
     if (entry == entries_.end() || entry->second.owner != owner) return std::nullopt;
-    return entries_.extract(entry).mapped().chunk;
+    return std::move(entries_.extract(entry).mapped().write);
   }
 
  private:
   struct Entry {
     uint64_t owner = 0;
-    fs::StoredChunk chunk;
+    StoredWrite write;
     MonotonicTime expiry_time;
   };
 

@@ -71,6 +71,10 @@ struct StageChunkRequest {
   using Response = uint64_t;  // The ID of a StagingTicket.
 
   Buffer encoded_chunk;
+  // Of the write that will follow. They only select the files that the data is matched with.
+  Caller caller;
+  InodeId file{};
+  std::optional<uint64_t> offset;  // Absent for an append.
 };
 
 // Masters only. These errors are not the operation's result, and the client may send it again:

@@ -9,6 +9,7 @@
 #include "protocol/small_chunk_messages.h"
 #include "replication/cache/fill_messages.h"
 #include "replication/chunks/chunk_messages.h"
+#include "replication/chunks/chunk_prover.h"
 #include "replication/feed/feed_messages.h"
 #include "replication/resync/diff_messages.h"
 
@@ -23,7 +24,7 @@ using AnyRequest = std::variant<
     replication::PinRootRequest, replication::DiffRequest, replication::SplitRangeRequest,
     PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage,
     replication::FetchRangeRequest, replication::InspectChunksRequest, ReadSmallChunksRequest,
-    StageChunkRequest, replication::GetClientLatencyRequest>;
+    StageChunkRequest, replication::GetClientLatencyRequest, replication::VerifyChunkRequest>;
 
 // In this order they succeed on an empty volume, apart from those that name an inode number.
 inline std::vector<Operation> list_example_operations() {

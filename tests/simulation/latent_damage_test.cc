@@ -129,7 +129,10 @@ TEST_P(LatentDamage, MasterAcknowledgesNothingWhileItCopiesItsTree) {
   simulation.run_for(500ms);
   ASSERT_TRUE(simulation.run_task(cluster.call_node(*nodes[1], ScrubRequest())));
   simulation.run_for(1s);
-  ASSERT_EQ(nodes[1]->get_status().state, NodeState::catching_up);
+  // If it finds the damage before the election has ended, it reports the missing quorum instead.
+  ASSERT_EQ(nodes[1]->get_status().state, nodes[0]->get_status().state == NodeState::no_quorum
+                                              ? NodeState::no_quorum
+                                              : NodeState::catching_up);
   bool is_committed = false;
   const auto write_file = [&]() -> Task<> {
     is_committed = (co_await create_file(20'000)).has_value();

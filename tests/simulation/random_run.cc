@@ -2,6 +2,7 @@
 
 #include "simulation/fault_injector.h"
 #include "simulation/full_disk_run.h"
+#include "simulation/matching_run.h"
 #include "simulation/workload.h"
 
 namespace quorumfs {
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kFaultDuration = 12s;
 constexpr int kProgressStepCount = 10;
 constexpr uint64_t kFullDiskSeedInterval = 20;
+constexpr uint64_t kMatchingSeedInterval = 40;
 
 ClusterShape draw_shape(Random& random) {
   ClusterShape shape{.master_count = random.draw_bool(0.8) ? 5U : 3U};
@@ -163,12 +165,12 @@ class RandomRun {
   ViolationLog violations_;
   std::vector<std::unique_ptr<client::Client>> clients_;
   std::deque<Actor> actors_;
-  const std::array<std::unique_ptr<Workload>, 14> workloads_{
+  const std::array<std::unique_ptr<Workload>, 15> workloads_{
       create_append_workload(),       create_namespace_workload(), create_file_workload(),
       create_overwrite_workload(),    create_lease_workload(),     create_open_file_workload(),
       create_lock_workload(),         create_user_workload(),      create_view_workload(),
       create_walk_workload(),         create_removal_workload(),   create_path_workload(),
-      create_renamed_file_workload(), create_window_workload()};
+      create_renamed_file_workload(), create_window_workload(),    create_matching_workload()};
   std::vector<client::ClientOptions> client_options_;  // By actor index.
   std::vector<Actor*> running_actors_;
   std::vector<SimulatedMachine*> client_machines_;  // Of running_actors_.
@@ -181,6 +183,7 @@ class RandomRun {
 
 RunResult run_random_simulation(uint64_t seed) {
   if (seed % kFullDiskSeedInterval == 0) return run_full_disk_simulation(seed);
+  if (seed % kMatchingSeedInterval == 2) return run_matching_simulation(seed);
   return RandomRun(seed).run_to_completion();
 }
 

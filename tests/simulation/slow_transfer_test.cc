@@ -29,13 +29,18 @@ class SlowTransferTest : public testing::Test {
     return *clients.emplace_back(cluster.create_client(*machines.back(), std::move(options)));
   }
 
+  // No piece repeats another, so that each is stored and fetched.
+  static Buffer make_piece(std::string_view name, uint64_t index) {
+    return Buffer::copy_from(make_random_bytes(kMiB, compute_checksum(name, index)));
+  }
+
   // Writes all pieces at once.
   Task<Status> write_file(client::Client& client, std::string name, size_t piece_count) {
     QFS_CO_TRY(co_await client.mutate({}, operation::Create{{.path = name}, S_IFREG | 0644}));
     std::vector<Task<Status>> writes;
     for (uint64_t index = 0; index < piece_count; ++index) {
       const operation::Write write{.location = {.path = name}, .offset = index * kMiB};
-      writes.push_back(client::discard_result(client.mutate({}, write, piece)));
+      writes.push_back(client::discard_result(client.mutate({}, write, make_piece(name, index))));
     }
     co_return co_await run_concurrently(std::move(writes));
   }
@@ -43,7 +48,7 @@ class SlowTransferTest : public testing::Test {
   Task<Status> read_piece(client::Client& client, std::string name, uint64_t index) {
     const BufferChain bytes =
         QFS_CO_TRY(co_await client.read_file({}, {.path = name}, index * kMiB, kMiB));
-    EXPECT_TRUE(flatten_chain(bytes).view() == piece.view());
+    EXPECT_TRUE(flatten_chain(bytes) == make_piece(name, index));
     co_return {};
   }
 
@@ -85,7 +90,6 @@ class SlowTransferTest : public testing::Test {
 
   Simulation simulation;
   SimulatedCluster cluster{simulation, {.slave_count = 0, .cache_count = 1}};
-  const Buffer piece = Buffer::copy_from(make_random_bytes(simulation.get_random(), kMiB));
   std::vector<SimulatedMachine*> machines;
   std::vector<std::unique_ptr<client::Client>> clients;
 };

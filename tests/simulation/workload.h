@@ -61,6 +61,8 @@ std::unique_ptr<Workload> create_namespace_workload();
 std::unique_ptr<Workload> create_file_workload();
 // Files that are punched and partly overwritten: compaction.
 std::unique_ptr<Workload> create_overwrite_workload();
+// Files that repeat most of an earlier one: matching.
+std::unique_ptr<Workload> create_matching_workload();
 // Names and attributes that are answered under leases: P3 and P4.
 std::unique_ptr<Workload> create_lease_workload();
 // Opens and reads of files that were renamed into changing directories: P3.

@@ -122,7 +122,8 @@ TEST_F(WriteBuffersTest, AnExpiredOrUsedTicketIsReplacedByItsData) {
   const std::string piece = make_random_bytes(simulation.get_random(), kMiB);
   const operation::Write append{.location = {inode}, .appends = true, .is_open = true};
   for (const Duration delay : {0s, 20s}) {
-    const client::StagedData staged = run_task(writer->stage_data(Buffer::copy_from(piece)));
+    const client::StagedData staged =
+        run_task(writer->stage_data(*file.handle, append, Buffer::copy_from(piece)));
     ASSERT_TRUE(staged.ticket);
     simulation.run_for(delay);
     for (const bool is_first : {true, false}) {

@@ -23,15 +23,15 @@ class WriteOverloadTest : public testing::Test {
       clients.push_back(cluster.create_client(cluster.add_client_machine(), {}));
       ASSERT_TRUE(simulation.run_task(clients.back()->connect()));
     }
-    ASSERT_TRUE(simulation.run_task(
-        clients[0]->mutate({}, operation::Create{{.path = "file"}, S_IFREG | 0644})));
+    const operation::Create create{{.path = "file"}, S_IFREG | 0644};
+    file = simulation.run_task(clients[0]->mutate({}, create)).value().attributes->inode;
     for (size_t index = 0; index < kClientCount * kWritersPerClient; ++index) {
       writers.spawn(write_repeatedly(*clients[index % kClientCount]));
     }
   }
 
   Task<Result<MutationResult>> write_bytes(client::Client& client, size_t size) const {
-    return client.mutate({}, operation::Write{.location = {.path = "file"}}, data.slice(0, size));
+    return client.mutate({}, operation::Write{.location = {file}}, data.slice(0, size));
   }
 
   Task<> write_repeatedly(client::Client& client) {
@@ -42,6 +42,7 @@ class WriteOverloadTest : public testing::Test {
   SimulatedCluster cluster{simulation, {.master_count = 3, .slave_count = 0, .cache_count = 0}};
   const Buffer data = Buffer::copy_from(make_random_bytes(simulation.get_random(), kMiB));
   std::vector<std::unique_ptr<client::Client>> clients;  // The last one writes no stream.
+  InodeId file{};  // The writes name it, so they are not matched with its earlier contents.
   size_t success_count = 0;
   size_t failure_count = 0;
   TaskScope writers;

@@ -177,11 +177,12 @@ def test_copy_file_range_uses_no_space(cluster: Cluster) -> None:
     root = cluster.mount_node().path
     data = os.urandom(8 * MIB)
     (root / "source").write_bytes(data)
-    before = os.statvfs(root)
+    before, written_size = os.statvfs(root), sum_metrics(cluster, "written_bytes_total")
     with open_descriptor(root / "source") as source, open_descriptor(root / "copy") as copy:
         while os.copy_file_range(source, copy, 1 << 40):
             pass
     assert (root / "copy").read_bytes() == data
+    assert sum_metrics(cluster, "written_bytes_total") - written_size < MIB  # It was not matched.
     assert (before.f_blocks - before.f_bfree) * before.f_frsize >= len(data)
     # Not f_bfree alone: the capacity follows the free space of the nodes' disks.
     after = os.statvfs(root)

@@ -43,6 +43,8 @@ constexpr NodeSetting<uint64_t> kSizeSettings[] = {
     {"log_size", &node::NodeOptions::log_size, 2 * kMiB, "Size of each master's log"},
     {"capacity", &node::NodeOptions::capacity, kMiB, "Size of the volume; default: from the disks"},
     {"cache_size", &node::NodeOptions::cache_size, kMiB, "Disk space of each cache"},
+    {"match_index_size", &node::NodeOptions::match_index_size, 0,
+     "Memory for finding repeated data; 0 disables that"},
 };
 
 constexpr NodeSetting<Duration> kDurationSettings[] = {

@@ -21,8 +21,7 @@ constexpr Duration kSubscriptionRetryDelay = 500ms;
 
 }  // namespace
 
-Task<Result<StagingTicket>> stage_chunk(Router& router, Buffer encoded_chunk) {
-  const StageChunkRequest request{std::move(encoded_chunk)};
+Task<Result<StagingTicket>> stage_chunk(Router& router, StageChunkRequest request) {
   co_return co_await route_call<StagingTicket>(
       router, {.request_class = RequestClass::bulk_write, .is_balanced = true},
       [&request](RpcChannel& channel) -> Task<Result<StagingTicket>> {

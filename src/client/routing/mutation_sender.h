@@ -10,7 +10,7 @@
 namespace quorumfs::client {
 
 // Stores `encoded_chunk` on a majority. Fails with not_supported if the master is too old for that.
-Task<Result<StagingTicket>> stage_chunk(Router& router, Buffer encoded_chunk);
+Task<Result<StagingTicket>> stage_chunk(Router& router, StageChunkRequest request);
 
 // Sends mutations along the faster CommitPath. The direct one is only a shortcut: the master's
 // reply still follows, and completes the call if acknowledgements are missing.

@@ -5,6 +5,7 @@
 #include "fs/operations/inodes.h"
 #include "fs/operations/totals.h"
 #include "fs/queries/query.h"
+#include "fs/schema/data_destination.h"
 #include "fs/schema/path_resolution.h"
 #include "fs/schema/term_starts.h"
 
@@ -139,6 +140,20 @@ Task<Result<std::vector<CommandResult>>> run_commands(const Applier::Yield& yiel
   co_return results;
 }
 
+std::vector<WrittenAnchors> list_written_anchors(std::span<const Command> commands,
+                                                 std::span<const CommandResult> results) {
+  std::vector<WrittenAnchors> anchors;
+  for (size_t index = 0; index < commands.size(); ++index) {
+    const auto* mutation = std::get_if<ClientMutation>(&commands[index].body);
+    const OperationResult& result = results[index].result;
+    if (mutation == nullptr || mutation->anchors.empty() || !result) continue;
+    const DataDestination destination = get_data_destination(*mutation);
+    const InodeId file = result->attributes ? result->attributes->inode : destination.file;
+    anchors.push_back({file, destination.offset.value_or(result->offset), mutation->anchors});
+  }
+  return anchors;
+}
+
 }  // namespace
 
 struct Applier::Caches {
@@ -196,6 +211,7 @@ Task<Result<AppliedEntry>> Applier::apply_entry(const consensus::LogEntry& entry
 
   AppliedEntry applied = transaction.take_effects();
   volume_ = transaction.get_volume();
+  applied.anchors = list_written_anchors(commands, results);
   applied.results = std::move(results);
   applied.follow_up_count = std::ranges::count_if(commands, [](const Command& command) {
     return std::holds_alternative<RunFollowUp>(command.body);

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "btree/record.h"
+#include "fs/schema/anchor.h"
 #include "protocol/operations.h"
 
 namespace quorumfs::fs {
@@ -28,6 +29,7 @@ struct AppliedEntry {
   std::vector<EmbeddedChunk> embedded_chunks;  // Sorted by ID; adjacent within a segment.
   std::vector<SessionId> recalled_sessions;    // They have new recalls: see read_lease_recalls.
   uint32_t follow_up_count = 0;                // The number of RunFollowUp commands.
+  std::vector<WrittenAnchors> anchors;
 };
 
 }  // namespace quorumfs::fs

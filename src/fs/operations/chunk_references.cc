@@ -200,6 +200,17 @@ void remove_chunk_reference(Transaction& transaction, const ChunkUser& user) {
   put_chunk(transaction, *record);
 }
 
+Status pin_chunk(Transaction& transaction, const ChunkReference& chunk) {
+  const std::optional<ChunkRecord> record = read_chunk(transaction, chunk.id);
+  if (!record || record->chunk != chunk) return ErrorCode::retry;
+  add_chunk_reference(transaction, {{chunk, 0, chunk.logical_size}});
+  return {};
+}
+
+void unpin_chunk(Transaction& transaction, const ChunkReference& chunk) {
+  remove_chunk_reference(transaction, {{chunk, 0, chunk.logical_size}});
+}
+
 void release_snapshot_chunks(Transaction& transaction, Txid txid) {
   // A chunk of this snapshot that died after the next one is in that one too.
   const DeadChunkRange range{{.death_txid = txid + 1}, find_next_snapshot(transaction, txid + 1)};

@@ -37,6 +37,11 @@ void seal_segment(Transaction& transaction, SegmentId segment);
 void add_chunk_reference(Transaction& transaction, const ChunkUser& user);
 void remove_chunk_reference(Transaction& transaction, const ChunkUser& user);
 
+// Keeps an existing chunk until unpin_chunk in the same command, even if that overwrites its last
+// extent. Fails with `retry` if the chunk has been freed, since its bytes may then be gone.
+Status pin_chunk(Transaction& transaction, const ChunkReference& chunk);
+void unpin_chunk(Transaction& transaction, const ChunkReference& chunk);
+
 // Starts the job that frees the chunks that only the deleted snapshot `txid` held.
 void release_snapshot_chunks(Transaction& transaction, Txid txid);
 

@@ -17,6 +17,9 @@ constexpr uint64_t kMaxInlineSize = kKiB;
 constexpr uint64_t kInlinePageSize = 2 * kKiB;
 constexpr uint64_t kInlineRunSize = 64 * kKiB;
 
+// Each range of a MatchedData may overwrite as many extents as a whole write.
+constexpr size_t kMaxMatchedWriteCount = 4096;
+
 Status write_chunk_range(Transaction& transaction, Inode& file, uint64_t offset,
                          const ChunkRange& range) {
   return insert_extent(transaction, file, {offset + range.size, {.data = range}});
@@ -87,11 +90,57 @@ Status write_embedded_data(Transaction& transaction, Inode& file, uint64_t offse
   return write_inline_data(transaction, file, offset, bytes.view());
 }
 
-Result<ChunkReference> describe_data(Transaction& transaction, const MutationData& data) {
+Result<ChunkReference> describe_data(Transaction& transaction, const auto& data) {
   const auto* stored = std::get_if<StoredChunk>(&data);
   if (stored == nullptr) return chunk::describe_chunk(std::get<Buffer>(data).view());
   QFS_TRY(check_stored_chunk(transaction, *stored));
   return stored->chunk;
+}
+
+Result<uint64_t> measure_matched_data(const MatchedData& data, const ChunkReference& remainder) {
+  uint64_t size = remainder.logical_size;
+  uint64_t total_gap_size = 0;
+  for (const auto& [gap_size, range] : data.ranges) {
+    QFS_TRY(chunk::check_range(range));
+    size += range.size;
+    total_gap_size += gap_size;
+  }
+  if (size > kMaxChunkSize || total_gap_size > remainder.logical_size) {
+    return ErrorCode::invalid_argument;
+  }
+  return size;
+}
+
+Result<uint64_t> write_matched_data(Transaction& transaction, Inode& file, uint64_t offset,
+                                    const MatchedData& data) {
+  const Volume& volume = transaction.get_volume();
+  if (data.membership_epoch != volume.membership_epoch) return ErrorCode::retry;
+  ChunkRange gap{QFS_TRY(describe_data(transaction, data.remainder))};
+  const uint64_t size = QFS_TRY(measure_matched_data(data, gap.chunk));
+  QFS_TRY(check_file_range(offset, size));
+  QFS_TRY(volume.check_space(gap.chunk.stored_size + kRecordOverhead));
+  if (const auto* encoded = std::get_if<Buffer>(&data.remainder); encoded && !encoded->empty()) {
+    if (!volume.check_embedded_space(encoded->size())) return ErrorCode::retry;
+    gap.chunk = embed_chunk(transaction, gap.chunk, *encoded);
+  }
+
+  const size_t max_write_count = transaction.get_write_count() + kMaxMatchedWriteCount;
+  const auto append_range = [&](const ChunkRange& range) -> Status {
+    if (range.size == 0) return {};
+    if (transaction.get_write_count() > max_write_count) return ErrorCode::retry;
+    return write_chunk_range(transaction, file, std::exchange(offset, offset + range.size), range);
+  };
+  for (const MatchedRange& match : data.ranges) QFS_TRY(pin_chunk(transaction, match.range.chunk));
+  for (const auto& [gap_size, range] : data.ranges) {
+    gap.size = gap_size;
+    QFS_TRY(append_range(gap));
+    QFS_TRY(append_range(range));
+    gap.offset += gap_size;
+  }
+  gap.size = gap.chunk.logical_size - gap.offset;
+  QFS_TRY(append_range(gap));
+  for (const MatchedRange& match : data.ranges) unpin_chunk(transaction, match.range.chunk);
+  return size;
 }
 
 }  // namespace
@@ -103,6 +152,9 @@ Result<uint64_t> write_data(Transaction& transaction, Inode& file, uint64_t offs
   if (const auto* unstored = std::get_if<UnstoredChunk>(&data)) {
     QFS_TRY(transaction.get_volume().check_space(unstored->stored_size));
     return ErrorCode::retry;
+  }
+  if (const auto* matched = std::get_if<MatchedData>(&data)) {
+    return write_matched_data(transaction, file, offset, *matched);
   }
   const ChunkReference chunk = QFS_TRY(describe_data(transaction, data));
   QFS_TRY(check_file_range(offset, chunk.logical_size));

@@ -6,7 +6,8 @@
 
 namespace quorumfs::fs {
 
-// Returns the number of bytes written. Fails with `retry` if a StoredChunk is no longer acceptable.
+// Returns the number of bytes written. Fails with `retry` if a StoredChunk or MatchedData is no
+// longer acceptable.
 Result<uint64_t> write_data(Transaction& transaction, Inode& file, uint64_t offset,
                             const MutationData& data);
 

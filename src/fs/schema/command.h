@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "fs/schema/anchor.h"
 #include "fs/schema/claims.h"
 #include "fs/schema/semantics_version.h"
 #include "io/network.h"
@@ -24,8 +25,23 @@ struct UnstoredChunk {
   uint32_t stored_size = 0;
 };
 
+constexpr uint32_t kMatchingSemanticsVersion = 4;
+
+struct MatchedRange {
+  uint32_t gap_size = 0;  // The bytes of the remainder that precede it.
+  ChunkRange range;
+};
+
+// Data of which `ranges` are equal to those of existing chunks. A majority of the members of
+// `membership_epoch` holds each of them durably. From kMatchingSemanticsVersion on.
+struct MatchedData {
+  std::vector<MatchedRange> ranges;
+  uint64_t membership_epoch = 0;
+  std::variant<Buffer, StoredChunk> remainder;  // All other bytes, as one chunk.
+};
+
 // The data of a Create or Write. A Buffer is empty or has passed chunk::validate_chunk.
-using MutationData = std::variant<Buffer, StoredChunk, UnstoredChunk>;
+using MutationData = std::variant<Buffer, StoredChunk, UnstoredChunk, MatchedData>;
 
 struct ClientMutation {
   static constexpr size_t kMinFieldCount = 5;
@@ -37,6 +53,7 @@ struct ClientMutation {
   MutationData data;
   Preconditions preconditions;  // From kPreconditionSemanticsVersion on.
   Txid ready_txid = 0;          // The claims up to it are ready. From kClaimSemanticsVersion on.
+  std::vector<Anchor> anchors;  // Of `data`. From kMatchingSemanticsVersion on.
 };
 
 // Makes every later reference to a new chunk of `segment` fail with `retry`. Idempotent.

@@ -129,7 +129,9 @@ Task<> WriteBuffers::send_buffer(Queue& queue, WriteBuffer& buffer) {
   const auto is_first = [&] { return &queue.buffers.front() == &buffer; };
   std::optional<client::StagedData> staged;
   if (!is_first() && buffer.pieces.size() == 1) {
-    staged = co_await client_.stage_data(std::move(buffer.pieces.front().data));
+    const operation::Write write = make_write(file, buffer.pieces.front().offset, buffer.appends);
+    staged =
+        co_await client_.stage_data(*file.handle, write, std::move(buffer.pieces.front().data));
   }
   while (!is_first()) co_await queue.buffer_finished.wait();
   if (!staged) {

@@ -3,6 +3,7 @@
 #include "chunk/chunk_codec.h"
 #include "fs/schema/key.h"
 #include "replication/chunks/chunk_backfiller.h"
+#include "replication/chunks/chunk_prover.h"
 #include "replication/chunks/chunk_reader.h"
 #include "replication/chunks/chunk_reclaimer.h"
 #include "replication/chunks/chunk_repairer.h"
@@ -72,6 +73,10 @@ class FullChunkReplica final : public MasterChunkReplica {
   void start_replicator(MasterChunkCallbacks callbacks) {
     majority_proof_.emplace(environment_, inventory_, store_, options_.self,
                             callbacks.get_membership);
+    prover_.emplace(environment_, options_.self,
+                    ChunkProver::Parts{table_, store_, inventory_,
+                                       [this](ChunkId id) { repairer_.request_repair(id); }},
+                    callbacks);
     replicator_.emplace(environment_, options_.self, std::move(callbacks),
                         std::bind_front(&FullChunkReplica::write_pushed_chunk, this));
   }
@@ -169,6 +174,10 @@ class FullChunkReplica final : public MasterChunkReplica {
   Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
                                             Duration timeout) override {
     return replicator_->store_chunk(std::move(data), timeout);
+  }
+
+  Task<Result<uint64_t>> prove_chunk(ChunkReference chunk) override {
+    return prover_->prove_chunk(chunk);
   }
 
   Task<> report_store_progress(const PeerIdentity& client) override {
@@ -307,6 +316,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   ChunkBackfiller backfiller_;
   ChunkRepairer repairer_;
   std::optional<MajorityProof> majority_proof_;
+  std::optional<ChunkProver> prover_;
   std::optional<ChunkReplicator> replicator_;
 };
 

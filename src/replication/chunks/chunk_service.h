@@ -122,6 +122,10 @@ class MasterChunkReplica : public ChunkReplica {
   virtual Task<Result<fs::StoredChunk>> store_chunk(std::shared_ptr<chunk::ArrivingChunk> data,
                                                     Duration timeout) = 0;
 
+  // Returns a membership epoch once a majority of its voters has each verified a durable copy of
+  // the listed `chunk`. Fails with not_found or no_quorum.
+  virtual Task<Result<uint64_t>> prove_chunk(ChunkReference chunk) = 0;
+
   // Spawn it beside store_chunk for a request from `client`. See RpcServer::report_queue_progress.
   virtual Task<> report_store_progress(const PeerIdentity& client) = 0;
 

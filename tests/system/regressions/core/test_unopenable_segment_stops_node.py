@@ -33,9 +33,10 @@ def flip_inode_bit(image_path: Path, inode: int) -> None:
 
 def check_unopenable_segments(context: Context) -> str:
     cluster = OperatedCluster(context).start_nodes("--masters", 3, "--client-timeout", "5s")
-    data, source_path = os.urandom(MIB), context.directory / "source"
-    source_path.write_bytes(data)
-    for name in NAMES[:2]:
+    contents = {name: os.urandom(MIB) for name in NAMES[:2]}
+    source_path = context.directory / "source"
+    for name, data in contents.items():
+        source_path.write_bytes(data)
         cluster.start_processes(*[master for master in NAMES if not cluster.find_pid(master)])
         cluster.run_client("cp", source_path, f"quorumfs:/{name}")
         cluster.wait_until_replicated()
@@ -55,7 +56,7 @@ def check_unopenable_segments(context: Context) -> str:
     for name in NAMES:
         cluster.run_control("start", name, check=False)
     cluster.wait_until_healthy(10, check=False)
-    readable_count = sum(cluster.read_file(f"/{name}") == data for name in NAMES[:2])
+    readable_count = sum(cluster.read_file(f"/{name}") == data for name, data in contents.items())
     return check_behavior(
         readable_count == 2,
         f"readable_count={readable_count} "

@@ -1,0 +1,49 @@
+# Matching repeated data
+
+## Problem
+
+Successive builds mostly repeat each other, but their archives shift. With 36 KB changed in an archive of 244 MB, five masters stored all of it, and every cache and client fetched it again.
+
+## Why not content hashes
+
+A default mount must make each `write` durable before it sees the next, so it cannot cut a file at content-defined boundaries. A simulation on a tar file of 708 MB of game assets, with 1.2% changed, stored:
+
+| Method | Whole file | Writes of 1 MiB | Writes of 128 KiB |
+| --- | --- | --- | --- |
+| Fixed blocks | 93% | 93% | 93% |
+| Hashes of content-defined chunks of 64 KiB | 1.8% | 21% | 77% |
+| **Fingerprints that only name candidates, and a comparison of the bytes** | | 1.2% | 1.4% |
+
+Hashes would also add over 100 GB of records with random keys, which a resync cannot skip. Machine code gains little either way: 60% instead of 64% for a stripped binary after a change of 7 lines.
+
+## Options
+
+They were compared by reasoning; only the chosen ones were built.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Who computes the fingerprints? | The client, with a rolling hash | 0.6 ms for each MiB, a new field on every write, and nothing for old mounts |
+| | **The master, with a hash of two pairs of bytes** | It has no dependency between offsets, so SSE2 computes eight at once. It replaces the validation pass |
+| How does a write in parts decide whether to wait? | Store it, and discard that on a match | Each matched file would first cost a MiB on five disks |
+| | **By its first 192 KiB, or because its file has matched** | New data keeps its pipeline |
+| What does the index name? | A chunk | It would survive clones, but says nothing about who may read the bytes, and compaction renames it |
+| | **A file and an offset** | The file's permissions and extents are read at each use |
+| How dense is it? | Dense enough to recover after each change | A GB for each TB |
+| | **Sparse, in four levels, with a search near the last match** | The search scans only 256 KiB around a gap, and one hit starts it |
+| How do the other masters learn it? | Messages | A master that was down would lack those builds |
+| | **The anchors travel in the command** | About 150 bytes for each MiB |
+| How is it saved? | A hash table on disk | A random write for each entry |
+| | **An append-only file for each generation** | No checksum is needed for hints |
+| What proves a majority? | Each master's proven txid | No round trip, but blind to damaged and deleted files. Uploading a build again would then not replace its bad copies |
+| | **A majority reads and verifies the chunk** | Three reads instead of five writes and flushes. A sequential writer's proofs run 2 MiB ahead, and last 2 s |
+| Is a file a source for itself? | No | A program that repeats one buffer, to test a disk or to reserve space, would get neither |
+
+A match shows in the time of a write and in its extents, to the byte. So the source must be a file that the writer can find and read, and the fingerprints of a confined credential have their own salt.
+
+A reader fetches whole blocks of 64 KiB. Each write therefore gives up the matches in its least used blocks, until at most a fifth of what a reader fetches for it is waste.
+
+## What the simulator showed
+
+- A reference to a freed chunk lost no data at first, even with the check removed: nodes keep freed bytes for longer than a ticket lasts. The run now checks the reference itself.
+- The masters' memory hid lost copies from the final scrub, so the run restarts them first, and counts the copies on the disks after each write.
+- Three tests and one benchmark had used one buffer for many files, and so measured matching instead of storing.
