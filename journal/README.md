@@ -119,6 +119,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [The mount's supervisor](mount-supervisor.md)
 - [The waits of a mount](mount-waits.md)
 - [`--writeback`](mount-writeback.md)
+- [Samba on several gateways](samba-gateways.md)
 
 ## Permissions
 

@@ -24,7 +24,7 @@ install_packages() (
   print_heading "Installing ${missing_packages[*]}"
   ((EUID == 0)) || sudo_command=(sudo)
   "${sudo_command[@]}" apt-get update -qq
-  # The tests start their own smbd. This policy keeps a package from starting its services.
+  # The tests start their own smbd and ctdbd. This policy keeps a package from starting its services.
   policy_path=/usr/sbin/policy-rc.d
   if [[ ! -e $policy_path ]]; then
     trap '"${sudo_command[@]}" rm -f "$policy_path"' EXIT
@@ -32,9 +32,13 @@ install_packages() (
   fi
   "${sudo_command[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y \
     --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing_packages[@]}"
-  if [[ " ${missing_packages[*]} " == *" samba "* && -d /run/systemd/system ]]; then
-    "${sudo_command[@]}" systemctl disable --quiet smbd nmbd samba-ad-dc
-  fi
+  # The packages also enable their services for the next boot. ctdb depends on winbind.
+  declare -A services=([ctdb]=ctdb [samba]="smbd nmbd samba-ad-dc" [winbind]=winbind)
+  for package in "${missing_packages[@]}"; do
+    [[ -v services[$package] && -x /bin/systemctl ]] || continue
+    # shellcheck disable=SC2086
+    "${sudo_command[@]}" systemctl disable --quiet ${services[$package]}
+  done
 )
 
 # configure_build BUILD_DIRECTORY [CMAKE_OPTION...]

@@ -38,7 +38,9 @@ std::vector<std::string> split_options(std::string_view list) {
 // Returns false if `option` is unknown.
 bool apply_option(MountArguments& arguments, const std::string& option) {
   const std::pair<std::string_view, bool&> switches[] = {
+      {"fail_stop", arguments.is_fail_stop},
       {"hard", arguments.mount.is_hard},
+      {"local_lock_tests", arguments.tests_locks_locally},
       {"offline", arguments.is_offline},
       {"remount", arguments.is_remount},
       {"strict", arguments.is_strict},
@@ -85,8 +87,10 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
     if (!value.empty()) command.push_back(prefix + value);
   }
   const std::pair<const char*, bool> switches[] = {
+      {"--fail-stop", arguments.is_fail_stop},
       {"--foreground", options.logs_to_stderr},
       {"--hard", options.is_hard},
+      {"--local-lock-tests", arguments.tests_locks_locally},
       {"--offline", arguments.is_offline},
       {"--strict", arguments.is_strict},
       {"--writable", arguments.is_writable},

@@ -18,6 +18,8 @@ struct MountArguments {
   bool is_writable = false;
   bool is_strict = false;
   bool is_offline = false;
+  bool is_fail_stop = false;
+  bool tests_locks_locally = false;
   bool is_remount = false;
   bool is_restart = false;  // Given by the supervisor.
   bool is_dry_run = false;

@@ -96,6 +96,12 @@ Task<Status> Client::connect() {
   co_return {};
 }
 
+Task<Status> Client::check_fail_stop() {
+  if (!components_->options.is_fail_stop) co_return ErrorCode::no_attribute;
+  QFS_CO_TRY(co_await components_->confirm_session());
+  co_return components_->check_not_stopped();
+}
+
 Task<> Client::close_session() {
   if (!components_->session) co_return;
   Notifier closed;

@@ -71,6 +71,10 @@ class Client {
   // leases any more. Fails with session_expired if the session has already ended.
   Task<Status> close_abandoned_session(SessionId session);
 
+  // Waits for a session, then fails with read_only if ClientOptions::is_fail_stop has stopped the
+  // changes. Fails with no_attribute without that option.
+  Task<Status> check_fail_stop();
+
   // Makes later calls wait for a quorum, however long that takes.
   void disable_timeout();
 
@@ -278,7 +282,8 @@ class Client {
   // waits without a time limit. A cancelled call leaves no new lock behind.
   virtual Task<Status> set_lock(FileHandle& file, FileLock lock, bool waits);
 
-  // Returns a lock that conflicts with `lock`, or one of type `unlocked`.
+  // Returns a lock that conflicts with `lock`, or one of type `unlocked`. See also
+  // ClientOptions::tests_locks_locally.
   virtual Task<Result<FileLock>> test_lock(FileHandle& file, FileLock lock);
 
   // Releases all locks of `owner` on the file, as close(2) must. Sends nothing if there are none.
@@ -309,6 +314,7 @@ class Client {
                                              const ReadOptions& options);
   Task<Status> acquire_queued_lock(std::shared_ptr<Session> session, FileHandle& file,
                                    FileLock lock);
+  Task<Result<FileLock>> query_lock_conflict(FileHandle& file, FileLock lock);
   Task<Status> wait_until_lockable(const Session& session, FileHandle& file, const FileLock& lock);
   Task<Status> write_pieces(FileHandle& file, uint64_t offset, const Buffer& data,
                             uint64_t& started_size);

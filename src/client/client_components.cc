@@ -115,6 +115,7 @@ Task<> ClientComponents::run_session(std::shared_ptr<Session> started_session) {
 void ClientComponents::record_session_end(const Session& ended_session) {
   view.get_sender().record_ended_session(ended_session.get_id());
   locks.fence_handles(ended_session);
+  has_session_expired |= ended_session.has_expired();
   reserved_inodes.clear();
   if (!router.is_lagging() && readers.has_exposed_files() && readers.get_cache() != nullptr) {
     readers.get_cache()->set_lease_deadline({});
@@ -181,6 +182,7 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
   };
   do {
     owner = QFS_CO_TRY(co_await confirm_session());
+    QFS_CO_TRY(check_not_stopped());
     QFS_CO_TRY(file != nullptr ? LockManager::check_fence(*file)
                                : locks.check_fence(request.operation));
     if (source != nullptr) QFS_CO_TRY(LockManager::check_fence(*source));
@@ -219,6 +221,12 @@ LeaseManager* ClientComponents::get_leases(Txid view_txid) {
   if (!options.uses_leases || view_txid != 0 || !check_writable()) return nullptr;
   get_session();
   return leases.get();
+}
+
+Status ClientComponents::check_not_stopped() const {
+  if (!options.is_fail_stop || !has_session_expired) return {};
+  return make_error(ErrorCode::read_only,
+                    "a session of this fail-stop client has expired, so it makes no more changes");
 }
 
 Status ClientComponents::check_writable() const {

@@ -54,6 +54,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   LeaseManager* get_leases(Txid view_txid) override;
 
   Status check_writable() const;
+  Status check_not_stopped() const;  // See ClientOptions::is_fail_stop.
 
   // Both return null if the client caches nothing of that view.
   CachedSnapshot* find_snapshot(Txid view_txid);
@@ -75,6 +76,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   std::shared_ptr<Session> session;
   std::unique_ptr<LeaseManager> leases;  // Of `session`. Null if the client uses no leases.
   bool is_session_overdue = false;       // Since try_to_confirm_session gave up.
+  bool has_session_expired = false;      // Any session so far.
   DirectoryWatcher directories{router, view, readers, *this, options.uses_leases};
   CachedTree tree{runtime, view, reader, *this};
   std::unique_ptr<CachedSnapshot> snapshot;

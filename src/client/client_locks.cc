@@ -75,7 +75,7 @@ Task<Status> Client::wait_until_lockable(const Session& session, FileHandle& fil
   for (Duration interval = kMinLockPollInterval; !session.has_ended();
        interval = std::min(interval * 5 / 4, kMaxLockPollInterval)) {
     co_await runtime.sleep_for(runtime.get_random().draw_duration(interval / 2, interval));
-    const FileLock conflict = QFS_CO_TRY(co_await test_lock(file, lock));
+    const FileLock conflict = QFS_CO_TRY(co_await query_lock_conflict(file, lock));
     if (conflict.type == LockType::unlocked) break;
     // A free lock is idle until the first waiter polls, so the head of a moving queue polls often.
     if (std::exchange(queue_index, conflict.queue_index) != conflict.queue_index) {
@@ -87,6 +87,11 @@ Task<Status> Client::wait_until_lockable(const Session& session, FileHandle& fil
 
 Task<Result<FileLock>> Client::test_lock(FileHandle& file, FileLock lock) {
   if (!file.reference_) co_return FileLock{.family = lock.family};
+  if (!components_->options.tests_locks_locally) co_return co_await query_lock_conflict(file, lock);
+  co_return components_->locks.find_conflict(*components_->get_session(), file.get_inode(), lock);
+}
+
+Task<Result<FileLock>> Client::query_lock_conflict(FileHandle& file, FileLock lock) {
   View& view = components_->view;
   QueryResponse response = QFS_CO_TRY(co_await view.fetch_answer(
       {.caller = file.caller_,

@@ -53,7 +53,10 @@ TEST_F(SessionTest, TheFloorPassesOnlyFinishedOrCancelledMutations) {
 
 class ExpiryTest : public ScriptedCluster {
  public:
-  ExpiryTest() { start_client(); }
+  explicit ExpiryTest(bool is_fail_stop = false) {
+    options.is_fail_stop = is_fail_stop;
+    start_client();
+  }
 
   void expire_session() {
     client_machine.set_paused(true);
@@ -156,6 +159,54 @@ TEST_F(ExpiryTest, AMutationThatMayHaveRunIsNotRepeated) {
   simulation.run_for(100ms);
   EXPECT_TRUE(call.get_result().value().has_error(ErrorCode::timeout));
   EXPECT_EQ(list_operations<operation::Unlink>().size(), 1);
+}
+
+class FailStopTest : public ExpiryTest {
+ public:
+  FailStopTest() : ExpiryTest(/*is_fail_stop=*/true) {}
+};
+
+TEST_F(FailStopTest, ChangesNothingAfterAnExpiryButStillReadsAndLocks) {
+  const auto file = open_file("file", R_OK | W_OK);
+  EXPECT_TRUE(run_task(client->check_fail_stop()));
+  expire_session();
+  EXPECT_TRUE(run_task(client->write_file(*file, 0, Buffer::copy_from("text")))
+                  .has_error(ErrorCode::read_only));
+  EXPECT_TRUE(run_task(unlink_file()).has_error(ErrorCode::read_only));
+  EXPECT_TRUE(run_task(client->check_fail_stop()).has_error(ErrorCode::read_only));
+  EXPECT_TRUE(list_operations<operation::Write>().empty());
+  EXPECT_TRUE(list_operations<operation::Unlink>().empty());
+  EXPECT_TRUE(run_task(client->read_file(*file, 0, 1)));
+  // CTDB needs its cluster lock before it runs the script that replaces the mount.
+  lock_file(*open_file("file-2", R_OK | W_OK), LockFamily::fcntl);
+}
+
+TEST_F(FailStopTest, ARefusedMutationIsNotRepeatedInTheNextSession) {
+  expired_session_count = session_count;
+  EXPECT_TRUE(run_task(unlink_file()).has_error(ErrorCode::read_only));
+  EXPECT_TRUE(list_operations<operation::Unlink>().empty());
+}
+
+TEST_F(SessionTest, ALocalLockTestReportsOnlyTheOtherOwnersOfTheClient) {
+  options.tests_locks_locally = true;
+  start_client();
+  const auto file = open_file();
+  const FileLock held{.type = LockType::shared, .owner = 1, .begin = 10, .end = 20};
+  ASSERT_TRUE(run_task(client->set_lock(*file, held, false)));
+  has_lock_conflict = true;  // Of another client.
+  const auto test_lock = [&](LockType type, uint64_t owner, uint64_t begin, uint64_t end) {
+    return run_task(client->test_lock(*file, {LockFamily::fcntl, type, owner, begin, end}))->type;
+  };
+  EXPECT_EQ(test_lock(LockType::exclusive, 2, 19, 30), LockType::shared);
+  EXPECT_EQ(test_lock(LockType::exclusive, 2, 20, 30), LockType::unlocked);
+  EXPECT_EQ(test_lock(LockType::exclusive, 2, 0, 10), LockType::unlocked);
+  EXPECT_EQ(test_lock(LockType::exclusive, 1, 0, 30), LockType::unlocked);
+  EXPECT_EQ(test_lock(LockType::shared, 2, 0, 30), LockType::unlocked);
+
+  // A waiter still polls the cluster, instead of repeating its mutation.
+  simulation.schedule_event(5s, [&] { has_lock_conflict = false; });
+  EXPECT_TRUE(run_task(client->set_lock(*file, {.type = LockType::shared, .owner = 2}, true)));
+  EXPECT_EQ(list_operations<SetLock>().size(), 3);
 }
 
 TEST_F(SessionTest, ClosesASessionThatIsStillOpening) {

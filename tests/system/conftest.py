@@ -43,6 +43,8 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
 def pytest_runtest_setup(item: pytest.Item) -> None:
     if item.get_closest_marker("needs_root") and os.geteuid() != 0:
         pytest.skip("needs root")
+    if item.get_closest_marker("full_size") and not item.config.getoption("--full-size"):
+        pytest.skip("needs --full-size")
     if item.get_closest_marker("needs_release") and "QUORUMFS_RELEASES" not in os.environ:
         pytest.skip("needs QUORUMFS_RELEASES")
 

@@ -3,47 +3,28 @@
 import contextlib
 import dataclasses
 import errno
+import fcntl
 import os
 import pwd
 import re
-import signal
 import socket
-import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY_ROOT, Cluster, Mount, run_command, wait_until
+from harness import Cluster, ClusterFactory, Mount, run_command
 from harness.network import enter_namespace
 from harness.process import read_process_counter
+from harness.smb_client import SmbConnection
+from harness.smb_server import format_example_share, run_smbd
 from mount_support import expect_errno, switch_user
 
 pytestmark = pytest.mark.needs_root  # smbd switches users.
 
 # The kernel limits the name of an extended attribute to 255 bytes.
 MAX_NAME_SIZE = 255 - len("glusterfs.get_real_filename:")
-
-GLOBAL_SECTION = """
-[global]
-interfaces = 127.0.0.1
-bind interfaces only = yes
-smb ports = {port}
-disable netbios = yes
-multicast dns register = no
-load printers = no
-disable spoolss = yes
-map to guest = bad user
-guest ok = yes
-log file = {directory}/log
-cache directory = {directory}
-lock directory = {directory}
-ncalrpc dir = {directory}/ncalrpc
-pid directory = {directory}
-private dir = {directory}
-state directory = {directory}
-"""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -68,11 +49,6 @@ class Share:
         return (self.local_directory / "download").read_bytes()
 
 
-def is_listening(port: int) -> bool:
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
-
-
 @pytest.fixture
 def reserved_port() -> Iterator[int]:
     """Stays bound without listening, so that only a server that names the port can get it."""
@@ -84,20 +60,8 @@ def reserved_port() -> Iterator[int]:
 
 @contextlib.contextmanager
 def serve_share(mount: Mount, directory: Path, port: int) -> Iterator[Share]:
-    directory.mkdir()
-    share_section = (REPOSITORY_ROOT / "examples/smb.conf").read_text()
-    (directory / "smb.conf").write_text(
-        GLOBAL_SECTION.format(port=port, directory=directory)
-        + share_section.replace("/mnt/studio", str(mount.path))
-    )
-    command = ["/usr/sbin/smbd", "--foreground", "--no-process-group", "--debug-stdout"]
-    command += [f"--configfile={directory}/smb.conf", f"--log-basename={directory}"]
-    with subprocess.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True) as server:
-        try:
-            wait_until(lambda: is_listening(port), "smbd listens")
-            yield Share(mount, directory, port)
-        finally:
-            os.killpg(server.pid, signal.SIGKILL)
+    with run_smbd(format_example_share(mount.path), directory, port):
+        yield Share(mount, directory, port)
 
 
 @pytest.fixture
@@ -135,6 +99,34 @@ def test_smbcacls_grants_access_to_one_user(cluster: Cluster, scratch_directory:
         assert path.read_bytes() == b"contents"
     with switch_user(uid + 1), expect_errno(errno.EACCES):
         path.read_bytes()
+
+
+def test_lock_tests_ask_no_master_but_locks_still_exclude_other_mounts(
+    start_cluster: ClusterFactory, scratch_directory: Path
+) -> None:
+    write_count = 200
+    with enter_namespace(None):  # SmbConnection can use only the standard port.
+        run_command("ip", "link", "set", "lo", "up")
+        cluster = start_cluster(slaves=0, caches=0)
+        mount = cluster.mount_node("master-1", "--hard", "--local-lock-tests")
+
+        def count_queries() -> float:
+            return sum(node.metrics["queries_total"] for node in cluster.get_statuses().values())
+
+        with serve_share(mount, scratch_directory / "samba", 445):
+            connection = SmbConnection("127.0.0.1", "guest", "")
+            handle = connection.open_exclusively("file")
+            initial_count = count_queries()
+            for offset in range(write_count):
+                connection.write_data(handle, b"x", offset)
+            assert count_queries() - initial_count < write_count / 2
+        with (
+            (cluster.mount_node("master-2").path / "file").open("r+") as holder,
+            (mount.path / "file").open("r+") as contender,
+        ):
+            fcntl.lockf(holder, fcntl.LOCK_EX)
+            with expect_errno(errno.EAGAIN):
+                fcntl.lockf(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_put_overwrite_rename_and_delete(cluster: Cluster, share: Share) -> None:

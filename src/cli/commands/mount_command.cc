@@ -68,6 +68,8 @@ Status run_daemon(const MountArguments& arguments, const std::function<void()>& 
   if (arguments.is_writable) config.options.is_writable = true;
   config.options.is_strict = arguments.is_strict || config.options.preferred_node.empty();
   config.options.is_offline = arguments.is_offline;
+  config.options.is_fail_stop = arguments.is_fail_stop;
+  config.options.tests_locks_locally = arguments.tests_locks_locally;
   QFS_TRY(configure_disk_cache(arguments, config));
   EventLoop loop;
   const auto network = QFS_TRY(create_client_network(loop, config));
@@ -132,6 +134,10 @@ void add_mount_command(CLI::App& program) {
   parser.add_flag("--offline", arguments.is_offline,
                   "Read the last committed state of --node, with no quorum");
   parser.add_flag("--hard", options.is_hard, "Let calls wait for a quorum instead of failing");
+  parser.add_flag("--fail-stop", arguments.is_fail_stop,
+                  "Refuse all changes once this host was cut off or paused for 15 s");
+  parser.add_flag("--local-lock-tests", arguments.tests_locks_locally,
+                  "Let F_GETLK report only the locks of this mount, as Samba needs for speed");
   parser.add_flag("--wait", options.waits_for_cluster,
                   "Retry until the cluster answers, as a mount from /etc/fstab does");
   parser.add_flag("--writeback", options.buffers_writes,

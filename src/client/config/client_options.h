@@ -38,6 +38,13 @@ struct ClientOptions {
   // Leases, and a lagging client's stream of changes, serve only calls that name an inode or one
   // name in a directory. A client that uses longer paths should turn them off.
   bool uses_leases = true;
+  // Refuses all changes once a session has expired, for a host whose work another takes over after
+  // that time. Its delayed changes would overwrite those of its successor.
+  bool is_fail_stop = false;
+  // Makes test_lock report only this client's locks, with no request. Acquiring a lock still meets
+  // those of all clients. Off, because POSIX requires F_GETLK to report any lock. Turn it on for
+  // Samba, which tests before each read and write. See journal/samba-gateways.md.
+  bool tests_locks_locally = false;
   Txid minimum_txid =
       0;  // What an earlier process has shown, so that the view does not go backward.
   // If set, it learns the ID of each session before the session takes a lock or a lease.

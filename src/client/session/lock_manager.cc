@@ -103,6 +103,21 @@ bool LockManager::has_locks(const Session& session, InodeId inode) const {
          std::get<InodeId>(entry->first) == inode;
 }
 
+FileLock LockManager::find_conflict(const Session& session, InodeId inode,
+                                    const FileLock& lock) const {
+  const auto end = owners_.upper_bound({session.get_id(), inode, lock.family, UINT64_MAX});
+  for (auto entry = owners_.lower_bound({session.get_id(), inode, lock.family, 0}); entry != end;
+       ++entry) {
+    for (const FileLock& held : entry->second.locks) {
+      const bool is_exclusive =
+          held.type == LockType::exclusive || lock.type == LockType::exclusive;
+      const bool overlaps = held.begin < lock.end && lock.begin < held.end;
+      if (held.owner != lock.owner && is_exclusive && overlaps) return held;
+    }
+  }
+  return {.family = lock.family};
+}
+
 void LockManager::fence_handles(const Session& session) {
   std::erase_if(owners_, [&](const auto& entry) {
     const auto [session_id, inode, family, owner] = entry.first;

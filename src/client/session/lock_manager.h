@@ -32,6 +32,10 @@ class LockManager {
   // Returns true if any owner holds or is acquiring a lock on `inode`.
   bool has_locks(const Session& session, InodeId inode) const;
 
+  // Returns a lock of another owner in `session` that conflicts with `lock`, or one of type
+  // `unlocked`.
+  FileLock find_conflict(const Session& session, InodeId inode, const FileLock& lock) const;
+
   // Fences the handles that relied on the locks of `session`, which has ended: that of a flock, and
   // all handles of a file with an fcntl lock, which covers each descriptor of its process.
   void fence_handles(const Session& session);

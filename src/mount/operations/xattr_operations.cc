@@ -13,6 +13,9 @@ constexpr std::string_view kRealNamePrefix = "glusterfs.get_real_filename:";
 // It exists only with --hard. examples/smb.conf tests for it.
 constexpr std::string_view kHardMountName = "quorumfs.hard";
 
+// It exists only with --fail-stop. examples/ctdb/46.quorumfs.script reads it.
+constexpr std::string_view kFailStopName = "quorumfs.fail_stop";
+
 constexpr std::string_view kCapabilityName = "security.capability";
 
 struct TotalXattr {
@@ -87,6 +90,10 @@ Task<Result<std::string>> read_xattr_value(Request& request, std::string_view na
   }
   if (name == kHardMountName) {
     if (!request.mount.is_hard) co_return ErrorCode::no_attribute;
+    co_return std::string("1");
+  }
+  if (name == kFailStopName) {
+    QFS_CO_TRY(co_await request.mount.client.check_fail_stop());
     co_return std::string("1");
   }
   if (name == kNewestTxidXattrName) {
