@@ -13,6 +13,9 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Log store and recovery](log-recovery.md)
 - [The time of a transaction](cluster-time.md)
 - [One judge of a peer's health](peer-health.md)
+- [Requests that slow replies caused](stable-overload.md)
+- [Leaving a node that is slow but answers](slow-nodes.md)
+- [Small files without the sequencer's link](shared-commands.md)
 - [Client failover: probes decide, hedges only help](client-failover.md)
 - [Failover must not amplify an overload](read-overload.md)
 - [Where the backlog of an overload waits](admission-control.md)
@@ -153,6 +156,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Runs at scale](scale-runs.md)
 - [Why 1,800 mounts collapsed in 0.3.0](fleet-collapse.md)
 - [The main job at full size: 0.4.0](fleet-runs.md)
+- [Overload, slow nodes and publishing on separate machines](fleet-overload-runs.md)
 - [The peak on separate machines](peak-on-separate-machines.md)
 - [Publishing and fetching on separate machines](publishing-on-separate-machines.md)
 

@@ -18,6 +18,15 @@ size_t count_unreachable_voters(const ReplicaState& state) {
   });
 }
 
+Duration get_median_round_trip(const ReplicaState& state) {
+  std::vector<Duration> round_trips;
+  for (const auto& [id, peer] : state.peers) {
+    if (peer.detector.is_reachable()) round_trips.push_back(peer.detector.get_round_trip_time());
+  }
+  std::ranges::sort(round_trips);
+  return round_trips.empty() ? Duration() : round_trips[(round_trips.size() - 1) / 2];
+}
+
 }  // namespace
 
 bool AvailabilityTracker::update_availability() {
@@ -158,7 +167,8 @@ LogStatus AvailabilityTracker::make_status() const {
           .disk_latency = state_.get_current_disk_latency(),
           .membership = state_.log.get_membership(),
           .has_gap = state_.has_log_gap(),
-          .unreachable_voter_count = count_unreachable_voters(state_)};
+          .unreachable_voter_count = count_unreachable_voters(state_),
+          .peer_round_trip = get_median_round_trip(state_)};
 }
 
 }  // namespace quorumfs::consensus

@@ -48,4 +48,8 @@ Result<std::vector<EntryPointer>> decode_entries(const EntryBatch& batch) {
   return entries;
 }
 
+std::vector<Buffer> list_entry_commands(const Buffer& entry) {
+  return decode<EntryRecord>(entry).value().commands;
+}
+
 }  // namespace quorumfs::consensus

@@ -31,6 +31,9 @@ EntryPointer encode_entry(const LogPosition& previous, Term term, WallTime times
 // The results share no memory with `batch`. Fails with `corruption`.
 Result<std::vector<EntryPointer>> decode_entries(const EntryBatch& batch);
 
+// Returns the commands as slices of `entry`, which must be the `bytes` of an EncodedEntry.
+std::vector<Buffer> list_entry_commands(const Buffer& entry);
+
 // Orders positions by term, then by txid.
 inline bool is_before(const LogPosition& left, const LogPosition& right) {
   return std::tie(left.term, left.txid) < std::tie(right.term, right.txid);

@@ -31,6 +31,7 @@ struct LogStatus {
   Membership membership;
   bool has_gap = false;                // The log starts after the applied state.
   size_t unreachable_voter_count = 0;  // Those that have not answered for several seconds.
+  Duration peer_round_trip{};          // The median over the peers that respond.
 };
 
 }  // namespace quorumfs::consensus

@@ -23,16 +23,11 @@ class LogDriver final : public ReplicatedLog {
       : runtime_(environment.runtime),
         state_machine_(environment.state_machine),
         store_(std::move(store)),
-        transport_(runtime_, environment.network, environment.server),
+        transport_(runtime_, environment.network, environment.server,
+                   std::bind_front(&LogDriver::handle_envelope, this)),
         replica_(options, std::move(recovered), state_machine_.get_applied_state(), transport_,
                  environment.network.get_process_identity(), Random(runtime_.get_random()()),
                  runtime_.get_time()) {
-    environment.server.add_message_handler<Envelope>(
-        kMasterRoles, [this](const PeerIdentity& peer, Envelope envelope) {
-          replica_.set_time(runtime_.get_time());
-          replica_.handle_envelope(peer, std::move(envelope));
-          request_step();
-        });
     tasks_.spawn(run_steps());
     tasks_.spawn(run_writes());
     tasks_.spawn(release_readers());
@@ -131,6 +126,12 @@ class LogDriver final : public ReplicatedLog {
 
  private:
   void request_step() { step_needed_.notify_all(); }
+
+  void handle_envelope(const PeerIdentity& peer, Envelope envelope) {
+    replica_.set_time(runtime_.get_time());
+    replica_.handle_envelope(peer, std::move(envelope));
+    request_step();
+  }
 
   Task<> run_steps() {
     while (true) {

@@ -4,8 +4,11 @@
 
 namespace quorumfs::consensus {
 
-RpcTransport::RpcTransport(Runtime& runtime, Network& network, RpcServer& server)
-    : runtime_(runtime), network_(network) {
+RpcTransport::RpcTransport(Runtime& runtime, Network& network, RpcServer& server,
+                           CommandSharing::Receiver receiver)
+    : runtime_(runtime),
+      network_(network),
+      sharing_(runtime, server, channels_, std::move(receiver)) {
   server.add_request_handler<SubscribeAcknowledgementsRequest>(
       kAllRoles, std::bind_front(&RpcTransport::handle_subscription, this));
 }
@@ -19,7 +22,7 @@ bool RpcTransport::send_envelope(const NodeDescriptor& node, const Envelope& env
     std::get<Heartbeat>(compatible_envelope.message).log_size = 0;
     return channel->second.send(compatible_envelope);
   }
-  return channel->second.send(envelope);
+  return sharing_.send_envelope(node.id, envelope);
 }
 
 void RpcTransport::send_to_subscriber(SubscriberId subscriber,

@@ -2,18 +2,18 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
-
+#include "consensus/command_sharing.h"
 #include "consensus/transport.h"
 #include "protocol/rpc_channel.h"
 #include "protocol/rpc_server.h"
 
 namespace quorumfs::consensus {
 
-// Sends messages over one control connection per peer, and serves the clients' subscriptions.
+// Exchanges messages over one control connection per peer, and serves the clients' subscriptions.
 class RpcTransport final : public Transport {
  public:
-  RpcTransport(Runtime& runtime, Network& network, RpcServer& server);
+  RpcTransport(Runtime& runtime, Network& network, RpcServer& server,
+               CommandSharing::Receiver receiver);
 
   bool send_envelope(const NodeDescriptor& node, const Envelope& envelope) override;
   void send_to_subscriber(SubscriberId subscriber,
@@ -30,7 +30,8 @@ class RpcTransport final : public Transport {
 
   Runtime& runtime_;
   Network& network_;
-  std::map<NodeId, RpcChannel> channels_;
+  CommandSharing::Channels channels_;
+  CommandSharing sharing_;
   absl::flat_hash_map<SubscriberId, const Responder*> subscriptions_;  // The newest of each.
 };
 

@@ -10,7 +10,7 @@ namespace quorumfs::node {
 class DirectPathBudget {
  public:
   // Call it for each committed entry, whichever masters took its commands.
-  void record_commands(MonotonicTime now, size_t command_count);
+  void record_commands(MonotonicTime now, size_t command_count, uint64_t data_size);
 
   // Returns a value from 0 to 1. A threshold would make all clients come and leave together.
   double compute_share(double sequencer_utilization_percent) const;
@@ -18,6 +18,8 @@ class DirectPathBudget {
  private:
   MonotonicTime interval_start_time_;
   size_t interval_command_count_ = 0;
+  uint64_t interval_data_size_ = 0;
+  double bytes_per_second_ = 0;
   double commands_per_second_ = 0;  // In the previous interval.
 };
 

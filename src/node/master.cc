@@ -24,6 +24,7 @@
 #include "node/scrub_service.h"
 #include "node/upgrade_service.h"
 #include "node/volume_marker.h"
+#include "protocol/health/slow_nodes.h"
 #include "replication/chunks/chunk_compactor.h"
 #include "replication/matching/write_matcher.h"
 #include "replication/resync/history_check.h"
@@ -60,7 +61,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<Result<consensus::LogPosition>> wait_for_execution() override;
   void discard_executed_entries() override { executions_.discard_entries(); }
   void report_commit(const consensus::LogPosition& position) override {
-    if (mutations_) mutations_->deliver_results(executions_.get_effects(position).results);
+    if (mutations_) mutations_->deliver_results(executions_.get_effects(position));
   }
   Task<Status> apply_entry(const consensus::LogEntry& entry) override;
   bool prefetch_entry(const consensus::LogEntry& entry) override {
@@ -185,6 +186,11 @@ Task<Status> Master::open_and_serve() {
   server_.add_request_handler<GetStatusRequest>(
       kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
         co_return get_status();
+      });
+  server_.add_request_handler<GetNodeLatencyRequest>(
+      kAllRoles, [this](const PeerIdentity&, GetNodeLatencyRequest) -> Task<Result<Duration>> {
+        if (!is_live()) co_return make_error(ErrorCode::unavailable, "the master does not serve");
+        co_return log_->get_status().peer_round_trip;
       });
   tasks_.spawn(checkpoint_when_log_fills());
   co_return server_.listen(options_.listen_address);

@@ -100,9 +100,11 @@ void MutationService::add_routing_hints(Result<MutationResult>& result) {
   if (runtime_.get_random().draw_bool(share)) result->sequencer = sequencer;
 }
 
-void MutationService::deliver_results(std::vector<fs::CommandResult>& results) {
-  direct_path_budget_.record_commands(runtime_.get_time(), results.size());
-  for (auto& [tag, result, claim_txid] : results) {
+void MutationService::deliver_results(fs::AppliedEntry& effects) {
+  uint64_t data_size = 0;
+  for (const fs::EmbeddedChunk& chunk : effects.embedded_chunks) data_size += chunk.encoded.size();
+  direct_path_budget_.record_commands(runtime_.get_time(), effects.results.size(), data_size);
+  for (auto& [tag, result, claim_txid] : effects.results) {
     const auto entry = commands_by_tag_.find(tag);
     if (entry == commands_by_tag_.end() || entry->second->result) continue;
     entry->second->result = std::move(result);

@@ -31,9 +31,9 @@ class MutationService {
                               const consensus::Membership& membership,
                               const std::vector<fs::CommandResult>& results);
 
-  // Completes the requests that this master took. Moves their results out of `results`, which are
+  // Completes the requests that this master took. Moves their results out of `effects`, which are
   // those of a committed entry.
-  void deliver_results(std::vector<fs::CommandResult>& results);
+  void deliver_results(fs::AppliedEntry& effects);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 

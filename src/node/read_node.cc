@@ -7,6 +7,7 @@
 #include "fs/schema/semantics_version.h"
 #include "node/disk_health.h"
 #include "node/network_status.h"
+#include "protocol/health/slow_nodes.h"
 #include "replication/feed/upstream_ranking.h"
 
 namespace quorumfs::node {
@@ -19,6 +20,7 @@ constexpr Duration kTopologyInterval = 5s;
 constexpr Duration kMinStallTimeout = 40ms;
 constexpr Duration kMaxQueryWait = 1s;
 constexpr Duration kMinFeedOutage = 1s;  // An idle feed still delivers empty batches.
+constexpr Duration kLatencySampleInterval = 100ms;
 // Half of what a connection receives in one loop iteration.
 constexpr size_t kMinBacklogSize = 128 * kKiB;
 
@@ -74,6 +76,8 @@ Status ReadNode::start_serving() {
       [this](const PeerIdentity&, GetTopologyRequest) -> Task<Result<std::vector<NodeDescriptor>>> {
         co_return topology_;
       });
+  server_.add_request_handler<GetNodeLatencyRequest>(
+      kAllRoles, [this](const PeerIdentity&, GetNodeLatencyRequest) { return report_latency(); });
   tasks_.spawn(follow_upstream());
   tasks_.spawn(refresh_topology());
   return server_.listen(options_.listen_address);
@@ -145,8 +149,29 @@ void ReadNode::serve_strict_reads(
                          std::bind_front(&BarrierClient::request_registration, &barriers_)});
 }
 
-// The digest shows that this node's transaction is the masters', and not that of a fork.
 Task<Status> ReadNode::pass_barrier() {
+  Runtime& runtime = environment_.runtime;
+  const MonotonicTime start_time = barrier_time_ = runtime.get_time();
+  QFS_CO_TRY(co_await wait_for_barrier());
+  barrier_latency_.record_latency(runtime.get_time(), runtime.get_time() - start_time);
+  co_return {};
+}
+
+// A slow node that its clients have left keeps measuring, so that they return once it is fast.
+Task<Result<Duration>> ReadNode::report_latency() {
+  if (!get_route().is_live) co_return make_error(ErrorCode::unavailable, "node is not live");
+  const MonotonicTime now = environment_.runtime.get_time();
+  const Duration latency = barrier_latency_.get_latency(now);
+  if (latency > kMaxNormalLatency && now >= barrier_time_ + kLatencySampleInterval) {
+    tasks_.spawn(sample_latency());
+  }
+  co_return latency;
+}
+
+Task<> ReadNode::sample_latency() { std::ignore = co_await pass_barrier(); }
+
+// The digest shows that this node's transaction is the masters', and not that of a fork.
+Task<Status> ReadNode::wait_for_barrier() {
   if (!is_readable()) co_return make_error(ErrorCode::unavailable, "node is catching up");
   const BarrierPosition barrier = QFS_CO_TRY(co_await barriers_.fetch_barrier());
   const QueryRequest readiness{.minimum_txid = barrier.txid};

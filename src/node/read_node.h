@@ -2,6 +2,7 @@
 
 #include "base/semaphore.h"
 #include "node/barrier_client.h"
+#include "node/latency_meter.h"
 #include "node/node.h"
 #include "node/query_service.h"
 #include "node/volume_marker.h"
@@ -71,6 +72,9 @@ class ReadNode : public Node {
 
   bool is_readable() const;
   replication::FeedRoute get_route() const;
+  Task<Status> wait_for_barrier();
+  Task<Result<Duration>> report_latency();
+  Task<> sample_latency();
   Task<> follow_upstream();
   Task<> run_catch_up();
   Task<Status> follow_feed();
@@ -88,6 +92,8 @@ class ReadNode : public Node {
   replication::Upstream upstream_;
   replication::ChangeFeed feed_;
   BarrierClient barriers_{environment_.runtime, environment_.network};
+  LatencyMeter barrier_latency_;
+  MonotonicTime barrier_time_;  // When pass_barrier was last called.
   std::optional<Txid> first_readable_txid_;
   bool has_feed_backlog_ = false;  // The last batch was large.
   // The feed had an outage, and has not reached its upstream's txid since.

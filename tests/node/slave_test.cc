@@ -87,7 +87,7 @@ TEST_F(SlaveTest, QueryDoesNotWaitForTheBacklogOfAnOutage) {
   master.options.feed_size = 64 * kMiB;
   start_and_converge();
   slave.machine.set_paused(true);
-  create_files("build", 1000, 20'000);
+  create_files("build", 16'000, 1000);  // Inline data, which the feed cannot omit.
   simulation.run_for(2s);
   simulation.set_network_latency({5ms, 5ms});
   slave.machine.set_paused(false);
@@ -107,6 +107,14 @@ TEST_F(SlaveTest, QueryDoesNotWaitForTheBacklogOfAnOutage) {
 TEST_F(SlaveTest, MasterEgressDoesNotGrowWithCaches) {
   for (int index = 0; index < 36; ++index) add_member(NodeRole::cache, fmt::format("c{}", index));
   start_and_converge();
+  const auto count_upstream_changes = [&] {
+    double count = 0;
+    for (const Member& member : members) {
+      if (&member != &master) count += member.get_metric("upstream_changes_total");
+    }
+    return count;
+  };
+  const double change_count = count_upstream_changes();
   for (int index = 0; index < 100; ++index) {
     create_files(std::to_string(index), 3);
     simulation.run_for(2ms);
@@ -114,7 +122,13 @@ TEST_F(SlaveTest, MasterEgressDoesNotGrowWithCaches) {
   for (Member& member : members) {
     EXPECT_TRUE(run_query(member, query::ReadFile{{.path = "99/2"}, 0, kMiB}));
   }
-  EXPECT_EQ(slave.get_metric("feed_sent_bytes_total"),
+  for (Member& member : members) {
+    if (&member == &slave || &member == &master) continue;
+    EXPECT_EQ(member.get_metric("upstream_node_id"), to_underlying(slave.options.self.id));
+  }
+  EXPECT_EQ(count_upstream_changes(), change_count);
+  // The caches get no session parts.
+  EXPECT_LT(slave.get_metric("feed_sent_bytes_total"),
             36 * master.get_metric("feed_sent_bytes_total"));
   EXPECT_EQ(master.get_metric("served_fills_total"), 0);
 }

@@ -170,7 +170,8 @@ class SimulatedNetwork::Socket : public std::enable_shared_from_this<Socket> {
       if (!std::exchange(is_on_link, true)) link->add_receiver(shared_from_this());
       return;
     }
-    const Duration latency = machine_.get_simulation().draw_network_latency();
+    const Duration latency =
+        machine_.get_simulation().draw_network_latency() + network.reserve_frame(remote_machine_);
     const MonotonicTime link_time =
         machine_.get_network().reserve_link(frame ? frame->size() : 0, traffic_class_);
     packets_.push_back({link_time + latency, std::move(frame)});
@@ -358,6 +359,13 @@ MonotonicTime SimulatedNetwork::reserve_link(size_t size, TrafficClass traffic_c
       Duration(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(receive_rate_);
   link_idle_time_ = std::max(link_idle_time_, now) + duration;
   return size <= kMaxOvertakingFrameSize ? now + duration : link_idle_time_;
+}
+
+Duration SimulatedNetwork::reserve_frame(const SimulatedMachine& sender) {
+  if (frame_rate_ == 0 || sender.get_identity().role == CredentialRole::master) return {};
+  const MonotonicTime now = machine_.get_time();
+  frame_queue_idle_time_ = std::max(frame_queue_idle_time_, now) + Duration(1s) / frame_rate_;
+  return frame_queue_idle_time_ - now;
 }
 
 void SimulatedNetwork::reset_connections() {

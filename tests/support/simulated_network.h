@@ -29,6 +29,10 @@ class SimulatedNetwork : public Network {
   // connections, as with fair queueing.
   void set_receive_rate(uint64_t bytes_per_second, bool limits_only_bulk = false);
 
+  // Makes the frames that this machine gets from others than masters share one queue, which passes
+  // `frames_per_second`. It stands for the cost of a packet. Zero removes the limit.
+  void set_frame_rate(int64_t frames_per_second) { frame_rate_ = frames_per_second; }
+
   // Puts this machine behind a link of its own, which adds `round_trip` and carries
   // `bytes_per_second` each way. Its connections take turns in segments, so frames arrive
   // gradually, as with TCP.
@@ -54,6 +58,8 @@ class SimulatedNetwork : public Network {
                                         TrafficClass traffic_class, Duration round_trip);
   // Returns when a frame that is sent to this machine now has passed its link.
   MonotonicTime reserve_link(size_t size, TrafficClass traffic_class);
+  // Returns how long a frame that `sender` sends now waits for the queue of set_frame_rate.
+  Duration reserve_frame(const SimulatedMachine& sender);
   std::vector<std::shared_ptr<Socket>> list_sockets();
 
   void resume_deliveries();
@@ -69,6 +75,8 @@ class SimulatedNetwork : public Network {
   uint64_t receive_rate_ = 0;
   bool limits_only_bulk_ = false;
   MonotonicTime link_idle_time_;
+  int64_t frame_rate_ = 0;
+  MonotonicTime frame_queue_idle_time_;
   std::shared_ptr<AccessLink> uplink_;
   std::shared_ptr<AccessLink> downlink_;
   uint64_t received_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/barrier_messages.h"
+#include "protocol/health/slow_nodes.h"
 
 namespace quorumfs::client {
 namespace {
@@ -11,7 +12,6 @@ constexpr size_t kLocalNodeCount = 2;
 // The first request includes the handshake.
 constexpr int kSampleRequestCount = 3;
 constexpr Duration kSampleTimeout = 1s;
-constexpr Duration kRoundTripTolerance = 5ms;
 
 bool is_in_rack(const NodeLink& link, std::string_view rack) {
   return !rack.empty() && link.get_node().rack == rack;
@@ -71,10 +71,6 @@ Task<std::vector<NodeSample>> sample_nodes(HealthMonitor& health, std::vector<No
   for (NodeLink* link : links) requests.push_back(sample_node(health, samples.emplace_back(link)));
   std::ignore = co_await run_concurrently(std::move(requests));
   co_return samples;
-}
-
-bool is_much_longer(Duration round_trip, Duration other) {
-  return round_trip > 2 * other + kRoundTripTolerance;
 }
 
 void sort_samples(std::vector<NodeSample>& samples, std::string_view rack) {

@@ -25,9 +25,6 @@ struct NodeSample {
 // Measures all `links` at once. A node that does not respond delays the result by a second.
 Task<std::vector<NodeSample>> sample_nodes(HealthMonitor& health, std::vector<NodeLink*> links);
 
-// True if `round_trip` exceeds `other` by more than the load of a LAN explains.
-bool is_much_longer(Duration round_trip, Duration other);
-
 // Orders the nodes that serve before the others, then those in `rack`, then the near ones, and then
 // by load. Outside `rack`, the second is in another rack than the first if an equally near one is.
 void sort_samples(std::vector<NodeSample>& samples, std::string_view rack);

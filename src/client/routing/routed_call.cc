@@ -9,6 +9,7 @@ constexpr Duration kMaxSameNodeRetryTime = 5ms;
 constexpr Duration kMinConnectingHedgeTime = 250ms;
 constexpr size_t kMaxViableCopyCount = 3;
 constexpr size_t kMaxRejectionCount = 3;
+constexpr int kOvertakingRatio = 3;
 // In TCP's slow start, a transfer may need this many round trips to show progress.
 constexpr int kFirstProgressRoundTripCount = 4;
 // Beyond this many large writes or other requests on one master, the next master takes some.
@@ -219,7 +220,7 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
   if (now < next_send_time_) return nullptr;
   const bool is_rejected = rejection_count_ > 0 && !has_transient_failure_;
   if (!is_rejected || rejection_count_ < kMaxRejectionCount) {
-    if (NodeLink* link = select_link(now, true)) return link;
+    if (NodeLink* link = select_link(now, true)) return may_overtake(*link, now) ? link : nullptr;
   }
   if (is_rejected || rejection_count_ >= kMaxRejectionCount) {
     finish_without_result(true);
@@ -232,6 +233,19 @@ NodeLink* RoutedCall::plan_failover(MonotonicTime now) {
   was_cut_off_ = is_cut_off();
   delay_next_copy(now, kMinRetryDelay);
   return nullptr;
+}
+
+// An overload makes all nodes miss their probes. A further copy would then only lengthen a queue,
+// unless the copies in flight have waited much longer than a probe of `link` takes.
+bool RoutedCall::may_overtake(NodeLink& link, MonotonicTime now) {
+  Duration wait = Duration::max();
+  for (const Copy& copy : copies_) {
+    if (copy.is_in_flight && copy.has_left) wait = std::min(wait, now - copy.send_time);
+  }
+  if (is_bulk() || wait >= kOvertakingRatio * link.get_probe_delay(now)) return true;
+  router_.start_probe(link, now);
+  wake_time_ = std::min(wake_time_, now + std::max(wait / 8, kMinRetryDelay));
+  return false;
 }
 
 bool RoutedCall::is_cut_off() const {

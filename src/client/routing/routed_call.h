@@ -22,7 +22,8 @@ struct Route {
 };
 
 // Decides when and where the copies of one request go. A new copy is sent:
-// - at once if the nodes of all earlier ones refused it or were demoted (failover);
+// - at once if the nodes of all earlier ones refused it or were demoted (failover), unless the
+//   next node is as slow;
 // - within the hedge budget if the earlier ones are merely slow;
 // - after a back-off if a node asked for that, or every node has refused it.
 // A request that read nodes can serve goes to a master only if Router::admit_to_masters or,
@@ -79,6 +80,7 @@ class RoutedCall {
   NodeLink* plan_master_transfer(MonotonicTime now);
   NodeLink* plan_hedge(MonotonicTime now);
   NodeLink* plan_failover(MonotonicTime now);
+  bool may_overtake(NodeLink& link, MonotonicTime now);
   bool is_cut_off() const;  // True if all masters are silent.
   NodeLink* select_link(MonotonicTime now, bool may_connect);
   NodeLink* select_strict_reader(MonotonicTime now, bool may_connect);

@@ -6,6 +6,7 @@
 #include "client/routing/node_ranking.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/health/slow_nodes.h"
 
 namespace quorumfs::client {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kRefreshInterval = 10s;
 // The clients of a failed node replace their standby connections over this time, so that those
 // handshakes do not delay the ones for which a request waits.
 constexpr Duration kMaxStandbyDelay = 5s;
+constexpr Duration kMaxReturnDelay = 4s;
 constexpr std::array<Duration, 5> kMinHedgeDelays{5ms, 5ms, 40ms, 60ms, 10ms};  // By RequestClass.
 // A saturated link drops packets, and TCP then stalls a connection for several usual latencies.
 constexpr int kTransferStallRatio = 4;
@@ -34,7 +36,8 @@ const NodeDescriptor* find_node(const ClientOptions& options, std::string_view n
 }
 
 Router::Router(Runtime& runtime, Network& network, const ClientOptions& options)
-    : HealthMonitor(runtime, network, {}),
+    : HealthMonitor(runtime, network,
+                    {.max_return_delay = options.preferred_node.empty() ? kMaxReturnDelay : 0s}),
       runtime_(runtime),
       timeout_(options.timeout),
       is_offline_(options.is_offline),
@@ -166,6 +169,10 @@ void Router::refresh_links(Destination destination, MonotonicTime now) {
   if (now < refresh_time) return;
   refresh_time = now + runtime_.get_random().draw_duration(kRefreshInterval / 2, kRefreshInterval);
   probe_best_links(destination, kConnectedLinkCount, now, ProbeKind::topology);
+  if (has_preferred_node_ || is_offline_ || destination == Destination::chunk_holder) return;
+  std::span<NodeLink* const> links = get_links(Destination::master);
+  if (destination == Destination::reader) links = get_preferred_read_nodes();
+  selection_.spawn(demote_slow_nodes(runtime_, {links.begin(), links.end()}));
 }
 
 void Router::observe_membership_epoch(uint64_t epoch) {

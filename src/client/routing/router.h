@@ -62,7 +62,7 @@ class Router : public HealthMonitor {
   bool admit_to_masters(Destination destination, MonotonicTime now);
 
   // Periodically probes the best two nodes for `destination`. That refreshes the topology and keeps
-  // a standby connection open.
+  // a standby connection open. It also demotes a node that is slower than its alternatives.
   void refresh_links(Destination destination, MonotonicTime now);
 
   // Fetches the topology if `epoch` is newer than at the last fetch. A periodic refresh alone could

@@ -10,6 +10,7 @@ namespace {
 
 // TCP, TLS and the traffic class take one each, then comes the probe, and one is slack.
 constexpr int kHandshakeRoundTripCount = 5;
+constexpr double kProbeTokensPerResponse = 0.02;
 
 }  // namespace
 
@@ -51,6 +52,7 @@ Task<> HealthMonitor::monitor_node(NodeLink& link) {
     return std::clamp(hedge_delay, policy_.min_probe_interval, policy_.max_first_probe_interval);
   };
   Duration interval = get_first_interval();
+  MonotonicTime response_time = runtime_.get_time();
   while (true) {
     const uint64_t previous_count = link.get_response_count();
     co_await runtime_.sleep_for(std::min(interval + link.get_congestion_delay(runtime_.get_time()),
@@ -58,12 +60,20 @@ Task<> HealthMonitor::monitor_node(NodeLink& link) {
     if (!link.has_calls()) break;
     // One response may be that of the last probe. A node that answers only probes gets fewer.
     const uint64_t response_count = link.get_response_count() - previous_count;
+    const MonotonicTime now = runtime_.get_time();
     if (response_count > 1) {
       // Late probes are what keeps hedges away from an overloaded master.
-      interval = link.is_master() ? policy_.min_probe_interval : get_first_interval();
+      const bool is_overloaded = link.is_master() && link.get_congestion_delay(now) > 0s;
+      interval = is_overloaded ? policy_.min_probe_interval : get_first_interval();
     }
-    if (response_count > 0) continue;
-    start_probe(link, runtime_.get_time());
+    if (response_count > 0) {
+      response_time = now;
+      continue;
+    }
+    const Duration late_probe_delay =
+        std::clamp(hedge_delay, policy_.max_first_probe_interval, policy_.max_probe_interval);
+    if (now < response_time + late_probe_delay && !early_probe_budget_.take_token(now)) continue;
+    start_probe(link, now);
     interval = std::min(2 * interval, policy_.max_probe_interval);
   }
   link.end_monitoring();
@@ -170,6 +180,7 @@ Duration HealthMonitor::get_min_round_trip() const {
 
 void HealthMonitor::record_response(NodeLink& link, MonotonicTime now, Duration latency) {
   link.record_latency(latency);
+  early_probe_budget_.add_tokens(kProbeTokensPerResponse);
   // Probes are rare, but no request is faster than one, so any response can lower the average.
   if (latency < probe_latency_) probe_latency_ -= (probe_latency_ - latency) / 4;
   if (link.is_silent()) {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "protocol/health/node_link.h"
+#include "protocol/health/retry_budget.h"
 
 namespace quorumfs {
 
@@ -101,6 +102,9 @@ class HealthMonitor {
   const PeerPolicy policy_;
   std::list<NodeLink> links_;  // Never erased, because calls in progress point to them.
   Duration probe_latency_{};   // A moving average.
+  // Of the probes for a call that is neither unusually slow nor older than
+  // max_first_probe_interval.
+  RetryBudget early_probe_budget_{/*max_token_count=*/16, /*tokens_per_second=*/0.5};
   AutoUnlinkList<Observer> observers_;
   Notifier silence_detected_;
   TaskScope tasks_;

@@ -59,7 +59,11 @@ void NodeLink::reset_connections() {
 
 void NodeLink::record_response(MonotonicTime now) {
   if (std::exchange(is_silent_, false)) {
-    demotion_end_time_ = now + policy_.demotion_duration;
+    extend_demotion(now + policy_.demotion_duration);
+    if (const Duration max_delay = std::min(now - silence_time_, policy_.max_return_delay);
+        max_delay > policy_.demotion_duration) {
+      extend_demotion(now + runtime_.get_random().draw_duration(0s, max_delay));
+    }
     // A machine that has rebooted resets an old connection only when it receives something on it.
     for (Channel& channel : bulk_channels_) {
       if (channel.rpc.is_connected()) channel.rpc.send(PingRequest{});
@@ -79,7 +83,7 @@ bool NodeLink::record_lost_hedge(MonotonicTime now) {
 
 void NodeLink::demote(MonotonicTime now) {
   ++demotion_count_;
-  demotion_end_time_ = now + policy_.demotion_duration;
+  extend_demotion(now + policy_.demotion_duration);
 }
 
 void NodeLink::mark_silent(MonotonicTime now, Error reason) {
@@ -144,11 +148,18 @@ void NodeLink::record_refused_query(MonotonicTime now) {
 bool NodeLink::begin_probe(MonotonicTime now) {
   if (now < next_probe_time_) return false;
   next_probe_time_ = MonotonicTime::max();
+  probe_start_time_ = now;
   return true;
 }
 
 void NodeLink::end_probe(MonotonicTime now) {
   next_probe_time_ = is_silent_ ? now + policy_.silent_probe_interval : now;
+  last_probe_duration_ = now - probe_start_time_;
+}
+
+Duration NodeLink::get_probe_delay(MonotonicTime now) const {
+  const bool is_probing = next_probe_time_ == MonotonicTime::max();
+  return std::max(last_probe_duration_, is_probing ? now - probe_start_time_ : Duration());
 }
 
 }  // namespace quorumfs

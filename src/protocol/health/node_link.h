@@ -70,6 +70,10 @@ class NodeLink {
 
   // For a while, a demoted node gets only the requests that no other node can take.
   void demote(MonotonicTime now);
+  // Unlike demote, it does not move the calls in progress.
+  void extend_demotion(MonotonicTime end_time) {
+    demotion_end_time_ = std::max(demotion_end_time_, end_time);
+  }
   bool is_demoted(MonotonicTime now) const { return now < demotion_end_time_; }
   uint64_t get_demotion_count() const { return demotion_count_; }
 
@@ -105,6 +109,8 @@ class NodeLink {
   // Returns false if a probe is in progress or it is too early for the next.
   bool begin_probe(MonotonicTime now);
   void end_probe(MonotonicTime now);
+  // Returns the duration of the last probe, or that of the one in progress if it is longer.
+  Duration get_probe_delay(MonotonicTime now) const;
 
   // Returns the shortest of the delays that were recorded since its last call, if any was.
   void record_hedge_delay(Duration delay) {
@@ -140,6 +146,8 @@ class NodeLink {
   uint64_t response_count_ = 0;
   Duration min_latency_ = Duration::max();  // Corrects a handshake that crossed a full queue.
   MonotonicTime next_probe_time_;
+  MonotonicTime probe_start_time_;
+  Duration last_probe_duration_{};
   bool was_probe_very_late_ = false;
   Duration probe_allowance_{};  // At probe_allowance_time_.
   MonotonicTime probe_allowance_time_;

@@ -29,6 +29,9 @@ struct PeerPolicy {
 
   // Also the time that a node gets to catch up after it was silent.
   Duration demotion_duration = 1s;
+  // After a longer silence, the callers return to the node at random times within its length or
+  // this one, since its caches are outdated.
+  Duration max_return_delay{};
   size_t max_lost_hedge_count = 3;  // Within demotion_duration.
 
   // An overload explains a shorter silence of a read node.

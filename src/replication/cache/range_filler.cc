@@ -16,6 +16,20 @@ constexpr size_t kRevalidationTaskCount = 8;
 // A fill is discarded only after a gap in the feed, an eviction or a fork.
 constexpr int kMaxLoadAttempts = 8;
 constexpr Duration kRetryInterval = 500ms;
+// While clients wait for this cache, their misses precede the revalidation of unused ranges.
+constexpr Duration kBusyRevalidationInterval = 20ms;
+
+// Shortens `range` to the side of the session parts that has `key`. Returns false if neither has.
+bool exclude_session_parts(RecordRange& range, std::string_view key) {
+  const btree::KeyRange& excluded = get_session_part_keys();
+  if (excluded.contains(key)) return false;
+  if (key < excluded.begin) {
+    if (range.keys.contains(excluded.begin)) split_range(range, excluded.begin);
+  } else if (range.keys.begin < excluded.end) {
+    range = split_range(range, excluded.end);
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -178,6 +192,7 @@ void RangeFiller::install_range(const FillRequest& request, FillResponse respons
     range.txid = std::max(range.txid, response.txid);
     ++revalidated_count_;
   }
+  if (!exclude_session_parts(range, request.key)) return;
   if (advance_to_cache_txid(range)) cache_.insert_range(std::move(range), request.key);
 }
 
@@ -216,13 +231,16 @@ Task<> RangeFiller::revalidate_ranges() {
     revalidation_cursor_ = key + '\0';
     while (cache_.find_range(key).state == State::stale) {
       if (!co_await load_range(key)) co_await runtime_.sleep_for(kRetryInterval);
+      if (feed_.is_urgent()) co_await runtime_.sleep_for(kBusyRevalidationInterval);
     }
     co_await runtime_.yield();
   }
 }
 
 Task<Result<FillResponse>> RangeFiller::handle_fill(FillRequest request) {
-  if (request.snapshot_txid != 0) co_return co_await upstream_.call(request);
+  if (request.snapshot_txid != 0 || get_session_part_keys().contains(request.key)) {
+    co_return co_await upstream_.call(request);
+  }
   QFS_CO_TRY(co_await feed_.wait_for_txid(request.minimum_txid));
   QFS_CO_TRY(co_await load_range(request.key));
   const RecordRange& range = *cache_.find_range(request.key).range;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "btree/tree.h"
+#include "fs/schema/key.h"
 
 namespace quorumfs::replication {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 constexpr Duration kMaxPollTimeout = 10s;
 constexpr Duration kUrgencyDuration = 1s;
 constexpr uint64_t kMaxResponseSize = kMaxFrameSize - kMiB;  // The sizes are estimates.
+// While clients wait for a follower, a batch carries no further chunks after this many bytes of
+// them. The follower backfills the others.
+constexpr uint64_t kMaxUrgentChunkSize = 128 * kKiB;
 
 uint64_t get_chunk_bytes(const std::vector<fs::EmbeddedChunk>& chunks) {
   uint64_t size = 0;
@@ -23,7 +27,22 @@ uint64_t estimate_memory_size(const FeedEntry& entry) {
          get_chunk_bytes(entry.embedded_chunks);
 }
 
+// `removed` is a part of the changes of `change_set`.
+btree::ChangeSet remove_changes(const btree::ChangeSet& change_set,
+                                std::span<const btree::RecordChange> removed) {
+  btree::ChangeSet result = change_set;
+  const auto begin = result.changes.begin() + (removed.data() - change_set.changes.data());
+  result.changes.erase(begin, begin + std::ssize(removed));
+  return result;
+}
+
 }  // namespace
+
+const btree::KeyRange& get_session_part_keys() {
+  static const btree::KeyRange keys =
+      fs::make_key_range(fs::KeySpace::session_part, fs::KeySpace::session_part);
+  return keys;
+}
 
 Result<FeedEntry> decode_transaction(FeedTransaction transaction, Txid expected_txid) {
   btree::ChangeSet change_set = QFS_TRY(decode<btree::ChangeSet>(transaction.encoded_changes));
@@ -126,9 +145,9 @@ Task<Result<FeedBatch>> ChangeFeed::handle_poll(PollFeedRequest request) {
   }
   FeedBatch batch{.position = get_position(), .base_digest = find_root_digest(request.after_txid)};
   uint64_t size = 0;
+  uint64_t chunk_size = 0;
   for (Txid txid = request.after_txid; txid < txid_ && size < kMaxFeedBatchSize; ++txid) {
-    FeedTransaction transaction =
-        encode_transaction(slots_[txid - get_base_txid()], request.includes_chunks);
+    FeedTransaction transaction = encode_transaction(slots_[txid - get_base_txid()], request);
     const uint64_t transaction_size = sizeof transaction + transaction.encoded_changes.size() +
                                       get_chunk_bytes(transaction.embedded_chunks);
     if (size + transaction_size > kMaxResponseSize) {
@@ -139,21 +158,29 @@ Task<Result<FeedBatch>> ChangeFeed::handle_poll(PollFeedRequest request) {
                            transaction_size);
     }
     size += transaction_size;
+    chunk_size += get_chunk_bytes(transaction.embedded_chunks);
+    if (request.is_urgent && chunk_size >= kMaxUrgentChunkSize) request.includes_chunks = false;
     batch.transactions.push_back(std::move(transaction));
   }
   sent_bytes_ += size;
   co_return batch;
 }
 
-FeedTransaction ChangeFeed::encode_transaction(Slot& slot, bool includes_chunks) {
+FeedTransaction ChangeFeed::encode_transaction(Slot& slot, const PollFeedRequest& request) {
   FeedEntry& entry = slot.entry;
-  if (entry.encoded_changes.empty()) {
-    entry.encoded_changes = encode_to_buffer(entry.changes.change_set);
-    slot.size += entry.encoded_changes.size();
-    size_ += entry.encoded_changes.size();
+  const btree::ChangeSet& change_set = entry.changes.change_set;
+  const auto omitted = request.omits_session_parts
+                           ? fs::select_changes(change_set, fs::KeySpace::session_part)
+                           : std::span<const btree::RecordChange>();
+  Buffer& encoded = omitted.empty() ? entry.encoded_changes : slot.reduced_changes;
+  if (encoded.empty()) {
+    encoded = omitted.empty() ? encode_to_buffer(change_set)
+                              : encode_to_buffer(remove_changes(change_set, omitted));
+    slot.size += encoded.size();
+    size_ += encoded.size();
   }
-  FeedTransaction transaction{entry.encoded_changes, entry.root_digest};
-  if (includes_chunks) transaction.embedded_chunks = entry.embedded_chunks;
+  FeedTransaction transaction{encoded, entry.root_digest};
+  if (request.includes_chunks) transaction.embedded_chunks = entry.embedded_chunks;
   return transaction;
 }
 

@@ -12,6 +12,10 @@ namespace quorumfs::replication {
 // How long a request waits for a node that is behind.
 constexpr Duration kMaxTxidWait = 500ms;
 
+// The stored results of mutations are a large part of the feed, and no query reads them. So a cache
+// neither receives nor holds the records of these keys.
+const btree::KeyRange& get_session_part_keys();
+
 // One applied transaction.
 struct FeedEntry {
   btree::OwnedChangeSet changes;
@@ -67,6 +71,7 @@ class ChangeFeed {
   struct Slot {
     FeedEntry entry;
     uint64_t size = 0;
+    Buffer reduced_changes;  // Encoded without the session parts, once a follower needs that.
   };
 
   Txid get_base_txid() const { return txid_ - slots_.size(); }
@@ -74,7 +79,7 @@ class ChangeFeed {
   void mark_urgent();
   Task<> wait_until_published(Txid txid, Duration timeout);
   Task<Result<FeedBatch>> handle_poll(PollFeedRequest request);
-  FeedTransaction encode_transaction(Slot& slot, bool includes_chunks);
+  FeedTransaction encode_transaction(Slot& slot, const PollFeedRequest& request);
 
   Runtime& runtime_;
   const uint64_t capacity_;

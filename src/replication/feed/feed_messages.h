@@ -46,11 +46,14 @@ struct FeedBatch {
 struct PollFeedRequest {
   static constexpr MessageType kType{81};
   using Response = FeedBatch;
+  static constexpr size_t kMinFieldCount = 4;
+  static constexpr uint32_t kOmissionWireVersion = 4;
 
   Txid after_txid = 0;
   Duration timeout{};
   bool includes_chunks = false;
-  bool is_urgent = false;  // See ChangeFeed::is_urgent.
+  bool is_urgent = false;            // See ChangeFeed::is_urgent.
+  bool omits_session_parts = false;  // See get_session_part_keys.
 };
 
 }  // namespace quorumfs::replication

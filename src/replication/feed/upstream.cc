@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/health/slow_nodes.h"
 
 namespace quorumfs::replication {
 namespace {
@@ -67,11 +68,16 @@ Task<Result<FeedBatch>> Upstream::poll_feed(Txid after_txid, bool is_urgent) {
   while (needs_selection_) co_await selection_finished_.wait();
   const std::shared_ptr<Candidate> candidate = selected_;
   const MonotonicTime start_time = runtime_.get_time();
+  is_urgent_ = is_urgent;
   next_poll_time_ = is_urgent ? start_time : start_time + kPollInterval;
-  Result<FeedBatch> batch = co_await health_.call_node(
-      candidate->link, candidate->feed_channel,
-      PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks_, is_urgent},
-      heartbeat_interval_, kPollTimeout);
+  const bool omits_session_parts =
+      !includes_chunks_ &&
+      candidate->feed_channel.rpc.get_peer_version() >= PollFeedRequest::kOmissionWireVersion;
+  Result<FeedBatch> batch =
+      co_await health_.call_node(candidate->link, candidate->feed_channel,
+                                 PollFeedRequest{after_txid, heartbeat_interval_, includes_chunks_,
+                                                 is_urgent, omits_session_parts},
+                                 heartbeat_interval_, kPollTimeout);
 
   if (batch) {
     record_position(batch->position);
@@ -98,8 +104,8 @@ Duration Upstream::get_latency_allowance() const {
                               : selected_->link.get_probe_allowance(runtime_.get_time());
 }
 
-// A master can be up to date and still deliver too slowly. Read nodes are never demoted, because
-// that would move their load to the masters.
+// A master can be up to date and still deliver too slowly. A read node is not demoted for that,
+// because its load could move to the masters.
 void Upstream::demote_if_slow(Candidate& candidate, Duration poll_latency) {
   const MonotonicTime now = runtime_.get_time();
   if (poll_latency < heartbeat_interval_ + kSlowPollLatency || now < candidate.demotion_end_time ||
@@ -168,6 +174,7 @@ Task<> Upstream::run_selection() {
     if (takes_sample) {
       sampled_txid = highest_txid_.value_or(0);
       next_sample_time = runtime_.get_time() + kProbeInterval;
+      if (is_urgent_) tasks_.spawn(compare_latencies());
     }
     select_candidate(find_best_candidate());
 
@@ -176,6 +183,17 @@ Task<> Upstream::run_selection() {
       co_await runtime_.wait_until(observer_.notifier, next_sample_time);
     }
   }
+}
+
+// Only nodes of one role are compared, so slow slaves pass no load to the masters.
+Task<> Upstream::compare_latencies() {
+  std::vector<NodeLink*> links;
+  for (const auto& candidate : candidates_) {
+    if (candidate->link.get_node().role == candidates_.front()->link.get_node().role) {
+      links.push_back(&candidate->link);
+    }
+  }
+  return demote_slow_nodes(runtime_, std::move(links));
 }
 
 // Returns when each candidate has answered or is silent.

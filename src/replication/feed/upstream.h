@@ -8,8 +8,8 @@ namespace quorumfs::replication {
 
 // A read node's connection to the node that it follows. It selects the best candidate that answers,
 // has a live route, keeps up with the others and does not follow this node. It selects again when a
-// poll fails or a master's polls are slow, and periodically, so that it returns to a better
-// candidate.
+// poll fails or a master's polls are slow, and periodically, so that it leaves a slow node and
+// returns to a better candidate.
 class Upstream {
  public:
   // `includes_chunks` requests the file data that is embedded in the transactions.
@@ -82,6 +82,7 @@ class Upstream {
   bool is_healthy(const FeedPosition& position) const;
   bool is_demoted(const Candidate& candidate) const;
   Task<> run_selection();
+  Task<> compare_latencies();
   Task<> probe_candidates();
   Task<> probe_candidate(std::shared_ptr<Candidate> candidate);
   std::shared_ptr<Candidate> find_best_candidate() const;
@@ -101,6 +102,7 @@ class Upstream {
   std::optional<Txid> highest_txid_;
   Txid required_txid_ = 0;  // A candidate below it lags the others by a probe interval or more.
   bool needs_selection_ = true;
+  bool is_urgent_ = false;  // The last poll was.
   Duration heartbeat_interval_;
   MonotonicTime next_poll_time_;
   int slow_poll_count_ = 0;  // Consecutive ones.

@@ -1,0 +1,6 @@
+# Overload, slow nodes and publishing on separate machines
+
+## Run 4: what limits the publishers, and one commit?
+
+**Question.** In [run 2](fleet-runs.md), 1,260 publishers needed 29 s. The sequencer sent 209 MB/s, and the masters got nearly one ping for each commit. Which of the two is the limit?
+And where do the 5 ms of a lone commit go? One machine has neither a link for each master nor a cost for each packet. The masters need their full size, but 16 read nodes and 90 clients suffice.
