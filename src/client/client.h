@@ -10,7 +10,7 @@
 #include "client/view/external_cache.h"
 #include "io/network.h"
 #include "io/runtime.h"
-#include "protocol/client_messages.h"
+#include "protocol/piece_messages.h"
 
 namespace quorumfs::client {
 
@@ -272,6 +272,10 @@ class Client {
   // ExternalCache.
   virtual Task<Result<BufferChain>> read_open_file(Caller caller, InodeId file, uint64_t offset,
                                                    uint64_t size, Txid view_txid);
+
+  // Both fail with not_supported on nodes of 0.3.0. The second returns the decoded bytes.
+  Task<Result<std::vector<Piece>>> hash_pieces(HashPiecesRequest request);
+  Task<Result<Buffer>> read_ranges(ReadRangesRequest request);
 
   // Both return once all of `data` is durable, and may have written parts of it if they fail. Each
   // piece of kMaxChunkSize bytes is atomic. append_file returns the offset of the first piece.

@@ -36,7 +36,10 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
         return is_new_client && identity.is_volume_replaced() ? refuse_new_client() : wait(request);
       }),
       revocations_(runtime, server.get_network(), executor, feed),
-      subscriptions_(runtime, server, executor, feed, wait_until_readable_) {
+      subscriptions_(runtime, server, executor, feed, wait_until_readable_),
+      pieces_(runtime, server, chunks, [this](const PeerIdentity& peer, QueryRequest request) {
+        return handle_request(peer, std::move(request), /*needs_barrier=*/false);
+      }) {
   server.add_request_handler<QueryRequest>(
       kAllRoles, [this](const PeerIdentity& peer, QueryRequest request) {
         return handle_request(peer, std::move(request), /*needs_barrier=*/false);
@@ -93,6 +96,7 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("query_congestion_seconds",
                        to_seconds(admission_.get_congestion_duration()));
   subscriptions_.append_metrics(metrics);
+  pieces_.append_metrics(metrics);
 }
 
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,

@@ -2,6 +2,7 @@
 
 #include "node/admission_queue.h"
 #include "node/client_counter.h"
+#include "node/piece_service.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
 #include "node/subscription_service.h"
@@ -52,6 +53,7 @@ class QueryService {
   uint64_t fork_count_ = 0;
   RevocationMonitor revocations_;
   SubscriptionService subscriptions_;
+  PieceService pieces_;
   AdmissionQueue admission_{runtime_};
   RequestMetrics metrics_{runtime_, "query", "queries"};
   TaskScope tasks_;

@@ -23,6 +23,7 @@ std::string format_totals(const CopyContext& context, Duration elapsed) {
       fmt::format("{} files, {} in {} ({}/s)", file_count, format_size(byte_count),
                   format_duration(elapsed), format_size(static_cast<uint64_t>(rate)));
   if (!is_sync) return text;
+  if (totals.reused_byte_count > 0) text += ", reused " + format_size(totals.reused_byte_count);
   return fmt::format("{}; {} cloned, {} unchanged, {} deleted", text, totals.cloned_file_count,
                      totals.unchanged_file_count, totals.deleted.file_count);
 }
@@ -32,6 +33,7 @@ void print_json_totals(const CopyTotals& totals) {
               {"copied_files", totals.copied_file_count},
               {"cloned_bytes", totals.cloned_byte_count},
               {"cloned_files", totals.cloned_file_count},
+              {"reused_bytes", totals.reused_byte_count},
               {"unchanged_files", totals.unchanged_file_count},
               {"deleted_files", totals.deleted.file_count},
               {"failed_files", totals.count_all_failures()}});

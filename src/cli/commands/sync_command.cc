@@ -21,6 +21,7 @@ struct SyncOptions {
   bool deletes = false;
   bool is_atomic = false;
   bool compares_contents = false;
+  bool copies_whole_files = false;
 };
 
 // After these, the same command can succeed and reuse what was staged.
@@ -54,13 +55,16 @@ class SyncCommand {
         is_atomic_(options.is_atomic && !options.arguments.is_dry_run),
         tree_(context.destination),
         live_tree_(context.live_tree) {
-    context.policy = {.is_sync = true,
-                      .compares_contents = options.compares_contents,
-                      .compares_base_contents = options.compares_contents || !options.base.empty(),
-                      .deletes = options.deletes && !is_atomic_,
-                      .needs_stable_source = is_atomic_,
-                      .is_dry_run = options.arguments.is_dry_run,
-                      .excludes = ExcludeRules(options.exclude_patterns)};
+    context.policy = {
+        .is_sync = true,
+        .compares_contents = options.compares_contents,
+        .compares_base_contents = options.compares_contents || !options.base.empty(),
+        .uses_deltas = !options.copies_whole_files &&
+                       context.source.is_cluster() != context.destination.is_cluster(),
+        .deletes = options.deletes && !is_atomic_,
+        .needs_stable_source = is_atomic_,
+        .is_dry_run = options.arguments.is_dry_run,
+        .excludes = ExcludeRules(options.exclude_patterns)};
   }
 
   Task<Status> sync_operands() {
@@ -244,6 +248,9 @@ void add_sync_command(CLI::App& program) {
       ->type_name("quorumfs:/PATH");
   parser.add_flag("--checksum", options.compares_contents,
                   "Compare the contents of files, not their sizes and times");
+  parser.add_flag(
+      "--whole-file", options.copies_whole_files,
+      "Transfer each changed file whole, without comparing it with its earlier version");
   parser.add_flag("--dry-run", arguments.is_dry_run, "Print what would change, and change nothing");
   parser.add_flag("--json", arguments.prints_json, "Print the totals as JSON")
       ->excludes("--dry-run");

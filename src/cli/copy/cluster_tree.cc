@@ -232,15 +232,15 @@ class ClusterTree final : public FileTree {
 
   // A master can clone only from a snapshot or the live tree. If `source.view_txid` is neither, the
   // live file must still be the one in that view.
-  Task<Result<uint64_t>> clone_data(const TreeFile& source, const TreeFile& copy,
+  Task<Result<uint64_t>> clone_data(const TreeFile& source, ByteRange range, const TreeFile& copy,
                                     uint64_t offset) override {
     const operation::CloneRange clone{
         .source = locate_file(source),
         .source_snapshot = source.is_in_snapshot ? source.view_txid : 0,
-        .source_offset = offset,
+        .source_offset = range.begin,
         .destination = locate_file(copy),
         .destination_offset = offset,
-        .size = source.attributes.size - offset};
+        .size = range.get_size()};
     const uint64_t size = QFS_CO_TRY(co_await client_.mutate(caller_, clone)).size;
     if (!source.is_in_snapshot &&
         QFS_CO_TRY(co_await client_.query(caller_, query::GetAttributes{clone.source})) !=

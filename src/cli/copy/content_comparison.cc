@@ -10,8 +10,12 @@ namespace {
 class ContentComparison {
  public:
   ContentComparison(client::Client& client, const TreeFile& stored, FileTree& other_tree,
-                    const TreeFile& other)
-      : client_(client), stored_(stored), other_tree_(other_tree), other_(other) {}
+                    const TreeFile& other, uint64_t max_transfer_size)
+      : client_(client),
+        stored_(stored),
+        other_tree_(other_tree),
+        other_(other),
+        remaining_transfer_size_(max_transfer_size) {}
 
   Task<Result<bool>> compare_all() {
     const uint64_t size = other_.attributes.size;
@@ -57,6 +61,10 @@ class ContentComparison {
                has_reference(chunk::encode_uncompressed_chunk(data.view()), chunk);
       });
     }
+    if (data.size() > remaining_transfer_size_) co_return ErrorCode::file_too_large;
+    // A round trip costs more than the bytes of a small extent.
+    remaining_transfer_size_ -=
+        std::min(remaining_transfer_size_, std::max(data.size(), chunk::kBlockSize));
     const BufferChain pieces = QFS_CO_TRY(co_await client_.read_file(
         caller_, {stored_.attributes.inode}, range.begin, data.size(), stored_.view_txid));
     co_return flatten_chain(pieces).view() == data.view();
@@ -72,14 +80,16 @@ class ContentComparison {
   const TreeFile& stored_;
   FileTree& other_tree_;
   const TreeFile& other_;
+  uint64_t remaining_transfer_size_;
   const Caller caller_ = client::get_process_caller();
 };
 
 }  // namespace
 
 Task<Result<bool>> have_equal_contents(client::Client& client, const TreeFile& stored,
-                                       FileTree& other_tree, const TreeFile& other) {
-  ContentComparison comparison(client, stored, other_tree, other);
+                                       FileTree& other_tree, const TreeFile& other,
+                                       uint64_t max_transfer_size) {
+  ContentComparison comparison(client, stored, other_tree, other, max_transfer_size);
   co_return co_await comparison.compare_all();
 }
 

@@ -13,6 +13,7 @@ struct CopyPolicy {
   bool compares_contents = false;       // Equal sizes and times do not make two files equal.
   bool compares_base_contents = false;  // The same for the first base. It holds for all others.
   bool replaces_first_base = false;     // The copy will be exchanged with that base.
+  bool uses_deltas = false;             // Transfers only what an existing file or a base lacks.
   bool deletes = false;                 // Removes what the source lacks.
   bool needs_stable_source = false;     // A directory that changes during the copy is a failure.
   bool is_offline = false;
@@ -26,6 +27,7 @@ struct CopyTotals {
   uint64_t copied_byte_count = 0;
   uint64_t cloned_file_count = 0;
   uint64_t cloned_byte_count = 0;
+  uint64_t reused_byte_count = 0;  // Of the copied files, from their earlier versions.
   uint64_t unchanged_file_count = 0;
   client::RemovalTotals deleted;
   uint64_t failure_count = 0;

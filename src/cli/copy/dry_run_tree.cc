@@ -116,7 +116,8 @@ class DryRunTree final : public FileTree {
   Task<Status> remove_entry(const TreeFile&, const TreeFile&) override {
     co_return ErrorCode::read_only;
   }
-  Task<Result<uint64_t>> clone_data(const TreeFile&, const TreeFile&, uint64_t) override {
+  Task<Result<uint64_t>> clone_data(const TreeFile&, ByteRange, const TreeFile&,
+                                    uint64_t) override {
     co_return ErrorCode::read_only;
   }
   Task<Status> write_data(const TreeFile&, uint64_t, Buffer) override {

@@ -12,7 +12,15 @@ namespace quorumfs::cli {
 namespace {
 
 constexpr size_t kMaxPiecesPerFile = 48;
+constexpr size_t kMaxRunsPerFile = 256;
 constexpr uint64_t kMaxInFlightSize = 64 * kMiB;
+
+// Smaller files are transferred whole. A delta takes one more request to fetch, and several more
+// commits to publish.
+constexpr uint64_t kMinFetchDeltaSize = 16 * kKiB;
+constexpr uint64_t kMinPublishDeltaSize = 128 * kKiB;
+constexpr uint64_t kMinCloneSize = 32 * kKiB;  // Shorter clones would fragment the copy.
+constexpr uint64_t kMaxBaseSizeRatio = 8;
 
 bool is_special_file(uint32_t mode) { return !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode); }
 
@@ -49,7 +57,8 @@ FileCopier::FileCopier(CopyContext& context)
       destination_(context.destination),
       totals_(context.totals),
       memory_(kMaxInFlightSize),
-      extents_(context.client, client::get_process_caller()) {}
+      extents_(context.client, client::get_process_caller()),
+      deltas_(context) {}
 
 Task<Result<bool>> FileCopier::copy_file(const FileJob& job) {
   if (job.existing) QFS_CO_TRY(co_await check_existing_file(job));
@@ -179,8 +188,7 @@ Task<Result<bool>> FileCopier::keep_existing_file(const FileJob& job) {
                           original.has_xattrs || !may_change_metadata(existing.attributes))) {
     co_return false;
   }
-  if (!QFS_CO_TRY(
-          co_await is_equal_file(job.source, existing, context_.policy.compares_contents)) ||
+  if (!QFS_CO_TRY(co_await is_equal_file(job, existing, context_.policy.compares_contents)) ||
       !QFS_CO_TRY(co_await have_equal_xattrs(source_, job.source, destination_, existing))) {
     co_return false;
   }
@@ -205,8 +213,8 @@ Task<Result<const TreeFile*>> FileCopier::find_equal_base(const FileJob& job) {
       continue;
     }
     const bool is_first_base = job.has_first_base && &base == &job.bases.front();
-    const auto is_equal = co_await is_equal_file(
-        job.source, base, context_.policy.compares_base_contents || !is_first_base);
+    const auto is_equal =
+        co_await is_equal_file(job, base, context_.policy.compares_base_contents || !is_first_base);
     if (!is_equal && affects_all_files(is_equal.error().code)) co_return is_equal.error();
     if (is_equal.value_or(false)) co_return &base;
   }
@@ -214,8 +222,9 @@ Task<Result<const TreeFile*>> FileCopier::find_equal_base(const FileJob& job) {
 }
 
 // Compares the type and the contents. `other` is in the destination's tree.
-Task<Result<bool>> FileCopier::is_equal_file(const TreeFile& source, const TreeFile& other,
+Task<Result<bool>> FileCopier::is_equal_file(const FileJob& job, const TreeFile& other,
                                              bool compares_contents) {
+  const TreeFile& source = job.source;
   const Attributes& original = source.attributes;
   if ((original.mode & S_IFMT) != (other.attributes.mode & S_IFMT)) co_return false;
   if (is_special_file(original.mode)) co_return original.device == other.attributes.device;
@@ -224,7 +233,10 @@ Task<Result<bool>> FileCopier::is_equal_file(const TreeFile& source, const TreeF
     const Buffer target = QFS_CO_TRY(co_await read_initial_data(source, 0));
     co_return target.view() == QFS_CO_TRY(co_await destination_.read_symlink(other));
   }
-  if (!compares_contents && original.modify_time != other.attributes.modify_time) co_return false;
+  if (original.modify_time != other.attributes.modify_time) {
+    if (!compares_contents && !context_.policy.uses_deltas) co_return false;
+    compares_contents = true;
+  }
   if (const Status status = co_await check_stored_data(other); !status) {
     co_return affects_all_files(status.error().code) ? Result<bool>(status.error()) : false;
   }
@@ -237,14 +249,62 @@ Task<Result<bool>> FileCopier::is_equal_file(const TreeFile& source, const TreeF
     if (*is_equal || !compares_contents) co_return is_equal;
   }
   if (!compares_contents) co_return true;
-  const Semaphore::Permit permit = co_await memory_.acquire(std::min(original.size, kMaxChunkSize));
-  QFS_CO_TRY(context_.status);
-  const auto is_equal =
-      co_await (destination_.is_cluster()
-                    ? have_equal_contents(context_.client, other, source_, source)
-                    : have_equal_contents(context_.client, source, destination_, other));
+  auto is_equal = co_await compare_contents(
+      source, other, context_.policy.uses_deltas ? kMinFetchDeltaSize : UINT64_MAX);
+  if (is_equal.has_error(ErrorCode::file_too_large)) {
+    const FileDelta* delta = QFS_CO_TRY(co_await find_delta(job, other));
+    if (delta != nullptr) co_return delta->is_equal;
+    is_equal = co_await compare_contents(source, other, UINT64_MAX);
+  }
   // If the source is the unreadable one, its copy fails too.
   co_return is_equal || affects_all_files(is_equal.error().code) ? is_equal : false;
+}
+
+Task<Result<bool>> FileCopier::compare_contents(const TreeFile& source, const TreeFile& other,
+                                                uint64_t max_transfer_size) {
+  const Semaphore::Permit permit =
+      co_await memory_.acquire(std::min(source.attributes.size, kMaxChunkSize));
+  QFS_CO_TRY(context_.status);
+  co_return co_await (
+      destination_.is_cluster()
+          ? have_equal_contents(context_.client, other, source_, source, max_transfer_size)
+          : have_equal_contents(context_.client, source, destination_, other, max_transfer_size));
+}
+
+// Returns null if a file cannot be hashed. If that is the source, its copy reports the cause.
+Task<Result<const FileDelta*>> FileCopier::find_delta(const FileJob& job, const TreeFile& base) {
+  const auto [entry, is_new] = job.deltas.try_emplace(&base);
+  Result<FileDelta>& delta = entry->second;
+  if (is_new) delta = co_await deltas_.find_delta(job.source, base);
+  if (!delta && is_outage(delta.error().code)) co_return delta.error();
+  co_return delta ? &*delta : nullptr;
+}
+
+// Compares the source with the earlier version that is closest to it in size. Returns null unless
+// they have something in common.
+Task<Result<const FileDelta*>> FileCopier::find_useful_delta(const FileJob& job) {
+  const uint64_t size = job.source.attributes.size;
+  const uint64_t min_size = destination_.is_cluster() ? kMinPublishDeltaSize : kMinFetchDeltaSize;
+  if (!context_.policy.uses_deltas || !S_ISREG(job.source.attributes.mode) || size < min_size)
+    co_return nullptr;
+  const TreeFile* closest = nullptr;
+  uint64_t min_distance = UINT64_MAX;
+  const auto consider_base = [&](const TreeFile& base) {
+    const uint64_t base_size = base.attributes.size;
+    const uint64_t distance = std::max(base_size, size) - std::min(base_size, size);
+    // Hashing a far larger base would take longer than the transfer.
+    if (!S_ISREG(base.attributes.mode) || base_size < min_size ||
+        base_size / kMaxBaseSizeRatio > size || distance >= min_distance) {
+      return;
+    }
+    closest = &base;
+    min_distance = distance;
+  };
+  if (job.existing) consider_base(*job.existing);
+  std::ranges::for_each(job.bases, consider_base);
+  if (closest == nullptr) co_return nullptr;
+  const FileDelta* delta = QFS_CO_TRY(co_await find_delta(job, *closest));
+  co_return delta != nullptr && !delta->pieces.empty() ? delta : nullptr;
 }
 
 // Fails if `file`, in any view of the destination's cluster, depends on a lost chunk.
@@ -270,8 +330,10 @@ Task<Result<TreeFile>> FileCopier::create_copy(const FileJob& job, const TreeFil
   const Attributes& original = job.source.attributes;
   const uint64_t size = S_ISREG(original.mode) ? original.size : 0;
   const bool is_cloned = clone_source != nullptr;
-  const bool fits_in_create =
-      !is_cloned && size <= std::min(kMaxChunkSize, original.allocated_size);
+  const FileDelta* delta = nullptr;
+  if (!is_cloned) delta = QFS_CO_TRY(co_await find_useful_delta(job));
+  const bool fits_in_create = !is_cloned && (delta == nullptr || !destination_.is_cluster()) &&
+                              size <= std::min(kMaxChunkSize, original.allocated_size);
   const bool may_install =
       !original.has_xattrs && (fits_in_create || (is_cloned && size <= kMaxChunkSize));
   bool is_staged = job.existing || !fits_in_create || size > destination_.get_max_atomic_size();
@@ -280,10 +342,14 @@ Task<Result<TreeFile>> FileCopier::create_copy(const FileJob& job, const TreeFil
     const uint64_t initial_size = fits_in_create ? size : 0;
     const Semaphore::Permit permit = co_await memory_.acquire(initial_size);
     QFS_CO_TRY(context_.status);
-    const Buffer data = QFS_CO_TRY(co_await read_initial_data(job.source, initial_size));
+    const bool reads_delta = delta != nullptr && fits_in_create;  // That counts the bytes itself.
+    const Buffer data =
+        QFS_CO_TRY(co_await (reads_delta ? deltas_.read_range(job.source, *delta, {0, size})
+                                         : read_initial_data(job.source, initial_size)));
     if (may_install) {
       copy = co_await install_file(job, {data, clone_source});
-      if (copy) (is_cloned ? totals_.cloned_byte_count : totals_.copied_byte_count) += size;
+      if (copy && !reads_delta)
+        (is_cloned ? totals_.cloned_byte_count : totals_.copied_byte_count) += size;
       if (!needs_more_steps(copy)) co_return copy;
     }
     if (!is_staged) {
@@ -292,11 +358,12 @@ Task<Result<TreeFile>> FileCopier::create_copy(const FileJob& job, const TreeFil
     }
     if (is_staged) copy = co_await staged.create(original, data);
     if (!copy) co_return copy;
-    totals_.copied_byte_count += initial_size;
+    if (!reads_delta) totals_.copied_byte_count += initial_size;
   }
   if (!fits_in_create) {
-    QFS_CO_TRY(co_await (is_cloned ? clone_contents(*clone_source, *copy)
-                                   : copy_contents(job.source, *copy)));
+    QFS_CO_TRY(co_await (
+        is_cloned ? clone_range(*clone_source, {0, size}, *copy, 0, totals_.cloned_byte_count)
+                  : copy_contents(job.source, delta, *copy)));
     // After a power cut, the file could otherwise have its final size and time without its data.
     QFS_CO_TRY(co_await destination_.sync_data(*copy));
   }
@@ -330,49 +397,77 @@ Task<Result<Buffer>> FileCopier::read_initial_data(const TreeFile& source, uint6
   co_return co_await source_.read_range(source, {0, size});
 }
 
-Task<Status> FileCopier::clone_contents(const TreeFile& source, const TreeFile& copy) {
-  for (uint64_t offset = 0; offset < source.attributes.size;) {
+// Adds to `byte_count` as it proceeds.
+Task<Status> FileCopier::clone_range(const TreeFile& source, ByteRange range, const TreeFile& copy,
+                                     uint64_t offset, uint64_t& byte_count) {
+  while (range.begin < range.end) {
     QFS_CO_TRY(context_.status);
-    const uint64_t size = QFS_CO_TRY(co_await destination_.clone_data(source, copy, offset));
+    const uint64_t size = QFS_CO_TRY(co_await destination_.clone_data(source, range, copy, offset));
     if (size == 0)
-      co_return make_error(ErrorCode::io_error, "the file ends early: offset={}", offset);
+      co_return make_error(ErrorCode::io_error, "the file ends early: offset={}", range.begin);
+    range.begin += size;
     offset += size;
-    totals_.cloned_byte_count += size;
+    byte_count += size;
   }
   co_return {};
 }
 
-Task<Status> FileCopier::copy_contents(const TreeFile& source, const TreeFile& copy) {
+Task<Status> FileCopier::copy_contents(const TreeFile& source, const FileDelta* delta,
+                                       const TreeFile& copy) {
   const uint64_t size = source.attributes.size;
   for (uint64_t offset = 0; offset < size;) {
-    Result<ByteRange> run = ByteRange{offset, size};
-    if (source.attributes.allocated_size < size) run = co_await source_.find_data(source, offset);
-    if (run.has_error(ErrorCode::no_such_offset)) {
+    Result<ByteRange> data = ByteRange{offset, size};
+    if (source.attributes.allocated_size < size) data = co_await source_.find_data(source, offset);
+    if (data.has_error(ErrorCode::no_such_offset)) {
       co_return co_await destination_.set_size(copy, size);
     }
-    ByteRange remainder = QFS_CO_TRY(run);
-    offset = remainder.end;
-    std::vector<Task<Status>> copiers;
-    while (copiers.size() < kMaxPiecesPerFile &&
-           copiers.size() * kMaxChunkSize < remainder.end - remainder.begin) {
-      copiers.push_back(copy_pieces(source, copy, remainder));
+    const ByteRange range = QFS_CO_TRY(data);
+    offset = range.end;
+    std::deque<DeltaRun> runs = {{range}};
+    if (delta != nullptr && destination_.is_cluster()) {
+      const std::vector<DeltaRun> delta_runs = delta->list_runs(range, kMinCloneSize);
+      runs.assign(delta_runs.begin(), delta_runs.end());
     }
+    // Small runs need many more requests in flight to fill the link.
+    const size_t task_count =
+        std::min(kMaxPiecesPerFile, (range.get_size() - 1) / kMaxChunkSize + 1) +
+        std::min(kMaxRunsPerFile, runs.size() - 1);
+    std::vector<Task<Status>> copiers;
+    while (copiers.size() < task_count) copiers.push_back(copy_runs(source, delta, copy, runs));
     QFS_CO_TRY(co_await run_concurrently(std::move(copiers)));
   }
   co_return {};
 }
 
-Task<Status> FileCopier::copy_pieces(const TreeFile& source, const TreeFile& copy,
-                                     ByteRange& remainder) {
-  while (remainder.begin < remainder.end) {
-    const ByteRange range{remainder.begin,
-                          std::min(remainder.begin + kMaxChunkSize, remainder.end)};
-    remainder.begin = range.end;
-    const Semaphore::Permit permit = co_await memory_.acquire(range.end - range.begin);
+// Takes from `runs` until none is left, and clones those that have pieces.
+Task<Status> FileCopier::copy_runs(const TreeFile& source, const FileDelta* delta,
+                                   const TreeFile& copy, std::deque<DeltaRun>& runs) {
+  while (!runs.empty()) {
+    DeltaRun run = runs.front();
+    if (!run.pieces.empty()) {
+      runs.pop_front();
+      const uint64_t base_offset = run.get_base_offset();
+      uint64_t cloned_size = 0;
+      const Status status =
+          co_await clone_range(*delta->base, {base_offset, base_offset + run.range.get_size()},
+                               copy, run.range.begin, cloned_size);
+      if (!status && is_outage(status.error().code)) co_return status;
+      // If the base has changed, the source's bytes overwrite what was cloned.
+      if (!status) runs.push_front({run.range});
+      if (status) totals_.reused_byte_count += cloned_size;
+      continue;
+    }
+    const ByteRange range{run.range.begin,
+                          std::min(run.range.begin + kMaxChunkSize, run.range.end)};
+    runs.front().range.begin = range.end;
+    if (range.end == run.range.end) runs.pop_front();
+    const Semaphore::Permit permit = co_await memory_.acquire(range.get_size());
     QFS_CO_TRY(context_.status);
-    Buffer piece = QFS_CO_TRY(co_await source_.read_range(source, range));
+    const bool reads_delta = delta != nullptr && source_.is_cluster();
+    Buffer piece = QFS_CO_TRY(co_await (reads_delta ? deltas_.read_range(source, *delta, range)
+                                                    : source_.read_range(source, range)));
     QFS_CO_TRY(co_await destination_.write_data(copy, range.begin, std::move(piece)));
-    totals_.copied_byte_count += range.end - range.begin;
+    if (!reads_delta) totals_.copied_byte_count += range.get_size();
   }
   co_return {};
 }

@@ -2,11 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <map>
 
 #include "base/semaphore.h"
 #include "cli/copy/copy_context.h"
 #include "cli/copy/extent_comparison.h"
+#include "cli/copy/file_delta.h"
 #include "cli/copy/staged_file.h"
 
 namespace quorumfs::cli {
@@ -19,6 +21,7 @@ struct FileJob {
   std::optional<TreeFile> existing;  // What has the name now. Not a directory.
   std::vector<TreeFile> bases;       // Files of the destination's tree that may equal `source`.
   bool has_first_base = false;       // The first of `bases` is from the first base of the copy.
+  mutable std::map<const TreeFile*, Result<FileDelta>> deltas;  // Those found so far, by base.
 };
 
 // Copies single files, and many pieces of a large one at a time. A name never shows a part of a
@@ -52,8 +55,12 @@ class FileCopier {
   static TreeFile plan_copy(const FileJob& job);
   Task<Result<bool>> keep_existing_file(const FileJob& job);
   Task<Result<const TreeFile*>> find_equal_base(const FileJob& job);
-  Task<Result<bool>> is_equal_file(const TreeFile& source, const TreeFile& other,
+  Task<Result<bool>> is_equal_file(const FileJob& job, const TreeFile& other,
                                    bool compares_contents);
+  Task<Result<bool>> compare_contents(const TreeFile& source, const TreeFile& other,
+                                      uint64_t max_transfer_size);
+  Task<Result<const FileDelta*>> find_delta(const FileJob& job, const TreeFile& base);
+  Task<Result<const FileDelta*>> find_useful_delta(const FileJob& job);
   Task<Status> check_stored_data(const TreeFile& file);
 
   // `clone_source` is null if the data is to be transferred.
@@ -61,9 +68,12 @@ class FileCopier {
                                      StagedFile& staged);
   Task<Result<TreeFile>> install_file(const FileJob& job, SmallContents contents);
   Task<Result<Buffer>> read_initial_data(const TreeFile& source, uint64_t size);
-  Task<Status> clone_contents(const TreeFile& source, const TreeFile& copy);
-  Task<Status> copy_contents(const TreeFile& source, const TreeFile& copy);
-  Task<Status> copy_pieces(const TreeFile& source, const TreeFile& copy, ByteRange& remainder);
+  Task<Status> clone_range(const TreeFile& source, ByteRange range, const TreeFile& copy,
+                           uint64_t offset, uint64_t& byte_count);
+  // `delta` may be null.
+  Task<Status> copy_contents(const TreeFile& source, const FileDelta* delta, const TreeFile& copy);
+  Task<Status> copy_runs(const TreeFile& source, const FileDelta* delta, const TreeFile& copy,
+                         std::deque<DeltaRun>& runs);
 
   CopyContext& context_;
   FileTree& source_;
@@ -71,6 +81,7 @@ class FileCopier {
   CopyTotals& totals_;
   Semaphore memory_;
   ExtentComparer extents_;
+  DeltaFinder deltas_;
   std::map<SourceId, LinkedFile> linked_files_;  // Until all links were visited.
   absl::flat_hash_set<FileId> kept_files_;       // Existing files with several links.
 };

@@ -58,6 +58,8 @@ struct SmallContents {
 struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;  // Exclusive.
+
+  uint64_t get_size() const { return end - begin; }
 };
 
 // Extends the last of `ranges` if `range` continues it.
@@ -136,10 +138,10 @@ class FileTree {
   virtual Task<Status> remove_tree(const TreeFile& directory, const TreeFile& file,
                                    client::RemovalTotals& totals) = 0;
 
-  // Shares the data of `source`, a file in any view of the same cluster, from `offset` on with
-  // `copy`. Returns how many bytes.
-  virtual Task<Result<uint64_t>> clone_data(const TreeFile& source, const TreeFile& copy,
-                                            uint64_t offset) = 0;
+  // Shares a prefix of `range` of `source`, a file in any view of the same cluster, with `copy` at
+  // `offset`. Returns how many bytes.
+  virtual Task<Result<uint64_t>> clone_data(const TreeFile& source, ByteRange range,
+                                            const TreeFile& copy, uint64_t offset) = 0;
 
   virtual Task<Status> write_data(const TreeFile& file, uint64_t offset, Buffer data) = 0;
   virtual Task<Status> set_size(const TreeFile& file, uint64_t size) = 0;
@@ -182,10 +184,13 @@ inline TreeFile confine_changes(TreeFile directory) {
   return directory;
 }
 
+inline bool is_outage(ErrorCode code) {
+  return code == ErrorCode::timeout || code == ErrorCode::no_quorum;
+}
+
 // True for an error after which the remaining files would fail too.
 inline bool affects_all_files(ErrorCode code) {
-  return code == ErrorCode::timeout || code == ErrorCode::no_quorum ||
-         code == ErrorCode::no_space || code == ErrorCode::quota_exceeded ||
+  return is_outage(code) || code == ErrorCode::no_space || code == ErrorCode::quota_exceeded ||
          code == ErrorCode::read_only || code == ErrorCode::unauthorized ||
          code == ErrorCode::txid_not_covered;
 }

@@ -111,7 +111,8 @@ class LocalTree final : public FileTree {
     co_return {};
   }
 
-  Task<Result<uint64_t>> clone_data(const TreeFile&, const TreeFile&, uint64_t) override {
+  Task<Result<uint64_t>> clone_data(const TreeFile&, ByteRange, const TreeFile&,
+                                    uint64_t) override {
     co_return ErrorCode::not_supported;
   }
   Task<Status> write_data(const TreeFile& file, uint64_t offset, Buffer data) override {

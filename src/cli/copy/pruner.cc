@@ -111,9 +111,7 @@ Task<Status> set_marker(FileTree& tree, Removal& removal) {
     co_return {};
   const Status status =
       co_await tree.set_xattr(*removal.marked_directory, {kUnfinishedRemovalXattrName});
-  const bool is_outage =
-      status.has_error(ErrorCode::timeout) || status.has_error(ErrorCode::no_quorum);
-  co_return is_outage ? status : Status();
+  co_return !status && is_outage(status.error().code) ? status : Status();
 }
 
 Task<Result<bool>> remove_included_entry(CopyContext& context, const TreeFile& directory,

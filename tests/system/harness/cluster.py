@@ -57,6 +57,15 @@ class Cluster:
         environment = os.environ | {"QUORUMFS_CONFIG": str(self.config_path)}
         return run_command(BINARY, *arguments, check=check, timeout=timeout, env=environment)
 
+    def initialize_from_config(self, config_text: str) -> None:
+        """Runs `init`, for nodes that need other addresses than those of `cluster up`."""
+        self.directory.mkdir()
+        config_path = self.directory / "cluster.toml"
+        config_path.write_text(config_text)
+        run_quorumfs("init", "--config", config_path, "--output-directory", self.directory)
+        for name in ("client.toml", "credential"):  # For the `cluster` commands, which run `serve`.
+            (self.directory / name).symlink_to(f"clients/admin/{name}")
+
     def start_all_nodes(self, **options: str | int) -> None:
         """Returns when every node serves. `log_size="4MiB"` becomes `--log-size=4MiB`."""
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]

@@ -15,7 +15,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.command import BINARY, run_command, run_quorumfs
+from harness.command import BINARY, run_command
 from harness.isolation import CLONE_NEWNET, LIBC
 
 MASTERS = [f"master-{number}" for number in range(1, 6)]
@@ -103,12 +103,7 @@ class RoutedCluster(Cluster):
         for index, name in enumerate(NODES):
             lines += ["[[nodes]]", f'name = "{name}"', f'role = "{name.partition("-")[0]}"']
             lines += [f'address = "{SUBNETS[name]}.2:7400"', f'rack = "rack-{index % 3 + 1}"']
-        self.directory.mkdir()
-        config_path = self.directory / "cluster.toml"
-        config_path.write_text("\n".join(lines))
-        run_quorumfs("init", "--config", config_path, "--output-directory", self.directory)
-        for name in ("client.toml", "credential"):  # For the `cluster` commands, which run `serve`.
-            (self.directory / name).symlink_to(f"clients/admin/{name}")
+        self.initialize_from_config("\n".join(lines))
         for name in NODES:
             self.start_node(name)
         self.wait_until_serving()
