@@ -1,7 +1,7 @@
 """Times `quorumfs sync` and `rsync` over a slow link, from one build to the next.
 
 Run it as `scripts/benchmark sync_link OLD_DIRECTORY NEW_DIRECTORY`, as root. It prints one JSON
-line for each direction and program. rsync uses its daemon, without encryption.
+line for each direction and program. rsync uses its daemon, without encryption, and does not flush.
 """
 
 import argparse
@@ -103,7 +103,7 @@ def replace_tree(source: Path, destination: Path) -> None:
 def measure_jobs(cluster: Cluster, namespace: int, old: Path, new: Path) -> None:
     served, copy = map(cluster.directory.with_name, ("served", "copy"))
     sync: list[Argument] = [BINARY, "sync", "--delete", f"--config={cluster.config_path}"]
-    rsync = ["rsync", "--archive", "--delete", "--fsync"]
+    rsync = ["rsync", "--archive", "--delete"]
     module = f"rsync://127.0.0.1:{RSYNC_PORT}/build/"
     cluster.run_client_command("rm", "--recursive", "--force", "/build")
     run_command(*sync, old, "quorumfs:/build", timeout=3600)

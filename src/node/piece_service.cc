@@ -9,7 +9,7 @@
 namespace quorumfs::node {
 namespace {
 
-constexpr uint64_t kMaxInputMemory = 24 * kMiB;
+constexpr uint64_t kMaxInputMemory = 48 * kMiB;
 constexpr uint64_t kMinInputMemory = 256 * kKiB;  // Bounds the number of running requests.
 constexpr size_t kMaxReadCount = 4;               // Of one request at a time.
 constexpr Duration kStallTimeout = 1s;

@@ -32,7 +32,7 @@ using Clock = std::chrono::steady_clock;
 using Socket = std::shared_ptr<tcp::socket>;
 
 constexpr size_t kMaxMessageSize = 256 << 10;
-constexpr size_t kMaxQueuedMessageCount = 64;  // In one direction of a connection.
+constexpr size_t kMaxQueuedMessageCount = 4096;  // In one direction of a connection.
 constexpr auto kReturnErrors = asio::as_tuple(asio::use_awaitable);
 
 struct Namespace {

@@ -34,7 +34,7 @@ FileSelection select_file(const TreeFile& file) {
 // The hashes grow with size / piece_size, and each change costs about two pieces.
 PieceScheme choose_scheme(uint64_t size, Random& random) {
   const auto size_bits = static_cast<uint32_t>(std::bit_width(size) / 2);
-  return {std::clamp(size_bits, PieceScheme::kMinSizeBits + 2, PieceScheme::kMaxSizeBits + 2) - 2,
+  return {std::clamp(size_bits, PieceScheme::kMinSizeBits + 1, PieceScheme::kMaxSizeBits + 1) - 1,
           random()};
 }
 
