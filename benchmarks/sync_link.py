@@ -126,7 +126,9 @@ def main() -> None:
         run_command("ip", "link", "set", "lo", "up")
         os.environ["XDG_CACHE_HOME"] = str(cluster.directory.with_name("cache"))
         start_masters(cluster)
-        with start_rsync_daemon(cluster.directory.with_name("served")), open_link(arguments) as link:
+        with start_rsync_daemon(cluster.directory.with_name("served")), open_link(
+            arguments
+        ) as link:
             for _ in range(arguments.repeats):
                 measure_jobs(cluster, link, arguments.old, arguments.new)
 

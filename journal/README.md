@@ -37,6 +37,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Prefetching the pages of log entries](apply-prefetch.md)
 - [CPU time of apply and queries](apply-speed.md)
 - [Recursive directory totals](directory-totals.md)
+- [Quotas for xattrs and files without a name](orphan-quotas.md)
 - [Changes of a file with many links](many-links.md)
 - [A queue for blocking locks](lock-queue.md)
 - [Deleting a tree on the masters](recursive-delete.md)
@@ -59,6 +60,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Space and memory under overwriting](space-use.md)
 - [A disk cache on clients](client-disk-cache.md)
 - [Matching repeated data](matching.md)
+- [Transferring only the changed parts of a file](sync-delta.md)
 
 ## Slaves and caches
 

@@ -178,7 +178,8 @@ Task<Status> Master::open_and_serve() {
       server_, [this] { return pass_barrier(); },
       [this] { return std::make_unique<btree::TreeReader>(*tree_); });
   mutations_.emplace(runtime_, server_, *log_, *chunks_, matcher_.get(),
-                     queries_->get_revocations(), claims_, executions_.get_volume());
+                     queries_->get_revocations(), claims_, queries_->get_load_sampler(),
+                     executions_.get_volume());
   capacity_.emplace(runtime_, server_, peers_, *log_, full_copy_->get_reserve(),
                     executions_.get_volume(), options_.capacity);
   upgrades_.emplace(runtime_, server_, *log_, executions_.get_volume().semantics_version);

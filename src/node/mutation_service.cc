@@ -60,12 +60,14 @@ std::vector<Voter> list_voters(const consensus::Membership& membership) {
 MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
                                  replication::MasterChunkReplica& chunks,
                                  replication::WriteMatcher* matcher, RevocationMonitor& revocations,
-                                 ClaimWaiter& claims, const fs::Volume& volume)
+                                 ClaimWaiter& claims, LoadSampler& load_sampler,
+                                 const fs::Volume& volume)
     : runtime_(runtime),
       log_(log),
       chunks_(chunks),
       revocations_(revocations),
       claims_(claims),
+      load_sampler_(load_sampler),
       volume_(volume),
       large_writes_(runtime, chunks, matcher, volume),
       next_tag_(runtime.get_random()()) {
@@ -134,6 +136,7 @@ Task<Result<MutationResult>> MutationService::handle_request(const PeerIdentity&
     large_chunk = chunks_.receive_chunk(peer, std::move(request.encoded_chunk));
   }
   const size_t data_size = large_chunk ? large_chunk->get_size() : request.encoded_chunk.size();
+  load_sampler_.record_mutation(request, data_size);
   Result<MutationResult> result = co_await admit_request(peer, request, large_chunk, responder);
   metrics_.record_request(start_time, result);
   if (result) chunks_.record_client_latency(runtime_.get_time() - start_time);

@@ -7,6 +7,7 @@
 #include "node/admission_queue.h"
 #include "node/claim_waiter.h"
 #include "node/direct_path_budget.h"
+#include "node/load_sampler.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
 #include "node/staged_chunks.h"
@@ -23,7 +24,8 @@ class MutationService {
   // `volume` follows the applied state. `matcher` is null if matching is disabled.
   MutationService(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
                   replication::MasterChunkReplica& chunks, replication::WriteMatcher* matcher,
-                  RevocationMonitor& revocations, ClaimWaiter& claims, const fs::Volume& volume);
+                  RevocationMonitor& revocations, ClaimWaiter& claims, LoadSampler& load_sampler,
+                  const fs::Volume& volume);
 
   // Sends the results of an entry that may never commit to the clients that count its
   // acknowledgements. `membership` is the one in effect at that entry.
@@ -80,6 +82,7 @@ class MutationService {
   replication::MasterChunkReplica& chunks_;
   RevocationMonitor& revocations_;
   ClaimWaiter& claims_;
+  LoadSampler& load_sampler_;
   const fs::Volume& volume_;
   LargeWriteStore large_writes_;
   uint64_t next_tag_;  // Starts at random, so that no other process uses the same tags.

@@ -37,9 +37,11 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
       }),
       revocations_(runtime, server.get_network(), executor, feed),
       subscriptions_(runtime, server, executor, feed, wait_until_readable_),
-      pieces_(runtime, server, chunks, [this](const PeerIdentity& peer, QueryRequest request) {
-        return handle_request(peer, std::move(request), /*needs_barrier=*/false);
-      }) {
+      pieces_(runtime, server, chunks,
+              [this](const PeerIdentity& peer, QueryRequest request) {
+                return handle_request(peer, std::move(request), /*needs_barrier=*/false);
+              }),
+      load_sampler_(runtime, server) {
   server.add_request_handler<QueryRequest>(
       kAllRoles, [this](const PeerIdentity& peer, QueryRequest request) {
         return handle_request(peer, std::move(request), /*needs_barrier=*/false);
@@ -104,6 +106,7 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   const MonotonicTime start_time = runtime_.get_time();
   metrics_.record_arrival(request.query);
   clients_.record_request(peer, start_time);
+  load_sampler_.record_query(peer, request);
   const uint64_t fork_count = fork_count_;
   Result<QueryResponse> response = co_await answer_request(peer, request, needs_barrier);
   if (fork_count_ != fork_count) {

@@ -2,6 +2,7 @@
 
 #include "node/admission_queue.h"
 #include "node/client_counter.h"
+#include "node/load_sampler.h"
 #include "node/piece_service.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
@@ -26,6 +27,7 @@ class QueryService {
   }
 
   RevocationMonitor& get_revocations() { return revocations_; }
+  LoadSampler& get_load_sampler() { return load_sampler_; }
   void append_metrics(std::vector<Metric>& metrics) const;
 
   // Refuses the queries in progress, which may have read a forked tree.
@@ -54,6 +56,7 @@ class QueryService {
   RevocationMonitor revocations_;
   SubscriptionService subscriptions_;
   PieceService pieces_;
+  LoadSampler load_sampler_;
   AdmissionQueue admission_{runtime_};
   RequestMetrics metrics_{runtime_, "query", "queries"};
   TaskScope tasks_;

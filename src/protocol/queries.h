@@ -115,6 +115,18 @@ struct DirectoryTotals {
   __uint128_t get_byte_count() const { return __uint128_t{byte_count_high} << 64 | byte_count; }
 };
 
+// What the quotas at or above a file allow. Of several, the one with the least room counts.
+struct QuotaRoom {
+  uint64_t limit = 0;  // Zero if there is none.
+  uint64_t remainder = 0;
+};
+
+struct SpaceUsage {
+  VolumeUsage volume;
+  QuotaRoom bytes;
+  QuotaRoom files;
+};
+
 // Where a directory is in the tree. The root has no parent and no name.
 struct DirectoryPosition {
   InodeId parent{};
@@ -260,6 +272,21 @@ struct GetVolumeUsage {
   bool measures_orphans = false;
 };
 
+// statfs. A file that no longer exists has no quota.
+struct GetSpaceUsage {
+  static constexpr uint32_t kMinWireVersion = 4;
+  using Answer = SpaceUsage;
+  Location location;
+};
+
+// Returns each directory itself, the parent of each other file, and zero for a missing one. It
+// needs uid 0 and an admin credential.
+struct ListParents {
+  static constexpr uint32_t kMinWireVersion = 4;
+  using Answer = std::vector<InodeId>;
+  std::vector<InodeId> inodes;  // At most kMaxListedInodeCount.
+};
+
 struct GetDirectoryTotals {
   using Answer = DirectoryTotals;
   Location location;
@@ -288,7 +315,8 @@ using Query =
                  query::GetDirectoryTotals, query::ListSnapshotSchedules, query::ListChanges,
                  query::ListRevocations, query::ListAttributes, query::ListPositions,
                  query::FetchInodes, query::ListReplacements, query::CountChunkReferences,
-                 query::ListSegmentUsers, query::DigestExtents, query::ReadSubtree>;
+                 query::ListSegmentUsers, query::DigestExtents, query::ReadSubtree,
+                 query::GetSpaceUsage, query::ListParents>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,
@@ -296,11 +324,13 @@ using QueryAnswer =
                  DirectoryTotals, std::vector<SnapshotSchedule>, ChangePage, std::vector<uint64_t>,
                  std::vector<std::optional<Attributes>>, std::vector<DirectoryPosition>,
                  std::vector<FetchedInode>, std::vector<Replacement>, SegmentUserPage,
-                 std::vector<std::optional<Digest>>, SubtreeRecords>;
+                 std::vector<std::optional<Digest>>, SubtreeRecords, SpaceUsage,
+                 std::vector<InodeId>>;
 
 // True if `query` shows all files regardless of permissions.
 inline bool is_admin_query(const Query& query) {
   return std::holds_alternative<query::ListChanges>(query) ||
+         std::holds_alternative<query::ListParents>(query) ||
          std::holds_alternative<query::CountChunkReferences>(query) ||
          std::holds_alternative<query::ListSegmentUsers>(query);
 }

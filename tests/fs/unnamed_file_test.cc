@@ -52,6 +52,27 @@ TEST_F(UnnamedFileTest, DirectoryIsNeitherUnnamedNorReplaced) {
   EXPECT_OUTCOME(invalid_argument, run_mutation(create));
 }
 
+TEST_F(UnnamedFileTest, FilesWithoutNamesMayDoubleTheQuota) {
+  create_directory("limited");
+  create_file("limited/file", "12345678");
+  EXPECT_OUTCOME(success, run_mutation(operation::SetQuota{locate_path("limited"), 10}));
+  TestClient client = open_client();
+  const InodeId inode =
+      run_mutation(client, make_unnamed_create("limited/a"), "123456")->attributes->inode;
+  EXPECT_OUTCOME(quota_exceeded, run_mutation(client, make_unnamed_create("limited/b"), "1234567"));
+  EXPECT_OUTCOME(success, run_mutation(client, operation::Write{{inode}, 6}, "789012"));
+  EXPECT_OUTCOME(quota_exceeded, run_mutation(client, operation::Write{{inode}, 12}, "3"));
+  EXPECT_OUTCOME(quota_exceeded,
+                 run_mutation(operation::Write{locate_path("limited/file"), 8}, "9"));
+  EXPECT_OUTCOME(success, run_mutation(client, operation::CloseSession{}));
+  finish_follow_ups();
+
+  const InodeId next =
+      run_mutation(make_unnamed_create("limited/file"), "1234567890")->attributes->inode;
+  EXPECT_OUTCOME(success, run_mutation(make_replacing_link(next, "limited/file")));
+  EXPECT_OUTCOME(success, run_mutation(make_unnamed_create("limited/file"), "1234567890"));
+}
+
 TEST_F(UnnamedFileTest, QuotaCountsOnlyTheDifferenceInSize) {
   create_directory("limited");
   create_file("limited/file", "12345678");

@@ -127,7 +127,9 @@ def test_base_that_changes_without_its_times(cluster: Cluster, source: Path) -> 
     with (copy / "file").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         mapping[-1] = mapping[-1]  # Only the first store to a page changes the times.
         # The first written byte shows that the hashing has ended.
-        with pause_command(cluster, "wchar", "sync", "quorumfs:/build", copy, min_count=MIB) as sync:
+        with pause_command(
+            cluster, "wchar", "sync", "quorumfs:/build", copy, min_count=MIB
+        ) as sync:
             mapping[-1] ^= 1
     assert sync.returncode == 0
     assert (copy / "file").read_bytes() == (source / "file").read_bytes()

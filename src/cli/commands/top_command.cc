@@ -4,6 +4,7 @@
 
 #include "base/print.h"
 #include "base/text.h"
+#include "cli/admin/load_report.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
 #include "cli/output.h"
@@ -20,6 +21,7 @@ struct TopOptions {
   Duration interval = 2s;
   size_t report_count = 0;
   size_t max_client_count = 20;
+  std::string grouping_name = "client";
 };
 
 struct Sample {
@@ -69,6 +71,12 @@ std::vector<PeerActivity> subtract_samples(const Sample& current, const Sample& 
   return clients;
 }
 
+void print_report(const std::vector<TableRow>& rows) {
+  if (isatty(STDOUT_FILENO)) print_to(stdout, "{}", kClearScreen);
+  print_table(rows);
+  std::fflush(stdout);
+}
+
 void print_rates(const std::vector<PeerActivity>& clients, double elapsed_seconds) {
   std::vector<TableRow> rows = {
       {"HOST", "CREDENTIAL", "CONNECTIONS", "REQUESTS/S", "SENT/S", "RECEIVED/S"}};
@@ -79,13 +87,31 @@ void print_rates(const std::vector<PeerActivity>& clients, double elapsed_second
                     format_size(client.request_bytes / elapsed_seconds),
                     format_size(client.response_bytes / elapsed_seconds)});
   }
-  if (isatty(STDOUT_FILENO)) print_to(stdout, "{}", kClearScreen);
-  print_table(rows);
-  std::fflush(stdout);
+  print_report(rows);
+}
+
+Task<Status> report_busiest_groups(AdminClient& admin, const TopOptions& options) {
+  const bool is_by_user = options.grouping_name == "user";
+  for (size_t index = 0; options.report_count == 0 || index < options.report_count; ++index) {
+    std::vector<LoadGroup> groups = QFS_CO_TRY(
+        co_await measure_load(admin, is_by_user ? LoadGrouping::user : LoadGrouping::directory,
+                              std::max(options.interval, kMinInterval)));
+    groups.resize(std::min(groups.size(), options.max_client_count));
+    std::vector<TableRow> rows = {
+        {"QUERIES/S", "MUTATIONS/S", "WRITTEN/S", is_by_user ? "UID" : "DIRECTORY"}};
+    for (const LoadGroup& group : groups) {
+      rows.push_back({fmt::format("{:.0f}", group.query_rate),
+                      fmt::format("{:.0f}", group.mutation_rate),
+                      format_size(group.written_byte_rate), escape_bytes(group.name)});
+    }
+    print_report(rows);
+  }
+  co_return {};
 }
 
 Task<Status> report_busiest_clients(AdminClient& admin, const TopOptions& options) {
   co_await admin.fetch_cluster_status();
+  if (options.grouping_name != "client") co_return co_await report_busiest_groups(admin, options);
   Sample previous = QFS_CO_TRY(co_await fetch_sample(admin, admin.get_nodes()));
   for (size_t index = 0; options.report_count == 0 || index < options.report_count; ++index) {
     co_await admin.get_runtime().sleep_for(std::max(options.interval, kMinInterval));
@@ -101,11 +127,14 @@ Task<Status> report_busiest_clients(AdminClient& admin, const TopOptions& option
 }  // namespace
 
 void add_top_command(CLI::App& program) {
-  auto [parser, options] =
-      add_remote_command(program, "top", "Show the busiest clients", report_busiest_clients);
+  auto [parser, options] = add_remote_command(
+      program, "top", "Show the busiest clients, users or directories", report_busiest_clients);
+  parser.add_option("--by", options.grouping_name, "What a row stands for")
+      ->check(CLI::IsMember({"client", "user", "directory"}))
+      ->capture_default_str();
   add_duration_option(parser, "--interval", options.interval, "Time between reports");
   parser.add_option("--count", options.report_count, "Exit after this many reports");
-  parser.add_option("--limit", options.max_client_count, "Clients in each report")
+  parser.add_option("--limit", options.max_client_count, "Rows in each report")
       ->capture_default_str();
 }
 

@@ -189,6 +189,7 @@ Status remove_link(Transaction& transaction, const ResolvedName& name, Inode& in
   if (inode.is_directory() || inode.link_count == 1) {
     QFS_TRY(charge_directory(transaction, link.directory, -get_own_totals(inode)));
     inode.link_count = 0;
+    QFS_TRY(select_orphan_quota(transaction, inode));
     if (inode.is_directory()) transaction.add_change({NotedChangeKind::removal, inode.id});
     add_orphan(transaction, inode);
   } else {
@@ -237,6 +238,10 @@ Status attach_link(Transaction& transaction, const ResolvedName& name, Inode& in
 }
 
 Status update_inode(Transaction& transaction, const Inode& previous, Inode& inode) {
+  const int64_t xattr_change = int64_t{inode.charged_xattr_bytes} - previous.charged_xattr_bytes;
+  if (inode.is_orphan() && (inode.size != previous.size || xattr_change != 0)) {
+    QFS_TRY(charge_orphan(transaction, inode, inode.size > previous.size || xattr_change > 0));
+  }
   store_changed_inode(transaction, inode,
                       may_change_access(previous, inode) ? ClaimScope::all : ClaimScope::contents);
   if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link, inode.id);
@@ -247,11 +252,12 @@ Status update_inode(Transaction& transaction, const Inode& previous, Inode& inod
   if (inode.is_orphan()) return {};
   if (inode.is_directory()) {
     note_directory_change(transaction, previous, inode);
-    return {};
+    if (xattr_change == 0 || inode.id == kRootInode) return {};
+  } else {
+    note_file_change(transaction, inode);
   }
-  note_file_change(transaction, inode);
-  return charge_directory(transaction, inode.get_parent(),
-                          {.byte_count = static_cast<int64_t>(inode.size - previous.size)});
+  Totals change{.byte_count = static_cast<int64_t>(inode.size - previous.size)};
+  return charge_directory(transaction, inode.get_parent(), change += {.byte_count = xattr_change});
 }
 
 }  // namespace quorumfs::fs

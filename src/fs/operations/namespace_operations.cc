@@ -95,7 +95,8 @@ Status check_may_replace(Reader& reader, const Caller& caller, const ResolvedNam
   return check_may_delete(reader, caller, name.parent, *name.child, /*expects_directory=*/false);
 }
 
-// Quotas count only named files, so this spares the client an upload that Link would refuse.
+// The limits of quotas apply to named files, so this spares the client an upload that Link would
+// refuse.
 Status check_unnamed_file(Transaction& transaction, const operation::Create& create,
                           const ResolvedName& name) {
   QFS_TRY(check_replacement_supported(transaction));
@@ -138,6 +139,8 @@ OperationResult run_operation(const OperationContext& context, const operation::
     inode.device = create.device;
   }
   if (create.is_unnamed) {
+    QFS_TRY(select_orphan_quota(transaction, inode));
+    QFS_TRY(charge_orphan(transaction, inode, /*checks_limit=*/true));
     add_unnamed_file(transaction, inode, context.session);
   } else {
     QFS_TRY(add_link(transaction, name, inode));
@@ -167,7 +170,11 @@ OperationResult run_operation(const OperationContext& context, const operation::
   QFS_TRY(transaction.get_volume().check_space(kRecordOverhead));
   QFS_TRY(version1::recall_leases(context, {{name.parent, version1::DirectoryChange::entries}}));
   QFS_TRY(version1::recall_parent_leases(context, inode));
-  if (inode.is_orphan()) QFS_TRY(remove_unnamed_file(transaction, inode, context.session));
+  if (inode.is_orphan()) {
+    QFS_TRY(remove_unnamed_file(transaction, inode, context.session));
+    release_orphan_charge(transaction, inode);
+    inode.orphan_quota = {};
+  }
   if (name.child) QFS_TRY(remove_link(transaction, name, *name.child));
   QFS_TRY(add_link(transaction, name, inode));
   return MutationResult{.attributes = inode.get_attributes()};

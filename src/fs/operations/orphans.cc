@@ -2,6 +2,7 @@
 
 #include "fs/operations/extent_changes.h"
 #include "fs/operations/lease_suspensions.h"
+#include "fs/operations/quotas.h"
 #include "fs/operations/totals.h"
 
 namespace quorumfs::fs {
@@ -21,7 +22,8 @@ struct QueuedOrphan {
 };
 
 // The attributes go first, so that nobody reads a file that has lost only some of its extents.
-void delete_inode(Transaction& transaction, const Inode& inode) {
+void delete_inode(Transaction& transaction, Inode inode) {
+  release_orphan_charge(transaction, inode);
   Volume& volume = transaction.get_volume();
   --volume.inode_count;
   volume.orphan_bytes -= inode.allocated_size;
@@ -41,7 +43,7 @@ void delete_inode(Transaction& transaction, const Inode& inode) {
 
 // Returns false if `orphan` has to wait for a later command.
 Result<bool> reclaim_orphan(Transaction& transaction, const QueuedOrphan& orphan) {
-  const Result<Inode> inode = transaction.get_inode(orphan.inode);
+  Result<Inode> inode = transaction.get_inode(orphan.inode);
   // Journaled deltas reach the former ancestors of a directory through its record.
   if (inode && inode->is_directory() &&
       orphan.txid > transaction.get_volume().journal.settled_txid) {
@@ -51,6 +53,10 @@ Result<bool> reclaim_orphan(Transaction& transaction, const QueuedOrphan& orphan
   transaction.erase_record(orphan.get_key());
   if (transaction.has_prefix(Key(KeySpace::opener, orphan.inode))) {
     transaction.put_key(Key(KeySpace::open_orphan, orphan.inode));
+    if (inode && inode->orphan_quota != InodeId{}) {
+      QFS_TRY(charge_orphan(transaction, *inode, /*checks_limit=*/false));
+      transaction.put_inode(*inode);
+    }
   } else if (inode) {
     delete_inode(transaction, *inode);
   }

@@ -23,8 +23,33 @@ bool exceeds_limit(__uint128_t old_usage, __uint128_t new_usage, __uint128_t lim
   return limit != 0 && new_usage > std::max(old_usage, limit);
 }
 
+// The limit for the files with a name.
+uint64_t get_byte_limit(const Quota& quota) {
+  if (quota.max_bytes == 0 || quota.orphan_bytes <= quota.max_bytes) return quota.max_bytes;
+  return quota.max_bytes - std::min(quota.max_bytes - 1, quota.orphan_bytes - quota.max_bytes);
+}
+
+void narrow_room(uint64_t limit, __uint128_t available, __uint128_t used, QuotaRoom& room) {
+  const auto remainder = static_cast<uint64_t>(available - std::min(available, used));
+  if (limit != 0 && (room.limit == 0 || remainder < room.remainder)) room = {limit, remainder};
+}
+
+// Returns the new state of the quota, which has no limits if it has been cleared or deleted. One
+// that was cleared and set again lacks the earlier charges.
+Quota set_orphan_charge(Transaction& transaction, Inode& orphan, uint64_t size) {
+  const uint64_t old_size = std::exchange(orphan.charged_orphan_bytes, size);
+  const Key key = make_key(orphan.orphan_quota, InodePart::quota);
+  std::optional<Quota> quota = transaction.find_value<Quota>(key);
+  if (!quota) return {};
+  quota->orphan_bytes -= std::min(quota->orphan_bytes, old_size);
+  quota->orphan_bytes += std::min(size, UINT64_MAX - quota->orphan_bytes);
+  if (size != old_size) transaction.put_value(key, *quota);
+  return *quota;
+}
+
 Status check_usage(const Quota& quota, const Totals& old_usage) {
-  if (exceeds_limit(get_total_size(old_usage), get_total_size(quota.usage), quota.max_bytes) ||
+  if (exceeds_limit(get_total_size(old_usage), get_total_size(quota.usage),
+                    get_byte_limit(quota)) ||
       exceeds_limit(old_usage.file_count, quota.usage.file_count, quota.max_file_count)) {
     return ErrorCode::quota_exceeded;
   }
@@ -73,6 +98,36 @@ Result<std::vector<Quota>> read_quotas(Transaction& transaction, InodeId directo
   return quotas;
 }
 
+void narrow_room(const Quota& quota, SpaceUsage& usage) {
+  narrow_room(quota.max_bytes, get_byte_limit(quota), get_total_size(quota.usage), usage.bytes);
+  narrow_room(quota.max_file_count, quota.max_file_count, quota.usage.file_count, usage.files);
+}
+
+Status select_orphan_quota(Transaction& transaction, Inode& orphan) {
+  if (!transaction.has_semantics(4) || !orphan.is_regular()) return {};
+  for (const InodeId limited : QFS_TRY(list_quotas(transaction, orphan.get_parent()))) {
+    if (read_quota(transaction, limited).max_bytes == 0) continue;
+    orphan.orphan_quota = limited;
+    break;
+  }
+  return {};
+}
+
+Status charge_orphan(Transaction& transaction, Inode& orphan, bool checks_limit) {
+  if (orphan.orphan_quota == InodeId{}) return {};
+  const Quota quota =
+      set_orphan_charge(transaction, orphan, orphan.size + orphan.charged_xattr_bytes);
+  const __uint128_t limit = quota.max_bytes;
+  const __uint128_t usage =
+      std::min<__uint128_t>(get_total_size(quota.usage), limit) + quota.orphan_bytes;
+  if (checks_limit && limit != 0 && usage > 2 * limit) return ErrorCode::quota_exceeded;
+  return {};
+}
+
+void release_orphan_charge(Transaction& transaction, Inode& orphan) {
+  if (orphan.charged_orphan_bytes != 0) set_orphan_charge(transaction, orphan, 0);
+}
+
 Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change) {
   const bool changes_usage = change.byte_count != 0 || change.file_count != 0;
   if (transaction.get_volume().quota_count == 0 || !changes_usage) return {};
@@ -109,7 +164,8 @@ Status transfer_quotas(Transaction& transaction, const Inode& inode, InodeId old
   const DirectoryList old_quotas = QFS_TRY(list_quotas(transaction, old_parent));
   const DirectoryList new_quotas = QFS_TRY(list_quotas(transaction, new_parent));
   if (old_quotas == new_quotas) return {};
-  const Totals usage = QFS_TRY(compute_usage(transaction, inode));
+  Totals usage = QFS_TRY(compute_usage(transaction, inode));
+  if (inode.is_directory()) usage += {.byte_count = inode.charged_xattr_bytes};
   add_usage(transaction, old_quotas, -usage);
   add_usage(transaction, new_quotas, usage);
   return {};
@@ -137,14 +193,16 @@ OperationResult run_operation(const OperationContext& context, const operation::
   if (inode.is_orphan()) return ErrorCode::not_found;
 
   const Key key = make_key(inode.id, InodePart::quota);
+  uint64_t orphan_bytes = 0;
   if (inode.directory->has_quota) {
+    orphan_bytes = read_quota(transaction, inode.id).orphan_bytes;
     transaction.erase_record(key);
     --transaction.get_volume().quota_count;
   }
   inode.directory->has_quota = update.max_bytes != 0 || update.max_file_count != 0;
   if (inode.directory->has_quota) {
     const Totals usage = QFS_TRY(compute_usage(transaction, inode));
-    transaction.put_value(key, Quota{update.max_bytes, update.max_file_count, usage});
+    transaction.put_value(key, Quota{update.max_bytes, update.max_file_count, usage, orphan_bytes});
     ++transaction.get_volume().quota_count;
   }
   transaction.put_inode(inode);

@@ -142,8 +142,9 @@ void settle_in_written_inodes(Transaction& transaction, DeltaList& deltas) {
 }  // namespace
 
 Totals get_own_totals(const Inode& inode) {
-  if (inode.is_directory()) return {.directory_count = 1};
-  return {.byte_count = inode.is_regular() ? static_cast<int64_t>(inode.size) : 0, .file_count = 1};
+  Totals totals{.byte_count = inode.is_regular() ? static_cast<int64_t>(inode.size) : 0};
+  (inode.is_directory() ? totals.directory_count : totals.file_count) = 1;
+  return totals += {.byte_count = inode.charged_xattr_bytes};
 }
 
 Totals to_stored_totals(const Transaction& transaction, Totals totals) {

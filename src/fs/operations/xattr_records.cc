@@ -7,6 +7,16 @@ namespace {
 
 constexpr uint64_t kMaxXattrBytes = kMiB;  // Of one inode, with kRecordOverhead for each xattr.
 
+// Totals and quotas count only what exceeds this, so ACLs and the attributes of Samba are free.
+constexpr uint32_t kUnchargedXattrBytes = 4 * kKiB;
+
+// The xattrs that an earlier release has stored stay uncharged.
+void update_charge(const Transaction& transaction, Inode& inode, uint32_t added_size) {
+  if (!transaction.has_semantics(4)) return;
+  const uint32_t excess = inode.xattr_bytes - std::min(inode.xattr_bytes, kUnchargedXattrBytes);
+  inode.charged_xattr_bytes = std::min(excess, inode.charged_xattr_bytes + added_size);
+}
+
 }  // namespace
 
 Status store_xattr(Transaction& transaction, Inode& inode, std::string_view name,
@@ -18,6 +28,7 @@ Status store_xattr(Transaction& transaction, Inode& inode, std::string_view name
   if (!is_removal_marker) QFS_TRY(transaction.get_volume().check_space(size));
   transaction.put_blob(make_key(inode.id, InodePart::xattr, name), value);
   inode.xattr_bytes += size;
+  update_charge(transaction, inode, size);
   transaction.get_volume().inline_bytes += size;
   return {};
 }
@@ -29,6 +40,7 @@ bool erase_xattr(Transaction& transaction, Inode& inode, std::string_view name) 
   if (!value) return false;
   transaction.erase_blob(key, value->size());
   inode.xattr_bytes -= kRecordOverhead + value->size();
+  update_charge(transaction, inode, 0);
   transaction.get_volume().inline_bytes -= kRecordOverhead + value->size();
   return true;
 }

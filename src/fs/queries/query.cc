@@ -217,6 +217,29 @@ class QueryRunner {
         .inode_count = volume.inode_count};
   }
 
+  Result<SpaceUsage> operator()(const query::GetSpaceUsage& query) {
+    SpaceUsage usage{QFS_TRY((*this)(query::GetVolumeUsage{}))};
+    if (reader_.read_volume().quota_count == 0) return usage;
+    const Result<Inode> inode = resolve_inode(query.location);
+    if (!inode || inode->is_orphan()) return usage;
+    const InodeId start = inode->is_directory() ? inode->id : inode->get_parent();
+    QFS_TRY(visit_ancestors(reader_, start, [&](const Inode& directory) {
+      if (directory.directory->has_quota) narrow_room(read_quota(reader_, directory.id), usage);
+      return true;
+    }));
+    return usage;
+  }
+
+  Result<std::vector<InodeId>> operator()(const query::ListParents& query) {
+    QFS_TRY(check_inode_count(query.inodes.size()));
+    std::vector<InodeId> parents(query.inodes.size());
+    for (size_t index = 0; index < parents.size(); ++index) {
+      if (const Result<Inode> inode = reader_.get_inode(query.inodes[index]))
+        parents[index] = inode->is_directory() ? inode->id : inode->get_parent();
+    }
+    return parents;
+  }
+
   Result<DirectoryTotals> operator()(const query::GetDirectoryTotals& query) {
     const InodeId directory = QFS_TRY(resolve_directory(query.location, R_OK)).id;
     const Totals totals = QFS_TRY(compute_attributed_totals(reader_, directory));

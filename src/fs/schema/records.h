@@ -181,6 +181,10 @@ struct Inode {
   Txid write_revocation_txid = 0;
   uint32_t move_count = 0;  // See Attributes for both.
   bool was_renamed = false;
+  // From semantics version 4 on. See fs/operations/quotas.h for the last two.
+  uint32_t charged_xattr_bytes = 0;  // The part of `xattr_bytes` that totals and quotas count.
+  InodeId orphan_quota{};
+  uint64_t charged_orphan_bytes = 0;
 
   bool is_directory() const { return directory.has_value(); }
   bool is_regular() const { return S_ISREG(mode); }

@@ -153,17 +153,25 @@ Task<Result<std::string>> read_symlink(Request& request) {
 }
 
 Task<Result<fuse_statfs_out>> get_volume_statistics(Request& request) {
-  const VolumeUsage usage =
-      QFS_CO_TRY(co_await request.mount.client.query({}, query::GetVolumeUsage{}));
+  client::Client& client = request.mount.client;
+  // A file in a snapshot shows the root, which may have a quota.
+  const Location location = request.node.is_live() ? request.node.get_location() : Location();
+  auto space = co_await client.query({}, query::GetSpaceUsage{location});
+  if (space.has_error(ErrorCode::not_supported))  // A node of 0.3.0.
+    space = SpaceUsage{QFS_CO_TRY(co_await client.query({}, query::GetVolumeUsage{}))};
+  const auto [usage, bytes, files] = QFS_CO_TRY(std::move(space));
   const uint64_t used_bytes = usage.live_bytes + usage.snapshot_bytes + usage.reclaimable_bytes;
-  const uint64_t free_block_count =
-      (usage.capacity_bytes - std::min(used_bytes, usage.capacity_bytes)) / kDiskBlockSize;
-  // Only space limits the number of inodes, so each free block counts as a free inode.
-  co_return fuse_statfs_out{{.blocks = usage.capacity_bytes / kDiskBlockSize,
-                             .bfree = free_block_count,
-                             .bavail = free_block_count,
-                             .files = usage.inode_count + free_block_count,
-                             .ffree = free_block_count,
+  const uint64_t free_bytes = usage.capacity_bytes - std::min(used_bytes, usage.capacity_bytes);
+  const QuotaRoom size = bytes.limit != 0 ? bytes : QuotaRoom{usage.capacity_bytes, free_bytes};
+  // Without a quota only space limits the number of inodes, so each free block counts as one.
+  const uint64_t free_block_count = free_bytes / kDiskBlockSize;
+  const QuotaRoom inodes =
+      files.limit != 0 ? files : QuotaRoom{usage.inode_count + free_block_count, free_block_count};
+  co_return fuse_statfs_out{{.blocks = size.limit / kDiskBlockSize,
+                             .bfree = size.remainder / kDiskBlockSize,
+                             .bavail = std::min(size.remainder, free_bytes) / kDiskBlockSize,
+                             .files = inodes.limit,
+                             .ffree = inodes.remainder,
                              .bsize = kDiskBlockSize,
                              .namelen = kMaxNameSize,
                              .frsize = kDiskBlockSize}};
