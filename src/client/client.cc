@@ -143,7 +143,9 @@ void Client::set_external_cache(ExternalCache* cache) {
   QFS_ASSERT(
       cache == nullptr || (components_->options.uses_leases || components_->options.is_offline),
       "an ExternalCache needs ClientOptions::uses_leases");
-  if (!components_->options.is_offline) components_->readers.set_cache(cache);
+  if (components_->options.is_offline) return;
+  components_->readers.set_cache(cache);
+  components_->coverage.set_enabled(cache != nullptr);
 }
 
 void Client::cache_snapshot(Txid txid) {
@@ -235,6 +237,9 @@ Task<Result<Attributes>> Client::get_attributes(Caller caller, InodeId inode, ui
 
 Task<Status> Client::check_access(Caller caller, InodeId inode, uint32_t access_mask,
                                   Txid view_txid) {
+  if (view_txid == 0 && components_->tree.find_stable_permissions(caller, inode, access_mask)) {
+    co_return {};
+  }
   LeaseManager* leases = components_->get_leases(view_txid);
   if (leases != nullptr && is_view_current() &&
       leases->find_permissions(caller, CallerDetail::complete, inode, access_mask)) {
@@ -264,6 +269,13 @@ bool Client::is_access_certain(const Caller& caller, InodeId inode, uint32_t acc
 }
 
 std::optional<Attributes> Client::find_only_permissions(InodeId inode) {
+  if (View& view = components_->view; view.is_strict_with_windows()) {
+    StableView& stable = *view.get_stable_view();
+    const Attributes* directory = stable.find_version(inode, ClaimScope::contents);
+    const bool is_changing = directory != nullptr && S_ISDIR(directory->mode) &&
+                             stable.find_version(inode, ClaimScope::none) == nullptr;
+    return is_changing ? std::optional(*directory) : std::nullopt;
+  }
   LeaseManager* leases = is_lagging() ? nullptr : components_->get_leases(0);
   if (leases == nullptr) return std::nullopt;
   const auto file = leases->find_renamed_file({}, CallerDetail::partial, inode, F_OK);
@@ -271,6 +283,7 @@ std::optional<Attributes> Client::find_only_permissions(InodeId inode) {
 }
 
 bool Client::skip_lookup(const Caller& caller, InodeId directory) {
+  if (components_->tree.find_stable_permissions(caller, directory, W_OK | X_OK)) return true;
   LeaseManager* leases = components_->get_leases(0);
   if (leases == nullptr ||
       !leases->find_permissions(caller, CallerDetail::complete, directory, W_OK | X_OK)) {

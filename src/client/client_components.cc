@@ -68,8 +68,7 @@ ClientComponents::ClientComponents(Runtime& client_runtime, Network& network,
              [this] { return compute_spare_size(); }),
       reader(router, view, chunks, options),
       locks(router, view, *open_set) {
-  view.get_sender().set_session_source(
-      [this] { return session ? session->get_id() : SessionId{}; });
+  view.set_session_source([this] { return session ? session->get_id() : SessionId{}; });
 }
 
 // File data has three eighths of `memory_limit`, and borrows most of the half that is meant for
@@ -93,7 +92,7 @@ CachedTree* ClientComponents::find_tree(Txid view_txid) {
 const std::shared_ptr<Session>& ClientComponents::get_session() {
   if (session && !session->has_ended()) return session;
   leases.reset();
-  session = std::make_shared<Session>(router, options, view, readers, *open_set,
+  session = std::make_shared<Session>(router, options, view, readers, *open_set, coverage,
                                       std::bind_front(&ClientComponents::record_session_end, this));
   if (session->get_leases() != nullptr) {
     leases = std::make_unique<LeaseManager>(router, view, *session, directories,
@@ -123,8 +122,15 @@ void ClientComponents::record_session_end(const Session& ended_session) {
 }
 
 void ClientComponents::release_file(InodeId inode) {
+  coverage.remove_file(inode);
   view.release_inode(inode);
   if (session) session->get_file_leases().release_file(inode);
+}
+
+void ClientComponents::record_coverage_change() {
+  if (!session || session->has_ended()) return;
+  if (!coverage.get_unstable_files().empty()) leases->start_maintenance();
+  session->get_file_leases().update_deadline();
 }
 
 Task<bool> ClientComponents::try_to_confirm_session() {
@@ -188,7 +194,8 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
     if (source != nullptr) QFS_CO_TRY(LockManager::check_fence(*source));
     auto* create = std::get_if<operation::Create>(&request.operation);
     // With a ChangeHandler each mutation waits for the view, which then has all that a lease would.
-    if (create != nullptr && S_ISDIR(create->mode) && leases && !view.has_change_handler()) {
+    if (create != nullptr && S_ISDIR(create->mode) && leases && !view.has_change_handler() &&
+        !view.is_strict_with_windows()) {
       create->lease_scope = leases->prepare_new_directory(create->location);
     }
     result = co_await owner->submit(request);
@@ -218,7 +225,8 @@ Task<Result<MutationResult>> ClientComponents::run_mutation(const OpenSet::Refer
 }
 
 LeaseManager* ClientComponents::get_leases(Txid view_txid) {
-  if (!options.uses_leases || view_txid != 0 || !check_writable()) return nullptr;
+  if (!options.uses_leases || view_txid != 0 || !check_writable() || view.is_strict_with_windows())
+    return nullptr;
   get_session();
   return leases.get();
 }

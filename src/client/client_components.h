@@ -68,6 +68,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   View view;
   Semaphore write_memory;
   WriteEncoder encoder{runtime};
+  FileCoverage coverage{router, view, readers, [this] { record_coverage_change(); }};
   ChunkCache chunks;
   FileReader reader;
   const std::shared_ptr<OpenSet> open_set = std::make_shared<OpenSet>();
@@ -87,6 +88,7 @@ struct ClientComponents final : DirectoryWatcher::SessionSource, CachedTree::Lea
   Task<> run_session(std::shared_ptr<Session> started_session);
   void record_session_end(const Session& ended_session);
   void release_file(InodeId inode);
+  void record_coverage_change();
 };
 
 }  // namespace quorumfs::client

@@ -79,7 +79,13 @@ Task<Result<FileData>> Client::read_version(FileHandle& file, FileVersion versio
       .view_txid = file.view_txid_, .pattern = &file.read_pattern_, .waits_for_view = false};
   const bool selects_version = version.txid != 0 && file.view_txid_ == 0;
   // A strict client must not answer without a quorum.
-  if (selects_version && is_lagging()) options.known_version = version;
+  View& view = components_->view;
+  const Attributes* stable = view.is_strict_with_windows() ? view.get_stable_view()->find_version(
+                                                                 file.get_inode(), ClaimScope::none)
+                                                           : nullptr;
+  if (selects_version && (is_lagging() || (stable != nullptr && *stable == version.attributes))) {
+    options.known_version = version;
+  }
   if (selects_version && offset == 0) {
     co_await components_->tree.prepare_read(version.attributes, components_->view.is_current());
   }

@@ -10,9 +10,12 @@ namespace {
 
 Task<Result<FileVersion>> query_version(View& view, Caller caller, query::GetAttributes check,
                                         Destination destination, Txid view_txid = 0) {
-  auto response = co_await view.send_query(
-      {.caller = std::move(caller), .query = std::move(check), .view_txid = view_txid},
-      destination);
+  auto response =
+      co_await view.send_query({.caller = std::move(caller),
+                                .query = std::move(check),
+                                .view_txid = view_txid,
+                                .includes_inodes = view_txid == 0 && view.is_strict_with_windows()},
+                               destination);
   const Txid txid = response ? response->txid : 0;
   co_return FileVersion{txid, QFS_CO_TRY(take_answer<Attributes>(std::move(response)))};
 }
@@ -47,7 +50,6 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_file(Caller caller, Locat
   }
 
   auto file = co_await open_live_file(std::move(caller), std::move(check));
-  if (file) (*file)->access_mask_ = access_mask;
   // A read is never refused with EROFS.
   if (!writes && file.has_error(ErrorCode::no_quorum)) file.error().code = ErrorCode::timeout;
   co_return file;
@@ -69,13 +71,16 @@ Task<Result<std::unique_ptr<FileHandle>>> Client::open_live_file(Caller caller,
   components_->view.require_txid(pending_open.get_minimum_txid());
 
   const bool is_exposed = needs_external_cache(check.access_mask) && (has_session || is_lagging());
-  const bool needs_lease = is_exposed && !is_lagging() && check.location.path.empty();
+  const uint32_t access_mask = check.access_mask;
+  const bool needs_lease = is_exposed && !is_lagging() && check.location.path.empty() &&
+                           (writes || !components_->coverage.may_cover(check.location.base));
   // A recall that arrives from here on must not release the lease.
   const auto reader = needs_lease ? components_->readers.add_reader(check.location.base) : nullptr;
   const FileVersion version = QFS_CO_TRY(
       co_await check_open(caller, std::move(check), needs_lease, pending_open.get_minimum_txid()));
   std::unique_ptr<FileHandle> file(
       new FileHandle(components_->open_set, std::move(caller), version));
+  file->access_mask_ = access_mask;
   if (version.attributes.link_count == 0 && has_session) {
     // The watermark may already be past the unlink, so only the open set can keep the file.
     const std::shared_ptr<Session> session = components_->get_session();
@@ -94,7 +99,7 @@ Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAtt
   const bool is_strict = !is_lagging() || (check.access_mask & W_OK) != 0;
   CachedTree& tree = components_->tree;
   const bool names_inode = check.location.path.empty();
-  if (!is_strict && names_inode) {
+  if (names_inode && (view.is_strict_with_windows() ? !needs_lease : !is_strict)) {
     const auto file = QFS_CO_TRY(
         co_await tree.wait_for_attributes(caller, check.location.base, check.access_mask));
     if (file) co_return FileVersion{view.get_txid(), *file};
@@ -138,6 +143,11 @@ Task<Status> Client::expose_file(FileHandle& file) {
   file.reader_ = reader;
   if (is_lagging()) {
     file.version_ = QFS_CO_TRY(co_await components_->view.expose_file(*reader, file.version_));
+    co_return {};
+  }
+  if ((file.access_mask_ & W_OK) == 0 &&
+      !components_->get_session()->get_file_leases().is_held(file.get_inode()) &&
+      QFS_CO_TRY(co_await components_->coverage.expose_file(*reader, file.version_))) {
     co_return {};
   }
   while (true) {

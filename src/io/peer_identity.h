@@ -19,6 +19,7 @@ struct PeerIdentity {
   std::string host;  // The remote IP address, for display only.
   // Set by RpcServer, which never reuses one. The key for state that outlives a connection.
   uint64_t connection_number = 0;
+  uint32_t wire_version = 0;  // The newest that the peer knows. Set by RpcServer.
 };
 
 // What the sender of a frame says about itself, beyond its certificate.

@@ -40,7 +40,7 @@ Task<> ClaimMaintenance::check_nodes() {
 Task<> ClaimMaintenance::check_node(fs::WindowNodeRecord record) {
   using Step = fs::UpdateWindowNode::Step;
   if (record.retirement_txid != 0) {
-    co_await runtime_.sleep_for(fs::get_full_wait(record.node));
+    co_await runtime_.sleep_for(fs::get_full_wait(record.node.window_length));
     co_return propose_(fs::UpdateWindowNode{Step::remove, record});
   }
   const auto response = co_await waiter_.ask_node(record.node, /*txid=*/0, kProbeTimeout);

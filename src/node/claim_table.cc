@@ -1,16 +1,13 @@
 #include "node/claim_table.h"
 
+#include "fs/schema/semantics_version.h"
+
 namespace quorumfs::node {
 namespace {
 
-// A malformed claim counts as the widest.
-ClaimScope decode_scope(std::string_view value) {
-  return decode<fs::Claim>(value).value_or(fs::Claim{.scope = ClaimScope::all}).scope;
-}
-
-bool is_active_registration(std::string_view value) {
-  const auto record = decode<fs::WindowNodeRecord>(value);
-  return record && record->retirement_txid == 0;
+// A malformed claim counts as the widest, and as shared.
+fs::Claim decode_claim(std::string_view value) {
+  return decode<fs::Claim>(value).value_or(fs::Claim{.scope = ClaimScope::all});
 }
 
 }  // namespace
@@ -19,38 +16,63 @@ Result<ClaimTable> ClaimTable::read_table(btree::RecordSource& source, uint64_t 
   ClaimTable table;
   table.instance_ = instance;
   table.txid_ = source.get_txid();
-  const auto registration = source.find_record(fs::Key(fs::KeySpace::window_node, instance));
-  table.is_registered_ = registration && is_active_registration(registration->value);
+  if (const auto record = source.find_record(fs::Key(fs::KeySpace::window_node, instance))) {
+    table.set_registration(record->value);
+  }
   fs::Reader reader(source);
+  table.semantics_version_ = reader.read_volume().semantics_version;
   reader.scan_prefix(fs::Key(fs::KeySpace::claim), [&](fs::KeyParser key, std::string_view value) {
-    table.scopes_[fs::ClaimTarget::parse(key)] = decode_scope(value);
+    table.claims_[fs::ClaimTarget::parse(key)] = decode_claim(value);
     return true;
   });
   QFS_TRY(reader.get_status());
   return table;
 }
 
-ClaimScope ClaimTable::get_scope(InodeId inode) const {
-  auto claim = scopes_.find({inode});
-  if (claim == scopes_.end()) claim = scopes_.find(fs::ClaimTarget::for_block(inode));
-  return claim == scopes_.end() ? ClaimScope::none : claim->second;
+const WindowNode* ClaimTable::find_registration() const {
+  return registration_ && registration_->retirement_txid == 0 ? &registration_->node : nullptr;
 }
 
-std::vector<fs::ClaimTarget> ClaimTable::apply_changes(const btree::ChangeSet& change_set) {
+fs::Claim ClaimTable::get_claim(fs::ClaimTarget target) const {
+  auto claim = claims_.find(target);
+  if (claim == claims_.end()) claim = claims_.find(fs::ClaimTarget::for_block(target.first_inode));
+  return claim == claims_.end() ? fs::Claim() : claim->second;
+}
+
+std::vector<ClaimTable::Change> ClaimTable::apply_changes(const btree::ChangeSet& change_set) {
   QFS_ASSERT(change_set.txid == txid_ + 1, "txid={} table_txid={}", change_set.txid, txid_);
   txid_ = change_set.txid;
+  if (!supports_windows()) {
+    semantics_version_ = std::max(semantics_version_, fs::find_semantics_version(change_set));
+  }
   for (const auto& [key, value] : fs::select_changes(change_set, fs::KeySpace::window_node)) {
-    if (fs::parse_key(key).read_integer() != instance_) continue;
-    is_registered_ = value && is_active_registration(*value);
+    if (fs::parse_key(key).read_integer() == instance_) set_registration(value);
   }
-  std::vector<fs::ClaimTarget> targets;
-  for (const auto& [key, value] : fs::select_changes(change_set, fs::KeySpace::claim)) {
+
+  const auto records = fs::select_changes(change_set, fs::KeySpace::claim);
+  std::vector<std::pair<fs::ClaimTarget, fs::Claim>> previous_claims;
+  for (const auto& [key, value] : records) {
     const fs::ClaimTarget target = fs::ClaimTarget::parse(fs::parse_key(key));
-    const ClaimScope scope = value ? decode_scope(*value) : ClaimScope::none;
-    if (std::exchange(scopes_[target], scope) != scope) targets.push_back(target);
-    if (!value) scopes_.erase(target);
+    previous_claims.emplace_back(target, get_claim(target));
   }
-  return targets;
+  for (const auto& [key, value] : records) {
+    const fs::ClaimTarget target = fs::ClaimTarget::parse(fs::parse_key(key));
+    claims_.erase(target);
+    if (value) claims_.emplace(target, decode_claim(*value));
+  }
+  std::vector<Change> changes;
+  for (const auto& [target, previous] : previous_claims) {
+    const fs::Claim claim = get_claim(target);
+    if (claim.owner == previous.owner && claim.scope == previous.scope) continue;
+    changes.push_back({target, claim.owner != previous.owner ? previous.owner : SessionId{}});
+  }
+  return changes;
+}
+
+void ClaimTable::set_registration(std::optional<std::string_view> value) {
+  if (!std::exchange(registration_, std::nullopt)) registration_txid_ = txid_;
+  if (!value) return;
+  if (auto record = decode<fs::WindowNodeRecord>(*value)) registration_ = record.take_value();
 }
 
 }  // namespace quorumfs::node

@@ -6,24 +6,41 @@
 
 namespace quorumfs::node {
 
-// A read node's copy of all claims, and of its own registration. It does no I/O.
+// A node's copy of all claims, and of its own registration. It does no I/O.
 class ClaimTable {
  public:
+  // A claim whose owner or scope has changed.
+  struct Change {
+    fs::ClaimTarget target;
+    SessionId former_owner{};  // Zero unless a session has lost it.
+  };
+
   // Reads the newest transaction of `source`. The result is void if that has misses.
   static Result<ClaimTable> read_table(btree::RecordSource& source, uint64_t instance);
 
   Txid get_txid() const { return txid_; }
-  bool is_registered() const { return is_registered_; }
-  ClaimScope get_scope(InodeId inode) const;
+  bool supports_windows() const { return semantics_version_ >= fs::kClaimSemanticsVersion; }
 
-  // Applies the next transaction. Returns the targets whose scope has changed.
-  std::vector<fs::ClaimTarget> apply_changes(const btree::ChangeSet& change_set);
+  // Returns null unless the node is registered and not retired.
+  const WindowNode* find_registration() const;
+  // Each change after this txid has had a claim, provided that the node is registered.
+  Txid get_registration_txid() const { return registration_txid_; }
+
+  // Returns the claim that applies to `target`, or one with the scope `none`.
+  fs::Claim get_claim(fs::ClaimTarget target) const;
+
+  // Applies the next transaction.
+  std::vector<Change> apply_changes(const btree::ChangeSet& change_set);
 
  private:
+  void set_registration(std::optional<std::string_view> value);
+
   uint64_t instance_ = 0;
   Txid txid_ = 0;
-  bool is_registered_ = false;
-  absl::btree_map<fs::ClaimTarget, ClaimScope> scopes_;
+  uint32_t semantics_version_ = 0;
+  std::optional<fs::WindowNodeRecord> registration_;
+  Txid registration_txid_ = 0;
+  absl::btree_map<fs::ClaimTarget, fs::Claim> claims_;
 };
 
 }  // namespace quorumfs::node

@@ -89,7 +89,7 @@ Task<> ClaimWaiter::run_round(Txid txid) {
 
 // The windows of a process outlast it, so a failure ends the wait no sooner.
 Task<> ClaimWaiter::wait_for_node(WindowNode node, Txid txid) {
-  const Duration full_wait = fs::get_full_wait(node);
+  const Duration full_wait = fs::get_full_wait(node.window_length);
   const MonotonicTime deadline = runtime_.get_time() + full_wait;
   if (co_await ask_node(std::move(node), txid, full_wait)) co_return;
   ++full_wait_count_;

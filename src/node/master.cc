@@ -174,6 +174,10 @@ Task<Status> Master::open_and_serve() {
   barriers_.emplace(
       server_, feed_, [this] { return pass_barrier(); },
       std::bind_front(&Master::register_window_node, this));
+  queries_->grant_windows(
+      server_,
+      {options_.self, [this] { return std::make_unique<btree::TreeReader>(*tree_); },
+       [this] { return pass_barrier(); }, std::bind_front(&Master::register_window_node, this)});
   lease_checks_.emplace(
       server_, [this] { return pass_barrier(); },
       [this] { return std::make_unique<btree::TreeReader>(*tree_); });

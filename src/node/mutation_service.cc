@@ -88,14 +88,15 @@ void MutationService::send_tentative_results(const consensus::LogPosition& posit
       continue;
     }
     TentativeResult tentative{position.term, position.txid, list_voters(membership), result};
-    add_routing_hints(tentative.result);
+    prepare_reply(*entry->second, tentative.result);
     entry->second->responder->send_response(tentative);
     ++tentative_result_count_;
   }
 }
 
-void MutationService::add_routing_hints(Result<MutationResult>& result) {
+void MutationService::prepare_reply(const PendingCommand& pending, Result<MutationResult>& result) {
   if (!result) return;
+  if (!pending.reports_owned_changes) result->owned_changes.reset();
   result->membership_epoch = log_.get_membership().epoch;
   const auto [sequencer, utilization_percent] = log_.get_sequencer_load();
   const double share = direct_path_budget_.compute_share(utilization_percent);
@@ -188,7 +189,8 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
                                              .preconditions = std::move(request.preconditions)}},
       .deadline = runtime_.get_time() + kRequestTimeout,
       .subscriber = request.subscriber,
-      .responder = responder};
+      .responder = responder,
+      .reports_owned_changes = peer.wire_version >= kWindowWireVersion};
   if (large_chunk) co_return co_await commit_with_stored_chunk(peer, submission, large_chunk);
   if (request.ticket) {
     auto& mutation = std::get<fs::ClientMutation>(submission.command.body);
@@ -299,9 +301,10 @@ Task<Result<MutationResult>> MutationService::commit_command(Submission& submiss
 }
 
 Task<Result<MutationResult>> MutationService::propose_command(Submission& submission) {
-  auto& [command, deadline, subscriber, responder, claim_txid] = submission;
+  auto& [command, deadline, subscriber, responder, reports_owned_changes, claim_txid] = submission;
   command.tag = next_tag_++;
-  PendingCommand pending{.responder = subscriber == SubscriberId{} ? nullptr : &responder};
+  PendingCommand pending{.responder = subscriber == SubscriberId{} ? nullptr : &responder,
+                         .reports_owned_changes = reports_owned_changes};
   const bool is_new = commands_by_tag_.emplace(command.tag, &pending).second;
   QFS_ASSERT(is_new, "duplicate command: tag={}", command.tag);
   pending_commands_.push_back(pending);
@@ -321,7 +324,7 @@ Task<Result<MutationResult>> MutationService::propose_command(Submission& submis
   }
 
   if (pending.result && (proposal_count == 1 || !denies_effect(*pending.result))) {
-    add_routing_hints(*pending.result);
+    prepare_reply(pending, *pending.result);
     claim_txid = pending.claim_txid;
     co_return std::move(*pending.result);
   }

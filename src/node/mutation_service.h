@@ -49,11 +49,13 @@ class MutationService {
     MonotonicTime deadline;
     SubscriberId subscriber{};
     Responder responder;
-    Txid claim_txid = 0;  // See CommandResult.
+    bool reports_owned_changes = false;  // An older client could not decode them.
+    Txid claim_txid = 0;                 // See CommandResult.
   };
 
   struct PendingCommand : AutoUnlinkHook {
     const Responder* responder = nullptr;  // Set if the client takes a tentative result.
+    bool reports_owned_changes = false;
     std::optional<Result<MutationResult>> result;
     Txid claim_txid = 0;
     Notifier state_changed;
@@ -73,7 +75,7 @@ class MutationService {
   Task<> wait_for_lower_capacity(uint64_t chunk_size);
   Task<Result<MutationResult>> commit_command(Submission& submission);
   Task<Result<MutationResult>> propose_command(Submission& submission);
-  void add_routing_hints(Result<MutationResult>& result);
+  void prepare_reply(const PendingCommand& pending, Result<MutationResult>& result);
   Task<> forward_loss_notifications();
 
   Runtime& runtime_;

@@ -25,7 +25,7 @@ SubscriptionService::SubscriptionService(Runtime& runtime, RpcServer& server,
 }
 
 void SubscriptionService::grant_windows(RpcServer& server, WindowService::Options options) {
-  windows_.emplace(runtime_, server, index_, std::move(options));
+  windows_.emplace(runtime_, server, index_, feed_, [this] { apply_feed(); }, std::move(options));
 }
 
 void SubscriptionService::append_metrics(std::vector<Metric>& metrics) const {
@@ -37,14 +37,13 @@ void SubscriptionService::append_metrics(std::vector<Metric>& metrics) const {
 
 Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
     const PeerIdentity& peer, UpdateSubscriptionRequest request) {
+  const MonotonicTime start_time = runtime_.get_time();
   const std::shared_ptr<Subscription> subscription = QFS_CO_TRY(begin_request(peer, request));
   Subscriber& subscriber = subscription->subscriber;
   SubscriptionUpdate update;
 
   const QueryRequest readiness{.minimum_txid = request.minimum_txid, .is_lagging = true};
   QFS_CO_TRY(co_await wait_until_readable_(readiness));
-  const bool grants_window = request.requests_window && windows_;
-  if (grants_window) co_await windows_->prepare_window();
   if (!request.added.empty()) QFS_CO_TRY(co_await add_watches(*subscription, request.added));
 
   if (request.timeout > 0s && !has_news(subscriber) && !subscription->is_dropped() &&
@@ -56,6 +55,12 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
       QFS_CO_TRY(co_await wait_until_readable_(readiness));
     }
   }
+  // A poll that ends with news may have a writer waiting, and its window is not due yet.
+  const bool grants_window =
+      request.window && windows_ && subscription->sequence == request.sequence;
+  if (grants_window && (request.timeout <= 0s || !has_news(subscriber))) {
+    co_await windows_->prepare_window(*request.window);
+  }
   apply_feed();
   QFS_CO_TRY(check_limits(*subscription, 0));
   ++update_count_;
@@ -63,8 +68,11 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   update.changes = subscriber.list_changes(peer.allows_root);
   if (windows_) {
     for (const Watch& watch : request.added) windows_->add_watch(subscriber, watch.inode);
-    if (grants_window) update.window = windows_->grant_window(subscriber, txid_);
-    update.claims = windows_->list_claims(subscriber);
+    if (grants_window) {
+      update.window = windows_->grant_window(subscriber, *request.window);
+      update.window->wait_time = runtime_.get_time() - start_time;
+    }
+    update.report = windows_->make_report(subscriber);
   }
   if (request.lists_all_changes) {
     update.changed_inodes = history_.list_changed_inodes(request.acknowledged_txid);
@@ -95,7 +103,7 @@ Result<std::shared_ptr<SubscriptionService::Subscription>> SubscriptionService::
   expiry_order_.push_back(subscription);
   subscription.subscriber.get_notifier().notify_all();  // Ends the wait of the previous request.
   subscription.subscriber.acknowledge_changes(request.acknowledged_txid);
-  if (windows_) windows_->acknowledge_claims(subscription.subscriber, request.acknowledged_txid);
+  if (windows_) windows_->record_request(subscription.subscriber, request);
   for (const InodeId inode : request.removed) index_.remove_watch(subscription.subscriber, inode);
   return entry->second;
 }

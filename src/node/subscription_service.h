@@ -59,8 +59,8 @@ class SubscriptionService {
   AutoUnlinkList<Subscription> expiry_order_;
   ChangeHistory history_{feed_};
   WatchIndex index_;
-  std::optional<WindowService> windows_;  // Only on a read node.
-  Txid txid_ = 0;                         // The last transaction that `index_` has seen.
+  std::optional<WindowService> windows_;
+  Txid txid_ = 0;  // The last transaction that `index_` has seen.
   bool is_following_ = false;
   uint64_t update_count_ = 0;
   TaskScope tasks_;

@@ -3,91 +3,165 @@
 namespace quorumfs::node {
 namespace {
 
-constexpr Duration kWindowLength = 100ms;
-constexpr Duration kMaxBarrierAge = 25ms;
-// The update that carries a window also moves the view, which needs no quorum.
-constexpr Duration kMaxRefreshWait = 25ms;
+constexpr Duration kBarrierInterval = 25ms;
+constexpr Duration kRegistrationInterval = 20ms;
+// The update that carries a window also moves a lagging view, which needs no quorum.
+constexpr Duration kMaxLaggingWait = 25ms;
+constexpr Duration kMinStrictWait = 50ms;  // The client then looks for another node.
 constexpr Duration kIdleTime = 10s;
 
 }  // namespace
 
 WindowService::WindowService(Runtime& runtime, RpcServer& server, const WatchIndex& index,
+                             replication::ChangeFeed& feed, std::function<void()> apply_feed,
                              Options options)
     : runtime_(runtime),
       index_(index),
+      feed_(feed),
+      apply_feed_(std::move(apply_feed)),
       options_(std::move(options)),
-      node_{runtime.get_random()(), options_.self, kWindowLength} {
+      lengths_(runtime.get_random()(), options_.self) {
   server.add_request_handler<ConfirmClaimsRequest>(
       {CredentialRole::master}, [this](const PeerIdentity&, ConfirmClaimsRequest request) {
         return handle_request(request);
       });
 }
 
-Task<> WindowService::prepare_window() {
-  request_time_ = runtime_.get_time();
-  const bool is_registered = table_ && table_->is_registered();
-  if (!is_registered) options_.request_registration(node_);
-  if (is_registered && barrier_time_ && request_time_ < *barrier_time_ + kMaxBarrierAge) co_return;
+Task<> WindowService::prepare_window(WindowRequest request) {
+  const MonotonicTime start_time = request_time_ = runtime_.get_time();
+  lengths_.record_request(request, start_time);
+  update_table();
+  if (table_ && !table_->supports_windows()) co_return;
+  if (!has_current_registration() && start_time >= next_registration_time_) {
+    next_registration_time_ = start_time + kRegistrationInterval;
+    options_.request_registration(lengths_.get_node());
+    request_refresh();  // A read node's registration travels with its next barrier.
+  }
+  const bool needs_barrier = !table_ || start_time >= next_barrier_time_;
+  if (needs_barrier && !is_refreshing_) request_refresh();
+  const auto is_registered = [&] { return table_ && table_->find_registration() != nullptr; };
+  if (!request.is_strict && !is_registered()) co_return;
+
+  const Duration strict_wait = kMinStrictWait + 3 * lengths_.get_barrier_latency();
+  const MonotonicTime deadline =
+      start_time + (request.is_strict ? std::min(strict_wait, kMaxWindowLength) : kMaxLaggingWait);
+  if (needs_barrier && is_refreshing_) co_await runtime_.wait_until(refresh_finished_, deadline);
+  for (update_table(); table_ && table_->supports_windows(); update_table()) {
+    const bool is_ready = is_registered() && table_->get_txid() >= min_txid_ &&
+                          lengths_.compute_limit(*table_->find_registration()) > request.margin;
+    const Duration timeout = deadline - runtime_.get_time();
+    if (is_ready || timeout <= 0s) break;
+    std::ignore = co_await feed_.wait_for_txid(feed_.get_txid() + 1, timeout);
+  }
+}
+
+// The table gets no transaction while there is no subscription, or across a gap in the feed.
+void WindowService::update_table() {
+  apply_feed_();
+  if (table_ && table_->get_txid() < feed_.get_txid()) table_.reset();
+}
+
+bool WindowService::has_current_registration() const {
+  const WindowNode* registration = table_ ? table_->find_registration() : nullptr;
+  return registration != nullptr && registration->version == lengths_.get_node().version;
+}
+
+void WindowService::request_refresh() {
+  needs_refresh_ = true;
   if (!std::exchange(is_refreshing_, true)) tasks_.spawn(refresh_state());
-  if (is_refreshing_ && is_registered)
-    co_await runtime_.wait_for(refresh_finished_, kMaxRefreshWait);
 }
 
 // The table is usable if no transaction arrives while it is read. That rarely takes a second try.
 Task<> WindowService::refresh_state() {
-  const MonotonicTime start_time = runtime_.get_time();
-  if (co_await options_.pass_barrier()) {
-    const std::unique_ptr<btree::RecordSource> source = options_.open_source();
-    barrier_time_ = start_time;
-    barrier_txid_ = source->get_txid();
-    if (!table_) {
-      auto table = co_await btree::run_read(
-          *source, [&] { return ClaimTable::read_table(*source, node_.instance); });
-      if (table) table_ = table.take_value();
+  while (std::exchange(needs_refresh_, false)) {
+    const MonotonicTime start_time = runtime_.get_time();
+    if (co_await options_.pass_barrier()) {
+      const std::unique_ptr<btree::RecordSource> source = options_.open_source();
+      lengths_.record_barrier(runtime_.get_time() - start_time);
+      barrier_time_ = start_time;
+      next_barrier_time_ = runtime_.get_time() + kBarrierInterval;
+      min_txid_ = std::max(min_txid_, source->get_txid());
+      if (!table_) {
+        const uint64_t instance = lengths_.get_node().instance;
+        auto table = co_await btree::run_read(
+            *source, [&] { return ClaimTable::read_table(*source, instance); });
+        if (table) table_ = table.take_value();
+      }
     }
+    refresh_finished_.notify_all();
   }
   is_refreshing_ = false;
-  refresh_finished_.notify_all();
 }
 
-Duration WindowService::grant_window(Subscriber& subscriber, Txid txid) {
-  if (table_ && table_->get_txid() < txid) table_.reset();  // The feed had a gap.
-  if (!table_ || table_->get_txid() != txid || !table_->is_registered() || !barrier_time_ ||
-      txid < std::max(barrier_txid_, confirmed_txid_)) {
-    return {};
+WindowGrant WindowService::grant_window(Subscriber& subscriber, const WindowRequest& request) {
+  const MonotonicTime now = request_time_ = runtime_.get_time();
+  const Duration needed_length = lengths_.record_request(request, now);
+  if (!table_ || table_->get_txid() != feed_.get_txid()) return {};
+  if (!table_->supports_windows()) return {.is_supported = false};
+  const WindowNode* registration = table_->find_registration();
+  if (registration == nullptr || !barrier_time_ || table_->get_txid() < min_txid_) return {};
+  const Duration length = std::min(needed_length, lengths_.compute_limit(*registration));
+  if (*barrier_time_ + length <= now) return {};
+
+  const auto [entry, is_new] = holders_.try_emplace(&subscriber, Holder{&subscriber});
+  Holder& holder = entry->second;
+  if (is_new || holder.session != request.session) {
+    // The client may rely on the claims of its previous session until it has this update.
+    if (holder.session != SessionId{}) holder.awaited_txids.insert(table_->get_txid() + 1);
+    holder.session = request.session;
+    holder.session_txid = table_->get_txid();
   }
-  const MonotonicTime now = runtime_.get_time();
-  const Duration length = *barrier_time_ + kWindowLength - now;
-  if (length <= 0s) return {};
-  const auto [holder, is_new] = holders_.try_emplace(&subscriber);
   if (is_new) {
-    for (const InodeId inode : subscriber.get_inodes()) add_current_claim(holder->second, inode);
+    for (const InodeId inode : subscriber.get_inodes()) add_current_claim(holder, inode);
   }
-  holder->second.window_end = *barrier_time_ + fs::get_full_wait(node_);
+  holder.window_end = std::max(holder.window_end, *barrier_time_ + fs::get_full_wait(length));
   ++window_count_;
-  return length;
+  return {.length = *barrier_time_ + length - now};
 }
 
-std::vector<InodeClaim> WindowService::list_claims(const Subscriber& subscriber) const {
-  std::vector<InodeClaim> claims;
-  if (!has_claims_to_report(subscriber)) return claims;
-  for (const auto& [inode, notice] : holders_.at(&subscriber).notices) {
-    claims.push_back({inode, table_->get_scope(inode)});
+std::optional<ClaimReport> WindowService::make_report(const Subscriber& subscriber) const {
+  const auto entry = holders_.find(&subscriber);
+  if (entry == holders_.end()) return std::nullopt;
+  const Holder& holder = entry->second;
+  ClaimReport report{.session = holder.session,
+                     .first_txid = std::max(holder.session_txid, table_->get_registration_txid()),
+                     .is_awaited = !holder.awaited_txids.empty() &&
+                                   *holder.awaited_txids.begin() <= table_->get_txid()};
+  for (const auto& [inode, txid] : holder.notices) {
+    const fs::Claim claim = table_->get_claim({inode});
+    report.claims.push_back(
+        {inode, claim.scope, claim.owner == holder.session && claim.owner != SessionId{}});
   }
-  return claims;
+  for (const auto& [target, txid] : holder.losses) {
+    if (txid <= holder.received_txid) continue;
+    const uint64_t begin = to_underlying(target.first_inode);
+    report.lost_claims.push_back({begin, begin + target.get_inode_count()});
+  }
+  return report;
 }
 
 bool WindowService::has_claims_to_report(const Subscriber& subscriber) const {
-  const auto holder = holders_.find(&subscriber);
-  return holder != holders_.end() && !holder->second.notices.empty();
+  const auto entry = holders_.find(&subscriber);
+  if (entry == holders_.end()) return false;
+  const Holder& holder = entry->second;
+  return !holder.notices.empty() || std::ranges::any_of(holder.losses, [&](const auto& loss) {
+    return loss.second > holder.received_txid;
+  });
 }
 
-void WindowService::acknowledge_claims(const Subscriber& subscriber, Txid txid) {
-  if (!has_claims_to_report(subscriber)) return;
-  auto& notices = holders_.at(&subscriber).notices;
-  absl::erase_if(notices, [&](const auto& notice) { return notice.second.last_txid <= txid; });
-  for (auto& [inode, notice] : notices) notice.first_txid = std::max(notice.first_txid, txid + 1);
-  holders_changed_.notify_all();
+void WindowService::record_request(const Subscriber& subscriber,
+                                   const UpdateSubscriptionRequest& request) {
+  const auto entry = holders_.find(&subscriber);
+  if (entry == holders_.end()) return;
+  Holder& holder = entry->second;
+  holder.received_txid = request.acknowledged_txid;
+  absl::erase_if(holder.notices,
+                 [&](const auto& notice) { return notice.second <= holder.received_txid; });
+  const Txid txid = request.acknowledged_claim_txid.value_or(request.acknowledged_txid);
+  absl::erase_if(holder.losses, [&](const auto& loss) { return loss.second <= txid; });
+  if (absl::erase_if(holder.awaited_txids, [&](Txid awaited) { return awaited <= txid; }) > 0) {
+    holders_changed_.notify_all();
+  }
 }
 
 void WindowService::add_watch(const Subscriber& subscriber, InodeId inode) {
@@ -97,9 +171,8 @@ void WindowService::add_watch(const Subscriber& subscriber, InodeId inode) {
 
 // The subscriber cannot use the inode before it has this notice, so no writer waits for that.
 void WindowService::add_current_claim(Holder& holder, InodeId inode) {
-  if (table_->get_scope(inode) == ClaimScope::none) return;
-  const Txid txid = table_->get_txid();
-  holder.notices.try_emplace(inode, Notice{txid + 1}).first->second.last_txid = txid;
+  if (table_->get_claim({inode}).scope == ClaimScope::none) return;
+  holder.notices[inode] = table_->get_txid();
 }
 
 void WindowService::remove_subscriber(const Subscriber& subscriber) {
@@ -114,19 +187,45 @@ void WindowService::apply_changes(const btree::ChangeSet& change_set) {
     QFS_ASSERT(holders_.empty(), "txid={} table_txid={}", change_set.txid, table_->get_txid());
     return table_.reset();
   }
-  for (const fs::ClaimTarget target : table_->apply_changes(change_set)) {
-    for (uint64_t index = 0; index < target.get_inode_count() && !holders_.empty(); ++index) {
-      const InodeId inode{to_underlying(target.first_inode) + index};
-      for (Subscriber* subscriber : index_.list_subscribers(inode)) {
-        const auto holder = holders_.find(subscriber);
-        if (holder == holders_.end()) continue;
-        Notice& notice = holder->second.notices.try_emplace(inode, change_set.txid).first->second;
-        notice.last_txid = change_set.txid;
-        subscriber->get_notifier().notify_all();
-      }
-    }
+  for (const ClaimTable::Change& change : table_->apply_changes(change_set)) {
+    if (holders_.empty()) break;
+    notify_watchers(change.target);
+    notify_former_owner(change);
   }
   holders_changed_.notify_all();
+}
+
+// Nobody waits for the acknowledgement of a release.
+void WindowService::notify_watchers(fs::ClaimTarget target) {
+  const bool is_claimed = table_->get_claim(target).scope != ClaimScope::none;
+  for (uint64_t index = 0; index < target.get_inode_count(); ++index) {
+    const InodeId inode{to_underlying(target.first_inode) + index};
+    for (Subscriber* subscriber : index_.list_subscribers(inode)) {
+      const auto holder = holders_.find(subscriber);
+      if (holder == holders_.end()) continue;
+      holder->second.notices[inode] = table_->get_txid();
+      if (is_claimed) holder->second.awaited_txids.insert(table_->get_txid());
+      subscriber->get_notifier().notify_all();
+    }
+  }
+}
+
+// An owner relies on its claim until it has acknowledged the loss, so the next claim waits for
+// that.
+void WindowService::notify_former_owner(const ClaimTable::Change& change) {
+  const bool is_claimed = table_->get_claim(change.target).scope != ClaimScope::none;
+  const InodeId begin = fs::ClaimTarget::for_block(change.target.first_inode).first_inode;
+  const InodeId end{to_underlying(begin) + fs::kClaimBlockSize};
+  for (auto& [subscriber, holder] : holders_) {
+    if (holder.session == change.former_owner && change.former_owner != SessionId{}) {
+      holder.losses[change.target] = table_->get_txid();
+      holder.subscriber->get_notifier().notify_all();
+    }
+    for (auto loss = holder.losses.lower_bound({begin});
+         is_claimed && loss != holder.losses.end() && loss->first.first_inode < end; ++loss) {
+      holder.awaited_txids.insert(loss->second);
+    }
+  }
 }
 
 void WindowService::append_metrics(std::vector<Metric>& metrics) const {
@@ -134,29 +233,31 @@ void WindowService::append_metrics(std::vector<Metric>& metrics) const {
 }
 
 Task<Result<ClaimConfirmation>> WindowService::handle_request(ConfirmClaimsRequest request) {
-  if (request.instance != node_.instance) {
+  if (request.instance != lengths_.get_node().instance) {
     co_return make_error(ErrorCode::not_found, "the node has restarted: instance={}",
                          request.instance);
   }
-  // No later window lacks the txid, so the wait ends with the present ones at the latest.
-  confirmed_txid_ = std::max(confirmed_txid_, request.txid);
   while (request.txid != 0) {
+    apply_feed_();
     const MonotonicTime confirmation_time = get_confirmation_time(request.txid);
-    if (runtime_.get_time() >= confirmation_time) break;
-    co_await runtime_.wait_until(holders_changed_, confirmation_time);
+    const Duration timeout = confirmation_time - std::min(confirmation_time, runtime_.get_time());
+    if (timeout == 0s) break;
+    if (feed_.get_txid() < request.txid) {
+      std::ignore = co_await feed_.wait_for_txid(request.txid, timeout);
+    } else {
+      co_await runtime_.wait_for(holders_changed_, timeout);
+    }
   }
+  min_txid_ = std::max(min_txid_, request.txid);
   co_return ClaimConfirmation{.is_idle = runtime_.get_time() > request_time_ + kIdleTime};
 }
 
 // Returns the end of the last window under which a claim up to `txid` may be unknown.
 MonotonicTime WindowService::get_confirmation_time(Txid txid) const {
   MonotonicTime time = orphan_window_end_;
-  const auto is_awaited = [&](const auto& notice) { return notice.second.first_txid <= txid; };
   for (const auto& [subscriber, holder] : holders_) {
-    if (holder.window_end > std::max(time, runtime_.get_time()) &&
-        (table_->get_txid() < txid || std::ranges::any_of(holder.notices, is_awaited))) {
-      time = holder.window_end;
-    }
+    const bool is_awaited = !holder.awaited_txids.empty() && *holder.awaited_txids.begin() <= txid;
+    if (is_awaited || table_->get_txid() < txid) time = std::max(time, holder.window_end);
   }
   return time;
 }

@@ -359,6 +359,22 @@ struct SessionGrant {
 };
 
 // Each operation sets the fields that apply to it.
+// An entry that was added to a directory, or removed from it.
+struct EntryDelta {
+  std::string name;
+  uint64_t offset = 0;
+  InodeId inode{};  // Zero for a removal.
+  uint32_t file_type = 0;
+};
+
+// What a mutation did to an inode on which only its session has a claim.
+struct OwnedChange {
+  Attributes attributes;                         // Only the inode, if that was deleted.
+  std::optional<WallTime> previous_change_time;  // Unset for a new inode.
+  InodeId parent{};                              // Of a directory.
+  std::vector<EntryDelta> entries;
+};
+
 struct MutationResult {
   static constexpr size_t kMinFieldCount = 13;
 
@@ -386,6 +402,9 @@ struct MutationResult {
   std::optional<Location> binding_entry;  // AcquireLease: the parent and name of the directory.
   InodeId first_reserved_inode{};  // Create: the first of kReservedInodeCount numbers, or zero.
   std::optional<SubtreeState> subtree_state;
+  // Unset if there are many, if no node grants windows, and for a repeated request, since it is not
+  // stored. From wire version 4 on.
+  std::optional<std::vector<OwnedChange>> owned_changes;
 };
 
 }  // namespace quorumfs

@@ -86,7 +86,7 @@ struct RpcServer::ServerConnection {
   }
 
   void send_progress(const ProgressMessage& progress) const {
-    if (is_closed || peer_version < kProgressWireVersion) return;
+    if (is_closed || peer.wire_version < kProgressWireVersion) return;
     transport->send_frame(encode_frame(network, ProgressMessage::kType, 0, progress));
   }
 
@@ -101,7 +101,6 @@ struct RpcServer::ServerConnection {
   std::unique_ptr<Connection> transport;
   PeerActivity& activity;
   bool has_versions = false;
-  uint32_t peer_version = 0;
   MonotonicTime next_report_time;  // The last report of a queue covers the time until then.
   bool is_closed = false;
   HistoryPosition peer_position;
@@ -249,7 +248,7 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
   if (!std::exchange(connection.has_versions, true)) {
     // check_peer_versions has logged a mismatch, and the peer repeats its attempt.
     Status status = check_peer_versions(runtime_, network_, connection.peer, frame);
-    if (status) connection.peer_version = decode<VersionRange>(frame)->maximum;
+    if (status) connection.peer.wire_version = decode<VersionRange>(frame)->maximum;
     if (!status.has_error(ErrorCode::version_mismatch)) return status;
     connection.mark_closed();
     return {};

@@ -1,4 +1,4 @@
-// The stream of changes that keeps the view of a lagging client current.
+// The stream of changes and claims that keeps the cache of a client current.
 #pragma once
 
 #include <optional>
@@ -43,6 +43,27 @@ struct InodeChange {
 struct InodeClaim {
   InodeId inode{};
   ClaimScope scope = ClaimScope::none;
+  bool is_own = false;  // Only the client's session may use it.
+};
+
+// What an update adds from the first window of its subscription on.
+struct ClaimReport {
+  // The claim at the update's txid of each watched inode, if that has changed after the
+  // acknowledged txid. An inode that is new to the subscription is listed if it has a claim.
+  std::vector<InodeClaim> claims;
+  // The reports list each claim that `session` has lost after `first_txid`, watched or not.
+  SessionId session{};
+  Txid first_txid = 0;
+  std::vector<InodeRange> lost_claims;
+  bool is_awaited = false;  // A writer may be waiting for the acknowledgement.
+};
+
+// Until `wait_time` plus `length` after the request was sent, no watched inode changes beyond its
+// claim, and no other session uses an own claim, unless the client has acknowledged a report of it.
+struct WindowGrant {
+  Duration wait_time{};      // Of the request in the node.
+  Duration length{};         // Zero if the node cannot grant one at present.
+  bool is_supported = true;  // False until the upgrade to semantics version 4 is finalized.
 };
 
 struct SubscriptionUpdate {
@@ -56,12 +77,8 @@ struct SubscriptionUpdate {
   // Sorted. See `lists_all_changes`. Unset if the node's feed lacks a transaction, or if there are
   // too many.
   std::optional<std::vector<InodeId>> changed_inodes;
-  // For this long after the request was sent, no watched inode changes beyond its claim, unless the
-  // client has acknowledged an update with a wider claim.
-  Duration window{};
-  // From the first window on: the claim at `txid` of each watched inode, if that has changed after
-  // the acknowledged txid. An inode that is new to the subscription is listed if it has a claim.
-  std::vector<InodeClaim> claims;
+  std::optional<WindowGrant> window;  // If it was requested.
+  std::optional<ClaimReport> report;
 };
 
 // Edits the set of inodes that the node watches for this connection, and returns their changes. Any
@@ -86,7 +103,10 @@ struct UpdateSubscriptionRequest {
   // Requests every inode, watched or not, that may have changed after `acknowledged_txid`. That
   // covers the watches that the client has not added yet, such as those of an earlier subscription.
   bool lists_all_changes = false;
-  bool requests_window = false;  // With a `timeout` of zero. From kWindowWireVersion on.
+  // Both from kWindowWireVersion on. Until a response has had a ClaimReport, the first needs a
+  // `timeout` of zero.
+  std::optional<WindowRequest> window;
+  std::optional<Txid> acknowledged_claim_txid;  // Set if it is below `acknowledged_txid`.
 };
 
 }  // namespace quorumfs

@@ -39,8 +39,8 @@ class ClientFixture : public testing::Test {
     mutate(operation::Write{.location = {file}, .appends = true}, text);
   }
 
-  std::unique_ptr<client::FileHandle> open_file(InodeId inode) {
-    return run_task(cache->open_file(inode)).value();
+  std::unique_ptr<client::FileHandle> open_file(InodeId inode, uint32_t access_mask = R_OK) {
+    return run_task(cache->open_file(inode, access_mask)).value();
   }
 
   // Returns the contents, or the name of the error.

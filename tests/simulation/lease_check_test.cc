@@ -12,7 +12,7 @@ class LeaseCheckTest : public ClientFixture, public testing::WithParamInterface<
     file = create_file({.path = "file"});
     run_task(writer->close_session());
     start_reader({.preferred_node = GetParam(), .is_strict = true});
-    handle = open_file(file);
+    handle = open_file(file, R_OK | W_OK);  // A window would cover a read-only handle.
   }
 
   // Returns how long it took.

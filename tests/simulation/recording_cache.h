@@ -16,8 +16,9 @@ class RecordingCache final : public client::ExternalCache {
   RecordingCache(const RecordingCache&) = delete;
   ~RecordingCache() override { client_.set_external_cache(nullptr); }
 
-  Task<Result<std::unique_ptr<client::FileHandle>>> open_file(InodeId inode) {
-    auto file = QFS_CO_TRY(co_await client_.open_file({}, {inode}, R_OK));
+  Task<Result<std::unique_ptr<client::FileHandle>>> open_file(InodeId inode,
+                                                              uint32_t access_mask = R_OK) {
+    auto file = QFS_CO_TRY(co_await client_.open_file({}, {inode}, access_mask));
     versions_[inode] = file->get_version();
     co_return file;
   }

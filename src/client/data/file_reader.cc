@@ -86,8 +86,10 @@ Task<Result<FileData>> FileReader::read_file(Caller caller, query::ReadFile read
 
   const uint64_t begin = read.offset;
   const bool is_atomic = options.view_txid == 0;
-  QueryRequest request{
-      .caller = std::move(caller), .view_txid = options.view_txid, .is_leased = options.is_leased};
+  QueryRequest request{.caller = std::move(caller),
+                       .view_txid = options.view_txid,
+                       .is_leased = options.is_leased,
+                       .includes_inodes = pattern != nullptr && view_.is_strict_with_windows()};
   BufferChain chain;
   Attributes chain_version;
   RestartState restart;

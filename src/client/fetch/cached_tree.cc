@@ -47,12 +47,23 @@ std::optional<Attributes> CachedTree::find_leased_file(const Caller& caller, Ino
 
 std::optional<Attributes> CachedTree::find_permissions(const Caller& caller, InodeId inode,
                                                        uint32_t access_mask) {
+  if (view_.is_strict_with_windows()) {
+    return find_stable_version(begin_access(caller, CallerDetail::partial), inode, access_mask,
+                               ClaimScope::contents);
+  }
   if (auto file = find_attributes(caller, inode, access_mask)) return file;
   LeaseManager* leases = find_usable_leases();
   if (leases == nullptr) return std::nullopt;
   const auto file = leases->find_renamed_file(caller, CallerDetail::partial, inode, access_mask);
   if (file) return file->attributes;
   return leases->find_permissions(caller, CallerDetail::partial, inode, access_mask);
+}
+
+std::optional<Attributes> CachedTree::find_stable_permissions(const Caller& caller, InodeId inode,
+                                                              uint32_t access_mask) {
+  if (!view_.is_strict_with_windows()) return std::nullopt;
+  return find_stable_version(begin_access(caller, CallerDetail::complete), inode, access_mask,
+                             ClaimScope::contents);
 }
 
 Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location location,
@@ -69,7 +80,8 @@ Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location locati
     co_await view_.wait_for_watch(parent);
     entry = find_entry(access, parent, name);
   }
-  if (const auto child = entry ? std::nullopt : find_child(access, parent, name)) {
+  const std::optional<InodeId> child = entry ? std::nullopt : find_probable_child(parent, name);
+  if (child) {
     co_await view_.wait_for_watch(*child);
     entry = find_entry(access, parent, name);
   }
@@ -86,21 +98,27 @@ Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location locati
   const uint32_t max_data_size =
       is_plain_name(name) ? prefetcher_.record_lookup_miss(parent, name) : 0;
   const query::GetAttributes lookup{location, F_OK, max_data_size};
-  if (view_.waits_for_barriers() && may_fetch(parent) && is_plain_name(name) &&
-      (barrier == nullptr || !barrier->is_passed)) {
+  const bool is_covered = view_.is_strict_with_windows()
+                              ? !(child && is_tracked(*child)) && find_version(access, parent, X_OK)
+                              : view_.waits_for_barriers() && may_fetch(parent);
+  if (is_covered && is_plain_name(name) && (barrier == nullptr || !barrier->is_passed)) {
     entry = co_await query_covered_entry(access, lookup);
     if (entry) co_return std::move(*entry);
   }
   co_return co_await query_attributes(caller, lookup, barrier);
 }
 
-// Like a prefetch, it needs no read barrier because it shows only what the leases then cover.
+// Like a prefetch, it needs no read barrier because it shows only what is then stable or leased.
 Task<std::optional<Result<Attributes>>> CachedTree::query_covered_entry(
     const Access& access, const query::GetAttributes& lookup) {
   CallBarrier omitted_barrier{.is_passed = true};
   const Result<Attributes> answer =
       co_await query_attributes(access.caller, lookup, &omitted_barrier);
   if (answer.has_error(ErrorCode::timeout)) co_return answer;
+  if (view_.is_strict_with_windows()) {
+    if (answer) co_await view_.wait_for_watch(answer->inode);
+    co_return find_stable_entry(access, lookup.location.base, lookup.location.path);
+  }
   LeaseManager* leases = find_usable_leases();
   if (leases == nullptr) co_return std::nullopt;
   co_return leases->lookup(access.caller, access.detail, lookup.location.base,
@@ -110,11 +128,13 @@ Task<std::optional<Result<Attributes>>> CachedTree::query_covered_entry(
 Task<Result<Attributes>> CachedTree::look_up_current_name(Caller caller, Location location,
                                                           CallBarrier* barrier) {
   const Access access = begin_access(caller, CallerDetail::complete);
-  auto entry = find_stable_entry(access, location);
+  StableView* stable = view_.get_stable_view();
+  auto entry = find_stable_entry(access, location.base, location.path);
   // One update after an own change serves all components of the path.
-  if (!entry && view_.check_window() && !view_.has_reached(access.minimum_txid)) {
+  if (!entry && stable != nullptr && stable->check_window() &&
+      !view_.has_reached(access.minimum_txid)) {
     QFS_CO_TRY(co_await view_.wait_for_txid(access.minimum_txid));
-    entry = find_stable_entry(access, location);
+    entry = find_stable_entry(access, location.base, location.path);
   }
   if (entry) co_return std::move(*entry);
   auto response = co_await view_.send_query(
@@ -124,25 +144,20 @@ Task<Result<Attributes>> CachedTree::look_up_current_name(Caller caller, Locatio
   co_return take_answer<Attributes>(std::move(response));
 }
 
-// A name belongs to the inode that it leads to, so it stays stable in a directory that changes.
 std::optional<Result<Attributes>> CachedTree::find_stable_entry(const Access& access,
-                                                                const Location& location) {
-  const auto& [parent, name] = location;
+                                                                InodeId parent,
+                                                                std::string_view name) {
   if (LeaseManager* leases = find_usable_leases()) {
     if (auto entry = leases->lookup(access.caller, access.detail, parent, name)) return entry;
   }
-  if (!view_.check_window() || !view_.is_stable(parent, ClaimScope::contents)) return std::nullopt;
-  const std::optional<InodeId> child = find_child(access, parent, name);
+  if (!find_stable_version(access, parent, X_OK, ClaimScope::contents)) return std::nullopt;
+  const std::optional<InodeId> child = view_.get_stable_view()->find_child(parent, name);
   if (!child) return std::nullopt;
-  if (*child == InodeId{}) {
-    if (!view_.is_stable(parent, ClaimScope::none)) return std::nullopt;
-    return Result<Attributes>(ErrorCode::not_found);
-  }
+  if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
+  const auto file = find_stable_version(access, *child, F_OK, ClaimScope::contents);
+  if (!file || S_ISDIR(file->mode)) return file;
   // The call that follows may depend on a file's size or data.
-  const std::optional<Attributes> file = find_version(access, *child, F_OK);
-  const ClaimScope scope = file && S_ISDIR(file->mode) ? ClaimScope::contents : ClaimScope::none;
-  if (!view_.is_stable(*child, scope)) return std::nullopt;
-  return file;
+  return find_stable_version(access, *child, F_OK, ClaimScope::none);
 }
 
 Task<Result<Attributes>> CachedTree::get_attributes(Caller caller, InodeId inode,
@@ -201,7 +216,7 @@ bool CachedTree::is_tracked(InodeId inode) {
 }
 
 bool CachedTree::may_fetch(InodeId directory) {
-  return view_.is_caching() || get_coverage(directory) >= LeaseScope::files;
+  return is_watching() || get_coverage(directory) >= LeaseScope::files;
 }
 
 uint64_t CachedTree::get_listing_offset(InodeId directory) {
@@ -211,10 +226,14 @@ uint64_t CachedTree::get_listing_offset(InodeId directory) {
 
 Task<Result<std::vector<FetchedInode>>> CachedTree::fetch_inodes(query::FetchInodes query) {
   for (const DirectoryCursor& cursor : query.directories) {
-    query.is_recursive &=
-        view_.is_caching() || get_coverage(cursor.directory) == LeaseScope::subtree;
+    query.is_recursive &= is_watching() || get_coverage(cursor.directory) == LeaseScope::subtree;
   }
   return query_inodes(std::move(query), /*is_prefetch=*/true);
+}
+
+bool CachedTree::is_watching() const {
+  return view_.is_caching() ||
+         (view_.is_strict_with_windows() && view_.get_stable_view()->is_supported());
 }
 
 LeaseScope CachedTree::get_coverage(InodeId directory) {
@@ -242,6 +261,9 @@ LeaseManager* CachedTree::find_usable_leases() {
 
 std::optional<Attributes> CachedTree::find_version(const Access& access, InodeId inode,
                                                    uint32_t access_mask) {
+  if (view_.is_strict_with_windows()) {
+    return find_stable_version(access, inode, access_mask, ClaimScope::none);
+  }
   if (LeaseManager* leases = find_usable_leases()) {
     if (auto file = leases->find_file(access.caller, access.detail, inode, access_mask))
       return file;
@@ -252,6 +274,24 @@ std::optional<Attributes> CachedTree::find_version(const Access& access, InodeId
     return std::nullopt;
   }
   return *file;
+}
+
+std::optional<Attributes> CachedTree::find_stable_version(const Access& access, InodeId inode,
+                                                          uint32_t access_mask, ClaimScope scope) {
+  const Attributes* file =
+      view_.shows_stable_view() ? view_.get_stable_view()->find_version(inode, scope) : nullptr;
+  if (file == nullptr ||
+      !cache_.is_access_granted(access.caller, *file, access_mask, access.detail)) {
+    return std::nullopt;
+  }
+  return *file;
+}
+
+// The cached version of `parent` need not be current.
+std::optional<InodeId> CachedTree::find_probable_child(InodeId parent, std::string_view name) {
+  const CachedInode* directory = cache_.peek_inode(parent);
+  return directory != nullptr && directory->names ? directory->names->find_child(name)
+                                                  : std::nullopt;
 }
 
 // Returns zero if `name` is absent.
@@ -267,7 +307,10 @@ std::optional<Result<Attributes>> CachedTree::find_entry(const Access& access, I
   LeaseManager* leases = find_usable_leases();
   auto entry =
       leases != nullptr ? leases->lookup(access.caller, access.detail, parent, name) : std::nullopt;
-  if (const auto child = entry ? std::nullopt : find_child(access, parent, name)) {
+  if (view_.is_strict_with_windows()) entry = find_stable_entry(access, parent, name);
+  if (const auto child = entry || view_.is_strict_with_windows()
+                             ? std::nullopt
+                             : find_child(access, parent, name)) {
     if (*child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
     entry = find_version(access, *child, F_OK);
   }
@@ -302,6 +345,7 @@ Task<Result<QueryResponse>> CachedTree::send_and_store(QueryRequest request) {
   const auto* lookup = std::get_if<query::GetAttributes>(&request.query);
   const std::optional<Location> location =
       lookup != nullptr ? std::optional(lookup->location) : std::nullopt;
+  request.includes_inodes |= view_.is_strict_with_windows() && is_watching();
   QueryResponse response = QFS_CO_TRY(co_await view_.send_query(std::move(request)));
 
   const QueryAnswer* answer = response.answer ? &*response.answer : nullptr;

@@ -4,6 +4,7 @@
 #include "client/fetch/prefetcher.h"
 #include "client/session/lease_manager.h"
 #include "client/view/call_barrier.h"
+#include "client/view/stable_view.h"
 
 namespace quorumfs::client {
 
@@ -34,6 +35,10 @@ class CachedTree final : private Prefetcher::Source {
                                              uint32_t access_mask);
   std::optional<Attributes> find_permissions(const Caller& caller, InodeId inode,
                                              uint32_t access_mask);
+
+  // For a strict client and a complete `caller`. Only the permissions of the result are current.
+  std::optional<Attributes> find_stable_permissions(const Caller& caller, InodeId inode,
+                                                    uint32_t access_mask);
 
   Task<Result<Attributes>> look_up_name(Caller caller, Location location, CallBarrier* barrier);
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
@@ -78,11 +83,15 @@ class CachedTree final : private Prefetcher::Source {
   Access begin_access(const Caller& caller, CallerDetail detail) const;
   LeaseManager* find_usable_leases();
   std::optional<Attributes> find_version(const Access& access, InodeId inode, uint32_t access_mask);
+  std::optional<Attributes> find_stable_version(const Access& access, InodeId inode,
+                                                uint32_t access_mask, ClaimScope scope);
   std::optional<InodeId> find_child(const Access& access, InodeId parent, std::string_view name);
+  std::optional<InodeId> find_probable_child(InodeId parent, std::string_view name);
+  bool is_watching() const;
   std::optional<Result<Attributes>> find_entry(const Access& access, InodeId parent,
                                                std::string_view name);
-  std::optional<Result<Attributes>> find_stable_entry(const Access& access,
-                                                      const Location& location);
+  std::optional<Result<Attributes>> find_stable_entry(const Access& access, InodeId parent,
+                                                      std::string_view name);
   std::optional<DirectoryPage> find_listing(const Access& access,
                                             const query::ListDirectory& listing);
   Task<Result<std::optional<DirectoryPage>>> fetch_listing(const Access& access,

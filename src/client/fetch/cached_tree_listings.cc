@@ -25,8 +25,13 @@ Task<Result<std::optional<DirectoryPage>>> CachedTree::read_listing(
   const InodeId directory = listing.location.base;
   std::optional<DirectoryPage> page = find_listing(access, listing);
   if (!page) {
-    if (!view_.is_caching() && get_coverage(directory) < LeaseScope::directory)
+    if (!is_watching() && get_coverage(directory) < LeaseScope::directory) co_return std::nullopt;
+    // Another fetch would add nothing to what is cached of a directory that others are changing.
+    if (const CachedInode* cached = cache_.peek_inode(directory);
+        view_.is_strict_with_windows() && cached != nullptr && cached->usage.was_listed &&
+        view_.get_stable_view()->is_claimed(directory, ClaimScope::none)) {
       co_return std::nullopt;
+    }
     if (!view_.has_reached(access.minimum_txid))
       QFS_CO_TRY(co_await view_.wait_for_txid(access.minimum_txid));
     co_await prefetcher_.wait_for_arrival(directory);

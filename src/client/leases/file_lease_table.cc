@@ -22,12 +22,14 @@ bool is_later(const FileVersion& version, const FileVersion& other) {
 
 }  // namespace
 
-FileLeaseTable::FileLeaseTable(Router& router, View& view, ReaderTable& readers, Sender& session,
+FileLeaseTable::FileLeaseTable(Router& router, View& view, ReaderTable& readers,
+                               FileCoverage& coverage, Sender& session,
                                const LeaseCache* directories)
     : router_(router),
       runtime_(router.get_runtime()),
       view_(view),
       readers_(readers),
+      coverage_(coverage),
       session_(session),
       directories_(directories) {}
 
@@ -129,8 +131,10 @@ bool FileLeaseTable::record_grant(const MutationResult& result) {
   record_version({result.txid, *result.attributes});
   set_epoch(file, result.lease_scope == LeaseScope::contents ? result.lease_epoch : 0);
   const auto reader = readers_.find_file(file);
-  if (reader && reader->is_exposed() && !is_held(file) && !router_.is_lagging())
+  if (reader && reader->is_exposed() && !is_held(file) && !router_.is_lagging() &&
+      !coverage_.is_covered(file)) {
     lapsed_files_.insert(file);
+  }
   update_deadline();
   return true;
 }
@@ -151,8 +155,7 @@ Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
   const InodeId inode = file.get_inode();
   WaitTimer timer(runtime_);
   // An idle client renews no term, and the ExternalCache stops answering well before its deadline.
-  if (!readers_.has_exposed_files() &&
-      !directories_->is_term_valid(runtime_.get_time() + kLeaseTerm / 2)) {
+  if (!has_leased_readers() && !directories_->is_term_valid(runtime_.get_time() + kLeaseTerm / 2)) {
     QFS_CO_TRY(co_await session_.report_open_set());
   }
   for (update_deadline(); !is_cache_valid() || !is_held(inode) || file.is_lease_lost;
@@ -177,6 +180,7 @@ Task<Result<FileVersion>> FileLeaseTable::expose_file(ReaderTable::File& file,
   version = get_lease(inode).version;
   if (!file.is_exposed()) file.attributes = version.attributes;
   file.mark_exposed();
+  coverage_.require_lease(inode);
   update_deadline();
   co_return version;
 }
@@ -194,16 +198,15 @@ void FileLeaseTable::release_file(InodeId file) {
 void FileLeaseTable::update_deadline() {
   if (!is_enabled()) return;
   if (std::exchange(epoch_, directories_->get_epoch()) != directories_->get_epoch()) {
-    const std::vector<InodeId> files = readers_.list_exposed_files();
+    std::vector<InodeId> files = readers_.list_exposed_files();
+    std::erase_if(files, [&](InodeId file) { return coverage_.is_covered(file); });
     lapsed_files_ = {files.begin(), files.end()};
   }
-  MonotonicTime deadline = MonotonicTime::max();
-  if (!lapsed_files_.empty()) {
-    deadline = {};
+  MonotonicTime deadline = coverage_.get_deadline();
+  if (has_leased_readers()) deadline = std::min(deadline, directories_->get_term_end_time());
+  if (!lapsed_files_.empty()) deadline = {};
+  if (!lapsed_files_.empty() || !coverage_.get_unstable_files().empty())
     restore_needed_.notify_all();
-  } else if (readers_.has_exposed_files()) {
-    deadline = directories_->get_term_end_time();
-  }
   readers_.get_cache()->set_lease_deadline(deadline);
 }
 
@@ -392,12 +395,16 @@ Task<Status> FileLeaseTable::refresh_exposed_files() {
 Task<> FileLeaseTable::restore_leases() {
   while (true) {
     // A renewal of the new epoch shows that the cluster grants leases again, or soon will.
-    while (lapsed_files_.empty() || !is_term_valid()) co_await restore_needed_.wait();
+    const absl::btree_set<InodeId>& unstable_files = coverage_.get_unstable_files();
+    while ((lapsed_files_.empty() && unstable_files.empty()) || !is_term_valid()) {
+      co_await restore_needed_.wait();
+    }
+    const absl::btree_set<InodeId>& files = lapsed_files_.empty() ? unstable_files : lapsed_files_;
     std::vector<Task<Status>> batches;
-    for (auto file = lapsed_files_.begin();
-         file != lapsed_files_.end() && batches.size() < kMaxConcurrentBatchCount;) {
+    for (auto file = files.begin();
+         file != files.end() && batches.size() < kMaxConcurrentBatchCount;) {
       std::vector<InodeId> batch;
-      for (; file != lapsed_files_.end() && batch.size() < kMaxRestoredLeaseCount; ++file) {
+      for (; file != files.end() && batch.size() < kMaxRestoredLeaseCount; ++file) {
         batch.push_back(*file);
       }
       batches.push_back(restore_batch(std::move(batch)));
@@ -409,7 +416,8 @@ Task<> FileLeaseTable::restore_leases() {
 Task<Status> FileLeaseTable::restore_batch(std::vector<InodeId> files) {
   // While a file is in the ReaderTable, its lease is not released.
   std::vector<std::shared_ptr<ReaderTable::File>> readers;
-  std::erase_if(files, [&](InodeId file) { return !lapsed_files_.contains(file); });
+  std::erase_if(files, [&](InodeId file) { return !needs_restoration(file); });
+  if (files.empty()) co_return {};
   readers.reserve(files.size());
   for (const InodeId file : files) readers.push_back(readers_.find_file(file));
 
@@ -428,7 +436,10 @@ Task<Status> FileLeaseTable::restore_batch(std::vector<InodeId> files) {
     return reader->is_lease_lost || is_held(reader->get_inode());
   });
   if (epoch_ != epoch || !is_restored) co_return ErrorCode::retry;
-  for (const InodeId file : files) lapsed_files_.erase(file);
+  for (const InodeId file : files) {
+    lapsed_files_.erase(file);
+    coverage_.remove_file(file);
+  }
   update_deadline();
   state_changed_.notify_all();
   co_return {};

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "base/semaphore.h"
+#include "client/leases/file_coverage.h"
 #include "client/leases/lease_cache.h"
 #include "client/view/view.h"
 
@@ -13,11 +14,12 @@ namespace quorumfs::client {
 // in its ExternalCache. The session's mutations must locate each file by its inode, or by its
 // parent and name. See journal/open-file-leases.md.
 //
-// All files share one deadline: the end of the lease term, once every exposed file is leased in the
-// current epoch. So an outage costs nothing for each file, unless the leases were revoked or the
-// session expired. They are then restored in batches, and only the changed files are invalidated.
-// A file that was deleted, or that the credential may no longer read, gets no lease. It is
-// invalidated too, and its reads fail until another open has acquired the lease.
+// All files share one deadline: the end of the lease term, or that of the FileCoverage, once every
+// exposed file is covered or leased in the current epoch. So an outage costs nothing for each file,
+// unless the leases were revoked or the session expired. They are then restored in batches, and
+// only the changed files are invalidated. A file that was deleted, or that the credential may no
+// longer read, gets no lease. It is invalidated too, and its reads fail until another open has
+// acquired the lease.
 class FileLeaseTable {
  public:
   // The calls of Session that the table uses.
@@ -32,13 +34,14 @@ class FileLeaseTable {
   };
 
   // `directories` is null if the table stays empty.
-  FileLeaseTable(Router& router, View& view, ReaderTable& readers, Sender& session,
-                 const LeaseCache* directories);
+  FileLeaseTable(Router& router, View& view, ReaderTable& readers, FileCoverage& coverage,
+                 Sender& session, const LeaseCache* directories);
 
   // True if the session must keep renewing its leases.
   bool is_in_use() const {
     return router_.is_lagging() ? !leases_.empty()
-                                : is_enabled() && (!leases_.empty() || !readers_.is_empty());
+                                : is_enabled() && (!leases_.empty() || has_leased_readers() ||
+                                                   !coverage_.get_unstable_files().empty());
   }
   bool has_covered_files() const { return covered_file_count_ > 0; }
   bool is_held(InodeId file) const;
@@ -118,6 +121,12 @@ class FileLeaseTable {
     return readers_.get_cache() != nullptr && !router_.is_lagging() && !session_.has_ended();
   }
   bool is_term_valid() const { return directories_->is_term_valid(runtime_.get_time()); }
+  bool has_leased_readers() const {
+    return readers_.get_exposed_count() > coverage_.get_file_count();
+  }
+  bool needs_restoration(InodeId file) const {
+    return lapsed_files_.contains(file) || coverage_.get_unstable_files().contains(file);
+  }
   bool is_needed(InodeId file) const {
     return router_.is_lagging() ? leases_.at(file).is_mapped : readers_.find_file(file) != nullptr;
   }
@@ -146,6 +155,7 @@ class FileLeaseTable {
   Runtime& runtime_;
   View& view_;
   ReaderTable& readers_;
+  FileCoverage& coverage_;
   Sender& session_;
   const LeaseCache* const directories_;
 

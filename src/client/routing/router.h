@@ -33,6 +33,10 @@ class Router : public HealthMonitor {
 
   bool is_lagging() const { return is_lagging_; }
   bool is_offline() const { return is_offline_; }
+  // True if the configuration has a read node that the client may use.
+  bool has_read_nodes() const {
+    return !candidates_.empty() || !get_preferred_read_nodes().empty();
+  }
 
   // Calls fail after the first. The second scales waits that must end even without a timeout.
   Duration get_timeout() const { return has_timeout_ ? timeout_ : kNoTimeout; }

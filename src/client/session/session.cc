@@ -23,7 +23,8 @@ constexpr Duration kOpenHedgeDelay = 500ms;
 }  // namespace
 
 Session::Session(Router& router, const ClientOptions& options, View& view, ReaderTable& readers,
-                 OpenSet& open_set, std::function<void(const Session&)> on_end)
+                 OpenSet& open_set, FileCoverage& coverage,
+                 std::function<void(const Session&)> on_end)
     : router_(router),
       runtime_(router.get_runtime()),
       view_(view),
@@ -35,7 +36,7 @@ Session::Session(Router& router, const ClientOptions& options, View& view, Reade
       leases_(options.uses_leases && (!router.is_lagging() || options.is_writable)
                   ? std::make_unique<LeaseCache>(view.get_cache())
                   : nullptr),
-      file_leases_(router, view, readers, *this, leases_.get()) {}
+      file_leases_(router, view, readers, coverage, *this, leases_.get()) {}
 
 Task<> Session::run_heartbeats() {
   co_await open();
@@ -202,6 +203,8 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
   request.id = {id_, pending.sequence, pending_sequences_.front().sequence};
   std::optional<PendingChange> change;
   if (leases_) change.emplace(*leases_, request);
+  std::optional<StableView::Mutation> mutation;
+  if (view_.is_strict_with_windows()) mutation.emplace(*view_.get_stable_view(), request);
   if (file_leases_.has_covered_files()) {
     QFS_CO_TRY(co_await file_leases_.prepare_change(request.operation));
   }
@@ -222,6 +225,7 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
                          make_expiry_error());
   }
   if (change) change->record_result(result);
+  if (mutation) mutation->record_result(result);
   if (!result) co_return result;
   file_leases_.record_own_change(*result);
   router_.observe_membership_epoch(result->membership_epoch);

@@ -14,7 +14,7 @@ class Session final : public FileLeaseTable::Sender {
  public:
   // `on_end` runs at the moment when the session is known to have ended.
   Session(Router& router, const ClientOptions& options, View& view, ReaderTable& readers,
-          OpenSet& open_set, std::function<void(const Session&)> on_end);
+          OpenSet& open_set, FileCoverage& coverage, std::function<void(const Session&)> on_end);
 
   // Opens the session and renews it. Returns when it has ended.
   Task<> run_heartbeats();

@@ -67,4 +67,13 @@ void DirectoryNames::set_range(const EntryRange& range) {
   known_ranges_.emplace(end, begin);
 }
 
+void DirectoryNames::apply_delta(const EntryDelta& entry) {
+  if (find_unknown_offset(entry.offset) == entry.offset) return;
+  EntryRange range{entry.offset, entry.offset + 1};
+  if (entry.inode != InodeId{}) {
+    range.entries.push_back({entry.name, entry.offset, entry.inode, entry.file_type});
+  }
+  set_range(range);
+}
+
 }  // namespace quorumfs::client

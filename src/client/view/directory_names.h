@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "protocol/operations.h"
 #include "protocol/queries.h"
 
 namespace quorumfs::client {
@@ -34,6 +35,9 @@ class DirectoryNames {
 
   // Replaces what is known of the offsets of `range`.
   void set_range(const EntryRange& range);
+
+  // Has no effect unless the offset of `entry` is known.
+  void apply_delta(const EntryDelta& entry);
 
   InodeId parent{};  // Zero if unknown.
 

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "protocol/file_types.h"
+#include "protocol/window_messages.h"
 
 namespace quorumfs::client {
 
@@ -34,6 +35,9 @@ class ExternalCache {
   // file that changed meanwhile, or while the writer still waits for that. The deadline moves into
   // the past if a lease is lost, and is MonotonicTime::max() while no file is open for reading.
   virtual void set_lease_deadline(MonotonicTime deadline) = 0;
+
+  // How long before that deadline the cache begins to stop answering.
+  virtual Duration get_deadline_margin() const { return kWindowAllowance; }
 
   // Reports that no change of `file` will be recalled, or that they are again. An invalidation
   // follows the former, after which the cache must not answer for the file.

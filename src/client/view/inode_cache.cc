@@ -1,5 +1,7 @@
 #include "client/view/inode_cache.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "base/assert.h"
@@ -48,6 +50,26 @@ bool InodeCache::is_access_granted(const Caller& caller, const Attributes& file,
 
 void InodeCache::add_watched_version(const Attributes& attributes) {
   add_version(attributes).is_watched = true;
+  evict_entries();
+}
+
+void InodeCache::apply_own_change(const OwnedChange& change) {
+  Entry& entry = add_entry(change.attributes.inode);
+  if (entry.attributes == change.attributes) return;
+  std::unique_ptr<DirectoryNames> names;
+  if (entry.attributes.change_time == change.previous_change_time)
+    names = take_directory_names(entry);
+  add_version(change.attributes);
+  if (!change.previous_change_time && S_ISDIR(change.attributes.mode)) {
+    names = std::make_unique<DirectoryNames>();
+    names->set_range({0, kEndOfDirectory});
+  }
+  if (names && names->get_memory_size() < capacity_ / kMaxDetailsDivisor) {
+    for (const EntryDelta& delta : change.entries) names->apply_delta(delta);
+    names->parent = change.parent;
+    size_ += names->get_memory_size();
+    entry.names = std::move(names);
+  }
   evict_entries();
 }
 

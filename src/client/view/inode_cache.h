@@ -52,6 +52,9 @@ class InodeCache {
   // modified.
   CachedInode* peek_inode(InodeId inode);
 
+  // The same, as a use.
+  CachedInode* find_inode(InodeId inode) { return find_entry(inode); }
+
   // Each pointer is valid until the cache is next modified.
   const Attributes* find_watched_version(InodeId inode);
 
@@ -65,6 +68,9 @@ class InodeCache {
 
   // Replaces any other version of the inode.
   void add_watched_version(const Attributes& attributes);
+  // The same for a version that is not watched. A directory keeps its names if the cache has the
+  // version that directly precedes `change`.
+  void apply_own_change(const OwnedChange& change);
   // Keeps what a lease covers.
   void remove_watched_version(InodeId inode);
 

@@ -18,14 +18,6 @@ Task<Result<QueryResponse>> request_replacements(RpcChannel& channel, const Quer
   co_return co_await channel.call(request, RoutedCall::kCopyTimeout);
 }
 
-Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryRequest& request,
-                                           bool needs_barrier) {
-  if (needs_barrier && channel.get_node().role != NodeRole::master) {
-    return channel.call(StrictQueryRequest{request}, RoutedCall::kCopyTimeout);
-  }
-  return channel.call(request, RoutedCall::kCopyTimeout);
-}
-
 Task<Result<QueryResponse>> request_answer_from_version(RpcChannel& channel,
                                                         const QueryRequest& request,
                                                         bool needs_barrier, uint32_t min_version) {
@@ -52,6 +44,14 @@ Task<std::optional<QueryResponse>> search_retained_view(Router& router,
 }
 
 }  // namespace
+
+Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryRequest& request,
+                                           bool needs_barrier) {
+  if (needs_barrier && channel.get_node().role != NodeRole::master) {
+    return channel.call(StrictQueryRequest{request}, RoutedCall::kCopyTimeout);
+  }
+  return channel.call(request, RoutedCall::kCopyTimeout);
+}
 
 Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination) {
   CallWindow::Slot slot(destination == Destination::master ? master_window_ : reader_window_);

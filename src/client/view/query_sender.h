@@ -13,6 +13,10 @@ struct ReplacementList {
   std::vector<Replacement> replacements;
 };
 
+// Sends one copy of `request`.
+Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryRequest& request,
+                                           bool needs_barrier);
+
 // Sends queries within the windows that congested nodes allow.
 class QuerySender {
  public:

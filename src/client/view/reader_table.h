@@ -53,6 +53,7 @@ class ReaderTable {
 
   bool is_empty() const { return files_.empty(); }
   bool has_exposed_files() const { return exposed_count_ > 0; }
+  size_t get_exposed_count() const { return exposed_count_; }
   std::vector<InodeId> list_exposed_files() const;
 
   // Calls the cache until it succeeds.

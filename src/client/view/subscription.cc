@@ -12,11 +12,7 @@ constexpr Duration kMinRequestInterval = 10ms;
 constexpr Duration kPollWait = 2s;
 constexpr Duration kMaxUpdateAge = kPollWait + 500ms;
 constexpr Duration kProbeInterval = 50ms;
-// A change of node sends the watches again.
-constexpr Duration kMinSubscriptionDuration = 5s;
 constexpr Duration kMaxRetryDelay = 200ms;
-// A node that has granted no window is asked again after this time.
-constexpr Duration kWindowRetryDelay = 20ms;
 // Each request carries twice as many watches as the last, up to 2 to this power. More would delay
 // the updates, and a node that takes over the clients of another.
 constexpr uint64_t kMaxCarriedCountExponent = 9;
@@ -27,6 +23,7 @@ void Subscription::watch_version(const Attributes& attributes, Txid txid, Txid f
   const Checksum fingerprint = compute_fingerprint(attributes);
   const auto [watch, is_new] = watches_.try_emplace(attributes.inode);
   if (is_new || watch.fingerprint != fingerprint) {
+    if (watch.claim) on_loss_(attributes.inode);
     watch = {fingerprint};
     if (unsent_inodes_.empty()) state_changed_.notify_all();
     unsent_inodes_.insert(attributes.inode);
@@ -36,6 +33,7 @@ void Subscription::watch_version(const Attributes& attributes, Txid txid, Txid f
 }
 
 void Subscription::remove_watch(InodeId inode) {
+  if (find_claim(inode) != nullptr) on_loss_(inode);
   if (!watches_.erase(inode)) return;
   unsent_inodes_.erase(inode);
   if (link_ != nullptr) removed_inodes_.insert(inode);
@@ -65,6 +63,11 @@ bool Subscription::is_confirmed(InodeId inode) const {
   return watch != nullptr && watch->is_confirmed;
 }
 
+bool Subscription::is_watching(const Attributes& attributes) const {
+  const WatchState* watch = watches_.find(attributes.inode);
+  return watch != nullptr && watch->fingerprint == compute_fingerprint(attributes);
+}
+
 void Subscription::request_update() {
   if (!std::exchange(is_urgent_, true)) state_changed_.notify_all();
 }
@@ -80,18 +83,44 @@ bool Subscription::check_liveness() {
 
 bool Subscription::check_window() {
   const MonotonicTime now = runtime_.get_time();
-  if (now >= window_renewal_time_ && link_ != nullptr && !link_->is_master() &&
-      link_->get_control_channel().rpc.get_peer_version() >= kWindowWireVersion) {
-    window_renewal_time_ = now + kWindowRetryDelay;
-    needs_window_ = true;
-    request_update();
-  }
-  return now < window_end_;
+  if (!window_.is_needed(now)) request_update();
+  window_.record_use(now);
+  return window_.is_open(now);
 }
 
-bool Subscription::is_claimed_at_most(InodeId inode, ClaimScope scope) const {
-  const WatchState* watch = watches_.find(inode);
-  return watch != nullptr && watch->claim && *watch->claim <= scope;
+void Subscription::set_window_user(bool has_user) {
+  if (has_user) check_window();
+  window_.has_user = has_user;
+}
+
+const Subscription::Claim* Subscription::find_claim(InodeId inode) const {
+  const WatchState* watch = has_reports_ ? watches_.find(inode) : nullptr;
+  return watch != nullptr && watch->claim ? &*watch->claim : nullptr;
+}
+
+void Subscription::expedite_watch(InodeId inode) {
+  suspend_watch(inode);
+  if (unsent_inodes_.contains(inode)) request_update();
+}
+
+void Subscription::hold_acknowledgement() {
+  if (!held_txid_) held_txid_ = processed_txid_;
+}
+
+void Subscription::advance_acknowledgement(Txid txid) {
+  if (!held_txid_ || txid <= *held_txid_) return;
+  held_txid_ = txid;
+  if (is_acknowledgement_awaited_) request_update();
+}
+
+void Subscription::release_acknowledgement() {
+  held_txid_.reset();
+  if (std::exchange(is_acknowledgement_awaited_, false)) request_update();
+}
+
+void Subscription::expedite_acknowledgement() {
+  is_acknowledgement_awaited_ = true;
+  if (!held_txid_) release_acknowledgement();
 }
 
 Task<> Subscription::wait_until_node_stalls() {
@@ -110,8 +139,11 @@ Task<> Subscription::wait_until_node_stalls() {
 
 Task<Result<SubscriptionUpdate>> Subscription::receive_update() {
   while (true) {
-    while (runtime_.get_time() < next_request_time_ && (link_ == nullptr || !is_urgent_)) {
-      co_await runtime_.wait_until(state_changed_, next_request_time_);
+    if (const auto has_window = std::exchange(has_window_, std::nullopt)) {
+      co_await selector_.record_window(*link_, *has_window);
+    }
+    while (runtime_.get_time() < get_next_request_time()) {
+      co_await runtime_.wait_until(state_changed_, get_next_request_time());
     }
     if (const Status status = choose_node(); !status) {
       reset_subscription();
@@ -135,31 +167,37 @@ Task<Result<SubscriptionUpdate>> Subscription::receive_update() {
 
 // Fails if there is no node, or if the subscription must end because there is a better one.
 Status Subscription::choose_node() {
-  const MonotonicTime now = runtime_.get_time();
-  if (link_ != nullptr && now < start_time_ + kMinSubscriptionDuration) return {};
-  NodeLink* best = select_node(router_, Destination::reader, [&](const NodeLink& link) {
-    return !link.is_master() || &link == link_ ||
-           router_.admit_to_masters(Destination::reader, now);
-  });
+  NodeLink* best = selector_.select_link(link_);
+  if (best == nullptr) return make_error(ErrorCode::unreachable, "no node responds");
+  if (best == link_) return {};
   if (link_ != nullptr) {
-    if (best == nullptr || best == link_ || best->is_demoted(now)) return {};
     return make_error(ErrorCode::retry, "the subscription moves: node={}", best->get_node().name);
   }
-  if (best == nullptr) return make_error(ErrorCode::unreachable, "no node responds");
   link_ = best;
   id_ = runtime_.get_random()();
-  start_time_ = now;
   return {};
+}
+
+MonotonicTime Subscription::get_next_request_time() const {
+  if (link_ == nullptr) return next_request_time_;
+  if (is_urgent_) return {};
+  return window_.is_needed(runtime_.get_time())
+             ? std::min(next_request_time_, window_.get_renewal_time())
+             : next_request_time_;
 }
 
 UpdateSubscriptionRequest Subscription::make_request() {
   UpdateSubscriptionRequest request{.subscription = id_,
                                     .sequence = ++sequence_,
                                     .acknowledged_txid = txid_,
-                                    .minimum_txid = std::max(minimum_txid_, txid_),
-                                    .removed = {removed_inodes_.begin(), removed_inodes_.end()}};
+                                    .minimum_txid = std::max(minimum_txid_, txid_)};
+  processed_txid_ = txid_;
+  if (!held_txid_) request.removed.assign(removed_inodes_.begin(), removed_inodes_.end());
+  if (has_reports_ && held_txid_ && *held_txid_ < txid_)
+    request.acknowledged_claim_txid = held_txid_;
   const auto add_watch = [&](InodeId inode, WatchState& watch) {
     watch.is_sent = true;
+    removed_inodes_.erase(inode);
     request.added.push_back({inode, watch.fingerprint, get_last_valid_txid(inode)});
   };
   while (!unsent_inodes_.empty() && request.added.size() < kMaxListedInodeCount) {
@@ -177,12 +215,26 @@ UpdateSubscriptionRequest Subscription::make_request() {
   // The list also covers the watches that begin while the request is in flight. It is short if the
   // last update is recent.
   request.lists_all_changes =
-      !carried_inodes_.empty() ||
-      (is_urgent && sequence_ > 1 && runtime_.get_time() < update_time_ + kMinRequestInterval);
-  request.requests_window = std::exchange(needs_window_, false);
+      !carried_inodes_.empty() || (is_urgent && router_.is_lagging() && sequence_ > 1 &&
+                                   runtime_.get_time() < update_time_ + kMinRequestInterval);
   request_time_ = runtime_.get_time();
   if (!is_urgent && request.added.empty() && sequence_ > 1) request.timeout = kPollWait;
+  add_window_request(request);
   return request;
+}
+
+// The node holds a poll until the next window is due.
+void Subscription::add_window_request(UpdateSubscriptionRequest& request) {
+  if (!window_.is_needed(request_time_)) return;
+  const uint32_t version = link_->get_control_channel().rpc.get_peer_version();
+  if (version != 0 && version < kWindowWireVersion) window_.record_old_node(request_time_);
+  const Duration wait = std::max(window_.get_renewal_time(), request_time_) - request_time_;
+  request.timeout = std::min(request.timeout, wait);
+  if (version < kWindowWireVersion || (wait > 0s && (request.timeout < wait || !has_reports_))) {
+    return;
+  }
+  request.window = {get_session_id_ ? get_session_id_() : SessionId{}, window_.get_margin(),
+                    window_.get_round_trip(), !router_.is_lagging()};
 }
 
 // Returns nullopt if `request` only waits for changes, and the client now has more to say.
@@ -224,26 +276,25 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
       removed_inodes_.insert(added.inode);
     } else {
       watch->is_confirmed = !unsent_inodes_.contains(added.inode);
-      if (watch->is_confirmed) watch->claim = ClaimScope::none;
+      if (watch->is_confirmed) watch->claim = Claim();
     }
   }
-  record_claims(update.claims);
-  if (update.window > 0s) {
-    window_end_ = request_time_ + update.window;
-    window_renewal_time_ = request_time_ + update.window / 2;
+  if (update.window) {
+    window_.record_grant(*update.window, request_time_, update_time_);
+    // A poll that has ended with news has not waited for a barrier.
+    if (!router_.is_lagging() && request.timeout == 0s) {
+      has_window_ = window_.is_open(update_time_) || !window_.is_supported();
+    }
+  }
+  if (update.report) {
+    has_reports_ = true;
+    for (const auto& [inode, scope, is_own] : update.report->claims) {
+      WatchState* watch = watches_.find(inode);
+      if (watch != nullptr && watch->claim) watch->claim = {scope, is_own};
+    }
   }
   std::erase_if(update.changes,
                 [&](const InodeChange& change) { return !is_confirmed(change.inode); });
-}
-
-// A writer may be waiting for the acknowledgement.
-void Subscription::record_claims(const std::vector<InodeClaim>& claims) {
-  for (const auto& [inode, scope] : claims) {
-    WatchState* watch = watches_.find(inode);
-    if (watch == nullptr || !watch->claim) continue;
-    watch->claim = scope;
-  }
-  if (!claims.empty() && runtime_.get_time() < window_end_) request_update();
 }
 
 // Without this, a file that was opened during each update would make every move take two.
@@ -292,8 +343,8 @@ void Subscription::reset_subscription() {
   std::ranges::make_heap(carried_inodes_);
   removed_inodes_.clear();
   link_ = nullptr;
-  window_end_ = window_renewal_time_ = {};
-  needs_window_ = false;
+  window_.close();
+  has_reports_ = false;
   sequence_ = 0;
   if (retry_delay_ > 0s) update_time_ = MonotonicTime::min();
   next_request_time_ = runtime_.get_time() + retry_delay_;

@@ -5,7 +5,9 @@
 
 #include "base/sharded_map.h"
 #include "client/routing/router.h"
+#include "client/view/node_selector.h"
 #include "client/view/reader_table.h"
+#include "client/view/window.h"
 #include "protocol/subscription_messages.h"
 
 namespace quorumfs::client {
@@ -19,6 +21,11 @@ namespace quorumfs::client {
 // confirmed meanwhile unless the node's list of all changes names them.
 class Subscription {
  public:
+  struct Claim {
+    ClaimScope scope = ClaimScope::none;
+    bool is_own = false;
+  };
+
   // It may drop the watch of any inode that is not in `readers`.
   Subscription(Router& router, const ReaderTable& readers, Txid minimum_txid)
       : router_(router), readers_(readers), minimum_txid_(minimum_txid) {}
@@ -34,6 +41,7 @@ class Subscription {
   // Returns true if the watched version is known to be the one at `txid`.
   bool is_valid_at(InodeId inode, Txid txid) const;
   bool is_confirmed(InodeId inode) const;
+  bool is_watching(const Attributes& attributes) const;
 
   // Makes the watch refer to the new version in `change`, which the last update has reported.
   // Returns the fingerprint of the previous version.
@@ -50,9 +58,28 @@ class Subscription {
 
   // Returns true if a window is open. Requests the next one if that is due.
   bool check_window();
-  // Returns true if no change beyond `scope` can follow the last update while the window is open.
-  bool is_claimed_at_most(InodeId inode, ClaimScope scope) const;
+  const Window& get_window() const { return window_; }
+  void set_window_margin(Duration margin) { window_.set_margin(margin); }
+  void set_window_user(bool has_user);
+  void set_session_source(std::function<SessionId()> source) {
+    get_session_id_ = std::move(source);
+  }
   Txid get_txid() const { return txid_; }
+
+  // Returns the claim as of the last update, or null unless the present node reports it.
+  const Claim* find_claim(InodeId inode) const;
+  // Sends the watch without delay, if the present node lacks it.
+  void expedite_watch(InodeId inode);
+  // `handler` runs when a watch ends or is replaced whose claims were reported.
+  void set_loss_handler(std::function<void(InodeId)> handler) { on_loss_ = std::move(handler); }
+
+  // From the first call until the third, the node is told of no removed watch, and the claims of
+  // the update in progress and of later ones are acknowledged only up to the second's `txid`.
+  void hold_acknowledgement();
+  void advance_acknowledgement(Txid txid);
+  void release_acknowledgement();
+  // Reports that a writer waits for the acknowledgement of the last update.
+  void expedite_acknowledgement();
 
   // Returns the next update, with the changes of confirmed watches. Pass each to accept_change
   // before suspending. After an error, the next call subscribes again.
@@ -73,17 +100,18 @@ class Subscription {
     Checksum fingerprint = 0;
     Txid txid = 0;
     bool is_confirmed = false;
-    bool is_sent = false;  // To the current subscription.
-    Txid first_txid = 0;   // Set for a version that no call could show when it was watched.
-    std::optional<ClaimScope> claim;  // Set once the current subscription has the watch.
+    bool is_sent = false;        // To the current subscription.
+    Txid first_txid = 0;         // Set for a version that no call could show when it was watched.
+    std::optional<Claim> claim;  // Set once the current subscription has the watch.
   };
 
   Status choose_node();
+  MonotonicTime get_next_request_time() const;
   UpdateSubscriptionRequest make_request();
+  void add_window_request(UpdateSubscriptionRequest& request);
   Task<std::optional<Result<SubscriptionUpdate>>> exchange_unless_superseded(
       const UpdateSubscriptionRequest& request);
   void record_update(const UpdateSubscriptionRequest& request, SubscriptionUpdate& update);
-  void record_claims(const std::vector<InodeClaim>& claims);
   void extend_unsent_watches(const SubscriptionUpdate& update);
   void suspend_watch(InodeId inode);
   void abandon_carried_watches();
@@ -98,17 +126,23 @@ class Subscription {
   absl::btree_set<InodeId> removed_inodes_;  // The node may still watch them.
   Txid minimum_txid_;
   bool is_urgent_ = false;
-  bool needs_window_ = false;
   Notifier state_changed_;
 
+  Window window_;
+  std::function<SessionId()> get_session_id_;
+  std::function<void(InodeId)> on_loss_;
+  bool has_reports_ = false;        // The present node reports the claims.
+  std::optional<bool> has_window_;  // Set while the selector has not learned of the last request.
+  Txid processed_txid_ = 0;         // Of the update before the last request.
+  std::optional<Txid> held_txid_;
+  bool is_acknowledgement_awaited_ = false;
+
+  NodeSelector selector_{router_};
   NodeLink* link_ = nullptr;  // Null between two subscriptions.
   uint64_t id_ = 0;
   uint64_t sequence_ = 0;
   Txid txid_ = 0;  // Of the last update, or zero before the first.
-  MonotonicTime start_time_;
   MonotonicTime request_time_;
-  MonotonicTime window_end_;
-  MonotonicTime window_renewal_time_;
   MonotonicTime update_time_ = MonotonicTime::min();  // Also after two failures in a row.
   MonotonicTime next_request_time_;
   MonotonicTime next_probe_time_;

@@ -3,9 +3,10 @@
 #include "client/routing/router.h"
 #include "client/view/inode_cache.h"
 #include "protocol/client_messages.h"
-#include "protocol/window_messages.h"
 
 namespace quorumfs::client {
+
+class StableView;
 
 // A state of the tree and its cache, as CachedTree and FileReader use it. View, which follows the
 // live tree, documents each function. SnapshotView stays at one snapshot.
@@ -29,8 +30,9 @@ class TreeView {
       QueryRequest request, Destination destination = Destination::reader) = 0;
 
   virtual const Attributes* find_version(InodeId inode, Txid minimum_txid) = 0;
-  virtual bool check_window() { return false; }
-  virtual bool is_stable(InodeId /*inode*/, ClaimScope /*scope*/) const { return false; }
+  virtual bool is_strict_with_windows() const { return false; }
+  virtual StableView* get_stable_view() { return nullptr; }
+  virtual bool shows_stable_view() const { return false; }
   virtual bool is_watched(InodeId inode) = 0;
   virtual bool is_watch_pending(InodeId inode) = 0;
   virtual Task<> wait_for_watch(InodeId inode) = 0;

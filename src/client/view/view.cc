@@ -26,7 +26,40 @@ View::View(Router& router, const ClientOptions& options, ReaderTable& readers)
       txid_(options.minimum_txid),
       required_txid_(options.minimum_txid),
       minimum_txid_(options.minimum_txid) {
-  if (router.is_lagging() && options.uses_leases) subscription_.emplace(router, readers, txid_);
+  if (!options.uses_leases || (!router.is_lagging() && !router.has_read_nodes())) return;
+  stable_.emplace(router, cache_, subscription_.emplace(router, readers, txid_));
+}
+
+// A lagging client counts its own claims as foreign.
+void View::set_session_source(const std::function<SessionId()>& source) {
+  sender_.set_session_source(source);
+  if (is_strict_with_windows()) subscription_->set_session_source(source);
+}
+
+// The cache shows a change before a lagging view, and with it the open files, have moved there.
+bool View::shows_stable_view() const {
+  if (!is_caching()) return is_strict_with_windows();
+  return has_reached(subscription_->get_txid()) && (is_current() || !is_held_by_readers());
+}
+
+const Attributes* View::find_stable_version(InodeId inode, ClaimScope scope) {
+  const Attributes* file = shows_stable_view() ? stable_->find_version(inode, scope) : nullptr;
+  return file != nullptr && stable_->is_unclaimed(inode, scope) ? file : nullptr;
+}
+
+std::optional<InodeId> View::find_stable_child(InodeId directory, std::string_view name) {
+  if (find_stable_version(directory, ClaimScope::contents) == nullptr) return std::nullopt;
+  const std::optional<InodeId> child = stable_->find_child(directory, name);
+  const bool is_stable = child && (stable_->is_unclaimed(directory, ClaimScope::none) ||
+                                   stable_->is_unclaimed(*child, ClaimScope::contents));
+  return is_stable ? child : std::nullopt;
+}
+
+void View::set_window_cache(WindowCache* cache) {
+  if (!stable_) return;
+  if (window_cache_ != nullptr) stable_->remove_cache(*window_cache_);
+  window_cache_ = cache;
+  if (cache != nullptr) stable_->add_cache(*cache);
 }
 
 void View::require_txid(Txid txid) {
@@ -86,10 +119,13 @@ void View::record_new_file(const Attributes& file, InodeId parent, Txid txid) {
 Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination destination) {
   const bool is_live = request.view_txid == 0;
   const Txid minimum_txid = is_live ? get_minimum_txid() : 0;
-  request.includes_inodes |= is_live && is_caching();
+  const bool is_stored =
+      is_live && (is_caching() || (request.includes_inodes && stable_ && stable_->is_supported()));
+  request.includes_inodes |= is_stored;
   QueryResponse response = QFS_CO_TRY(co_await fetch_answer(std::move(request), destination));
   if (!is_caching()) {
     require_txid(response.txid);
+    if (is_stored) record_answer(response);
     co_return response;
   }
   const Txid txid =
@@ -100,7 +136,7 @@ Task<Result<QueryResponse>> View::send_query(QueryRequest request, Destination d
 }
 
 Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination destination) {
-  start_following();
+  if (is_caching()) start_following();
   request.minimum_txid = std::max({request.minimum_txid, request.view_txid, required_txid_});
   request.is_lagging = router_.is_lagging() && destination == Destination::reader;
   if (!request.is_lagging && destination == Destination::reader) {
@@ -125,17 +161,20 @@ const Attributes* View::find_version(InodeId inode, Txid minimum_txid) {
 }
 
 bool View::is_watched(InodeId inode) {
+  if (is_strict_with_windows()) return stable_->is_tracked(inode);
   const CachedInode* cached = is_caching() ? cache_.peek_inode(inode) : nullptr;
   return cached != nullptr && cached->is_watched && subscription_->get_last_valid_txid(inode) != 0;
 }
 
 bool View::is_watch_pending(InodeId inode) {
+  if (is_strict_with_windows()) return stable_->is_pending(inode);
   return is_watched(inode) &&
          (!subscription_->is_valid_at(inode, txid_) || own_changes_.contains(inode));
 }
 
 // Once an update is overdue, no call waits for it.
 Task<> View::wait_for_watch(InodeId inode) {
+  if (is_strict_with_windows()) co_return co_await stable_->wait_until_current(inode);
   if (!is_watch_pending(inode)) co_return;
   if (!update_deadline_) update_deadline_ = runtime_.get_time() + kMaxWatchWait;
   const MonotonicTime deadline = *update_deadline_;
@@ -207,7 +246,7 @@ std::shared_ptr<ReaderTable::File> View::hold_version(const Attributes& attribut
 }
 
 void View::release_inode(InodeId inode) {
-  if (!is_caching() || readers_.find_file(inode)) return;
+  if (!subscription_ || readers_.find_file(inode)) return;
   changed_files_.erase(inode);
   if (cache_.find_watched_version(inode) == nullptr) subscription_->remove_watch(inode);
   if (readers_.is_empty()) view_changed_.notify_all();
@@ -222,10 +261,17 @@ void View::record_answer(const QueryResponse& response) {
   const std::vector<FetchedInode>& inodes = batch != nullptr ? *batch : response.inodes;
   for (const FetchedInode& inode : inodes) record_version(inode.attributes, response);
   cache_.add_details(inodes);
+  if (is_caching()) return;
+  for (const FetchedInode& inode : inodes) stable_->record_entries(inode, response.txid);
 }
 
 // The version began at or before the view, and is valid up to the txid of `response`.
 void View::record_version(const Attributes& attributes, const QueryResponse& response) {
+  if (!is_caching()) {
+    start_following();
+    stable_->check_window();
+    return stable_->record_version(attributes, response.txid);
+  }
   const InodeId inode = attributes.inode;
   if (const auto file = readers_.find_file(inode); file && file->attributes.inode == inode) {
     if (file->attributes != attributes || changed_files_.contains(inode)) return;
@@ -280,9 +326,9 @@ void View::move_to(Txid txid) {
 }
 
 void View::start_following() {
-  if (!is_caching() || std::exchange(is_following_, true)) return;
+  if (!subscription_ || std::exchange(is_following_, true)) return;
   tasks_.spawn(follow_changes());
-  tasks_.spawn(leave_stalled_nodes());
+  if (is_caching()) tasks_.spawn(leave_stalled_nodes());
 }
 
 // A node that lacks the masters' txid refuses the subscription, which then moves. Without a quorum
@@ -301,11 +347,15 @@ Task<> View::follow_changes() {
   while (true) {
     const auto update = co_await subscription_->receive_update();
     if (!update) {
+      stable_->record_reset();
       view_changed_.notify_all();
       continue;
     }
     update_deadline_.reset();
     for (const InodeChange& change : update->changes) record_change(change);
+    if (!is_caching()) require_txid(update->txid);
+    stable_->record_update(*update);
+    if (!is_caching()) continue;
 
     const Txid txid = get_last_valid_txid_of_readers(update->txid);
     is_blocked_ = txid < update->txid && (!changed_files_.empty() || txid < requested_txid_);
@@ -323,7 +373,7 @@ void View::record_change(const InodeChange& change) {
   // An eviction that an earlier change of this update has caused may have removed the watch.
   if (!subscription_->is_confirmed(change.inode)) return;
   const Checksum previous_fingerprint = subscription_->accept_change(change);
-  const auto file = readers_.find_file(change.inode);
+  const auto file = is_caching() ? readers_.find_file(change.inode) : nullptr;
   const bool is_open = file && file->attributes.inode == change.inode;
   if (!cache_new_version(change, previous_fingerprint, is_open)) {
     cache_.remove_watched_version(change.inode);
@@ -337,19 +387,23 @@ void View::record_change(const InodeChange& change) {
 // No call finds the version before the view has moved. Returns false if it is not worth keeping.
 bool View::cache_new_version(const InodeChange& change, Checksum previous_fingerprint,
                              bool is_open) {
+  const Txid own_txid = stable_->find_own_txid(change.inode);
+  if (own_txid > subscription_->get_txid()) return true;  // The cache has a later version.
   if (!change.attributes || (!is_open && change.attributes->link_count == 0)) return false;
   CachedInode* cached = cache_.peek_inode(change.inode);
   // A lease may vouch for a later version, which an own change has made.
-  if (cached != nullptr && !cached->is_watched && cached->attributes != *change.attributes) {
+  if (cached != nullptr && !cached->is_watched && own_txid == 0 &&
+      cached->attributes != *change.attributes) {
     return false;
   }
   const uint8_t max_change_count =
       S_ISDIR(change.attributes->mode) ? kMaxUnusedDirectoryChangeCount : kMaxUnusedFileChangeCount;
-  if (!is_open && (cached == nullptr || ++cached->usage.unused_change_count > max_change_count)) {
+  if (!is_open && own_txid == 0 &&
+      (cached == nullptr || ++cached->usage.unused_change_count > max_change_count)) {
     return false;
   }
   if (change.changed_entries && cached != nullptr &&
-      compute_fingerprint(cached->attributes) == previous_fingerprint) {
+      (own_txid != 0 || compute_fingerprint(cached->attributes) == previous_fingerprint)) {
     cache_.update_directory(Attributes(cached->attributes), *change.attributes,
                             *change.changed_entries);
   }

@@ -3,7 +3,7 @@
 #include "client/view/inode_cache.h"
 #include "client/view/query_sender.h"
 #include "client/view/reader_table.h"
-#include "client/view/subscription.h"
+#include "client/view/stable_view.h"
 #include "client/view/tree_view.h"
 
 namespace quorumfs::client {
@@ -19,14 +19,17 @@ class View final : public TreeView {
  public:
   View(Router& router, const ClientOptions& options, ReaderTable& readers);
 
-  // True if the view has a Subscription.
-  bool is_caching() const override { return subscription_.has_value(); }
+  // True for a lagging client with a Subscription.
+  bool is_caching() const override { return subscription_ && router_.is_lagging(); }
+  // True for a strict client with one, which answers from its StableView alone.
+  bool is_strict_with_windows() const override { return subscription_ && !router_.is_lagging(); }
   // True for a strict client that reads through a read node, where a barrier takes several hops.
   bool waits_for_barriers() const override {
     return !router_.is_lagging() && !router_.get_preferred_read_nodes().empty();
   }
   InodeCache& get_cache() override { return cache_; }
   QuerySender& get_sender() { return sender_; }
+  void set_session_source(const std::function<SessionId()>& source);
 
   Txid get_txid() const { return txid_; }
 
@@ -61,7 +64,8 @@ class View final : public TreeView {
   }
 
   // Returns an answer that calls may show: the view includes its last change. It is strict unless
-  // the client is lagging and `destination` is `reader`.
+  // the client is lagging and `destination` is `reader`. A strict client caches it only if
+  // `request.includes_inodes` is set.
   Task<Result<QueryResponse>> send_query(QueryRequest request,
                                          Destination destination = Destination::reader) override;
 
@@ -75,15 +79,17 @@ class View final : public TreeView {
   // txid that was required when the call began. It is valid until the cache is next modified.
   const Attributes* find_version(InodeId inode, Txid minimum_txid) override;
 
-  // Returns true if a window is open, so that the stable inodes are current. Each call keeps the
-  // windows coming.
-  bool check_window() override { return is_caching() && subscription_->check_window(); }
-  // Returns true if, while the window is open, the version at the view misses no change beyond
-  // `scope`.
-  bool is_stable(InodeId inode, ClaimScope scope) const override {
-    return has_reached(subscription_->get_txid()) &&
-           subscription_->is_claimed_at_most(inode, scope);
-  }
+  // Returns null without a Subscription. Calls may show its answers only while the second is true.
+  StableView* get_stable_view() override { return stable_ ? &*stable_ : nullptr; }
+  bool shows_stable_view() const override;
+
+  // The functions of StableView for a WindowCache, to which the own claims count as foreign.
+  bool check_window() { return stable_ && stable_->check_window(); }
+  const Attributes* find_stable_version(InodeId inode, ClaimScope scope);
+  std::optional<InodeId> find_stable_child(InodeId directory, std::string_view name);
+
+  // Call it with null before `cache` is destroyed. It has no effect without a Subscription.
+  void set_window_cache(WindowCache* cache);
 
   bool is_watched(InodeId inode) override;
 
@@ -114,6 +120,9 @@ class View final : public TreeView {
   void set_change_handler(ChangeHandler handler) { change_handler_ = std::move(handler); }
   bool has_change_handler() const { return change_handler_ != nullptr; }
 
+  // Starts the Subscription, which any query does too.
+  void start_following();
+
   // Call it when `inode` has left the ReaderTable or the InodeCache.
   void release_inode(InodeId inode);
 
@@ -125,7 +134,6 @@ class View final : public TreeView {
   Task<Status> advance_to(Txid txid, bool may_skip_updates);
   void move_to(Txid txid);
 
-  void start_following();
   Task<> follow_changes();
   Task<> leave_stalled_nodes();
   void record_change(const InodeChange& change);
@@ -139,6 +147,8 @@ class View final : public TreeView {
   QuerySender sender_;
   InodeCache cache_;
   std::optional<Subscription> subscription_;
+  std::optional<StableView> stable_;  // Set with `subscription_`.
+  WindowCache* window_cache_ = nullptr;
   DirectoryHandler directory_handler_;
   ChangeHandler change_handler_;
 

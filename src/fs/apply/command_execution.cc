@@ -93,7 +93,8 @@ OperationResult run_mutation(Transaction& transaction, const ClientMutation& mut
       mutation.operation);
   refuse_oversized_records(transaction, result);
   if (result) {
-    const Status status = check_claims(transaction, mutation.id.session, mutation.ready_txid);
+    const Status status =
+        check_claims(transaction, mutation.id.session, mutation.ready_txid, *result);
     if (!status) result = status.error();
   }
   if (result) {

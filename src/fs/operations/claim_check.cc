@@ -11,6 +11,7 @@ constexpr Duration kUseTimeResolution = 500ms;
 constexpr Duration kEscalationInterval = 1s;
 constexpr uint64_t kMaxClaimedBlockCount = 64;
 constexpr uint64_t kMaxWindowNodeCount = 1024;
+constexpr size_t kMaxReportedChangeCount = 4;  // As many as a rename has.
 static_assert(kClaimBlockSize == kReservedInodeCount, "reservations are aligned to blocks");
 
 struct FoundClaim {
@@ -55,13 +56,31 @@ bool has_only_new_inodes(Transaction& transaction, InodeId inode) {
   return is_new;
 }
 
-// No client can have cached a new inode, so its claim is ready at once.
-void claim_new_inode(Transaction& transaction, SessionId author, InodeId inode) {
+// No client can have cached a new inode, so its claim is ready at once. Returns the owner.
+SessionId claim_new_inode(Transaction& transaction, SessionId author, InodeId inode) {
   const std::optional<FoundClaim> found = find_claim(transaction, inode);
-  if (allows_change(found, author, ClaimScope::all)) return;
+  if (allows_change(found, author, ClaimScope::all)) return found->claim.owner;
   const bool takes_block = !found && has_only_new_inodes(transaction, inode);
   put_claim(transaction, takes_block ? ClaimTarget::for_block(inode) : ClaimTarget{inode}, author,
             ClaimScope::all, /*txid=*/0);
+  return author;
+}
+
+bool is_reportable(const ChangedInodeList& changes) {
+  return changes.size() <= kMaxReportedChangeCount &&
+         std::ranges::all_of(changes, [](const ChangedInode& change) {
+           return change.entries.size() <= kMaxReportedChangeCount;
+         });
+}
+
+OwnedChange describe_change(Transaction& transaction, const ChangedInode& change) {
+  OwnedChange owned{.attributes = {.inode = change.inode}, .entries = change.entries};
+  if (!change.is_new) owned.previous_change_time = change.previous_change_time;
+  if (const Result<Inode> inode = transaction.get_inode(change.inode)) {
+    owned.attributes = inode->get_attributes();
+    owned.parent = change.inode == kRootInode ? kRootInode : inode->get_parent();
+  }
+  return owned;
 }
 
 // Returns the number of blocks that the session's next claim may cover.
@@ -114,26 +133,37 @@ void take_claim(Transaction& transaction, SessionId author, const ChangedInode& 
 
 }  // namespace
 
-Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid) {
+Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid,
+                    MutationResult& result) {
   if (transaction.get_volume().window_node_count == 0) return {};
   const ChangedInodeList changes = transaction.get_changed_inodes();
   const WallTime now = transaction.get_time();
   bool is_claimed = true;
   Txid claim_txid = 0;
+  absl::InlinedVector<const ChangedInode*, kMaxReportedChangeCount> owned_changes;
   for (const ChangedInode& change : changes) {
     if (change.is_new) {
-      claim_new_inode(transaction, author, change.inode);
+      if (claim_new_inode(transaction, author, change.inode) == author)
+        owned_changes.push_back(&change);
       continue;
     }
     std::optional<FoundClaim> found = find_claim(transaction, change.inode);
     is_claimed &= allows_change(found, author, change.scope);
     if (!is_claimed) break;
+    if (found->claim.owner == author) owned_changes.push_back(&change);
     claim_txid = std::max(claim_txid, found->claim.txid);
     if (std::chrono::abs(now - found->claim.use_time) < kUseTimeResolution) continue;
     found->claim.use_time = now;
     transaction.put_value(found->target.to_key(), found->claim);
   }
-  if (is_claimed && claim_txid <= ready_txid) return {};
+  if (is_claimed && claim_txid <= ready_txid) {
+    if (!is_reportable(changes)) return {};
+    result.owned_changes.emplace();
+    for (const ChangedInode* change : owned_changes) {
+      result.owned_changes->push_back(describe_change(transaction, *change));
+    }
+    return {};
+  }
 
   transaction.roll_back();
   transaction.get_volume().time = now;
@@ -186,9 +216,11 @@ void update_window_node(Transaction& transaction, const UpdateWindowNode& update
   uint64_t& node_count = transaction.get_volume().window_node_count;
   switch (update.step) {
     case UpdateWindowNode::Step::add:
-      if (record || node_count == kMaxWindowNodeCount) return;
-      ++node_count;
-      return transaction.put_value(key, WindowNodeRecord{update.record.node});
+      if (!record && node_count == kMaxWindowNodeCount) return;
+      if (!record) ++node_count;
+      // A delayed request must not shorten the windows that a later one has registered.
+      if (!record || record->node.version < update.record.node.version) record = update.record;
+      return transaction.put_value(key, WindowNodeRecord{record->node});
     case UpdateWindowNode::Step::retire:
       if (!record || record->retirement_txid != 0) return;
       record->retirement_txid = transaction.get_txid();

@@ -8,8 +8,9 @@ namespace quorumfs::fs {
 
 // Runs after an operation has succeeded. Unless each changed inode has a claim with a txid up to
 // `ready_txid`, it rolls the command back, writes the missing claims, and fails with `retry`.
-// It does nothing while no node grants windows.
-Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid);
+// Otherwise it sets `result.owned_changes`. It does nothing while no node grants windows.
+Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid,
+                    MutationResult& result);
 
 // Examines the next kClaimsPerRelease claims, and releases the idle ones.
 constexpr uint64_t kClaimsPerRelease = 1024;

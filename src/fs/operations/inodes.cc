@@ -95,9 +95,11 @@ Status count_entry(Transaction& transaction, const Link& link, const StoredEntry
     parent.link_count += change;
     transaction.invalidate_binding(link, entry.inode);
   }
+  transaction.add_changed_entry(
+      parent, {std::string(entry.name), link.entry_offset, change > 0 ? entry.inode : InodeId{},
+               static_cast<uint32_t>(DTTOIF(entry.file_type))});
   parent.modify_time = parent.change_time = transaction.get_time();
   transaction.put_inode(parent);
-  transaction.add_changed_inode(parent, ClaimScope::contents);
   transaction.add_change({NotedChangeKind::directory, parent.id});
   return {};
 }

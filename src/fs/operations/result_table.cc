@@ -143,8 +143,10 @@ OperationResult ResultTable::run_once(Transaction& transaction, const RequestId&
   unused_sequences.remove_sequence(id.sequence);
   window.sequence_floor = floor;
   window.first_spilled_sequence = first_spilled;
+  auto owned_changes = result ? std::exchange(result->owned_changes, std::nullopt) : std::nullopt;
   window.results.insert(find_position(window.results, id.sequence),
                         {id.sequence, encode_to_string(result)});
+  if (result) result->owned_changes = std::move(owned_changes);
   if (!std::exchange(is_dirty, true)) dirty_sessions_.push_back(id.session);
   return result;
 }

@@ -153,10 +153,16 @@ void Transaction::add_changed_inode(const Inode& inode, ClaimScope scope, bool i
   if (volume_.window_node_count == 0) return;
   auto* change = std::ranges::find(changed_inodes_, inode.id, &ChangedInode::inode);
   if (change == changed_inodes_.end()) {
-    changed_inodes_.push_back({inode.id, scope, inode.is_directory(), is_new});
+    changed_inodes_.push_back({inode.id, scope, inode.is_directory(), is_new, inode.change_time});
   } else {
     change->scope = std::max(change->scope, scope);
   }
+}
+
+void Transaction::add_changed_entry(const Inode& directory, const EntryDelta& entry) {
+  if (volume_.window_node_count == 0) return;
+  add_changed_inode(directory, ClaimScope::contents);
+  std::ranges::find(changed_inodes_, directory.id, &ChangedInode::inode)->entries.push_back(entry);
 }
 
 void Transaction::set_savepoint() {

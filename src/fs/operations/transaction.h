@@ -47,6 +47,8 @@ struct ChangedInode {
   ClaimScope scope = ClaimScope::none;
   bool is_directory = false;
   bool is_new = false;
+  WallTime previous_change_time;
+  std::vector<EntryDelta> entries;
 };
 
 using ChangedInodeList = absl::InlinedVector<ChangedInode, 4>;
@@ -102,8 +104,10 @@ class Transaction final : public Reader {
   void add_ancestry(InodeId directory, const Ancestry& ancestry);
   const Ancestry* find_ancestry(InodeId directory) const;
 
-  // These four concern the current command too. See claim_check.h.
+  // These five concern the current command too. See claim_check.h. The first two need the inode
+  // with its previous change time.
   void add_changed_inode(const Inode& inode, ClaimScope scope, bool is_new = false);
+  void add_changed_entry(const Inode& directory, const EntryDelta& entry);
   const ChangedInodeList& get_changed_inodes() const { return changed_inodes_; }
   void set_awaited_claim(Txid txid) { awaited_claim_txid_ = txid; }
   Txid take_awaited_claim() { return std::exchange(awaited_claim_txid_, 0); }

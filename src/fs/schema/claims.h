@@ -39,9 +39,7 @@ struct WindowNodeRecord {
   Txid retirement_txid = 0;  // From then on it grants no window. Zero while it is registered.
 };
 
-// How long after a commit no window of `node` lacks it. It allows for a slower clock.
-inline Duration get_full_wait(const WindowNode& node) {
-  return node.window_length + node.window_length / 20;
-}
+// How long after a commit no window of `window_length` lacks it. It allows for a slower clock.
+inline Duration get_full_wait(Duration window_length) { return window_length + window_length / 20; }
 
 }  // namespace quorumfs::fs

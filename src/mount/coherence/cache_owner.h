@@ -220,6 +220,7 @@ class CacheOwner final : public client::ExternalCache {
   Task<Status> invalidate_files(std::span<const client::FileVersion> files) override;
   void record_view(Txid txid) override { restart_state_.record_view(txid); }
   void set_lease_deadline(MonotonicTime deadline) override;
+  Duration get_deadline_margin() const override;
   void set_lease_lost(InodeId file, bool is_lost) override;
 
  private:

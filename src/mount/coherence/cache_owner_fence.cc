@@ -21,6 +21,10 @@ void CacheOwner::set_lease_deadline(MonotonicTime deadline) {
   context_.state_changed.notify_all();
 }
 
+Duration CacheOwner::get_deadline_margin() const {
+  return context_.fence.is_available() ? kWindowAllowance : 2 * kSuspensionLeadTime;
+}
+
 void CacheOwner::set_lease_lost(InodeId file, bool is_lost) {
   for (const auto& inode : list_inodes(file)) {
     inode->set_lease_lost(is_lost && inode->is_readable());

@@ -8,12 +8,11 @@
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/supervisor/descriptor_events.h"
+#include "protocol/window_messages.h"
 
 namespace quorumfs::mount {
 namespace {
 
-// How long before the deadline the timers expire. A process has this long to be scheduled.
-constexpr Duration kRaiseMargin = 150ms;
 // Raising the fence removes them, and must be quick.
 constexpr size_t kMaxInodeMarkCount = 4096;
 constexpr Duration kSignalCheckInterval = 100ms;
@@ -87,7 +86,7 @@ FanotifyFence::FanotifyFence(EventLoop& loop, const MountResources& resources)
 void FanotifyFence::set_deadline(MonotonicTime deadline) {
   const MonotonicTime raise_time = deadline == MonotonicTime::max()
                                        ? deadline
-                                       : std::max(deadline, MonotonicTime()) - kRaiseMargin;
+                                       : std::max(deadline, MonotonicTime()) - kWindowAllowance;
   if (!groups_.is_open() || raise_time == raise_time_.load()) return;
   // Until both timers are set, the earlier time counts. Setting one discards its unread expiry.
   raise_time_ = std::min(raise_time, raise_time_.load());
