@@ -21,8 +21,8 @@ class BarrierClient {
   // has answered that round.
   Task<Result<BarrierPosition>> fetch_barrier();
 
-  // Sends `node` with the next request.
-  void request_registration(const WindowNode& node) { next_request_.registration = node; }
+  // Sends the proposals of `request` with the next one.
+  void add_proposals(ReadBarrierRequest request) { next_request_ = std::move(request); }
 
   void append_metrics(std::vector<Metric>& metrics) const;
 

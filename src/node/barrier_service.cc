@@ -4,10 +4,8 @@ namespace quorumfs::node {
 
 BarrierService::BarrierService(RpcServer& server, const replication::ChangeFeed& feed,
                                std::function<Task<Status>()> pass_barrier,
-                               std::function<void(const WindowNode&)> register_node)
-    : feed_(feed),
-      pass_barrier_(std::move(pass_barrier)),
-      register_node_(std::move(register_node)) {
+                               std::function<void(ReadBarrierRequest)> propose)
+    : feed_(feed), pass_barrier_(std::move(pass_barrier)), propose_(std::move(propose)) {
   server.add_request_handler<ReadBarrierRequest>(
       kNodeRoles, std::bind_front(&BarrierService::handle_request, this));
 }
@@ -26,8 +24,13 @@ Task<Result<BarrierPosition>> BarrierService::handle_request(const PeerIdentity&
                            "invalid registration: peer={} window_length={}s", peer.name,
                            to_seconds(node->window_length));
     }
-    register_node_(*node);
   }
+  if (request.contended_inodes.size() > kMaxReleasedClaimCount) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "too many contended inodes: count={} limit={}",
+                         request.contended_inodes.size(), kMaxReleasedClaimCount);
+  }
+  propose_(std::move(request));
   QFS_CO_TRY(co_await pass_barrier_());
   co_return BarrierPosition{feed_.get_txid(), feed_.get_root_digest()};
 }

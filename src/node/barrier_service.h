@@ -11,7 +11,7 @@ class BarrierService {
  public:
   BarrierService(RpcServer& server, const replication::ChangeFeed& feed,
                  std::function<Task<Status>()> pass_barrier,
-                 std::function<void(const WindowNode&)> register_node);
+                 std::function<void(ReadBarrierRequest)> propose);
 
   void append_metrics(std::vector<Metric>& metrics) const;
 
@@ -21,7 +21,7 @@ class BarrierService {
 
   const replication::ChangeFeed& feed_;
   const std::function<Task<Status>()> pass_barrier_;
-  const std::function<void(const WindowNode&)> register_node_;
+  const std::function<void(ReadBarrierRequest)> propose_;
   uint64_t request_count_ = 0;
 };
 

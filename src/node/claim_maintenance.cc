@@ -5,7 +5,7 @@
 namespace quorumfs::node {
 namespace {
 
-constexpr Duration kReleasePeriod = 1s;  // In which each claim is examined.
+constexpr Duration kReleasePeriod = 10s;  // In which each claim is examined.
 constexpr Duration kCheckInterval = 500ms;
 constexpr Duration kProbeTimeout = 500ms;
 

@@ -22,7 +22,8 @@ Result<ClaimTable> ClaimTable::read_table(btree::RecordSource& source, uint64_t 
   fs::Reader reader(source);
   table.semantics_version_ = reader.read_volume().semantics_version;
   reader.scan_prefix(fs::Key(fs::KeySpace::claim), [&](fs::KeyParser key, std::string_view value) {
-    table.claims_[fs::ClaimTarget::parse(key)] = decode_claim(value);
+    const fs::ClaimTarget target = fs::ClaimTarget::parse(key);
+    table.claims_[target] = {target, decode_claim(value)};
     return true;
   });
   QFS_TRY(reader.get_status());
@@ -34,12 +35,18 @@ const WindowNode* ClaimTable::find_registration() const {
 }
 
 fs::Claim ClaimTable::get_claim(fs::ClaimTarget target) const {
-  auto claim = claims_.find(target);
-  if (claim == claims_.end()) claim = claims_.find(fs::ClaimTarget::for_block(target.first_inode));
-  return claim == claims_.end() ? fs::Claim() : claim->second;
+  const Record* record = find_record(target);
+  return record != nullptr ? record->claim : fs::Claim();
 }
 
-std::vector<ClaimTable::Change> ClaimTable::apply_changes(const btree::ChangeSet& change_set) {
+const ClaimTable::Record* ClaimTable::find_record(fs::ClaimTarget target) const {
+  auto claim = claims_.find(target);
+  if (claim == claims_.end()) claim = claims_.find(fs::ClaimTarget::for_block(target.first_inode));
+  return claim == claims_.end() ? nullptr : &claim->second;
+}
+
+std::vector<ClaimTable::Change> ClaimTable::apply_changes(const btree::ChangeSet& change_set,
+                                                          MonotonicTime now) {
   QFS_ASSERT(change_set.txid == txid_ + 1, "txid={} table_txid={}", change_set.txid, txid_);
   txid_ = change_set.txid;
   if (!supports_windows()) {
@@ -58,7 +65,7 @@ std::vector<ClaimTable::Change> ClaimTable::apply_changes(const btree::ChangeSet
   for (const auto& [key, value] : records) {
     const fs::ClaimTarget target = fs::ClaimTarget::parse(fs::parse_key(key));
     claims_.erase(target);
-    if (value) claims_.emplace(target, decode_claim(*value));
+    if (value) claims_.emplace(target, Record{target, decode_claim(*value), now});
   }
   std::vector<Change> changes;
   for (const auto& [target, previous] : previous_claims) {

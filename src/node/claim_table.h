@@ -15,6 +15,12 @@ class ClaimTable {
     SessionId former_owner{};  // Zero unless a session has lost it.
   };
 
+  struct Record {
+    fs::ClaimTarget target;
+    fs::Claim claim;
+    MonotonicTime write_time;  // When the table got it, unless it had it from the start.
+  };
+
   // Reads the newest transaction of `source`. The result is void if that has misses.
   static Result<ClaimTable> read_table(btree::RecordSource& source, uint64_t instance);
 
@@ -28,9 +34,10 @@ class ClaimTable {
 
   // Returns the claim that applies to `target`, or one with the scope `none`.
   fs::Claim get_claim(fs::ClaimTarget target) const;
+  const Record* find_record(fs::ClaimTarget target) const;
 
   // Applies the next transaction.
-  std::vector<Change> apply_changes(const btree::ChangeSet& change_set);
+  std::vector<Change> apply_changes(const btree::ChangeSet& change_set, MonotonicTime now);
 
  private:
   void set_registration(std::optional<std::string_view> value);
@@ -40,7 +47,7 @@ class ClaimTable {
   uint32_t semantics_version_ = 0;
   std::optional<fs::WindowNodeRecord> registration_;
   Txid registration_txid_ = 0;
-  absl::btree_map<fs::ClaimTarget, fs::Claim> claims_;
+  absl::btree_map<fs::ClaimTarget, Record> claims_;
 };
 
 }  // namespace quorumfs::node

@@ -85,7 +85,7 @@ class Master final : public Node, private consensus::StateMachine {
   Task<> append_slave_sources(std::vector<NodeDescriptor>& sources);
   Task<Error> handle_read_error(Error error);
   void propose_command(fs::CommandBody body);
-  void register_window_node(const WindowNode& node);
+  void propose_for_window_node(ReadBarrierRequest request);
   void run_maintenance(const fs::AppliedEntry& entry);
   void stop_maintenance();
   Task<Status> run_scrub(ScrubProgress& progress);
@@ -173,11 +173,11 @@ Task<Status> Master::open_and_serve() {
                    [this](const QueryRequest& request) { return wait_until_readable(request); });
   barriers_.emplace(
       server_, feed_, [this] { return pass_barrier(); },
-      std::bind_front(&Master::register_window_node, this));
+      std::bind_front(&Master::propose_for_window_node, this));
   queries_->grant_windows(
       server_,
       {options_.self, [this] { return std::make_unique<btree::TreeReader>(*tree_); },
-       [this] { return pass_barrier(); }, std::bind_front(&Master::register_window_node, this)});
+       [this] { return pass_barrier(); }, std::bind_front(&Master::propose_for_window_node, this)});
   lease_checks_.emplace(
       server_, [this] { return pass_barrier(); },
       [this] { return std::make_unique<btree::TreeReader>(*tree_); });
@@ -480,9 +480,14 @@ void Master::propose_command(fs::CommandBody body) {
   if (log_) std::ignore = log_->propose(encode_to_buffer(fs::Command{.body = std::move(body)}));
 }
 
-void Master::register_window_node(const WindowNode& node) {
+void Master::propose_for_window_node(ReadBarrierRequest request) {
   if (executions_.get_volume().semantics_version < fs::kClaimSemanticsVersion) return;
-  propose_command(fs::UpdateWindowNode{fs::UpdateWindowNode::Step::add, {node}});
+  if (request.registration) {
+    propose_command(fs::UpdateWindowNode{fs::UpdateWindowNode::Step::add, {*request.registration}});
+  }
+  if (!request.contended_inodes.empty()) {
+    propose_command(fs::ReleaseClaims{std::move(request.contended_inodes)});
+  }
 }
 
 // Each term starts with a transaction, so this sees every takeover.

@@ -144,9 +144,8 @@ void ReadNode::serve_strict_reads(
     QueryService& queries, std::function<std::unique_ptr<btree::RecordSource>()> open_source) {
   const auto barrier = std::bind_front(&ReadNode::pass_barrier, this);
   queries.serve_strict_queries(server_, barrier);
-  queries.grant_windows(server_,
-                        {options_.self, std::move(open_source), barrier,
-                         std::bind_front(&BarrierClient::request_registration, &barriers_)});
+  queries.grant_windows(server_, {options_.self, std::move(open_source), barrier,
+                                  std::bind_front(&BarrierClient::add_proposals, &barriers_)});
 }
 
 Task<Status> ReadNode::pass_barrier() {

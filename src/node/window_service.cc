@@ -34,8 +34,8 @@ Task<> WindowService::prepare_window(WindowRequest request) {
   if (table_ && !table_->supports_windows()) co_return;
   if (!has_current_registration() && start_time >= next_registration_time_) {
     next_registration_time_ = start_time + kRegistrationInterval;
-    options_.request_registration(lengths_.get_node());
-    request_refresh();  // A read node's registration travels with its next barrier.
+    needs_registration_ = true;
+    request_refresh();
   }
   const bool needs_barrier = !table_ || start_time >= next_barrier_time_;
   if (needs_barrier && !is_refreshing_) request_refresh();
@@ -75,6 +75,7 @@ void WindowService::request_refresh() {
 Task<> WindowService::refresh_state() {
   while (std::exchange(needs_refresh_, false)) {
     const MonotonicTime start_time = runtime_.get_time();
+    options_.add_proposals(take_proposals());
     if (co_await options_.pass_barrier()) {
       const std::unique_ptr<btree::RecordSource> source = options_.open_source();
       lengths_.record_barrier(runtime_.get_time() - start_time);
@@ -91,6 +92,19 @@ Task<> WindowService::refresh_state() {
     refresh_finished_.notify_all();
   }
   is_refreshing_ = false;
+}
+
+ReadBarrierRequest WindowService::take_proposals() {
+  ReadBarrierRequest request;
+  if (std::exchange(needs_registration_, false)) request.registration = lengths_.get_node();
+  if (!table_ || !contended_claims_.is_request_due(runtime_.get_time())) return request;
+  request.contended_inodes =
+      contended_claims_.take_request(runtime_.get_time(), [&](fs::ClaimTarget target) {
+        const ClaimTable::Record* record = table_->find_record(target);
+        return record != nullptr && record->target == target ? std::optional(record->write_time)
+                                                             : std::nullopt;
+      });
+  return request;
 }
 
 WindowGrant WindowService::grant_window(Subscriber& subscriber, const WindowRequest& request) {
@@ -173,6 +187,16 @@ void WindowService::add_watch(const Subscriber& subscriber, InodeId inode) {
 void WindowService::add_current_claim(Holder& holder, InodeId inode) {
   if (table_->get_claim({inode}).scope == ClaimScope::none) return;
   holder.notices[inode] = table_->get_txid();
+  record_contention(holder, inode);
+  if (!is_refreshing_ && contended_claims_.is_request_due(runtime_.get_time())) request_refresh();
+}
+
+void WindowService::record_contention(const Holder& holder, InodeId inode) {
+  const ClaimTable::Record* record = table_->find_record({inode});
+  if (record != nullptr &&
+      (record->claim.owner != holder.session || holder.session == SessionId{})) {
+    contended_claims_.add_claim(record->target, inode, record->write_time);
+  }
 }
 
 void WindowService::remove_subscriber(const Subscriber& subscriber) {
@@ -187,8 +211,9 @@ void WindowService::apply_changes(const btree::ChangeSet& change_set) {
     QFS_ASSERT(holders_.empty(), "txid={} table_txid={}", change_set.txid, table_->get_txid());
     return table_.reset();
   }
-  for (const ClaimTable::Change& change : table_->apply_changes(change_set)) {
-    if (holders_.empty()) break;
+  for (const ClaimTable::Change& change : table_->apply_changes(change_set, runtime_.get_time())) {
+    contended_claims_.remove_claim(change.target);
+    if (holders_.empty()) continue;
     notify_watchers(change.target);
     notify_former_owner(change);
   }
@@ -205,6 +230,7 @@ void WindowService::notify_watchers(fs::ClaimTarget target) {
       if (holder == holders_.end()) continue;
       holder->second.notices[inode] = table_->get_txid();
       if (is_claimed) holder->second.awaited_txids.insert(table_->get_txid());
+      record_contention(holder->second, inode);
       subscriber->get_notifier().notify_all();
     }
   }

@@ -4,8 +4,10 @@
 
 #include "base/task_scope.h"
 #include "node/claim_table.h"
+#include "node/contended_claims.h"
 #include "node/watch_index.h"
 #include "node/window_lengths.h"
+#include "protocol/barrier_messages.h"
 #include "protocol/rpc_server.h"
 #include "replication/feed/change_feed.h"
 
@@ -20,7 +22,8 @@ class WindowService {
     NodeDescriptor self;
     std::function<std::unique_ptr<btree::RecordSource>()> open_source;  // The newest transaction.
     std::function<Task<Status>()> pass_barrier;
-    std::function<void(const WindowNode&)> request_registration;  // It may have no effect.
+    // Passes the proposals to a master, at the latest with the next barrier. They may be lost.
+    std::function<void(ReadBarrierRequest)> add_proposals;
   };
 
   // `apply_feed` passes all that `feed` has to `index` and to apply_changes.
@@ -65,6 +68,8 @@ class WindowService {
   bool has_current_registration() const;
   void request_refresh();
   Task<> refresh_state();
+  ReadBarrierRequest take_proposals();
+  void record_contention(const Holder& holder, InodeId inode);
   void add_current_claim(Holder& holder, InodeId inode);
   void notify_watchers(fs::ClaimTarget target);
   void notify_former_owner(const ClaimTable::Change& change);
@@ -75,6 +80,7 @@ class WindowService {
   const std::function<void()> apply_feed_;
   const Options options_;
   WindowLengths lengths_;
+  ContendedClaims contended_claims_;
   std::optional<ClaimTable> table_;  // At the txid of `index_` while there are holders.
   absl::flat_hash_map<const Subscriber*, Holder> holders_;
   MonotonicTime orphan_window_end_;            // Of the removed subscribers.
@@ -83,6 +89,7 @@ class WindowService {
   MonotonicTime next_barrier_time_;
   MonotonicTime next_registration_time_;
   Txid min_txid_ = 0;  // Of a window: that of the barrier, and of each confirmation.
+  bool needs_registration_ = false;
   bool needs_refresh_ = false;
   bool is_refreshing_ = false;
   uint64_t window_count_ = 0;

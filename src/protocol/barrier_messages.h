@@ -31,7 +31,9 @@ struct ReadBarrierRequest {
   static constexpr MessageType kType{13};
   using Response = BarrierPosition;
 
-  std::optional<WindowNode> registration;  // The master proposes it, and does not wait for it.
+  // The master proposes both, and waits for neither.
+  std::optional<WindowNode> registration;
+  std::vector<InodeId> contended_inodes;  // Their idle claims are released.
 };
 
 // A holder may check its leases for this long after it sent a RenewSession that succeeded.

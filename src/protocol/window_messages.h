@@ -12,6 +12,8 @@ constexpr Duration kMaxWindowLength = 1s;
 // How long a process may take to stop a cache in the kernel from answering.
 constexpr Duration kWindowAllowance = 150ms;
 
+constexpr size_t kMaxReleasedClaimCount = 256;  // Of one request.
+
 // What a writer may change. Each includes the previous one.
 enum class ClaimScope : uint8_t {
   none,

@@ -112,7 +112,7 @@ TEST_P(WindowTest, DeletingATreeWaitsOnlyAFewTimes) {
     }
   }
   EXPECT_EQ(sum_metric("claim_waits_total"), 1) << "new inodes need no wait";
-  poll_names(4s);
+  poll_names(75s);
   ASSERT_EQ(get_sequencer_metric("claims"), 0);
   for (const Location& location : locations) mutate(operation::Unlink{location});
   EXPECT_LE(sum_metric("claim_waits_total"), 12);

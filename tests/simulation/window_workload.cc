@@ -1,4 +1,4 @@
-// Each directory has one file, whose name is the number of its renames. Lagging clients poll the
+// Each directory has one file, whose name is the number of its renames. Clients poll the
 // names of one directory under windows, while another client renames its file.
 #include <sys/stat.h>
 
@@ -29,7 +29,9 @@ class WindowWorkload : public Workload {
   }
 
   Task<Status> run_step(Actor& actor) override {
-    if (actor.client.is_lagging()) return poll_names(actor);
+    if (actor.client.is_lagging() || actor.runtime.get_random().draw_bool(0.3)) {
+      return poll_names(actor);
+    }
     return rename_file(actor, directories_[polled_index_]);
   }
 

@@ -60,7 +60,8 @@ NodeLink* NodeSelector::select_lagging_link(NodeLink* current) {
   return current != nullptr && best != nullptr && best->is_demoted(now) ? current : best;
 }
 
-// A subscription that works moves only to a node of a better rank.
+// A subscription that works moves only to a node of a better rank, or away from one that is demoted
+// for long because it is slow.
 NodeLink* NodeSelector::select_strict_link(NodeLink* current) {
   if (next_link_ != nullptr) return next_link_;
   const MonotonicTime now = router_.get_runtime().get_time();
@@ -74,7 +75,8 @@ NodeLink* NodeSelector::select_strict_link(NodeLink* current) {
   if (best == nullptr) best = choice.read_node;
   if (current == nullptr || best == nullptr) return best;
   const std::vector<NodeLink*>& ranking = router_.get_links(Destination::reader);
-  const bool is_better = std::ranges::find(ranking, best) < std::ranges::find(ranking, current);
+  const bool is_better = current->is_demoted(now + kMinSubscriptionDuration) ||
+                         std::ranges::find(ranking, best) < std::ranges::find(ranking, current);
   return is_better && !best->is_demoted(now) && !policy.has_missed_barrier(*best, now) ? best
                                                                                        : current;
 }

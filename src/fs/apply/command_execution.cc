@@ -168,8 +168,8 @@ struct CommandRunner {
     return finish_command(compact_chunk(transaction, compaction));
   }
 
-  OperationResult operator()(const ReleaseClaims&) const {
-    release_idle_claims(transaction);
+  OperationResult operator()(const ReleaseClaims& release) const {
+    release_idle_claims(transaction, release);
     return make_result();
   }
 

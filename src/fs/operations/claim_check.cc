@@ -5,7 +5,8 @@
 namespace quorumfs::fs {
 namespace {
 
-constexpr Duration kIdleTime = 2s;
+// A claim that nobody contends lasts so long that a slow writer rarely waits for it again.
+constexpr Duration kMaxIdleTime = 60s;
 constexpr Duration kUseTimeResolution = 500ms;
 // A session that claims again within this time claims blocks, twice as many each time.
 constexpr Duration kEscalationInterval = 1s;
@@ -27,6 +28,18 @@ std::optional<FoundClaim> find_claim(Transaction& transaction, InodeId inode) {
   return std::nullopt;
 }
 
+// The cluster's time may also have jumped backward.
+bool is_idle_for(const Claim& claim, WallTime now, Duration idle_time) {
+  return now - claim.use_time >= idle_time || claim.use_time - now > kMaxIdleTime;
+}
+
+void record_use(Transaction& transaction, FoundClaim found) {
+  const WallTime now = transaction.get_time();
+  if (std::chrono::abs(now - found.claim.use_time) < kUseTimeResolution) return;
+  found.claim.use_time = now;
+  transaction.put_value(found.target.to_key(), found.claim);
+}
+
 bool is_usable_by(const Claim& claim, SessionId author) {
   return claim.owner == author || claim.owner == SessionId{};
 }
@@ -38,7 +51,8 @@ bool allows_change(const std::optional<FoundClaim>& found, SessionId author, Cla
 void put_claim(Transaction& transaction, ClaimTarget target, SessionId owner, ClaimScope scope,
                Txid txid) {
   if (!transaction.has_record(target.to_key())) ++transaction.get_volume().claim_count;
-  transaction.put_value(target.to_key(), Claim{owner, scope, txid, transaction.get_time()});
+  const WallTime use_time = transaction.get_time() + (txid != 0 ? kMaxWindowLength : 0s);
+  transaction.put_value(target.to_key(), Claim{owner, scope, txid, use_time});
 }
 
 // The directories that this transaction has created are not seen, but have claims of their own.
@@ -59,7 +73,10 @@ bool has_only_new_inodes(Transaction& transaction, InodeId inode) {
 // No client can have cached a new inode, so its claim is ready at once. Returns the owner.
 SessionId claim_new_inode(Transaction& transaction, SessionId author, InodeId inode) {
   const std::optional<FoundClaim> found = find_claim(transaction, inode);
-  if (allows_change(found, author, ClaimScope::all)) return found->claim.owner;
+  if (allows_change(found, author, ClaimScope::all)) {
+    record_use(transaction, *found);
+    return found->claim.owner;
+  }
   const bool takes_block = !found && has_only_new_inodes(transaction, inode);
   put_claim(transaction, takes_block ? ClaimTarget::for_block(inode) : ClaimTarget{inode}, author,
             ClaimScope::all, /*txid=*/0);
@@ -117,11 +134,15 @@ void take_claim(Transaction& transaction, SessionId author, const ChangedInode& 
                 uint64_t& block_count) {
   std::optional<FoundClaim> found = find_claim(transaction, change.inode);
   // A directory whose entries change leaves its block to the claim that those need.
-  if (!found && !(change.is_directory && change.scope == ClaimScope::contents)) {
+  const bool is_abandoned = found && found->claim.owner != author &&
+                            is_idle_for(found->claim, transaction.get_time(), kMinClaimIdleTime);
+  if (is_abandoned)
+    put_claim(transaction, found->target, author, change.scope, transaction.get_txid());
+  if ((!found || is_abandoned) && !(change.is_directory && change.scope == ClaimScope::contents)) {
     claim_free_blocks(transaction, author, change, block_count);
     block_count = std::min<uint64_t>(block_count, 1);  // Bounds the writes of one command.
-    found = find_claim(transaction, change.inode);
   }
+  found = find_claim(transaction, change.inode);
   if (allows_change(found, author, change.scope)) return;
   if (!found) {
     return put_claim(transaction, {change.inode}, author, change.scope, transaction.get_txid());
@@ -129,6 +150,40 @@ void take_claim(Transaction& transaction, SessionId author, const ChangedInode& 
   const SessionId owner = found->claim.owner == author ? author : SessionId{};
   put_claim(transaction, found->target, owner, std::max(found->claim.scope, change.scope),
             transaction.get_txid());
+}
+
+std::vector<ClaimTarget> list_next_idle_claims(Transaction& transaction) {
+  Volume& volume = transaction.get_volume();
+  const Duration idle_time = volume.window_node_count != 0 ? kMaxIdleTime : kMinClaimIdleTime;
+  std::vector<ClaimTarget> targets;
+  uint64_t examined_count = 0;
+  const auto examine_claim = [&](KeyParser key, std::string_view value) {
+    const ClaimTarget target = ClaimTarget::parse(key);
+    if (++examined_count > kClaimsPerRelease) {
+      volume.next_released_inode = to_underlying(target.first_inode);
+      return false;
+    }
+    const Claim claim = transaction.decode_value<Claim>(value).value_or(Claim());
+    if (is_idle_for(claim, volume.time, idle_time)) targets.push_back(target);
+    return true;
+  };
+  const Key prefix(KeySpace::claim);
+  transaction.scan_prefix(prefix, Key(prefix, std::exchange(volume.next_released_inode, 0)),
+                          examine_claim);
+  return targets;
+}
+
+std::vector<ClaimTarget> list_idle_claims(Transaction& transaction,
+                                          std::span<const InodeId> inodes) {
+  std::vector<ClaimTarget> targets;
+  for (const InodeId inode : inodes) {
+    const std::optional<FoundClaim> found = find_claim(transaction, inode);
+    if (found && is_idle_for(found->claim, transaction.get_time(), kMinClaimIdleTime) &&
+        std::ranges::count(targets, found->target) == 0) {
+      targets.push_back(found->target);
+    }
+  }
+  return targets;
 }
 
 }  // namespace
@@ -147,14 +202,12 @@ Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid,
         owned_changes.push_back(&change);
       continue;
     }
-    std::optional<FoundClaim> found = find_claim(transaction, change.inode);
+    const std::optional<FoundClaim> found = find_claim(transaction, change.inode);
     is_claimed &= allows_change(found, author, change.scope);
     if (!is_claimed) break;
     if (found->claim.owner == author) owned_changes.push_back(&change);
     claim_txid = std::max(claim_txid, found->claim.txid);
-    if (std::chrono::abs(now - found->claim.use_time) < kUseTimeResolution) continue;
-    found->claim.use_time = now;
-    transaction.put_value(found->target.to_key(), found->claim);
+    record_use(transaction, *found);
   }
   if (is_claimed && claim_txid <= ready_txid) {
     if (!is_reportable(changes)) return {};
@@ -178,25 +231,11 @@ Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid,
   return transaction.fail_with_changes(ErrorCode::retry);
 }
 
-void release_idle_claims(Transaction& transaction) {
+void release_idle_claims(Transaction& transaction, const ReleaseClaims& release) {
   Volume& volume = transaction.get_volume();
-  std::vector<ClaimTarget> idle_targets;
-  uint64_t examined_count = 0;
-  const Key prefix(KeySpace::claim);
-  transaction.scan_prefix(prefix, Key(prefix, std::exchange(volume.next_released_inode, 0)),
-                          [&](KeyParser key, std::string_view value) {
-                            const ClaimTarget target = ClaimTarget::parse(key);
-                            if (++examined_count > kClaimsPerRelease) {
-                              volume.next_released_inode = to_underlying(target.first_inode);
-                              return false;
-                            }
-                            const Claim claim =
-                                transaction.decode_value<Claim>(value).value_or(Claim());
-                            if (std::chrono::abs(volume.time - claim.use_time) >= kIdleTime) {
-                              idle_targets.push_back(target);
-                            }
-                            return true;
-                          });
+  const std::vector<ClaimTarget> idle_targets =
+      release.contended_inodes.empty() ? list_next_idle_claims(transaction)
+                                       : list_idle_claims(transaction, release.contended_inodes);
   for (const ClaimTarget target : idle_targets) transaction.erase_record(target.to_key());
   volume.claim_count -= idle_targets.size();
   // The claim of the block now covers the inode, possibly with a wider scope.

@@ -12,9 +12,9 @@ namespace quorumfs::fs {
 Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid,
                     MutationResult& result);
 
-// Examines the next kClaimsPerRelease claims, and releases the idle ones.
+// Examines the contended claims or the next kClaimsPerRelease, and releases the idle ones.
 constexpr uint64_t kClaimsPerRelease = 1024;
-void release_idle_claims(Transaction& transaction);
+void release_idle_claims(Transaction& transaction, const ReleaseClaims& release);
 
 void update_window_node(Transaction& transaction, const UpdateWindowNode& update);
 

@@ -9,6 +9,9 @@ namespace quorumfs::fs {
 constexpr uint32_t kClaimSemanticsVersion = 4;
 constexpr uint64_t kClaimBlockSize = 64;  // In inode numbers.
 
+// After this time without a use, a claim may be taken, or released for a reader.
+constexpr Duration kMinClaimIdleTime = 1s;
+
 // One inode, or the aligned block that begins with it. The claim of an inode overrides its block's.
 struct ClaimTarget {
   InodeId first_inode{};
@@ -31,7 +34,7 @@ struct Claim {
   SessionId owner{};  // Zero if every session may use it.
   ClaimScope scope = ClaimScope::none;
   Txid txid = 0;      // It may be used once no window lacks this transaction.
-  WallTime use_time;  // Of a recent change.
+  WallTime use_time;  // Of a recent change, or the latest time of its first.
 };
 
 struct WindowNodeRecord {

@@ -109,7 +109,9 @@ struct CompactChunk {
 };
 
 // Releases some of the idle claims. From kClaimSemanticsVersion on, like the next command.
-struct ReleaseClaims {};
+struct ReleaseClaims {
+  std::vector<InodeId> contended_inodes;  // If there are any, only their claims are examined.
+};
 
 struct UpdateWindowNode {
   // Propose `remove` only once the windows from before the retirement in `record` have ended.
