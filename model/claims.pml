@@ -21,7 +21,7 @@ typedef Version { byte txid; byte owner; byte claim_txid; bool is_replaced }
 
 /* The masters. Bit t of a mask describes the transaction t. */
 bool has_started;
-byte txid, claim_mask, loss_mask;
+byte txid, claim_mask, loss_mask, release_mask;
 Claim claims[2];
 byte registration = INITIAL_REGISTRATION, retirement_age; /* Of node 1. Node 0 stays registered. */
 
@@ -88,6 +88,7 @@ inline commit_claim(new_level, new_owner) {
 #ifndef BUG_EXPOSED_BLOCK_STAYS_READY
   if :: level == INODE && new_owner == NONE -> set_claim(BLOCK, claims[BLOCK].owner) :: else fi;
 #endif
+  if :: claims[LEVEL].owner == NONE -> release_mask = release_mask | 1 << txid :: else fi;
   level = BLOCK
 }
 
@@ -176,11 +177,18 @@ inline forget_subscriber(index) {
   nodes[index].grant_ticks = 0; nodes[index].has_watch = false; nodes[index].pending_mask = 0
 }
 
+/* Nobody waits for the acknowledgement of a release, until the owner's inode is claimed again. */
+#ifdef BUG_RELEASED_OWNER_IS_NOT_AWAITED
+#define AWAITED(node) (node.pending_mask & ~release_mask)
+#else
+#define AWAITED(node) (node.pending_mask & (node.version.owner != NONE -> ~release_mask | loss_mask : ~release_mask))
+#endif
+
 active [NODE_COUNT] proctype read_node() {
   bit index = _pid % 2;
   do
   :: d_step { apply_feed(index) }
-  :: d_step { nodes[index].orphan_ticks == 0 && (nodes[index].pending_mask == 0 || nodes[index].grant_ticks == 0) ->
+  :: d_step { nodes[index].orphan_ticks == 0 && (AWAITED(nodes[index]) == 0 || nodes[index].grant_ticks == 0) ->
        nodes[index].confirmed_txid = nodes[index].version.txid }
   od
 }
