@@ -18,6 +18,7 @@ constexpr size_t kBusyMasterCallCount = 16;
 
 constexpr Duration kCongestedHedgeDelay = 2s;  // From the last report of congestion.
 constexpr Duration kMaxBulkFailoverDelay = 1s;
+constexpr Duration kBulkStallTime = 1s;
 // Replaces the stall period for a read node that has missed a barrier.
 constexpr Duration kMissedBarrierStallPeriod = 200ms;
 constexpr Duration kMinRetryDelay = 500us;
@@ -87,6 +88,8 @@ NodeLink* RoutedCall::plan_copy() {
     return nullptr;
   }
   router_.refresh_links(route_.destination, now);
+  if (is_bulk() && std::min(elapsed, now - get_progress_time()) >= kBulkStallTime)
+    router_.check_bulk_connections(now);
   NodeLink* link =
       std::ranges::any_of(copies_, &Copy::is_viable) ? plan_hedge(now) : plan_failover(now);
   if (link == nullptr && !is_finished_) link = plan_master_transfer(now);

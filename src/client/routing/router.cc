@@ -28,6 +28,14 @@ constexpr double kHedgeTokensPerResponse = 0.02;
 // All queries of one slice share one token of the fallback budget.
 constexpr Duration kFallbackSliceDuration = 50ms;
 
+constexpr Duration kBulkCheckInterval = 10s;
+constexpr Duration kBulkCheckTimeout = 2s;
+
+// RpcChannel closes a connection that delivers nothing during a call.
+Task<> ping_channel(RpcChannel& channel, Duration timeout) {
+  std::ignore = co_await channel.call(PingRequest{}, timeout);
+}
+
 }  // namespace
 
 const NodeDescriptor* find_node(const ClientOptions& options, std::string_view name) {
@@ -212,6 +220,21 @@ void Router::handle_silence(const NodeLink& link, MonotonicTime now) {
   const MonotonicTime standby_time =
       now + runtime_.get_random().draw_duration(0s, kMaxStandbyDelay);
   for (MonotonicTime& time : next_refresh_times_) time = std::min(time, standby_time);
+}
+
+// On a saturated link, a live connection can be silent for seconds.
+void Router::check_bulk_connections(MonotonicTime now) {
+  if (now < next_bulk_check_time_ || get_saturation_allowance(now) > 0s) return;
+  next_bulk_check_time_ = now + kBulkCheckInterval;
+  for (NodeLink& link : get_all_links()) {
+    if (link.is_silent()) continue;
+    for (NodeLink::Channel& channel : link.get_bulk_channels()) {
+      // A node of 0.3.0 does not report a large request that is still arriving.
+      if (!channel.rpc.is_connected() || channel.rpc.get_peer_version() < kProgressWireVersion)
+        continue;
+      bulk_checks_.spawn(ping_channel(channel.rpc, kBulkCheckTimeout + 4 * link.get_round_trip()));
+    }
+  }
 }
 
 Duration Router::get_hedge_delay(RequestClass request_class) const {

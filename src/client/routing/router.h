@@ -73,6 +73,10 @@ class Router : public HealthMonitor {
   // come after every known master has been replaced.
   void observe_membership_epoch(uint64_t epoch);
 
+  // Call it when a transfer has stalled. A firewall may have dropped the idle bulk connections, so
+  // it pings them all at once, which replaces those that no longer answer.
+  void check_bulk_connections(MonotonicTime now);
+
   // Returns the age from which a request is unusually slow.
   Duration get_hedge_delay(RequestClass request_class) const;
   void record_latency(RequestClass request_class, Duration latency);
@@ -115,6 +119,7 @@ class Router : public HealthMonitor {
   RetryBudget fallback_budget_{/*max_token_count=*/24, /*tokens_per_second=*/1};
   MonotonicTime fallback_end_time_;
   std::array<MonotonicTime, 3> next_refresh_times_;  // By Destination.
+  MonotonicTime next_bulk_check_time_;
   uint64_t observed_membership_epoch_ = 0;
   uint64_t fetched_membership_epoch_ = 0;
   StrictReadPolicy strict_policy_{*this};
@@ -123,6 +128,7 @@ class Router : public HealthMonitor {
   bool is_selecting_ = false;
   Notifier nodes_sampled_;
   TaskScope selection_;
+  TaskScope bulk_checks_;
 };
 
 // Returns the node of `options` that has `name`, or null.

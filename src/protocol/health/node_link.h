@@ -51,6 +51,7 @@ class NodeLink {
   // connection to the throughput of one core.
   Channel& select_bulk_channel();
   size_t get_bulk_call_count() const;
+  std::list<Channel>& get_bulk_channels() { return bulk_channels_; }
   bool has_calls() const { return control_.call_count > 0 || get_bulk_call_count() > 0; }
 
   // Returns the time until which any connection counts as moving bytes.

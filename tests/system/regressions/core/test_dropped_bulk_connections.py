@@ -14,13 +14,10 @@ import time
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.links import THREE_MASTERS, get_host_prefix
 from regressions.support.routed_cluster import RoutedCluster
 from regressions.support.cluster import MIB, run_command, start_call, try_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("dropped_bulk_connections")
 
 
 def write_after_drop(context: Context) -> str:
